@@ -1,0 +1,71 @@
+//! What an intake asks of its disk. The log is a bag of frames, in any order, plus the latest marks.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Frame, PerIntake, Positions, Span, SpanSet};
+
+/// Catch-up reads a stream in spans that start at a multiple of this many positions.
+pub const CHUNK_FRAMES: u64 = 256;
+
+/// The newest epoch that an intake is known to have claimed. It doubles as that intake's crash count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    pub epoch: u32,
+    /// The process that claimed it, or `None` if several did.
+    pub claimant: Option<u64>,
+}
+
+/// A lower bound on a stream's clock. It can date frames of its own epoch and earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub epoch: u32,
+    pub micros: u64,
+}
+
+/// The small state that is saved whole. The latest copy replaces earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    pub fences: PerIntake<Fence>,
+    pub clocks: PerIntake<ClockReading>,
+    /// Frames up to here are past retention. They count as held, and a reader is told that they are gone.
+    pub discarded: Positions,
+}
+
+impl Marks {
+    pub fn empty(intakes: usize) -> Self {
+        Self {
+            fences: (0..intakes).map(|_| Fence::default()).collect(),
+            clocks: (0..intakes).map(|_| ClockReading::default()).collect(),
+            discarded: Positions::zero(intakes),
+        }
+    }
+}
+
+/// One group commit. An intake has at most one in progress.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub frames: Vec<Frame>,
+    /// Present when they changed, and about once a second for the clocks.
+    pub marks: Option<Marks>,
+}
+
+/// What a log held when it was opened, all of it synced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    pub marks: Marks,
+    /// For each stream: everything through `marks.discarded`, and the span of each intact frame.
+    pub held: Vec<SpanSet>,
+}
+
+impl Stored {
+    pub fn empty(intakes: usize) -> Self {
+        Self { marks: Marks::empty(intakes), held: vec![SpanSet::default(); intakes] }
+    }
+}
+
+/// Asks for every stored frame whose own span overlaps `span`, which lies within one chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Read {
+    pub stream: u8,
+    pub span: Span,
+}

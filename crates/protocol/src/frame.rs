@@ -1,0 +1,81 @@
+use std::sync::Arc;
+
+use larkspur_purge::Purge;
+use serde::{Deserialize, Serialize};
+
+use crate::{Position, Span};
+
+/// So that a full frame fits one datagram.
+pub const MAX_FRAME_PURGES: usize = 160;
+
+/// The purges that one intake took in a millisecond or two.
+///
+/// A frame stands for a span of its stream. That is one position, except that the empty frame which
+/// opens an epoch also covers the positions since the previous epoch's end: none was acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame<Payload = Arc<[u8]>> {
+    pub stream: u8,
+    pub position: Position,
+    /// How many positions just below `position` it covers as well.
+    pub skipped: u64,
+    /// When it was sealed, in microseconds on its stream's clock.
+    pub stamp_us: u64,
+    pub payload: Payload,
+}
+
+/// A frame that still lies in a datagram or a disk block. This is the form that serde reads and writes.
+pub type FrameRef<'a> = Frame<Payload<'a>>;
+
+/// Packed purges, which serde copies as one run of bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Payload<'a>(pub &'a [u8]);
+
+impl Serialize for Payload<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+impl AsRef<[u8]> for Payload<'_> {
+    fn as_ref(&self) -> &[u8] {
+        self.0
+    }
+}
+
+impl<P: AsRef<[u8]>> Frame<P> {
+    pub fn span(&self) -> Span {
+        Span {
+            after: Position(self.position.0.saturating_sub(self.skipped)).previous(),
+            through: self.position,
+        }
+    }
+
+    pub fn purges(&self) -> impl ExactSizeIterator<Item = Purge> + Clone {
+        self.payload.as_ref().as_chunks().0.iter().map(|bytes| Purge::from_bytes(*bytes))
+    }
+
+    pub fn borrowed(&self) -> FrameRef<'_> {
+        self.with(Payload(self.payload.as_ref()))
+    }
+
+    pub fn owned(&self) -> Frame {
+        self.with(self.payload.as_ref().into())
+    }
+
+    fn with<Q>(&self, payload: Q) -> Frame<Q> {
+        let Self { stream, position, skipped, stamp_us, .. } = *self;
+        Frame { stream, position, skipped, stamp_us, payload }
+    }
+}
+
+/// Names an acknowledged request: where its purges lie in a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct PurgeId {
+    pub stream: u8,
+    /// The request's last frame.
+    pub position: Position,
+    /// How many consecutive frames it takes up.
+    pub frames: u8,
+    /// Where it starts in the first of them.
+    pub index: u8,
+}

@@ -1,0 +1,26 @@
+//! The protocol as a state machine without sockets, clocks, threads or disks.
+//!
+//! A driver gives an [`Edge`] or an [`Intake`] each message as it arrives, and calls `poll` after
+//! each batch of input and at the deadline that the last `poll` returned.
+
+mod config;
+mod disk;
+mod edge;
+mod frame;
+mod host;
+mod intake;
+mod position;
+mod seal;
+mod span;
+mod status;
+
+pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};
+pub use disk::{Batch, CHUNK_FRAMES, ClockReading, Fence, Marks, Read, Stored};
+pub use edge::Edge;
+pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, Payload, PurgeId};
+pub use host::{EdgeHost, IntakeHost, Network, Refusal, Skip};
+pub use intake::{Intake, MAX_REQUEST_PURGES, Seat};
+pub use position::{MAX_INTAKES, PerIntake, Position, Positions};
+pub use seal::{MAX_DATAGRAM_BYTES, PacketKey, TAG_BYTES};
+pub use span::{Span, SpanSet};
+pub use status::{CityStatus, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role};

@@ -1,0 +1,81 @@
+use std::ops::{Deref, DerefMut};
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+/// The most intakes that a network can have. With more, their reports would outgrow a datagram.
+pub const MAX_INTAKES: usize = 13;
+
+/// One value for each intake, or for the stream that it writes.
+pub type PerIntake<T> = ArrayVec<T, MAX_INTAKES>;
+
+const SEQUENCE_BITS: u32 = 40;
+
+/// A place in one intake's stream: an epoch, then a dense sequence number. Zero is before every frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position(pub u64);
+
+impl Position {
+    pub const fn new(epoch: u32, sequence: u64) -> Self {
+        Self((epoch as u64) << SEQUENCE_BITS | sequence)
+    }
+
+    pub const fn epoch(self) -> u32 {
+        (self.0 >> SEQUENCE_BITS) as u32
+    }
+
+    pub const fn sequence(self) -> u64 {
+        self.0 & ((1 << SEQUENCE_BITS) - 1)
+    }
+
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    pub const fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+}
+
+/// A position in every stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Positions(PerIntake<Position>);
+
+impl Positions {
+    pub fn zero(intakes: usize) -> Self {
+        (0..intakes).map(|_| Position(0)).collect()
+    }
+
+    /// Whether no stream is behind `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.iter().zip(other.iter()).all(|(mine, theirs)| mine >= theirs)
+    }
+
+    pub fn raise_to(&mut self, other: &Self) {
+        self.iter_mut().zip(other.iter()).for_each(|(mine, theirs)| *mine = (*mine).max(*theirs));
+    }
+
+    pub fn lower_to(&mut self, other: &Self) {
+        self.iter_mut().zip(other.iter()).for_each(|(mine, theirs)| *mine = (*mine).min(*theirs));
+    }
+}
+
+impl FromIterator<Position> for Positions {
+    fn from_iter<I: IntoIterator<Item = Position>>(positions: I) -> Self {
+        Self(positions.into_iter().collect())
+    }
+}
+
+impl Deref for Positions {
+    type Target = [Position];
+
+    fn deref(&self) -> &[Position] {
+        &self.0
+    }
+}
+
+impl DerefMut for Positions {
+    fn deref_mut(&mut self) -> &mut [Position] {
+        &mut self.0
+    }
+}

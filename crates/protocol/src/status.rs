@@ -1,0 +1,112 @@
+//! What a node can tell about itself and the network.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// Totals since the process started. They serialise as a flat map, so exporters need not list them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub malformed_messages: u64,
+    pub frames_pushed: u64,
+    pub frames_repaired: u64,
+    pub frames_caught_up: u64,
+    pub frames_duplicated: u64,
+    pub purges_received: u64,
+    pub repair_requests_sent: u64,
+    pub repair_requests_dropped: u64,
+    pub repair_bytes_sent: u64,
+    pub catch_up_bytes_sent: u64,
+    pub last_resorts: u64,
+    pub route_changes: u64,
+    pub head_changes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Joining,
+    Leaf,
+    /// Feeds other edges in its city.
+    Relay,
+    /// Speaks for its city.
+    Head,
+    Intake,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub role: Role,
+    /// The age of the newest confirmation, if there has been one.
+    pub confirmation_age_ms: Option<u64>,
+    pub catching_up: bool,
+    /// Who pushes frames to this node.
+    pub parents: Vec<SocketAddr>,
+    pub subscribers: usize,
+    /// Memory held for history and catch-up.
+    pub state_bytes: usize,
+    /// The largest whole datagram that has carried one of this node's digests.
+    pub largest_digest_bytes: usize,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IntakeState {
+    /// Too few intakes have answered for it to trust its disk.
+    AwaitingPeers,
+    /// Enough have answered, and it is copying what they hold.
+    Copying,
+    /// Recovered, but out of touch with a majority.
+    NoMajority,
+    Accepting,
+    /// Another live process has taken this intake's place.
+    Replaced,
+    DiskFailed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IntakeStatus {
+    pub node: NodeStatus,
+    pub state: IntakeState,
+    pub epoch: u32,
+    pub unsaved_purges: usize,
+    /// Every intake, this one included, in configured order.
+    pub intakes: Vec<PeerStatus>,
+    pub cities: Vec<CityStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub address: SocketAddr,
+    pub epoch: u32,
+    pub recovered: bool,
+    pub silent_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CityStatus {
+    pub name: String,
+    pub location: Option<(f32, f32)>,
+    pub servers: u32,
+    pub confirmed: u32,
+    /// Servers that can no longer serve unchecked.
+    pub barred: u32,
+    /// The age of the oldest saved purge that its live servers have not reported applied.
+    pub lag_ms: u64,
+    /// Of round trips to other cities, converted to one way.
+    pub loss_percent: f32,
+    pub repaired_frames_per_s: u32,
+    pub silent_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// No server, present or future, can serve the old copy.
+    pub done: bool,
+    pub applied: u32,
+    pub barred: u32,
+    pub pending: u32,
+    /// Cities with servers that have not reported it applied.
+    pub lagging: Vec<String>,
+}

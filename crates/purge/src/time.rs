@@ -1,0 +1,72 @@
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// No read that starts this long after an acknowledgement gets the old version.
+pub const STALENESS_BOUND: Duration = Duration::from_secs(10);
+
+/// How far any node's monotonic clock may run from true time. It is the most that NTP slews.
+pub const MAX_DRIFT_PPM: u64 = 500;
+
+/// Two clocks may err in opposite directions; the last part per million covers the second-order term.
+const DRIFT_DIVISOR: u64 = 1_000_000 / (2 * MAX_DRIFT_PPM + 1);
+
+/// The least that another clock can have advanced while this one advanced by `elapsed`.
+pub fn at_least(elapsed: Duration) -> Duration {
+    Duration::from_nanos(nanos(elapsed) - nanos(elapsed).div_ceil(DRIFT_DIVISOR))
+}
+
+/// The most that another clock can have advanced while this one advanced by `elapsed`.
+pub fn at_most(elapsed: Duration) -> Duration {
+    Duration::from_nanos(nanos(elapsed).saturating_add(nanos(elapsed).div_ceil(DRIFT_DIVISOR)))
+}
+
+fn nanos(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
+}
+
+/// A reading of one node's monotonic clock, which runs through suspension. It means nothing to
+/// any other node. Arithmetic saturates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(u64);
+
+impl Time {
+    pub const ZERO: Self = Self(0);
+    pub const NEVER: Self = Self(u64::MAX);
+
+    pub const fn from_nanos(nanos: u64) -> Self {
+        Self(nanos)
+    }
+
+    pub const fn as_nanos(self) -> u64 {
+        self.0
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(nanos(duration)))
+    }
+}
+
+impl Sub<Duration> for Time {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(nanos(duration)))
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    #[inline]
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
