@@ -1,0 +1,1 @@
+//! Clusters of real processes: starting them, breaking them and measuring them.

@@ -1,0 +1,1 @@
+//! The edge daemon: a caching reverse proxy that obeys purges.

@@ -1,0 +1,1 @@
+//! The purge gate: decides whether a cached copy may still be served.

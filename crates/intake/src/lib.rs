@@ -1,0 +1,1 @@
+//! The intake daemon: purge APIs, admission and receipts.

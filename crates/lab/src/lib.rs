@@ -1,0 +1,1 @@
+//! Scenarios, the checker and the report, for the simulator and real processes alike.

@@ -1,0 +1,1 @@
+//! An intake's durable log.

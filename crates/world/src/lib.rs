@@ -1,0 +1,1 @@
+//! Cities, links and faults, for the simulator and the link emulator.
