@@ -1,0 +1,83 @@
+//! The text form of a purge's ID: 32 hex digits, of which the last ten bind it to its publisher.
+
+use aws_lc_rs::{constant_time, hmac};
+use larkspur_protocol::{Position, PurgeId};
+
+const PLACE_BYTES: usize = 11;
+const ID_BYTES: usize = 16;
+
+/// Signs IDs, so that any intake can tell one that was issued from one that was made up.
+pub struct IdKey(hmac::Key);
+
+impl IdKey {
+    /// `secret` must be the same on every intake, and last as long as IDs should.
+    pub fn derive(secret: &[u8]) -> Self {
+        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), b"larkspur purge id");
+        Self(hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref()))
+    }
+
+    pub fn issue(&self, publisher: &str, id: PurgeId) -> String {
+        hex::encode(self.sign(publisher, id))
+    }
+
+    /// The purge that `text` names, if it was issued to this publisher.
+    pub fn verify(&self, publisher: &str, text: &str) -> Option<PurgeId> {
+        let (id, bytes) = decode(text)?;
+        constant_time::verify_slices_are_equal(&self.sign(publisher, id), &bytes).ok().map(|()| id)
+    }
+
+    fn sign(&self, publisher: &str, id: PurgeId) -> [u8; ID_BYTES] {
+        let mut bytes = [0; ID_BYTES];
+        bytes[0] = id.stream;
+        bytes[1..9].copy_from_slice(&id.position.0.to_be_bytes());
+        bytes[9] = id.frames;
+        bytes[10] = id.index;
+        let (place, check) = bytes.split_at_mut(PLACE_BYTES);
+        let mut context = hmac::Context::with_key(&self.0);
+        context.update(place);
+        context.update(publisher.as_bytes());
+        check.copy_from_slice(&context.sign().as_ref()[..ID_BYTES - PLACE_BYTES]);
+        bytes
+    }
+}
+
+/// Where the purges of an ID lie in their stream. It does not check that the ID was ever issued.
+pub fn parse_id(text: &str) -> Option<PurgeId> {
+    decode(text).map(|(id, _)| id)
+}
+
+fn decode(text: &str) -> Option<(PurgeId, [u8; ID_BYTES])> {
+    let mut bytes = [0; ID_BYTES];
+    hex::decode_to_slice(text, &mut bytes).ok()?;
+    let [stream, position @ .., frames, index] = *bytes.first_chunk::<PLACE_BYTES>()?;
+    Some((PurgeId { stream, position: Position(u64::from_be_bytes(position)), frames, index }, bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: PurgeId = PurgeId { stream: 6, position: Position::new(3, 77_000), frames: 2, index: 159 };
+
+    #[test]
+    fn an_id_reads_back_with_or_without_the_key() {
+        let text = IdKey::derive(b"secret").issue("p0", ID);
+        assert_eq!(text.len(), 32);
+        assert_eq!(parse_id(&text), Some(ID));
+        assert_eq!(IdKey::derive(b"secret").verify("p0", &text), Some(ID));
+    }
+
+    #[test]
+    fn a_foreign_or_altered_id_does_not_verify() {
+        let key = IdKey::derive(b"secret");
+        let text = key.issue("p0", ID);
+        assert_eq!(key.verify("p1", &text), None);
+        assert_eq!(IdKey::derive(b"other").verify("p0", &text), None);
+        for index in 0..text.len() {
+            let mut altered = text.clone();
+            altered.replace_range(index..=index, if &text[index..=index] == "0" { "1" } else { "0" });
+            assert_eq!(key.verify("p0", &altered), None);
+            assert_eq!(parse_id(&text[..index]), None);
+        }
+    }
+}
