@@ -1,0 +1,63 @@
+//! Turns selectors into nodes.
+
+use crate::{Continent, Error, Fault, FaultKind, Links, Result, World, mix};
+
+/// From the widest to the narrowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Selector {
+    All,
+    Continent(Continent),
+    City(usize),
+    Node(usize),
+}
+
+impl World {
+    pub(crate) fn selector(&self, text: &str) -> Result<Selector> {
+        let node = || self.nodes().iter().position(|node| node.name.eq_ignore_ascii_case(text));
+        (text.eq_ignore_ascii_case("all").then_some(Selector::All))
+            .or_else(|| Continent::from_code(text).map(Selector::Continent))
+            .or_else(|| self.find_city(text).ok().map(Selector::City))
+            .or_else(|| node().map(Selector::Node))
+            .ok_or_else(|| {
+                Error(format!("`{text}` is not `all`, a continent's code, a city or a node of this world"))
+            })
+    }
+
+    /// For each node, and after them for each city as a whole, whether it is selected.
+    pub(crate) fn members(&self, selector: Selector) -> Vec<bool> {
+        let cities = self.nodes().iter().map(|node| node.city).chain(0..self.cities().len());
+        let is_member = |(index, city): (usize, usize)| match selector {
+            Selector::All => true,
+            Selector::Continent(continent) => self.cities()[city].continent == continent,
+            Selector::City(selected) => city == selected,
+            Selector::Node(selected) => index == selected,
+        };
+        cities.enumerate().map(is_member).collect()
+    }
+
+    /// The nodes that `all`, a continent's code, a city or a node's name stands for.
+    pub fn select(&self, selector: &str) -> Result<Vec<usize>> {
+        let members = self.members(self.selector(selector)?);
+        Ok((0..self.nodes().len()).filter(|&node| members[node]).collect())
+    }
+
+    /// The nodes that a fault strikes, in order; none for a fault of links. The same fault and seed always
+    /// give the same nodes. A `count` beyond the matching nodes takes them all.
+    pub fn victims(&self, fault: &Fault, seed: u64) -> Result<Vec<usize>> {
+        let FaultKind::Node { victims, .. } = &fault.kind else { return Ok(Vec::new()) };
+        let mut nodes = self.select(&victims.place)?;
+        nodes.retain(|&node| victims.role.is_none_or(|role| role == self.nodes()[node].role));
+        let share = victims.percent.map(|percent| (nodes.len() as f64 * percent / 100.0).ceil() as usize);
+        let seed = fault.to_string().bytes().fold(seed, |seed, byte| mix(seed, byte.into()));
+        nodes.sort_by_key(|&node| mix(seed, node as u64));
+        nodes.truncate(victims.count.or(share).unwrap_or(usize::MAX));
+        nodes.sort_unstable();
+        Ok(nodes)
+    }
+
+    /// Whether every selector in the fault means something here.
+    pub fn check(&self, fault: &Fault) -> Result<()> {
+        Links::new(self, 0).add(fault)?;
+        self.victims(fault, 0).map(drop)
+    }
+}
