@@ -1,8 +1,16 @@
-//! What a purge is, for every other crate: its fingerprint, and the clock that orders it against fetches.
+//! What a purge is, for every other crate: the one spelling of each key, its fingerprint, and the
+//! clock that orders it against fetches.
 
+mod fingerprinter;
+mod host;
+mod key;
 mod purge;
 pub mod sabotage;
+mod spelling;
 mod time;
 
+pub use fingerprinter::{Fingerprinter, PublisherKeys};
+pub use host::Host;
+pub use key::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES, Prefix, Tag, Url};
 pub use purge::{Fingerprint, Purge};
 pub use time::{MAX_DRIFT_PPM, STALENESS_BOUND, Time, at_least, at_most};

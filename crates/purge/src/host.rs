@@ -1,0 +1,77 @@
+use std::fmt;
+
+use smallvec::SmallVec;
+
+use crate::{KeyError, spelling};
+
+const MAX_HOST_BYTES: usize = 253;
+
+/// A host name in lower-case ASCII, with no port and no final dot. A publisher owns a host on every port.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Host(SmallVec<[u8; 48]>);
+
+impl Host {
+    /// Takes `name` or `name:port`, as in a `Host` header. The name may be international.
+    pub fn parse(authority: impl AsRef<[u8]>) -> Result<Self, KeyError> {
+        let name = without_port(authority.as_ref().trim_ascii())?;
+        if name.is_empty() {
+            return Err(KeyError::NoHost);
+        }
+        // The bound keeps Punycode, which is quadratic, away from long input. Escaped UTF-8 can be this long.
+        if name.len() > 12 * MAX_HOST_BYTES {
+            return Err(KeyError::BadHost);
+        }
+        let mut ascii: SmallVec<[u8; 48]> = if is_plain(name) {
+            SmallVec::from_slice(name)
+        } else {
+            let host = url::Host::parse(&spelling::text(name)).map_err(|_| KeyError::BadHost)?;
+            SmallVec::from_slice(host.to_string().as_bytes())
+        };
+        ascii.make_ascii_lowercase();
+        if ascii.last() == Some(&b'.') {
+            ascii.pop();
+        }
+        if ascii.contains(&b'*') {
+            return Err(KeyError::Wildcard);
+        }
+        if ascii.is_empty() || ascii.len() > MAX_HOST_BYTES {
+            return Err(KeyError::BadHost);
+        }
+        Ok(Self(ascii))
+    }
+
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.0).expect("a parsed host is ASCII")
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+fn is_plain(name: &[u8]) -> bool {
+    name.iter().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'.' | b'_'))
+}
+
+fn without_port(authority: &[u8]) -> Result<&[u8], KeyError> {
+    match authority.iter().rposition(|&byte| byte == b':' || byte == b']') {
+        Some(colon) if authority[colon] == b':' => {
+            let port = &authority[colon + 1..];
+            let is_port = port.len() <= 5 && port.iter().all(u8::is_ascii_digit);
+            if is_port { Ok(&authority[..colon]) } else { Err(KeyError::BadHost) }
+        }
+        _ => Ok(authority),
+    }
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+impl fmt::Debug for Host {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.as_str().fmt(formatter)
+    }
+}

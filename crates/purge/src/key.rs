@@ -1,0 +1,150 @@
+//! The things that a purge can name. Intakes and edges both build them here, so they always agree.
+
+use crate::Host;
+use crate::spelling::{self, Buffer};
+
+/// A prefix has at most this many path segments, because each one costs every cached copy a key.
+pub const MAX_PREFIX_DEPTH: usize = 31;
+
+/// An edge takes no longer request target, so no longer URL can be cached.
+pub const MAX_URL_BYTES: usize = 16 * 1024;
+
+/// Room for a URL of [`MAX_URL_BYTES`] with every byte escaped, and its scheme and host.
+const MAX_SPELLING_BYTES: usize = 4 * MAX_URL_BYTES;
+
+/// Why a key can never match a cached copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyError {
+    #[error("it has no host; write it as https://example.com/path")]
+    NoHost,
+    #[error("its host is not a valid name or address")]
+    BadHost,
+    #[error("its scheme is neither http nor https")]
+    BadScheme,
+    #[error("it holds a control character")]
+    ControlCharacter,
+    #[error("it is longer than the limit of {MAX_SPELLING_BYTES} bytes")]
+    TooLong,
+    #[error("wildcards are not supported; a prefix such as example.com/images matches everything under it")]
+    Wildcard,
+    #[error("a prefix cannot have a query or a fragment")]
+    PrefixWithQuery,
+    #[error("a prefix has at most {MAX_PREFIX_DEPTH} path segments")]
+    PrefixTooDeep,
+    #[error("a tag cannot be empty")]
+    EmptyTag,
+}
+
+/// A URL as purges see it. Scheme, port, user, fragment, escapes, dot segments and the order of
+/// the query make no difference. Path case and a trailing slash do. Never look a copy up by it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Url {
+    host: Host,
+    target: Buffer,
+    path_bytes: usize,
+}
+
+impl Url {
+    /// Takes `https://host/path?query`, with or without the scheme.
+    pub fn parse(url: impl AsRef<[u8]>) -> Result<Self, KeyError> {
+        let (host, target) = split_host(url.as_ref())?;
+        Ok(Self::from_request(host, target))
+    }
+
+    /// Takes a request's host, and its path and query as they were sent.
+    pub fn from_request(host: Host, target: impl AsRef<[u8]>) -> Self {
+        let (target, _fragment) = split_before(target.as_ref(), b"#");
+        let (path, query) = split_before(target, b"?");
+        let mut target = spelling::path(path);
+        let path_bytes = target.len();
+        if let Some(query) = query.strip_prefix(b"?") {
+            spelling::push_query(&mut target, query);
+        }
+        Self { host, target, path_bytes }
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    pub(crate) fn target(&self) -> &[u8] {
+        &self.target
+    }
+
+    pub(crate) fn segments(&self) -> impl Iterator<Item = &[u8]> {
+        self.target[..self.path_bytes].split(|&byte| byte == b'/').filter(|segment| !segment.is_empty())
+    }
+}
+
+/// A host and whole path segments: `example.com/a` covers `/a`, `/a/` and `/a/b?c`, but not `/ab`.
+#[derive(Clone, Debug)]
+pub struct Prefix(pub(crate) Url);
+
+impl Prefix {
+    /// Takes `host/path`, with or without a scheme or a trailing slash.
+    pub fn parse(prefix: impl AsRef<[u8]>) -> Result<Self, KeyError> {
+        let (host, path) = split_host(prefix.as_ref())?;
+        if path.contains(&b'?') || path.contains(&b'#') {
+            return Err(KeyError::PrefixWithQuery);
+        }
+        if path.ends_with(b"*") {
+            return Err(KeyError::Wildcard);
+        }
+        let url = Url::from_request(host, path);
+        if url.segments().count() > MAX_PREFIX_DEPTH { Err(KeyError::PrefixTooDeep) } else { Ok(Self(url)) }
+    }
+
+    pub fn host(&self) -> &Host {
+        self.0.host()
+    }
+}
+
+/// One tag, of any length. Letter case and surrounding blanks make no difference.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Tag(pub(crate) Buffer);
+
+impl Tag {
+    pub fn parse(tag: impl AsRef<[u8]>) -> Result<Self, KeyError> {
+        let tag = tag.as_ref().trim_ascii();
+        if tag.is_empty() {
+            return Err(KeyError::EmptyTag);
+        }
+        refuse_controls(tag)?;
+        if !tag.is_ascii() {
+            return Ok(Self(Buffer::from_slice(spelling::text(tag).to_lowercase().as_bytes())));
+        }
+        let mut lower = Buffer::from_slice(tag);
+        lower.make_ascii_lowercase();
+        Ok(Self(lower))
+    }
+}
+
+/// Refuses what HTTP cannot carry. A header can carry a tab.
+fn refuse_controls(bytes: &[u8]) -> Result<(), KeyError> {
+    let found = bytes.iter().fold(false, |found, &byte| found | (byte.is_ascii_control() & (byte != b'\t')));
+    if found { Err(KeyError::ControlCharacter) } else { Ok(()) }
+}
+
+fn split_before<'a>(bytes: &'a [u8], delimiters: &[u8]) -> (&'a [u8], &'a [u8]) {
+    bytes.split_at(bytes.iter().position(|byte| delimiters.contains(byte)).unwrap_or(bytes.len()))
+}
+
+fn split_host(url: &[u8]) -> Result<(Host, &[u8]), KeyError> {
+    if url.len() > MAX_SPELLING_BYTES {
+        return Err(KeyError::TooLong);
+    }
+    let url = url.trim_ascii();
+    refuse_controls(url)?;
+    let (scheme, rest) = split_before(url, b"/?#");
+    let is_web = scheme.eq_ignore_ascii_case(b"https:") || scheme.eq_ignore_ascii_case(b"http:");
+    let has_other_scheme = !is_web && scheme.ends_with(b":");
+    let url = match rest.strip_prefix(b"//") {
+        Some(_) if has_other_scheme => return Err(KeyError::BadScheme),
+        Some(rest) if is_web || scheme.is_empty() => rest,
+        None if is_web => return Err(KeyError::NoHost),
+        _ => url,
+    };
+    let (authority, target) = split_before(url, b"/?#");
+    let after_user = authority.iter().rposition(|&byte| byte == b'@').map_or(0, |at| at + 1);
+    Ok((Host::parse(&authority[after_user..])?, target))
+}
