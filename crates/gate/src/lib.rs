@@ -1,1 +1,36 @@
-//! The purge gate: decides whether a cached copy may still be served.
+//! The purge gate: decides whether a cached copy, or a reply from an origin, may be given to a reader.
+//!
+//! It has no clock, threads or IO, and holds no content. A cache keeps a [`Stamp`] beside each copy.
+//!
+//! ```
+//! use larkspur_gate::{Delivery, Gate, Verdict};
+//! use larkspur_purge::{Fingerprint, Purge, Time};
+//!
+//! let (url, tag) = (Fingerprint::from_hash(2), Fingerprint::from_hash(4));
+//! let gate = Gate::new();
+//! gate.confirm(Time::from_nanos(0));
+//!
+//! let mut reader = gate.reader(Time::from_nanos(10));
+//! let fetch = gate.begin_fetch(Time::from_nanos(10), [url]);
+//! // The origin is asked only now, and its reply names the tags.
+//! let stamp = fetch.finish([tag], None);
+//! assert!(stamp.may_store());
+//! assert_eq!(reader.offer(&stamp), Delivery::Deliver);
+//! assert_eq!(stamp.check(Time::from_nanos(20)), Verdict::Serve);
+//!
+//! gate.apply([Purge::new(tag, false)], Time::from_nanos(30));
+//! assert_eq!(stamp.check(Time::from_nanos(40)), Verdict::Refetch);
+//! ```
+
+mod fetch;
+mod gate;
+mod index;
+mod reader;
+mod recent;
+mod stamp;
+
+pub use fetch::Fetch;
+pub use gate::{Gate, Usage};
+pub use reader::{Delivery, Reader};
+pub use recent::MAX_RECENT_BYTES;
+pub use stamp::{Doubt, Stamp, Verdict};

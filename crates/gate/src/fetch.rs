@@ -1,0 +1,74 @@
+use std::sync::Arc;
+
+use larkspur_purge::sabotage::Sabotage;
+use larkspur_purge::{Fingerprint, Time};
+
+use crate::index::Mark;
+use crate::recent::Page;
+use crate::{Gate, Stamp};
+
+/// An origin request in flight. Until it is finished or dropped, the gate remembers every purge for it.
+pub struct Fetch {
+    /// Carries only the keys known before the reply.
+    pub(crate) stamp: Stamp,
+}
+
+impl Fetch {
+    pub(crate) fn new(gate: Gate, began: Time, fetch_number: u64, marks: Box<[Arc<Mark>]>) -> Self {
+        Self { stamp: Stamp { gate, began, fetch_number, marks, void: false } }
+    }
+
+    pub fn began(&self) -> Time {
+        self.stamp.began
+    }
+
+    /// Call it once, when the reply's headers have come, with all the tags that the copy will carry.
+    /// For a 304, `renewed` is the copy that it refers to. Purges that come later show in the stamp.
+    pub fn finish(&self, tags: impl IntoIterator<Item = Fingerprint>, renewed: Option<&Stamp>) -> Stamp {
+        let Stamp { ref gate, began, fetch_number, .. } = self.stamp;
+        // Index first: each purge is then either in the pages taken below, or finds its mark.
+        let marks = gate.acquire(self.stamp.keys().chain(tags).collect());
+        let has_tags = marks.len() > self.stamp.marks.len();
+        let pages = {
+            let mut state = gate.lock();
+            let pages = if has_tags { state.recent.since(began) } else { Some(Vec::new()) };
+            let was_in_flight = state.end_fetch(began, fetch_number);
+            pages.filter(|_| was_in_flight)
+        };
+        let mut stamp = Stamp { gate: gate.clone(), began, fetch_number, marks, void: false };
+        if Sabotage::IgnoreFetchInFlight.is_active() {
+            let purged = stamp.marks.iter().map(|mark| mark.hard_before().max(mark.soft_before()));
+            stamp.began = purged.fold(began, Time::max);
+            return stamp;
+        }
+        // A 304 may drop the very tag that was purged, and must not bring a dead body back.
+        let old_copy_overtaken = renewed
+            .is_some_and(|old| old.is_dead() || old.marks.iter().any(|mark| began < mark.soft_before()));
+        stamp.void = pages.is_none() || old_copy_overtaken;
+        replay(&pages.unwrap_or_default(), &stamp);
+        stamp
+    }
+}
+
+/// Records the purges that came before the stamp's keys were indexed.
+fn replay(pages: &[Arc<Page>], stamp: &Stamp) {
+    // Nearly every purge is for something else, and one look in this table turns it away.
+    const BUCKETS: usize = 1024;
+    let bucket = |key: Fingerprint| (key.to_bits() >> 1) as usize % BUCKETS;
+    let mut may_match = [false; BUCKETS];
+    stamp.keys().for_each(|key| may_match[bucket(key)] = true);
+
+    for (issued_by, purges) in pages.iter().flat_map(|page| page.frames_since(stamp.began)) {
+        for &purge in purges.iter().filter(|purge| may_match[bucket(purge.fingerprint())]) {
+            if let Ok(found) = stamp.marks.binary_search_by_key(&purge.fingerprint(), |mark| mark.key) {
+                stamp.marks[found].record(purge, issued_by);
+            }
+        }
+    }
+}
+
+impl Drop for Fetch {
+    fn drop(&mut self) {
+        self.stamp.gate.lock().end_fetch(self.stamp.began, self.stamp.fetch_number);
+    }
+}

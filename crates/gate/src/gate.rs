@@ -1,0 +1,150 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, at_least};
+use parking_lot::Mutex;
+
+use crate::index::{Index, Mark};
+use crate::recent::Recent;
+use crate::{Fetch, Reader};
+
+/// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
+const KEYS_PER_LOCK: usize = 64;
+
+/// One cache's gate. Clones share it. It starts unconfirmed.
+///
+/// Hits take no lock. Applying a frame shares one with the start and end of a fetch and the drop of a copy.
+#[derive(Clone, Default)]
+pub struct Gate(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    standing: Standing,
+    next_fetch: AtomicU64,
+    state: Mutex<State>,
+}
+
+/// Every hit reads this, so it has a cache line that purges and fetches do not write.
+#[derive(Default)]
+#[repr(align(64))]
+struct Standing {
+    confirmed_until: AtomicU64,
+    first_valid_fetch: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub index: Index,
+    pub recent: Recent,
+    /// When each fetch in flight began, and its number.
+    in_flight: BTreeSet<(Time, u64)>,
+}
+
+impl State {
+    fn oldest_fetch(&self) -> Option<Time> {
+        self.in_flight.first().map(|&(began, _)| began)
+    }
+
+    /// Returns whether the fetch was in flight.
+    pub fn end_fetch(&mut self, began: Time, number: u64) -> bool {
+        let was_in_flight = self.in_flight.remove(&(began, number));
+        self.recent.trim(self.oldest_fetch());
+        was_in_flight
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub indexed_keys: usize,
+    pub fetches_in_flight: usize,
+    /// At most [`crate::MAX_RECENT_BYTES`].
+    pub recent_bytes: usize,
+}
+
+impl Gate {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Kills each matching copy whose fetch began at or before `issued_by`, a local time no earlier
+    /// than the purges were issued. Repeats and order make no difference.
+    pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
+        let state = &mut *self.lock();
+        if state.oldest_fetch().is_some_and(|began| began <= issued_by) {
+            let purges = purges.into_iter().inspect(|&purge| state.index.record(purge, issued_by));
+            state.recent.remember(purges, issued_by);
+        } else if state.index.keys() > 0 {
+            purges.into_iter().for_each(|purge| state.index.record(purge, issued_by));
+        }
+    }
+
+    /// Kills every copy and every fetch in flight. Call it before skipping any purges.
+    pub fn invalidate_all(&self) {
+        self.0
+            .standing
+            .first_valid_fetch
+            .fetch_max(self.0.next_fetch.load(Ordering::SeqCst), Ordering::SeqCst);
+    }
+
+    /// Says that every purge acknowledged before `as_of` has been applied.
+    pub fn confirm(&self, as_of: Time) {
+        let until = as_of + at_least(STALENESS_BOUND);
+        self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
+    }
+
+    pub fn is_confirmed(&self, now: Time) -> bool {
+        now.as_nanos() < self.0.standing.confirmed_until.load(Ordering::Acquire)
+    }
+
+    /// Starts a read that no copy could serve. `now` is read after the request arrived.
+    pub fn reader(&self, now: Time) -> Reader {
+        Reader::new(self.0.next_fetch.load(Ordering::SeqCst), self.is_confirmed(now))
+    }
+
+    /// Call it before the origin request is sent, with the keys known so far: those of the URL.
+    pub fn begin_fetch(&self, now: Time, keys: impl IntoIterator<Item = Fingerprint>) -> Fetch {
+        let marks = self.acquire(keys.into_iter().collect());
+        let mut state = self.lock();
+        let number = self.0.next_fetch.fetch_add(1, Ordering::SeqCst);
+        state.in_flight.insert((now, number));
+        Fetch::new(self.clone(), now, number, marks)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let state = self.lock();
+        Usage {
+            indexed_keys: state.index.keys(),
+            fetches_in_flight: state.in_flight.len(),
+            recent_bytes: state.recent.bytes(),
+        }
+    }
+
+    pub(crate) fn lock(&self) -> parking_lot::MutexGuard<'_, State> {
+        self.0.state.lock()
+    }
+
+    pub(crate) fn is_invalidated(&self, fetch_number: u64) -> bool {
+        fetch_number < self.0.standing.first_valid_fetch.load(Ordering::SeqCst)
+    }
+
+    /// Indexes the keys, and returns their marks in order of key.
+    pub(crate) fn acquire(&self, mut keys: Vec<Fingerprint>) -> Box<[Arc<Mark>]> {
+        keys.sort_unstable();
+        keys.dedup();
+        let mut marks = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(KEYS_PER_LOCK) {
+            let mut state = self.lock();
+            marks.extend(keys.iter().map(|&key| state.index.acquire(key)));
+        }
+        marks.into()
+    }
+
+    pub(crate) fn release(&self, marks: Box<[Arc<Mark>]>) {
+        let mut marks = marks.into_vec().into_iter();
+        while marks.len() > 0 {
+            let mut state = self.lock();
+            marks.by_ref().take(KEYS_PER_LOCK).for_each(|mark| state.index.release(mark));
+        }
+    }
+}

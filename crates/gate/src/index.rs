@@ -1,0 +1,80 @@
+//! The keys that copies and fetches carry now. Its size follows the cache, not the purge history.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use larkspur_purge::{Fingerprint, Purge, Time};
+use rustc_hash::FxHashMap;
+
+/// A table moves all its entries when it grows, with the lock held. Many tables keep that pause short.
+const TABLES: usize = 256;
+
+/// When one key was last purged. Every copy that carries the key points here, so a purge is one write.
+pub(crate) struct Mark {
+    pub key: Fingerprint,
+    /// Fetches begun before these times are purged. Kept apart, so that soft never weakens hard.
+    hard_before: AtomicU64,
+    soft_before: AtomicU64,
+}
+
+impl Mark {
+    pub fn record(&self, purge: Purge, issued_by: Time) {
+        let before = if purge.is_soft() { &self.soft_before } else { &self.hard_before };
+        // Purges arrive in any order, and an old one must not undo a newer.
+        before.fetch_max(issued_by.as_nanos().saturating_add(1), Ordering::Release);
+    }
+
+    pub fn hard_before(&self) -> Time {
+        Time::from_nanos(self.hard_before.load(Ordering::Acquire))
+    }
+
+    pub fn soft_before(&self) -> Time {
+        Time::from_nanos(self.soft_before.load(Ordering::Acquire))
+    }
+}
+
+/// Marks are cloned and dropped only here, under the gate's lock, so their reference counts are exact.
+#[derive(Default)]
+pub(crate) struct Index {
+    /// Empty until the first key comes.
+    tables: Vec<FxHashMap<Fingerprint, Arc<Mark>>>,
+    keys: usize,
+}
+
+fn table_of(key: Fingerprint) -> usize {
+    (key.to_bits() >> 1) as usize % TABLES
+}
+
+impl Index {
+    pub fn keys(&self) -> usize {
+        self.keys
+    }
+
+    pub fn record(&self, purge: Purge, issued_by: Time) {
+        let key = purge.fingerprint();
+        if let Some(mark) = self.tables.get(table_of(key)).and_then(|table| table.get(&key)) {
+            mark.record(purge, issued_by);
+        }
+    }
+
+    pub fn acquire(&mut self, key: Fingerprint) -> Arc<Mark> {
+        self.tables.resize_with(TABLES, FxHashMap::default);
+        let mark = self.tables[table_of(key)].entry(key).or_insert_with(|| {
+            self.keys += 1;
+            Arc::new(Mark { key, hard_before: AtomicU64::new(0), soft_before: AtomicU64::new(0) })
+        });
+        Arc::clone(mark)
+    }
+
+    pub fn release(&mut self, mark: Arc<Mark>) {
+        let only_the_table_remains = Arc::strong_count(&mark) == 2;
+        if only_the_table_remains {
+            let table = &mut self.tables[table_of(mark.key)];
+            table.remove(&mark.key);
+            self.keys -= 1;
+            if table.len() < table.capacity() / 8 {
+                table.shrink_to(2 * table.len());
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+use larkspur_purge::sabotage::Sabotage;
+
+use crate::{Fetch, Stamp};
+
+/// A read that waits for an origin. One that joins only what [`Reader::may_join`] allows is served
+/// by its second reply at the latest, however often the page is purged.
+#[derive(Clone, Copy, Debug)]
+pub struct Reader {
+    /// Fetches with this number or a higher one began after the reader arrived. Numbers, unlike times, never tie.
+    first_later_fetch: u64,
+    arrived_confirmed: bool,
+    has_retried: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    Deliver,
+    /// Start over with the same [`Reader`]: use a copy that may be served, join a fetch, or begin one.
+    FetchAgain,
+}
+
+impl Reader {
+    pub(crate) fn new(first_later_fetch: u64, arrived_confirmed: bool) -> Self {
+        Self { first_later_fetch, arrived_confirmed, has_retried: false }
+    }
+
+    /// Whether to wait for another reader's fetch. If not, begin a new one.
+    pub fn may_join(&self, fetch: &Fetch) -> bool {
+        if self.has_retried {
+            return self.came_before(&fetch.stamp);
+        }
+        self.may_have(&fetch.stamp) || self.arrived_confirmed && Sabotage::IgnoreFetchInFlight.is_active()
+    }
+
+    /// Decides on the reply to a fetch that this reader began or joined, just before its first byte is sent.
+    pub fn offer(&mut self, reply: &Stamp) -> Delivery {
+        if self.may_have(reply) || self.has_retried && self.came_before(reply) {
+            return Delivery::Deliver;
+        }
+        self.has_retried = true;
+        Delivery::FetchAgain
+    }
+
+    fn came_before(&self, stamp: &Stamp) -> bool {
+        stamp.fetch_number >= self.first_later_fetch
+    }
+
+    fn may_have(&self, stamp: &Stamp) -> bool {
+        (self.arrived_confirmed || self.came_before(stamp)) && stamp.may_store()
+    }
+}

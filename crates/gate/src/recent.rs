@@ -1,0 +1,91 @@
+//! The purges that fetches in flight may still need, since a fetch learns its tags only from the reply.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use larkspur_purge::{Purge, Time};
+
+/// About 30 s at 40,000 purges a second. Beyond it the oldest are forgotten, and a fetch that
+/// needed them counts as overtaken.
+pub const MAX_RECENT_BYTES: usize = 10 << 20;
+
+const PAGE_PURGES: usize = 1024;
+
+/// Purges in order of arrival, which is not the order of their times.
+#[derive(Clone, Default)]
+pub(crate) struct Page {
+    purges: Vec<Purge>,
+    /// Each frame's time, and where its purges start.
+    frames: Vec<(Time, usize)>,
+    latest: Time,
+}
+
+impl Page {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.purges[..]) + size_of_val(&self.frames[..])
+    }
+
+    /// The frames that could have overtaken a fetch begun at `began`.
+    pub fn frames_since(&self, began: Time) -> impl Iterator<Item = (Time, &[Purge])> {
+        let ends = self.frames.iter().skip(1).map(|&(_, start)| start).chain([self.purges.len()]);
+        let frames =
+            self.frames.iter().zip(ends).map(|(&(time, start), end)| (time, &self.purges[start..end]));
+        frames.filter(move |&(issued_by, _)| issued_by >= began)
+    }
+}
+
+/// Pages are shared, so that a reply is checked against them without the gate's lock.
+#[derive(Default)]
+pub(crate) struct Recent {
+    pages: VecDeque<Arc<Page>>,
+    bytes: usize,
+    /// The latest time of any purge dropped for want of room.
+    forgotten: Option<Time>,
+}
+
+impl Recent {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn remember(&mut self, purges: impl Iterator<Item = Purge>, issued_by: Time) {
+        let mut purges = purges.peekable();
+        while purges.peek().is_some() {
+            let mut shared = match self.pages.pop_back_if(|page| page.purges.len() < PAGE_PURGES) {
+                Some(open) => {
+                    self.bytes -= open.bytes();
+                    open
+                }
+                None => Arc::default(),
+            };
+            let page = Arc::make_mut(&mut shared);
+            page.frames.push((issued_by, page.purges.len()));
+            page.purges.extend(purges.by_ref().take(PAGE_PURGES - page.purges.len()));
+            page.latest = page.latest.max(issued_by);
+            if page.purges.len() == PAGE_PURGES {
+                page.purges.shrink_to_fit();
+                page.frames.shrink_to_fit();
+            }
+            self.bytes += page.bytes();
+            self.pages.push_back(shared);
+        }
+        while let Some(page) = self.pages.pop_front_if(|_| self.bytes > MAX_RECENT_BYTES) {
+            self.bytes -= page.bytes();
+            self.forgotten = self.forgotten.max(Some(page.latest));
+        }
+    }
+
+    /// Drops what no fetch begun at `oldest` or later can need. With no fetch, that is everything.
+    pub fn trim(&mut self, oldest: Option<Time>) {
+        while let Some(page) = self.pages.pop_front_if(|page| oldest.is_none_or(|began| page.latest < began))
+        {
+            self.bytes -= page.bytes();
+        }
+    }
+
+    /// The pages that a fetch begun at `began` needs, or `None` if one of them was forgotten.
+    pub fn since(&self, began: Time) -> Option<Vec<Arc<Page>>> {
+        let needed = self.pages.iter().filter(|page| page.latest >= began);
+        (self.forgotten < Some(began)).then(|| needed.cloned().collect())
+    }
+}

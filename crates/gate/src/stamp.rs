@@ -1,0 +1,89 @@
+use std::sync::Arc;
+
+use larkspur_purge::sabotage::Sabotage;
+use larkspur_purge::{Fingerprint, Time};
+
+use crate::Gate;
+use crate::index::Mark;
+
+/// What a read may do with a copy. HTTP's own rules of freshness come on top.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The only verdict under which a copy may be sent unchecked, fresh or as a stale fallback.
+    Serve,
+    /// Ask the origin, with the copy's validators. If the origin fails, refuse.
+    Revalidate(Doubt),
+    /// The copy is dead, and so are its validators.
+    Refetch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    SoftPurged,
+    /// The cache cannot show that it holds every purge.
+    Unconfirmed,
+}
+
+/// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
+pub struct Stamp {
+    pub(crate) gate: Gate,
+    pub(crate) began: Time,
+    pub(crate) fetch_number: u64,
+    /// In order of key.
+    pub(crate) marks: Box<[Arc<Mark>]>,
+    /// Set when the reply was lost for a reason that the marks do not show.
+    pub(crate) void: bool,
+}
+
+impl Stamp {
+    /// Call it on every read, with a time taken after the request arrived. It takes no lock.
+    #[inline]
+    pub fn check(&self, now: Time) -> Verdict {
+        // Read first: a confirmation vouches only for the marks written before it.
+        let confirmed = self.gate.is_confirmed(now) && !Sabotage::AlwaysRevalidate.is_active();
+        match self.purges() {
+            Verdict::Serve if !confirmed => Verdict::Revalidate(Doubt::Unconfirmed),
+            verdict => verdict,
+        }
+    }
+
+    /// False once any purge, soft ones too, has overtaken the reply.
+    pub fn may_store(&self) -> bool {
+        self.purges() == Verdict::Serve
+    }
+
+    /// Whether the copy can never be used again, so that its memory can be freed.
+    pub fn is_dead(&self) -> bool {
+        self.purges() == Verdict::Refetch
+    }
+
+    pub fn began(&self) -> Time {
+        self.began
+    }
+
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = Fingerprint> {
+        self.marks.iter().map(|mark| mark.key)
+    }
+
+    fn purges(&self) -> Verdict {
+        if self.void || self.gate.is_invalidated(self.fetch_number) {
+            return Verdict::Refetch;
+        }
+        let mut verdict = Verdict::Serve;
+        for mark in &self.marks {
+            if self.began < mark.hard_before() {
+                return Verdict::Refetch;
+            }
+            if self.began < mark.soft_before() {
+                verdict = Verdict::Revalidate(Doubt::SoftPurged);
+            }
+        }
+        verdict
+    }
+}
+
+impl Drop for Stamp {
+    fn drop(&mut self) {
+        self.gate.release(std::mem::take(&mut self.marks));
+    }
+}
