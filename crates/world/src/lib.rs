@@ -27,7 +27,16 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// Derives an independent seed, or a random number, from `seed` and `value`.
 #[inline]
 pub fn mix(seed: u64, value: u64) -> u64 {
-    fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..) ^ value).u64(..)
+    split_mix(split_mix(seed) ^ value)
+}
+
+/// SplitMix64. Unlike a generator's first output, it is uncorrelated across consecutive inputs.
+#[inline]
+fn split_mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
 }
 
 pub fn ms_to_ns(ms: f64) -> u64 {
