@@ -1,0 +1,28 @@
+use std::io;
+use std::path::PathBuf;
+
+use crate::segment::FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the log's disk failed: {0}")]
+    Disk(#[from] io::Error),
+    #[error("cannot use {} as the log's folder: {cause}", path.display())]
+    Folder { path: PathBuf, cause: io::Error },
+    #[error("another process is using the log in {}", .0.display())]
+    Locked(PathBuf),
+    #[error("{file} has log format {found}, and this release reads only format {FORMAT_VERSION}")]
+    UnknownFormat { file: String, found: u32 },
+    #[error("{0} is not a segment of this log: move it out of the log's folder")]
+    ForeignFile(String),
+    #[error("this log belongs to intake {found}, not to intake {expected}: give each intake its own folder")]
+    OtherIntake { found: u8, expected: u8 },
+    #[error("this log belongs to a network of {found} intakes, but {expected} are configured")]
+    OtherNetworkSize { found: usize, expected: usize },
+    #[error("bad log options: {0}")]
+    BadOptions(&'static str),
+    #[error("the log refused a batch: {0}")]
+    BadBatch(&'static str),
+    #[error("the log takes no more writes, because an earlier write or sync failed")]
+    Poisoned,
+}

@@ -1,0 +1,104 @@
+//! Where a segment's frames lie.
+//!
+//! There is no entry for each frame. One extent covers neighbouring frames of a chunk, with whatever
+//! lies between them, and a reader filters. Extents are short, so reading a slow stream does not mean
+//! reading all of the fast one around it.
+
+use std::ops::Range;
+
+use larkspur_protocol::{CHUNK_FRAMES, FrameRef, Position, Read, Span};
+
+const MAX_EXTENT_BYTES: u32 = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Extent {
+    pub start: u32,
+    pub end: u32,
+}
+
+impl From<Range<u64>> for Extent {
+    fn from(place: Range<u64>) -> Self {
+        Self { start: place.start as u32, end: place.end as u32 }
+    }
+}
+
+#[derive(Clone, Default)]
+struct StreamIndex {
+    /// By chunk, then by offset.
+    chunks: Vec<(u64, Extent)>,
+    /// Frames that open an epoch, which reach over any number of chunks.
+    openings: Vec<(Span, Extent)>,
+    highest: Position,
+}
+
+pub struct Index(Vec<StreamIndex>);
+
+fn chunk_of(position: Position) -> u64 {
+    position.previous().0 / CHUNK_FRAMES
+}
+
+impl Index {
+    pub fn new(intakes: usize) -> Self {
+        Self(vec![StreamIndex::default(); intakes])
+    }
+
+    /// Frames must be added in the order in which they lie.
+    pub fn add(&mut self, frame: &FrameRef<'_>, place: Extent) {
+        let stream = &mut self.0[usize::from(frame.stream)];
+        stream.highest = stream.highest.max(frame.position);
+        if frame.skipped > 0 {
+            return stream.openings.push((frame.span(), place));
+        }
+        let chunk = chunk_of(frame.position);
+        let after = match stream.chunks.last() {
+            Some(&(last, _)) if last > chunk => stream.chunks.partition_point(|&(other, _)| other <= chunk),
+            _ => stream.chunks.len(),
+        };
+        match stream.chunks[..after].last_mut() {
+            Some((last, extent)) if *last == chunk && place.end - extent.start <= MAX_EXTENT_BYTES => {
+                extent.end = place.end;
+            }
+            _ => stream.chunks.insert(after, (chunk, place)),
+        }
+    }
+
+    /// Disjoint extents, in order, that hold every frame which `read` asks for.
+    pub fn find(&self, read: Read) -> Vec<Extent> {
+        let Some(stream) = self.0.get(usize::from(read.stream)) else { return Vec::new() };
+        if read.span.is_empty() || stream.highest <= read.span.after {
+            return Vec::new();
+        }
+        let first = stream.chunks.partition_point(|&(chunk, _)| chunk < chunk_of(read.span.after.next()));
+        let plain =
+            stream.chunks[first..].iter().take_while(|(chunk, _)| *chunk <= chunk_of(read.span.through));
+        let openings = stream.openings.iter().filter(|(span, _)| span.intersection(read.span).is_some());
+        let mut extents: Vec<Extent> =
+            plain.map(|entry| entry.1).chain(openings.map(|entry| entry.1)).collect();
+        extents.sort_unstable();
+        extents.dedup_by(|next, kept| {
+            let overlaps = next.start < kept.end;
+            if overlaps {
+                kept.end = kept.end.max(next.end);
+            }
+            overlaps
+        });
+        extents
+    }
+
+    pub fn highest(&self, stream: usize) -> Position {
+        self.0[stream].highest
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        let bytes =
+            |stream: &StreamIndex| size_of_val(&stream.chunks[..]) + size_of_val(&stream.openings[..]);
+        self.0.iter().map(bytes).sum::<usize>() as u64
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        for stream in &mut self.0 {
+            stream.chunks.shrink_to_fit();
+            stream.openings.shrink_to_fit();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+use std::time::Duration;
+
+use larkspur_protocol::MAX_INTAKES;
+
+use crate::Error;
+
+const MIN_DISK_BYTES: u64 = 64 << 10;
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+
+/// Retention drops whole segments, so one segment is at most this share of either limit.
+const MIN_SEGMENTS: u32 = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The intake's place among the intakes.
+    pub index: u8,
+    pub intakes: usize,
+    /// Random, and unknown to publishers. It salts the checksums of new segments.
+    pub seed: u64,
+    /// Frames are kept for at least this much of the intake's running time, if the cap allows.
+    pub retention: Duration,
+    /// The cap. Past it the oldest frames are dropped, however young.
+    pub max_disk_bytes: u64,
+}
+
+impl Options {
+    pub const DEFAULT_RETENTION: Duration = Duration::from_secs(3600);
+    pub const DEFAULT_MAX_DISK_BYTES: u64 = 8 << 30;
+
+    pub fn new(index: u8, intakes: usize, seed: u64) -> Self {
+        let (retention, max_disk_bytes) = (Self::DEFAULT_RETENTION, Self::DEFAULT_MAX_DISK_BYTES);
+        Self { index, intakes, seed, retention, max_disk_bytes }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let problem = if self.intakes > MAX_INTAKES {
+            "there are too many intakes"
+        } else if usize::from(self.index) >= self.intakes {
+            "the intake's index is not below the number of intakes"
+        } else if self.max_disk_bytes < MIN_DISK_BYTES {
+            "the disk cap is under 64 KiB"
+        } else if self.retention < Duration::from_secs(1) {
+            "the retention is under a second"
+        } else {
+            return Ok(());
+        };
+        Err(Error::BadOptions(problem))
+    }
+
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        (self.max_disk_bytes / u64::from(MIN_SEGMENTS)).min(MAX_SEGMENT_BYTES)
+    }
+
+    pub(crate) fn segment_duration(&self) -> Duration {
+        self.retention / MIN_SEGMENTS
+    }
+}

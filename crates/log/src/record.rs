@@ -1,0 +1,110 @@
+//! The bytes of a segment: records of `[length: u16][checksum: u64][body]`, little-endian.
+//!
+//! The checksum is seeded with the segment's secret salt and the record's offset. So neither payload
+//! bytes nor a record in the wrong place pass for a record, and it is safe to hunt byte by byte for the
+//! next record after damage.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use larkspur_protocol::{Frame, FrameRef, Marks};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const HEADER_BYTES: usize = 10;
+
+/// Room for any frame that fits a datagram. A low limit keeps the hunt after damage quick.
+const MAX_BODY_BYTES: usize = 2048;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<'a> {
+    /// Begins a commit, and so proves that everything before it was synced.
+    Commit,
+    #[serde(borrow)]
+    Frame(FrameRef<'a>),
+    State(Box<State>),
+    /// Recovery has already reported the holes in this commit as a torn write.
+    Torn,
+}
+
+/// Everything but the frames. Each segment begins with one, so that it needs no older segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct State {
+    pub index: u8,
+    pub marks: Marks,
+    /// The log's own clock: how long processes have had it open, in all.
+    pub uptime: Duration,
+    /// The uptime when this segment began.
+    pub segment_began: Duration,
+    /// Where the previous segment's records end, which reveals a lost tail.
+    pub previous_segment_end: u64,
+}
+
+/// Records on their way to one place in a segment.
+pub struct Encoder {
+    salt: u64,
+    start: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl Encoder {
+    pub fn new(salt: u64, start: u64) -> Self {
+        Self { salt, start, bytes: Vec::new() }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    /// Returns where the record will lie. The caller has checked that it is not too long.
+    pub fn push(&mut self, record: &Record<'_>) -> Range<u64> {
+        let offset = self.end();
+        let mut buffer = [0; MAX_BODY_BYTES];
+        let body = postcard::to_slice(record, &mut buffer).expect("frames and marks fit a record");
+        self.bytes.extend_from_slice(&(body.len() as u16).to_le_bytes());
+        self.bytes.extend_from_slice(&checksum(self.salt, offset, body).to_le_bytes());
+        self.bytes.extend_from_slice(body);
+        offset..self.end()
+    }
+}
+
+/// The most that a frame's record can take.
+pub fn bytes_at_most(frame: &Frame) -> u64 {
+    const FIELD_BYTES: usize = 34;
+    (HEADER_BYTES + FIELD_BYTES + frame.payload.len()) as u64
+}
+
+fn checksum(salt: u64, offset: u64, body: &[u8]) -> u64 {
+    xxh3_64_with_seed(body, salt.wrapping_add(offset))
+}
+
+/// Each intact record in `bytes`, which were read at `start`, with its place. Damage shows as a gap.
+pub fn decode(salt: u64, start: u64, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, Record<'_>)> {
+    let mut cursor = 0;
+    std::iter::from_fn(move || {
+        while cursor < bytes.len() {
+            let offset = start + cursor as u64;
+            if let Some((length, record)) = decode_one(salt, offset, &bytes[cursor..]) {
+                cursor += length;
+                return Some((offset..offset + length as u64, record));
+            }
+            cursor += 1;
+        }
+        None
+    })
+}
+
+#[inline]
+fn decode_one(salt: u64, offset: u64, bytes: &[u8]) -> Option<(usize, Record<'_>)> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let length = usize::from(u16::from_le_bytes(*length));
+    if !(1..=MAX_BODY_BYTES).contains(&length) {
+        return None;
+    }
+    let (expected, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..length)?;
+    if checksum(salt, offset, body) != u64::from_le_bytes(*expected) {
+        return None;
+    }
+    Some((HEADER_BYTES + length, postcard::from_bytes(body).ok()?))
+}

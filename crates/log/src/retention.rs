@@ -1,0 +1,82 @@
+//! Which segments go, and what that does to `discarded`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use larkspur_protocol::{Frame, Positions, Read, Span, SpanSet};
+
+use crate::Options;
+use crate::reader::Shared;
+use crate::record::bytes_at_most;
+use crate::segment::Segment;
+
+/// A byte of index counts as this many against the disk cap, if that is more than its segment's size.
+/// So the index stays under this share of the cap, in whatever order frames arrive.
+const INDEX_WEIGHT: u64 = 128;
+
+/// How much of a segment may be copied forward when it goes.
+const CARRIED_SHARE: u64 = 16;
+
+/// The oldest segments, which are deleted once the commit in progress is synced.
+#[derive(Default)]
+pub struct Expiry {
+    pub segments: usize,
+    /// How many of them go because of the cap.
+    pub early: u64,
+}
+
+pub fn weight(segment: &Segment) -> u64 {
+    segment.file_bytes.max(segment.index.memory_bytes() * INDEX_WEIGHT)
+}
+
+pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) -> Expiry {
+    // The newest segment counts as full, so that it has room to grow.
+    let sealed = segments.range(..segments.len() - 1);
+    let mut total = sealed.clone().map(weight).sum::<u64>() + options.segment_bytes();
+    let mut expiry = Expiry::default();
+    for (segment, next) in sealed.zip(segments.range(1..)) {
+        if uptime.saturating_sub(next.began) < options.retention {
+            if total <= options.max_disk_bytes {
+                break;
+            }
+            expiry.early += 1;
+        }
+        total -= weight(segment);
+        expiry.segments += 1;
+    }
+    expiry
+}
+
+/// Raises `discarded` over the expiring segments, and returns the frames that must be written again.
+///
+/// Those lie above a gap, such as a dead intake leaves. Discarding them would claim the gap as held,
+/// and send every edge after frames that never existed. Only when they are too many does that happen.
+pub fn discard(
+    shared: &Shared,
+    expiry: &Expiry,
+    held: &[SpanSet],
+    discarded: &mut Positions,
+    options: &Options,
+) -> Vec<Frame> {
+    let mut carried = Vec::new();
+    for (stream, (held, discarded)) in held.iter().zip(discarded.iter_mut()).enumerate() {
+        let segments = shared.segments.read();
+        let expiring = || segments.range(..expiry.segments);
+        let highest = expiring().map(|segment| segment.index.highest(stream)).max().unwrap_or_default();
+        let read = Read { stream: stream as u8, span: Span { after: held.prefix(), through: highest } };
+        let places: Vec<_> = expiring().map(|segment| (segment.name, segment.index.find(read))).collect();
+        drop(segments);
+
+        let mut stranded = Vec::new();
+        let budget_bytes = options.segment_bytes() / CARRIED_SHARE;
+        let fits = places.iter().filter(|(_, extents)| !extents.is_empty()).all(|(name, extents)| {
+            shared.read_extents(*name, extents, read, &mut stranded);
+            stranded.iter().map(bytes_at_most).sum::<u64>() <= budget_bytes
+        });
+        if fits {
+            carried.append(&mut stranded);
+        }
+        *discarded = (*discarded).max(if fits { highest.min(held.prefix()) } else { highest });
+    }
+    carried
+}
