@@ -1,1 +1,28 @@
-//! What both daemons share: configuration, the protocol thread, TLS and the admin port.
+//! What the edge and intake daemons share: configuration, keys, publishers, the protocol thread,
+//! the HTTP accept loop and the admin port.
+
+mod admin;
+mod clock;
+mod config;
+mod driver;
+pub mod files;
+pub mod http;
+pub mod lab;
+mod logging;
+mod node;
+mod publishers;
+mod reload;
+mod secrets;
+pub mod tls;
+
+pub use admin::{Admin, Report, Status, is_up};
+pub use clock::{Clock, boot_time};
+pub use config::{Config, IntakeEntry, RoleSettings};
+pub use driver::{Machine, Outbox, Protocol, Traffic};
+pub use lab::{LabConfig, Trace};
+pub use logging::init_logging;
+pub use node::Node;
+pub use publishers::{LivePublishers, Publisher, Publishers, Site, TokenHash};
+pub use secrets::{Key, Secrets};
+pub use tls::TlsFiles;
+pub use tokio_util::sync::CancellationToken;

@@ -1,0 +1,81 @@
+use std::net::SocketAddr;
+
+use larkspur_protocol::Network;
+use serde::{Deserialize, Serialize};
+
+use super::socket::{Batch, Socket};
+use crate::boot_time;
+use crate::lab::Emulator;
+use crate::secrets::Keyring;
+
+/// A longer batch saves no more, and makes its first datagram wait.
+const SEND_BATCH: usize = 64;
+
+/// Totals since the process started. Bytes are of UDP payload.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub datagrams_received: u64,
+    pub bytes_received: u64,
+    pub datagrams_sent: u64,
+    pub bytes_sent: u64,
+    /// Forged, cut short, or sealed with other keys or another list of intakes.
+    pub datagrams_rejected: u64,
+    /// Dropped by the kernel because the receive buffer was full.
+    pub receive_drops: u64,
+    /// Refused by the kernel, as when there is no route.
+    pub send_failures: u64,
+    /// Turns of the protocol thread's loop.
+    pub protocol_wakeups: u64,
+}
+
+/// Seals messages and sends them, by the end of the loop's turn at the latest.
+pub struct Outbox {
+    pub(super) socket: Socket,
+    pub(super) keyring: Keyring,
+    pub(super) emulator: Option<Emulator>,
+    pub(super) traffic: Traffic,
+    batch: Batch,
+    sealed: Vec<u8>,
+}
+
+impl Outbox {
+    pub(super) fn new(socket: Socket, keyring: Keyring, emulator: Option<Emulator>) -> Self {
+        Self {
+            socket,
+            keyring,
+            emulator,
+            traffic: Traffic::default(),
+            batch: Batch::default(),
+            sealed: Vec::new(),
+        }
+    }
+
+    pub(super) fn flush(&mut self) {
+        if let Some(emulator) = &mut self.emulator {
+            emulator.release_outgoing(boot_time(), &mut self.batch);
+        }
+        self.traffic.send_failures += self.socket.send(&mut self.batch);
+    }
+}
+
+impl Network for Outbox {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        if to.is_empty() {
+            return;
+        }
+        self.sealed.clear();
+        self.keyring.sealing.seal(message, &mut self.sealed);
+        self.traffic.datagrams_sent += to.len() as u64;
+        self.traffic.bytes_sent += (to.len() * self.sealed.len()) as u64;
+        if let Some(emulator) = &mut self.emulator {
+            emulator.send(boot_time(), to, &self.sealed, &mut self.batch);
+        } else {
+            let start = self.batch.bytes.len();
+            self.batch.bytes.extend_from_slice(&self.sealed);
+            to.iter().for_each(|&peer| self.batch.push(peer, start..start + self.sealed.len()));
+        }
+        if self.batch.len() >= SEND_BATCH {
+            self.flush();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Reading and replacing the small files that configure a node.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tempfile::NamedTempFile;
+
+/// The mode of a file that only its owner may read.
+pub const PRIVATE: u32 = 0o600;
+pub const PUBLIC: u32 = 0o644;
+
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The folder that holds `path`.
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Writes a file so that a reader, or a restart after a power cut, sees all of it or none.
+/// A file that is already there passes on its mode and owner, so the daemon can still read it.
+pub fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
+    let write = || -> Result<()> {
+        // Follow a link, since renaming onto it would leave its target unchanged.
+        let path = &fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
+        let mut file = NamedTempFile::new_in(folder_of(path))?;
+        let old = fs::metadata(path).ok();
+        if let Some(old) = &old {
+            fchown(&file, Some(old.uid()), Some(old.gid()))?;
+        }
+        file.as_file().set_permissions(old.map_or(Permissions::from_mode(mode), |old| old.permissions()))?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(File::open(folder_of(path))?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Tells when a file has been edited, replaced or removed.
+pub(crate) struct Watch {
+    pub path: PathBuf,
+    seen: Option<[i64; 4]>,
+}
+
+impl Watch {
+    /// Make it before the first read, so that an edit in between is not missed.
+    pub fn new(path: &Path) -> Self {
+        let mut watch = Self { path: path.to_owned(), seen: None };
+        watch.changed();
+        watch
+    }
+
+    pub fn changed(&mut self) -> bool {
+        let stamp = fs::metadata(&self.path)
+            .ok()
+            .map(|file| [file.ino() as i64, file.size() as i64, file.ctime(), file.ctime_nsec()]);
+        std::mem::replace(&mut self.seen, stamp) != stamp
+    }
+}

@@ -1,0 +1,197 @@
+//! Starts everything that a daemon has apart from its role.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use larkspur_protocol::City;
+use prometheus_client::registry::Registry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::admin::{METRIC_PREFIX, Port};
+use crate::driver::{self, Socket, WANTED_BUFFER_BYTES, Wiring};
+use crate::files::Watch;
+use crate::lab::Emulator;
+use crate::reload::{Loaded, Reloader};
+use crate::{
+    Admin, Clock, Config, LivePublishers, Machine, Protocol, Publishers, RoleSettings, Secrets, Trace,
+    boot_time, http,
+};
+
+const TRACE_INTERVAL: Duration = Duration::from_millis(100);
+const READINESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A node whose files are read and whose UDP and admin ports are bound. A role takes what it needs
+/// from the public fields, builds its [`Machine`] and calls [`Node::run`].
+pub struct Node {
+    pub clock: Clock,
+    pub protocol: larkspur_protocol::Config,
+    pub fingerprint_key: [u8; 32],
+    pub publishers: LivePublishers,
+    /// Fires on SIGINT or SIGTERM.
+    pub shutdown: CancellationToken,
+    pub trace: Option<Trace>,
+    /// For the role's own metrics. Their names get the prefix `larkspur_`.
+    pub registry: Registry,
+    /// Taken by `run`.
+    idle: Option<(Wiring, Reloader, TcpListener)>,
+}
+
+impl Node {
+    /// Call it inside a Tokio runtime.
+    pub fn start<S: RoleSettings>(config: &Config<S>) -> Result<Self> {
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        let shutdown = on_signals()?;
+
+        let (secrets_file, publishers_file) = (Watch::new(&config.secrets), Watch::new(&config.publishers));
+        let secrets = Secrets::load(&config.secrets)?;
+        let publishers = LivePublishers::new(Publishers::load(&config.publishers)?);
+        let intake_cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.clone()).collect();
+
+        let lab = config.lab.as_ref();
+        let clock = lab.map_or_else(Clock::default, |_| Clock::adjustable());
+        let wiring = Wiring {
+            emulator: lab.map(|lab| Emulator::open(lab, config.address, clock.clone())).transpose()?,
+            socket: bind(config)?,
+            keyring: secrets.keyring(&intake_cities),
+        };
+        let reloader = Reloader {
+            publishers_file,
+            secrets_file,
+            publishers: publishers.clone(),
+            fingerprint_key: secrets.fingerprint_key,
+            intake_cities,
+            loaded: watch::Sender::new(Loaded { packet_keys: secrets.packet_keys_id(), ..Loaded::default() }),
+        };
+        let admin = http::listen(config.admin).context("for `admin`")?;
+        tracing::info!(
+            role = S::SECTION,
+            version = env!("CARGO_PKG_VERSION"),
+            city = config.city,
+            address = %config.address,
+            admin = %config.admin,
+            emulated_links = lab.is_some(),
+            "starting"
+        );
+        Ok(Self {
+            clock,
+            protocol: protocol_config(config),
+            fingerprint_key: secrets.fingerprint_key.0,
+            publishers,
+            shutdown,
+            trace: lab.and_then(|lab| lab.trace.as_deref()).map(Trace::open).transpose()?,
+            registry: Registry::with_prefix(METRIC_PREFIX),
+            idle: Some((wiring, reloader, admin)),
+        })
+    }
+
+    /// Starts the protocol thread and the admin port, which run until [`Protocol::stop`].
+    /// Metrics must be registered by now.
+    pub fn run<M: Machine>(&mut self, machine: M, admin: Admin) -> Result<Protocol<M>> {
+        self.run_with(Protocol::new(), machine, admin)
+    }
+
+    /// Like [`Node::run`], for a machine whose parts needed the handle first.
+    pub fn run_with<M: Machine>(
+        &mut self,
+        protocol: Protocol<M>,
+        machine: M,
+        admin: Admin,
+    ) -> Result<Protocol<M>> {
+        let (wiring, reloader, listener) = self.idle.take().context("this node is already running")?;
+        driver::spawn(
+            protocol.clone(),
+            machine,
+            self.clock.clone(),
+            wiring,
+            self.shutdown.clone(),
+            self.trace.clone(),
+        )?;
+        let port = Port {
+            protocol: protocol.clone(),
+            role: admin,
+            registry: std::mem::take(&mut self.registry),
+            city: self.protocol.city.name.clone(),
+            address: self.protocol.address,
+            intake_cities: reloader.intake_cities.clone(),
+            started: boot_time(),
+            publishers: self.publishers.clone(),
+            loaded: reloader.loaded.subscribe(),
+            shutdown: self.shutdown.clone(),
+        };
+        tokio::spawn(port.serve(listener));
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(reloader.run(protocol.clone())));
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(log_readiness(protocol.clone())));
+        if let Some(trace) = self.trace.clone() {
+            tokio::spawn(protocol.stopped().run_until_cancelled_owned(write_trace(trace)));
+        }
+        Ok(protocol)
+    }
+}
+
+fn bind<S>(config: &Config<S>) -> Result<Socket> {
+    let address = config.bind.unwrap_or(config.address);
+    let socket = Socket::bind(address).with_context(|| format!("cannot bind the UDP address {address}"))?;
+    let granted = socket.receive_buffer_bytes();
+    if granted < WANTED_BUFFER_BYTES {
+        tracing::warn!(
+            granted,
+            wanted = WANTED_BUFFER_BYTES,
+            "net.core.rmem_max limits the UDP receive buffer"
+        );
+    }
+    Ok(socket)
+}
+
+fn protocol_config<S>(config: &Config<S>) -> larkspur_protocol::Config {
+    larkspur_protocol::Config {
+        address: config.address,
+        city: City { name: config.city.clone(), location: config.location },
+        intakes: config.intakes.iter().map(|intake| intake.address).collect(),
+        seeds: config.seeds.clone(),
+        incarnation: u64::from_le_bytes(crate::secrets::random_bytes()),
+        tuning: config.protocol.clone(),
+    }
+}
+
+fn on_signals() -> Result<CancellationToken> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let shutdown = CancellationToken::new();
+    let token = shutdown.clone();
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        tracing::info!("shutting down");
+        token.cancel();
+    });
+    Ok(shutdown)
+}
+
+async fn log_readiness<M: Machine>(protocol: Protocol<M>) {
+    let mut logged = None;
+    loop {
+        tokio::time::sleep(READINESS_INTERVAL).await;
+        let Some(trouble) = protocol.call(|machine, now| machine.report(now).trouble()).await else {
+            continue;
+        };
+        if logged.replace(trouble) != Some(trouble) {
+            match trouble {
+                None => tracing::info!("ready"),
+                Some(reason) => tracing::warn!(reason, "not ready"),
+            }
+        }
+    }
+}
+
+async fn write_trace(trace: Trace) {
+    loop {
+        tokio::time::sleep(TRACE_INTERVAL).await;
+        trace.flush();
+    }
+}

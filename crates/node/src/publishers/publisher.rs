@@ -1,0 +1,113 @@
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, ensure};
+use aws_lc_rs::digest;
+use ipnet::IpNet;
+use serde::{Deserialize, Deserializer, Serialize};
+use url::{Host, Url};
+
+use crate::Key;
+
+const MAX_ID_BYTES: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Publisher {
+    pub id: String,
+    /// In lower case and punycode, with no port.
+    pub hosts: Vec<String>,
+    /// A scheme, a host and perhaps a port.
+    pub origin: Arc<Url>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<TokenHash>,
+    /// The sustained rate, if not the intake's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub purges_per_s: Option<u32>,
+    /// Source addresses that may send `PURGE` with no token.
+    #[serde(default, deserialize_with = "networks", skip_serializing_if = "Vec::is_empty")]
+    pub purge_from: Vec<IpNet>,
+}
+
+/// The SHA-256 of a token. Tokens are 256 random bits, so a slow hash would add nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenHash(#[serde(with = "hex")] [u8; 32]);
+
+impl TokenHash {
+    pub fn of(token: &[u8]) -> Self {
+        Self(digest::digest(&digest::SHA256, token).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    }
+
+    /// A short public name, by which an operator lists and revokes the token.
+    pub fn id(&self) -> String {
+        hex::encode(&self.0[..6])
+    }
+}
+
+impl Publisher {
+    pub fn new(id: impl Into<String>, hosts: Vec<String>, origin: Url) -> Self {
+        Self {
+            id: id.into(),
+            hosts,
+            origin: Arc::new(origin),
+            tokens: Vec::new(),
+            purges_per_s: None,
+            purge_from: Vec::new(),
+        }
+    }
+
+    /// Makes a token and keeps its hash. The token itself cannot be had again.
+    pub fn issue_token(&mut self) -> String {
+        let token = format!("lk_{}", hex::encode(Key::generate().0));
+        self.tokens.push(TokenHash::of(token.as_bytes()));
+        token
+    }
+
+    /// Reads `192.0.2.0/24`, or a single address.
+    pub fn parse_network(text: &str) -> Result<IpNet> {
+        text.parse()
+            .or_else(|_| text.parse::<IpAddr>().map(IpNet::from))
+            .map_err(|_| anyhow!("{text:?} is neither an IP address nor a network such as 192.0.2.0/24"))
+    }
+
+    /// Checks every field, and spells the hosts as lookups will.
+    pub(super) fn normalise(&mut self) -> Result<()> {
+        let Self { id, origin, .. } = &*self;
+        ensure!(
+            (1..=MAX_ID_BYTES).contains(&id.len())
+                && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)),
+            "the id {id:?} must be 1 to {MAX_ID_BYTES} letters, digits, '-', '_' or '.'"
+        );
+        // The origin is not quoted, since it may hold a password.
+        ensure!(
+            matches!(origin.scheme(), "http" | "https")
+                && (origin.username(), origin.password()) == ("", None)
+                && (origin.path(), origin.query(), origin.fragment()) == ("/", None, None),
+            "the origin of {id} must be like https://origin.example:8443, with no path, query or user"
+        );
+        ensure!(self.purges_per_s != Some(0), "`purges_per_s` of {id} must be above zero");
+        ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
+        for host in &mut self.hosts {
+            *host = normal_host(host)?;
+        }
+        self.hosts.shrink_to_fit();
+        self.tokens.shrink_to_fit();
+        Ok(())
+    }
+}
+
+fn normal_host(text: &str) -> Result<String> {
+    let name = text.trim();
+    Host::parse(name.strip_suffix('.').unwrap_or(name))
+        .ok()
+        .map(|host| host.to_string())
+        .filter(|host| host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.[]:".contains(&byte)))
+        .ok_or_else(|| {
+            anyhow!("{text:?} is not a host name: give one name, with no scheme, port, path or wildcard")
+        })
+}
+
+fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
+    let texts = Vec::<String>::deserialize(deserializer)?;
+    texts.iter().map(|text| Publisher::parse_network(text).map_err(serde::de::Error::custom)).collect()
+}
