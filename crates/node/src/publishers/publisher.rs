@@ -4,8 +4,9 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, ensure};
 use aws_lc_rs::digest;
 use ipnet::IpNet;
+use larkspur_purge::Host;
 use serde::{Deserialize, Deserializer, Serialize};
-use url::{Host, Url};
+use url::Url;
 
 use crate::Key;
 
@@ -88,23 +89,14 @@ impl Publisher {
         ensure!(self.purges_per_s != Some(0), "`purges_per_s` of {id} must be above zero");
         ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
         for host in &mut self.hosts {
-            *host = normal_host(host)?;
+            let parsed =
+                Host::parse(&*host).map_err(|error| anyhow!("{host:?} is not a host name: {error}"))?;
+            *host = parsed.as_str().to_owned();
         }
         self.hosts.shrink_to_fit();
         self.tokens.shrink_to_fit();
         Ok(())
     }
-}
-
-fn normal_host(text: &str) -> Result<String> {
-    let name = text.trim();
-    Host::parse(name.strip_suffix('.').unwrap_or(name))
-        .ok()
-        .map(|host| host.to_string())
-        .filter(|host| host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.[]:".contains(&byte)))
-        .ok_or_else(|| {
-            anyhow!("{text:?} is not a host name: give one name, with no scheme, port, path or wildcard")
-        })
 }
 
 fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
