@@ -1,0 +1,121 @@
+//! The log on real files.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use common::*;
+use larkspur_log::{Damage, Error, Folder, Log, Options};
+use larkspur_protocol::{Batch, ClockReading, Fence, Frame, Marks, Position, Read, Stored};
+
+fn open_folder(path: impl AsRef<Path>, options: Options) -> Result<(Log, Stored), Error> {
+    Log::open(Folder::lock(path)?, options, at(0))
+}
+
+fn refusal(path: impl AsRef<Path>, options: Options) -> String {
+    open_folder(path, options).err().expect("it was opened").to_string()
+}
+
+#[test]
+fn a_second_opening_is_refused_until_the_first_is_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("not/yet/there");
+    let (mut log, stored) = open_folder(&path, options()).unwrap();
+    assert_eq!(stored, Stored::empty(INTAKES));
+    log.commit(at(0), &batch(0, 1..=3)).unwrap();
+    assert!(refusal(&path, options()).contains("another process"));
+    drop(log);
+    assert_eq!(open_folder(&path, options()).unwrap().1.held[0].prefix().0, 3);
+}
+
+#[test]
+fn the_wrong_folder_is_refused_and_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("notes.txt"), "other files are ignored").unwrap();
+    open_folder(&folder, options()).unwrap().0.commit(at(0), &batch(2, 1..=3)).unwrap();
+
+    assert!(refusal(&folder, Options { index: 2, ..options() }).contains("intake 1, not to intake 2"));
+    assert!(refusal(&folder, Options { intakes: 2, ..options() }).contains("of 3 intakes, but 2"));
+    assert!(refusal(&folder, Options { index: 3, ..options() }).contains("index"));
+    assert!(refusal(folder.path().join("notes.txt/log"), options()).contains("notes.txt"));
+    for (name, cause) in [
+        ("v2-anything.segment", "log format 2"),
+        ("copy of v1.segment", "not a segment"),
+        ("v1-0000000001-0000000000000000.segment", "not a segment"),
+    ] {
+        fs::write(folder.path().join(name), "").unwrap();
+        assert!(refusal(&folder, options()).contains(cause), "{name}");
+        fs::remove_file(folder.path().join(name)).unwrap();
+    }
+    assert_eq!(open_folder(&folder, options()).unwrap().1.held[2].prefix().0, 3);
+}
+
+#[test]
+fn a_bad_batch_is_refused_whole_and_does_no_harm() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut log, _) = open_folder(&folder, options()).unwrap();
+    for (bad_frame, marks) in [
+        (frame(3, 1), None),
+        (Frame { payload: [0; 4000].into(), ..frame(0, 1) }, None),
+        (frame(0, 1), Some(Marks::empty(4))),
+    ] {
+        let batch = Batch { frames: vec![frame(0, 2), bad_frame], marks };
+        assert!(matches!(log.commit(at(0), &batch), Err(Error::BadBatch(_))));
+    }
+    log.commit(at(0), &batch(0, [3])).unwrap();
+    assert_eq!(read(&log, 0, span(0, 256)), [3]);
+}
+
+#[test]
+fn a_reader_keeps_up_while_segments_are_added_and_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut log, _) = open_folder(&folder, small()).unwrap();
+    let (reader, synced) = (log.reader(), AtomicU64::new(0));
+    let mut discarded = 0;
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while synced.load(Ordering::SeqCst) < 2000 {
+                let through = synced.load(Ordering::SeqCst);
+                for found in reader.read(Read { stream: 0, span: span(0, through) }) {
+                    assert_eq!(found, frame(0, found.position.0));
+                }
+            }
+        });
+        for through in (20..=2000).step_by(20) {
+            discarded = log.commit(at(0), &batch(0, through - 19..=through)).unwrap()[0].0;
+            synced.store(through, Ordering::SeqCst);
+        }
+    });
+    assert!(discarded > 0);
+    assert_eq!(read(&log, 0, span(0, 2000)), Vec::from_iter(discarded + 1..=2000));
+    assert_eq!(reader.stats().damaged_reads, 0);
+}
+
+/// The files were written by release 0.1.0. Never regenerate them: users have logs like this.
+#[test]
+fn format_1_still_opens() {
+    let folder = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1")).unwrap() {
+        let entry = entry.unwrap();
+        fs::copy(entry.path(), folder.path().join(entry.file_name())).unwrap();
+    }
+    let (mut log, stored) = open_folder(&folder, options()).unwrap();
+    assert_eq!(log.damage(), Damage::default());
+
+    let mut marks = Marks::empty(INTAKES);
+    marks.fences[0] = Fence { epoch: 2, claimant: Some(77) };
+    marks.clocks[0] = ClockReading { epoch: 2, micros: 123_456 };
+    marks.discarded[2] = Position(40);
+    assert_eq!(stored.marks, marks);
+
+    let (first, opening) = (Position(1), Position::new(2, 0));
+    let frames = [
+        Frame { stream: 0, position: first, skipped: 0, stamp_us: 5, payload: (*b"one two ").into() },
+        Frame { stream: 0, position: opening, skipped: opening.0 - 2, stamp_us: 900, payload: [].into() },
+    ];
+    assert_eq!(log.reader().read(Read { stream: 0, span: span(0, 256) }), frames);
+    assert_eq!(Vec::from_iter(stored.held.iter().map(|held| held.highest().0)), [opening.0, 9, 40]);
+    log.commit(at(0), &batch(1, [1])).unwrap();
+}

@@ -1,0 +1,69 @@
+mod common;
+
+use common::*;
+use larkspur_log::{MemoryDisk, Options};
+use larkspur_protocol::{Batch, Frame, Position, Read};
+use proptest::prelude::*;
+
+fn any_frame() -> impl Strategy<Value = Frame> {
+    (0..INTAKES as u8, 1..1500u64, prop::option::weighted(0.02, 1..900u64)).prop_map(
+        |(stream, position, skipped)| Frame { skipped: skipped.unwrap_or(0), ..frame(stream, position) },
+    )
+}
+
+proptest! {
+    #[test]
+    fn a_read_returns_exactly_the_frames_that_overlap_it(
+        batches in prop::collection::vec(prop::collection::vec(any_frame(), 0..150), 1..30),
+        reads in prop::collection::vec((0..INTAKES as u8, 0..1500u64, 0..=256u64), 10),
+    ) {
+        let (disk, options) = (MemoryDisk::default(), Options { max_disk_bytes: 1 << 20, ..options() });
+        let (mut log, _) = open(&disk, options);
+        for frames in &batches {
+            log.commit(at(0), &Batch { frames: frames.clone(), marks: None }).unwrap();
+        }
+        let readers = [log.reader(), open(&disk, options).0.reader()];
+        for (stream, after, length) in reads {
+            let read = Read { stream, span: span(after, after + length) };
+            let overlaps = |frame: &&Frame| frame.stream == stream && frame.span().intersection(read.span).is_some();
+            let expected: Vec<Frame> = batches.iter().flatten().filter(overlaps).cloned().collect();
+            for reader in &readers {
+                prop_assert_eq!(&reader.read(read), &expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_opening_frame_answers_for_every_chunk_that_it_covers() {
+    let (mut log, _) = open(&MemoryDisk::default(), options());
+    let position = Position::new(2, 0);
+    let opening = Frame { position, skipped: position.0 - 11, payload: [].into(), ..frame(0, 1) };
+    log.commit(at(0), &Batch { frames: vec![frame(0, 10), opening], marks: None }).unwrap();
+    assert_eq!(read(&log, 0, span(0, 10)), [10]);
+    assert_eq!(read(&log, 0, span(0, 256)), [10, position.0]);
+    assert_eq!(read(&log, 0, span(1 << 30, (1 << 30) + 256)), [position.0]);
+    assert_eq!(read(&log, 200, span(0, 256)), [0; 0]);
+}
+
+#[test]
+fn the_index_is_far_smaller_than_an_entry_for_each_frame() {
+    let (mut log, _) = open(&MemoryDisk::default(), options());
+    for commit in 0..1000 {
+        let mut batch = batch(0, commit * 100 + 1..=commit * 100 + 100);
+        batch.frames.push(frame(1, commit + 1));
+        log.commit(at(0), &batch).unwrap();
+    }
+    let stats = log.reader().stats();
+    assert!(stats.index_bytes * 500 < stats.disk_bytes, "{stats:?}");
+}
+
+#[test]
+fn the_index_is_bounded_even_if_each_frame_is_in_a_chunk_of_its_own() {
+    let options = Options { max_disk_bytes: 1 << 20, ..options() };
+    let (mut log, _) = open(&MemoryDisk::default(), options);
+    for commit in 0..500 {
+        log.commit(at(0), &batch(0, (1..=10).map(|index| (commit * 10 + index) * 256))).unwrap();
+        assert!(log.reader().stats().index_bytes <= options.max_disk_bytes / 100);
+    }
+}

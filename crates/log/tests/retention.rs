@@ -1,0 +1,82 @@
+mod common;
+
+use common::*;
+use larkspur_log::{Log, MemoryDisk};
+use larkspur_protocol::{Batch, Position};
+
+#[test]
+fn frames_stay_for_the_retention_and_go_soon_after_and_the_marks_outlive_them() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, small());
+    log.commit(at(0), &only_marks(7)).unwrap();
+    for second in 1..300 {
+        let discarded = log.commit(at(second), &batch(0, [second])).unwrap()[0].0;
+        assert!((second.saturating_sub(91)..=second.saturating_sub(80)).contains(&discarded));
+        assert_eq!(read(&log, 0, span(0, 512)), Vec::from_iter(discarded + 1..=second));
+    }
+    assert_eq!(log.reader().stats().segments_dropped_early, 0);
+    let (_, stored) = open(&disk, small());
+    assert_eq!((stored.marks.fences[0].epoch, stored.held[0].prefix().0), (7, 299));
+}
+
+#[test]
+fn age_adds_up_over_restarts_whatever_each_clock_starts_from() {
+    let disk = MemoryDisk::default();
+    let mut discarded = Vec::new();
+    for (life, boot) in [5_000_000, 0, 90_000, 3].into_iter().enumerate() {
+        let (mut log, _) = Log::open(disk.clone(), small(), at(boot)).unwrap();
+        log.commit(at(boot), &batch(0, [life as u64 + 1])).unwrap();
+        discarded.push(log.commit(at(boot + 30), &only_marks(1)).unwrap()[0].0);
+    }
+    assert_eq!(discarded, [0, 0, 0, 1]);
+}
+
+#[test]
+fn the_cap_holds_to_within_one_commit() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, small());
+    for commit in 0..500 {
+        let highest = commit * 10 + 10;
+        let discarded = log.commit(at(0), &batch(0, highest - 9..=highest)).unwrap()[0].0;
+        assert!(disk.used_bytes() <= small().max_disk_bytes + 2000);
+        assert!(discarded == 0 || disk.used_bytes() > small().max_disk_bytes / 2);
+        assert_eq!(read(&log, 0, span(0, highest)), Vec::from_iter(discarded + 1..=highest));
+    }
+    assert_eq!(log.reader().stats().disk_bytes, disk.used_bytes());
+    assert!(log.reader().stats().segments_dropped_early > 0);
+}
+
+#[test]
+fn a_dead_intakes_last_gap_is_never_claimed_as_held() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, small());
+    log.commit(at(0), &batch(0, [1, 2, 4])).unwrap();
+    for second in 1..400 {
+        log.commit(at(second), &only_marks(1)).unwrap();
+    }
+    let (log, stored) = open(&disk, small());
+    assert_eq!((stored.marks.discarded[0].0, stored.held[0].prefix().0), (2, 2));
+    assert_eq!(read(&log, 0, span(0, 256)), [4]);
+}
+
+#[test]
+fn a_gap_cannot_hold_the_log_over_its_cap() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, small());
+    for position in 2..3000 {
+        log.commit(at(0), &batch(0, [position])).unwrap();
+        assert!(disk.used_bytes() <= small().max_disk_bytes + 2000);
+    }
+    assert_eq!(open(&disk, small()).1.held[0].prefix().0, 2999);
+}
+
+#[test]
+fn marks_can_raise_discarded_but_never_lower_it() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, options());
+    let mut raised = marks(1);
+    raised.discarded[2] = Position(90);
+    log.commit(at(0), &Batch { frames: Vec::new(), marks: Some(raised) }).unwrap();
+    assert_eq!(log.commit(at(0), &only_marks(2)).unwrap()[2], Position(90));
+    assert_eq!(open(&disk, options()).1.held[2].prefix(), Position(90));
+}
