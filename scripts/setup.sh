@@ -1,0 +1,49 @@
+# Sourced by the other scripts, from the repository's root. Each function installs only what is missing.
+# shellcheck shell=bash
+
+# Installs Debian packages.
+need_packages() {
+  local package missing=() as_root=()
+  if ! command -v dpkg-query >/dev/null; then
+    echo "This is not Debian, so these must be installed already: $*" >&2
+    return
+  fi
+  for package in "$@"; do
+    [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+  done
+  ((${#missing[@]})) || return 0
+  ((EUID == 0)) || as_root=(sudo)
+  echo "Installing ${missing[*]}" >&2
+  "${as_root[@]}" apt-get update -qq
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}" >/dev/null
+}
+
+# Provides a C compiler, and a Rust as new as Cargo.toml asks for.
+need_rust() {
+  local wanted found
+  command -v cc >/dev/null || need_packages build-essential
+  wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+  PATH=${CARGO_HOME:-$HOME/.cargo}/bin:$PATH
+  found=$(rustc --version 2>/dev/null | cut -d' ' -f2) || true
+  printf '%s\n' "$wanted" "${found:-0}" | sort --version-sort --check=quiet && return
+  if ! command -v rustup >/dev/null; then
+    need_packages ca-certificates curl
+    curl --proto '=https' --fail --silent --show-error https://sh.rustup.rs |
+      sh -s -- -y --no-modify-path --default-toolchain none
+  fi
+  rustup toolchain install "$wanted" --profile minimal --component clippy,rustfmt
+  export RUSTUP_TOOLCHAIN=$wanted
+}
+
+# Puts the Python tools on the PATH, in an environment under target/.
+need_python_tools() {
+  local environment=$PWD/target/python
+  python3 -c 'import ensurepip' 2>/dev/null || need_packages python3-venv
+  if ! cmp --silent scripts/requirements.txt "$environment/requirements.txt"; then
+    python3 -m venv --clear "$environment"
+    "$environment/bin/pip" install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
+    cp scripts/requirements.txt "$environment"
+  fi
+  PATH=$environment/bin:$PATH
+}
