@@ -8,6 +8,7 @@ mod fault;
 mod floor;
 mod link;
 mod load;
+mod placement;
 mod scale;
 mod select;
 mod world;
@@ -15,6 +16,7 @@ mod world;
 pub use fault::{Fault, FaultKind, LinkFault, NodeFault, ROLLBACK_MS, Victims};
 pub use floor::{Floor, PROMISE_MS, Percentiles};
 pub use link::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
+pub use placement::{CityFloor, IntakePlace, Placement};
 pub use world::{City, Continent, Node, Role, World};
 
 /// What is wrong with a world or a fault, in words for whoever wrote it.
