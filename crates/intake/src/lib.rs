@@ -1,8 +1,26 @@
 //! The intake daemon: it takes purges over HTTP, saves them on a majority and gives receipts.
+//!
+//! A request passes through `http` (connections), `api` (one translation for each API), `service` (the one
+//! path that they share, with `admission` and `order`) and `machine` (the protocol thread, which drives `disk`).
 
+mod admission;
+mod api;
+pub mod client;
+mod daemon;
+mod disk;
+mod failure;
+mod http;
 mod id;
+mod machine;
+mod metrics;
+mod order;
+mod service;
+mod settings;
+mod waiters;
 
-pub use id::{IdKey, parse_id};
+pub use daemon::{Daemon, run};
+pub use id::parse_id;
+pub use settings::{Limits, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.
 pub const ARRIVAL_HEADER: &str = "larkspur-arrival-ns";

@@ -1,0 +1,86 @@
+//! Keeps one publisher from taking another's turn, memory or connections.
+
+mod pool;
+mod rates;
+
+use std::time::Duration;
+
+use larkspur_node::{Clock, Publisher};
+use parking_lot::Mutex;
+
+pub use self::pool::Lease;
+use self::pool::Pool;
+use self::rates::{Rates, Verdict};
+use crate::Limits;
+use crate::failure::Failure;
+
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+
+/// A client that retries the moment it is refused would otherwise spin, on our processor.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Admission {
+    clock: Clock,
+    default_purges_per_s: u32,
+    rates: Mutex<Rates>,
+    /// Connections that are only being held: slowed, or waiting for a receipt.
+    parked: Pool,
+    body_bytes: Pool,
+}
+
+impl Admission {
+    pub fn new(limits: &Limits, clock: Clock) -> Self {
+        let longest_delay = Duration::from_millis(limits.longest_delay_ms.into());
+        Self {
+            clock,
+            default_purges_per_s: limits.publisher_purges_per_s,
+            rates: Mutex::new(Rates::new(limits.total_purges_per_s, longest_delay)),
+            parked: Pool::new(limits.connections / 2),
+            body_bytes: Pool::new(limits.body_memory_mib << 20),
+        }
+    }
+
+    /// Refuses a flood before any work is spent on it. A request that will be slowed gets a place to wait.
+    pub async fn screen<'a>(&'a self, publisher: &'a Publisher) -> Result<Option<Lease<'a>>, Failure> {
+        let verdict = self.verdict(publisher, 0);
+        if verdict.delay.is_zero() {
+            return Ok(None);
+        }
+        let Some(place) = self.park(publisher) else { return Err(verdict.into()) };
+        if verdict.admitted {
+            return Ok(Some(place));
+        }
+        tokio::time::sleep(REFUSAL_PAUSE).await;
+        Err(verdict.into())
+    }
+
+    /// How long the request must be held back.
+    pub fn charge(&self, publisher: &Publisher, purges: usize) -> Result<Duration, Failure> {
+        let verdict = self.verdict(publisher, purges);
+        if verdict.admitted { Ok(verdict.delay) } else { Err(verdict.into()) }
+    }
+
+    pub fn park<'a>(&'a self, publisher: &'a Publisher) -> Option<Lease<'a>> {
+        self.parked.lease(&publisher.id, 1)
+    }
+
+    pub fn reserve_body<'a>(&'a self, publisher: &'a Publisher, bytes: usize) -> Result<Lease<'a>, Failure> {
+        self.body_bytes.lease(&publisher.id, bytes).ok_or(Failure::TooManyUploads)
+    }
+
+    pub fn fair_share_per_s(&self) -> u32 {
+        self.rates.lock().fair_share_per_s()
+    }
+
+    fn verdict(&self, publisher: &Publisher, purges: usize) -> Verdict {
+        let (now, limit_per_s) =
+            (self.clock.now(), publisher.purges_per_s.unwrap_or(self.default_purges_per_s));
+        self.rates.lock().charge(now, &publisher.id, limit_per_s, purges)
+    }
+}
+
+impl From<Verdict> for Failure {
+    fn from(verdict: Verdict) -> Self {
+        Self::OverRate { retry_after: verdict.delay, purges_per_s: verdict.purges_per_s }
+    }
+}

@@ -1,0 +1,184 @@
+//! Paces each publisher at its own limit, or at its max-min fair share when the intake is oversubscribed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+use rustc_hash::FxHashMap;
+
+/// How far ahead of its rate a publisher may run before it is slowed.
+const BURST: Duration = Duration::from_secs(1);
+/// How often the fair share follows demand.
+const WINDOW: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// A request that is not admitted is not charged.
+    pub admitted: bool,
+    /// How long to hold it back. A request sent this much later, with none in between, would pass at once.
+    pub delay: Duration,
+    pub purges_per_s: u32,
+}
+
+#[derive(Default)]
+struct Account {
+    /// When everything charged so far would have been sent, at the publisher's rate.
+    paid_until: Time,
+    purges_in_window: u64,
+    limit_per_s: u32,
+    slowed_in_window: bool,
+}
+
+/// Holds an account only for publishers that have sent lately.
+pub struct Rates {
+    capacity_per_s: u32,
+    longest_delay: Duration,
+    fair_share_per_s: u32,
+    window_began: Time,
+    purges_in_window: u64,
+    accounts: FxHashMap<Arc<str>, Account>,
+}
+
+impl Rates {
+    pub fn new(capacity_per_s: u32, longest_delay: Duration) -> Self {
+        Self {
+            capacity_per_s,
+            longest_delay,
+            fair_share_per_s: capacity_per_s,
+            window_began: Time::ZERO,
+            purges_in_window: 0,
+            accounts: FxHashMap::default(),
+        }
+    }
+
+    pub fn fair_share_per_s(&self) -> u32 {
+        self.fair_share_per_s
+    }
+
+    /// Whether a request is admitted depends only on earlier ones. So a batch of any size can pass, and
+    /// charging nothing asks for the verdict before a body has been read.
+    pub fn charge(&mut self, now: Time, publisher: &str, limit_per_s: u32, purges: usize) -> Verdict {
+        // A crowd that starts all at once must not get a whole window at full rate.
+        if now - self.window_began >= WINDOW || self.purges_in_window > u64::from(self.capacity_per_s) / 4 {
+            self.reshare(now);
+        }
+        let account = match self.accounts.get_mut(publisher) {
+            Some(account) => account,
+            None => self.accounts.entry(publisher.into()).or_default(),
+        };
+        account.limit_per_s = limit_per_s;
+        let purges_per_s = limit_per_s.min(self.fair_share_per_s).max(1);
+        let delay = account.paid_until - (now + BURST);
+        account.slowed_in_window |= !delay.is_zero();
+        if delay > self.longest_delay {
+            return Verdict { admitted: false, delay, purges_per_s };
+        }
+        let cost = Duration::from_nanos(purges as u64 * 1_000_000_000 / u64::from(purges_per_s));
+        account.paid_until = account.paid_until.max(now) + cost;
+        account.purges_in_window += purges as u64;
+        self.purges_in_window += purges as u64;
+        Verdict { admitted: true, delay, purges_per_s }
+    }
+
+    fn reshare(&mut self, now: Time) {
+        let elapsed_s = (now - self.window_began).max(Duration::from_millis(1)).as_secs_f64();
+        let mut demands = Vec::new();
+        self.accounts.retain(|_, account| {
+            // What a slowed publisher sent shows only what it was allowed, not what it wants.
+            let held_back = account.slowed_in_window || account.paid_until > now + BURST;
+            let sent_per_s = (account.purges_in_window as f64 / elapsed_s) as u32;
+            demands.push(if held_back { account.limit_per_s } else { sent_per_s.min(account.limit_per_s) });
+            (account.purges_in_window, account.slowed_in_window) = (0, false);
+            account.paid_until > now
+        });
+        self.fair_share_per_s = water_level(self.capacity_per_s, &mut demands);
+        (self.window_began, self.purges_in_window) = (now, 0);
+    }
+}
+
+/// The highest cap on each demand under which they all fit the capacity.
+fn water_level(capacity: u32, demands: &mut [u32]) -> u32 {
+    demands.sort_unstable();
+    let mut left = capacity;
+    for (served, &demand) in demands.iter().enumerate() {
+        let even_share = left / (demands.len() - served) as u32;
+        if demand > even_share {
+            return even_share;
+        }
+        left -= demand;
+    }
+    capacity
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time::from_nanos(1_000_000_000_000);
+
+    fn rates() -> Rates {
+        Rates::new(200_000, Duration::from_secs(1))
+    }
+
+    fn at_ms(ms: u64) -> Time {
+        START + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn a_five_minute_incident_at_40_000_a_second_is_never_slowed() {
+        let mut rates = rates();
+        for ms in 0..300_000 {
+            assert_eq!(rates.charge(at_ms(ms), "site", 50_000, 40).delay, Duration::ZERO, "at {ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_flood_is_slowed_then_refused_and_the_retry_time_is_exact() {
+        let mut rates = rates();
+        let mut charge = |ms, purges| {
+            let verdict = rates.charge(at_ms(ms), "flood", 1_000, purges);
+            (verdict.admitted, verdict.delay.as_millis())
+        };
+        assert_eq!(charge(0, 1_500), (true, 0));
+        assert_eq!(charge(0, 5_000), (true, 500));
+        assert_eq!(charge(0, 1), (false, 5_500));
+        assert_eq!(charge(5_499, 0), (true, 1));
+        assert_eq!(charge(5_500, 10_000), (true, 0));
+    }
+
+    #[test]
+    fn many_floods_share_what_12_000_modest_publishers_leave() {
+        let mut rates = rates();
+        let mut admitted_late = [0_u32; 20];
+        for ms in 0..20_000 {
+            for modest in ms * 12..(ms + 1) * 12 {
+                let name = format!("modest-{}", modest % 12_000);
+                assert_eq!(rates.charge(at_ms(ms), &name, 50_000, 1).delay, Duration::ZERO);
+            }
+            assert_eq!(rates.charge(at_ms(ms), "busy", 50_000, 5).delay, Duration::ZERO);
+            for (flood, admitted) in admitted_late.iter_mut().enumerate() {
+                // The hardest flood tries twenty times as much as the mildest.
+                let purges = 50 * (flood + 1);
+                let verdict = rates.charge(at_ms(ms), &format!("flood-{flood}"), 50_000, purges);
+                if ms >= 10_000 && verdict.admitted {
+                    *admitted += purges as u32;
+                }
+            }
+        }
+        let fair_per_s = (200_000 - 12_000 - 5_000) / 20;
+        for admitted in admitted_late {
+            assert!((admitted / 10).abs_diff(fair_per_s) < fair_per_s / 20, "{admitted_late:?}");
+        }
+    }
+
+    #[test]
+    fn quiet_publishers_are_forgotten_and_the_share_recovers() {
+        let mut rates = rates();
+        for publisher in 0..1_000 {
+            rates.charge(START, &publisher.to_string(), 50_000, 1_000);
+        }
+        assert!(rates.fair_share_per_s() < 50_000);
+        rates.charge(at_ms(60_000), "last", 50_000, 1);
+        assert_eq!((rates.accounts.len(), rates.fair_share_per_s()), (1, 200_000));
+    }
+}

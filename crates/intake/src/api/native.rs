@@ -1,0 +1,131 @@
+//! Larkspur's own API, as `openapi.json` describes it.
+
+use std::time::Duration;
+
+use http::StatusCode;
+use larkspur_protocol::{MAX_REQUEST_PURGES, Receipt};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::json::{List, Text, parse_object};
+use super::{BEARER_HEADER, Reply, bearer_token, json_reply, require_method, split_once};
+use crate::failure::{Failure, quote};
+use crate::http::{Body, Head};
+use crate::order::{Kind, Order};
+use crate::service::Service;
+
+/// Long enough for a cut-off server to be barred, which takes ten seconds.
+const DEFAULT_WAIT: Duration = Duration::from_secs(20);
+pub const MAX_WAIT_S: u64 = 60;
+
+const OPENAPI: &str = include_str!("../../openapi.json");
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct Request<'a> {
+    urls: List<Text<'a>>,
+    tags: List<Text<'a>>,
+    prefixes: List<Text<'a>>,
+    hosts: List<Text<'a>>,
+    all: Option<bool>,
+    soft: Option<bool>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub id: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Progress {
+    pub id: String,
+    pub done: bool,
+    pub servers: Servers,
+    pub lagging: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Servers {
+    pub applied: u32,
+    pub barred: u32,
+    pub pending: u32,
+}
+
+pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]) -> Result<Reply, Failure> {
+    let (path, query) = split_once(path, b'?');
+    if path == b"/v1/purges" {
+        require_method(head, "POST")?;
+        let publisher = service.authenticate(bearer_token(head), BEARER_HEADER)?;
+        let wait = parse_wait(query)?;
+        let (id, text) = service.purge(&publisher, body, translate).await?;
+        if wait.is_none() {
+            return Ok(json_reply(StatusCode::OK, &Saved { id: text }));
+        }
+        Ok(progress(text, Box::pin(service.receipt(&publisher, id, wait)).await, wait))
+    } else if let Some(text) = path.strip_prefix(b"/v1/purges/") {
+        require_method(head, "GET")?;
+        let publisher = service.authenticate(bearer_token(head), BEARER_HEADER)?;
+        let (text, wait) = (String::from_utf8_lossy(text), parse_wait(query)?);
+        let id = Box::pin(service.look_up(&publisher, &text)).await?;
+        Ok(progress(text.into(), Box::pin(service.receipt(&publisher, id, wait)).await, wait))
+    } else if path == b"/v1/openapi.json" {
+        require_method(head, "GET")?;
+        Ok(json_reply(StatusCode::OK, &()).map(|_| OPENAPI.into()))
+    } else {
+        Err(Failure::NotFound("no such path; POST purges to /v1/purges, and see /v1/openapi.json"))
+    }
+}
+
+pub fn word(failure: &Failure) -> serde_json::Value {
+    json!({"error": failure.to_string(), "code": failure.code()})
+}
+
+fn translate(body: &[u8]) -> Result<Order<'_>, Failure> {
+    let request: Request = parse_object(body)?;
+    Order::new(request.soft == Some(true))
+        .with(Kind::Url, request.urls.0)
+        .with(Kind::Tag, request.tags.0)
+        .with(Kind::Prefix, request.prefixes.0)
+        .with(Kind::Host, request.hosts.0)
+        .with_everything(request.all == Some(true))
+        .within(MAX_REQUEST_PURGES)
+}
+
+/// A misspelt parameter is refused: ignoring it would pass off a saved purge as an applied one.
+fn parse_wait(query: &[u8]) -> Result<Option<Duration>, Failure> {
+    let (mut wait, mut timeout) = (false, None);
+    for parameter in query.split(|&byte| byte == b'&').filter(|parameter| !parameter.is_empty()) {
+        let (name, value) = split_once(parameter, b'=');
+        match (name, value, str::from_utf8(value).ok().and_then(|value| value.parse().ok())) {
+            (b"wait", b"applied", _) => wait = true,
+            (b"timeout_s", _, Some(seconds @ 0..=MAX_WAIT_S)) => timeout = Some(Duration::from_secs(seconds)),
+            _ => {
+                return Err(Failure::BadRequest(format!(
+                    "cannot use the parameter {}; there are wait=applied, and timeout_s from 0 to {MAX_WAIT_S}",
+                    quote(parameter)
+                )));
+            }
+        }
+    }
+    if timeout.is_some() && !wait {
+        return Err(Failure::BadRequest("timeout_s needs wait=applied".into()));
+    }
+    Ok(wait.then(|| timeout.unwrap_or(DEFAULT_WAIT)))
+}
+
+fn progress(id: String, receipt: Receipt, wait: Option<Duration>) -> Reply {
+    let Receipt { done, applied, barred, pending, lagging } = receipt;
+    let gave_up = wait.is_some() && !done;
+    let message = gave_up.then(|| {
+        format!(
+            "the purge is saved, but not yet known to be applied everywhere; ask again at /v1/purges/{id}"
+        )
+    });
+    let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
+    json_reply(
+        status,
+        &Progress { id, done, servers: Servers { applied, barred, pending }, lagging, message },
+    )
+}

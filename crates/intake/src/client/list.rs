@@ -1,0 +1,137 @@
+//! The keys to purge. All are checked before any is sent, since a long list takes several requests.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use larkspur_node::files;
+use larkspur_protocol::MAX_REQUEST_PURGES;
+use larkspur_purge::{Host, Prefix, Tag, Url};
+use serde_json::{Value, json};
+
+use crate::admission::MAX_BODY_BYTES;
+use crate::failure::quote;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    Url,
+    Tag,
+    Prefix,
+    Host,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Key {
+    field: &'static str,
+    text: String,
+}
+
+impl Key {
+    pub fn checked(kind: Kind, text: &str) -> Result<Self> {
+        let (field, error) = match kind {
+            Kind::Url => ("urls", Url::parse(text).err()),
+            Kind::Tag => ("tags", Tag::parse(text).err()),
+            Kind::Prefix => ("prefixes", Prefix::parse(text).err()),
+            Kind::Host => ("hosts", Host::parse(text).err()),
+        };
+        error.map_or(Ok(Self { field, text: text.into() }), |error| {
+            Err(anyhow!("cannot purge {}: {error}", quote(text)))
+        })
+    }
+}
+
+pub fn read(path: &Path, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+    let (name, text) = if path == "-" {
+        (
+            "standard input".into(),
+            std::io::read_to_string(std::io::stdin()).context("cannot read standard input")?,
+        )
+    } else {
+        (path.display().to_string(), files::read_text(path)?)
+    };
+    parse(&text, kind, keys).with_context(|| format!("nothing was purged: in {name}"))
+}
+
+fn parse(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+    for (number, line) in (1..).zip(text.lines()) {
+        let line = line.trim_start_matches('\u{feff}').trim();
+        // A tag may itself begin with `#`.
+        if line.is_empty() || line.starts_with(if kind == Kind::Tag { "# " } else { "#" }) {
+            continue;
+        }
+        // The other columns of a table would pass as part of the key, which would then match nothing.
+        let has_columns = line.contains('\t') || line.ends_with([',', ';']) || line.contains(" http");
+        ensure!(
+            !has_columns && !line.starts_with('"'),
+            "line {number}: put one key on each line, with no quotes or other columns"
+        );
+        keys.push(Key::checked(kind, line).with_context(|| format!("line {number}"))?);
+    }
+    Ok(())
+}
+
+/// Request bodies within the intake's limits, each with its number of keys.
+pub fn batches(mut keys: &[Key], mut all: bool, soft: bool) -> impl Iterator<Item = (Value, usize)> {
+    std::iter::from_fn(move || {
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        let (mut size, mut bytes) = (usize::from(all), 0);
+        // Escaping can double a key's length, and the last key may run over.
+        while let [key, rest @ ..] = keys
+            && size < MAX_REQUEST_PURGES
+            && bytes < MAX_BODY_BYTES / 4
+        {
+            lists.entry(key.field).or_default().push(&key.text);
+            (keys, size, bytes) = (rest, size + 1, bytes + key.text.len());
+        }
+        let mut body = json!(lists);
+        (body["all"], body["soft"]) = (std::mem::take(&mut all).into(), soft.into());
+        (size > 0).then_some((body, size))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parsed(text: &str) -> Result<Vec<Key>> {
+        let mut keys = Vec::new();
+        parse(text, Kind::Url, &mut keys).map(|()| keys)
+    }
+
+    #[test]
+    fn a_list_saved_on_windows_reads_like_a_clean_one() {
+        let untidy = parsed("\u{feff}# pages\r\n https://a.example/x \r\n\r\nhttps://a.example/y").unwrap();
+        assert_eq!(untidy, parsed("https://a.example/x\nhttps://a.example/y\n").unwrap());
+        assert_eq!(untidy.len(), 2);
+    }
+
+    #[test]
+    fn a_bad_line_is_named() {
+        for line in
+            ["/no-host", "https://a.example/x\t200", "https://a.example/x;;", "\"https://a.example/x\""]
+        {
+            let error = parsed(&format!("https://a.example/\n\n{line}\n")).unwrap_err();
+            assert!(error.to_string().starts_with("line 3"), "{error:#}");
+        }
+    }
+
+    #[test]
+    fn batches_keep_within_both_limits_and_lose_nothing() {
+        for (count, length) in [(25_000, 5), (3_000, 3_000)] {
+            let keys: Vec<_> =
+                (0..count).map(|_| Key::checked(Kind::Tag, &"\"".repeat(length)).unwrap()).collect();
+            let batches: Vec<_> = batches(&keys, true, false).collect();
+            assert!(
+                batches
+                    .iter()
+                    .all(|(body, size)| *size <= MAX_REQUEST_PURGES
+                        && body.to_string().len() <= MAX_BODY_BYTES)
+            );
+            assert_eq!(
+                batches.iter().map(|(body, _)| body["tags"].as_array().unwrap().len()).sum::<usize>(),
+                count
+            );
+            assert_eq!(batches.iter().filter(|(body, _)| body["all"] == true).count(), 1);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Starts an intake's parts, and stops them in order.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use larkspur_log::{Folder, Log, Options, Reader, Storage};
+use larkspur_node::{Admin, CancellationToken, Config, Node, Protocol, TlsFiles, http};
+use larkspur_protocol::{Intake, Seat, Stored};
+use larkspur_purge::Fingerprinter;
+use serde_json::json;
+use tokio::task::JoinHandle;
+
+use crate::Settings;
+use crate::admission::Admission;
+use crate::disk::{Disk, DiskFailure};
+use crate::id::IdKey;
+use crate::machine::IntakeMachine;
+use crate::metrics::Metrics;
+use crate::service::Service;
+use crate::waiters::Waiters;
+
+/// Runs the intake that a config file describes, until SIGINT or SIGTERM.
+pub fn run(config: &Path, trust_disks: bool) -> Result<()> {
+    let config = Config::<Settings>::load(config)?;
+    larkspur_node::init_logging();
+    let folder = Folder::lock(&config.role.data)?;
+    config.runtime()?.block_on(async { Daemon::start(&config, folder, trust_disks)?.stopped().await })
+}
+
+pub struct Daemon {
+    /// Where it takes purges.
+    pub address: SocketAddr,
+    pub shutdown: CancellationToken,
+    serving: JoinHandle<()>,
+    protocol: Protocol<IntakeMachine>,
+}
+
+impl Daemon {
+    /// Needs a tokio runtime. For `trust_disks`, see [`Seat::trust_disks`].
+    pub fn start(
+        config: &Config<Settings>,
+        storage: impl Storage + 'static,
+        trust_disks: bool,
+    ) -> Result<Self> {
+        let settings = &config.role;
+        let seat =
+            Seat { index: config.seat().context("[[intakes]] does not list this intake")?, trust_disks };
+        let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+        let mut node = Node::start(config)?;
+        let (log, stored) = open_log(storage, settings, seat, &node)?;
+        let listener = http::listen(settings.listen)?;
+        let address = listener.local_addr()?;
+        if trust_disks {
+            tracing::warn!("--trust-disks is on: if a disk is old or empty, acknowledged purges may be lost");
+        }
+
+        let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
+        let service = Arc::new(Service {
+            limits: settings.limits.clone(),
+            reports_arrival: config.lab.is_some(),
+            clock: node.clock.clone(),
+            publishers: node.publishers.clone(),
+            fingerprinter: Fingerprinter::new(node.fingerprint_key),
+            ids: IdKey::derive(&node.fingerprint_key),
+            admission: Admission::new(&settings.limits, node.clock.clone()),
+            protocol: protocol.clone(),
+            waiters: Arc::clone(&waiters),
+            metrics: Metrics::register(&mut node.registry),
+            shutdown: node.shutdown.clone(),
+        });
+        let (reader, failure) = (log.reader(), DiskFailure::default());
+        let disk = Disk::start(log, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
+        let intake = Intake::new(node.protocol.clone(), seat, stored, node.clock.now());
+        tokio::spawn(sample_metrics(Arc::clone(&service), reader.clone()));
+        let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
+        node.run_with(
+            protocol.clone(),
+            IntakeMachine::new(intake, disk, waiters),
+            Admin { details, ..Admin::default() },
+        )?;
+
+        tracing::info!(%address, tls = tls.is_some(), "listening for purges");
+        let limits = http::Limits { max_connections: settings.limits.connections, ..http::Limits::default() };
+        let shutdown = service.shutdown.clone();
+        let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
+        let serving = tokio::spawn(http::accept(listener, tls, limits, shutdown.clone(), serve));
+        Ok(Self { address, shutdown, serving, protocol })
+    }
+
+    /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers.
+    pub async fn stopped(self) -> Result<()> {
+        self.serving.await?;
+        self.protocol.stop().await;
+        tracing::info!("stopped");
+        Ok(())
+    }
+}
+
+fn open_log(
+    storage: impl Storage + 'static,
+    settings: &Settings,
+    seat: Seat,
+    node: &Node,
+) -> Result<(Log, Stored)> {
+    let options = Options {
+        retention: Duration::from_secs(settings.retention_s.into()),
+        max_disk_bytes: u64::from(settings.max_disk_mib) << 20,
+        ..Options::new(seat.index, node.protocol.intakes.len(), node.protocol.incarnation)
+    };
+    let (log, stored) = Log::open(storage, options, node.clock.now())
+        .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
+    let damage = log.damage();
+    if damage.is_corruption() {
+        tracing::error!(%damage, "the log is damaged; what is missing will be copied from the other intakes");
+    } else if damage.torn_bytes > 0 {
+        tracing::info!(%damage, "the log's last write was cut short");
+    }
+    Ok((log, stored))
+}
+
+async fn sample_metrics(service: Arc<Service>, log: Reader) {
+    while service.shutdown.run_until_cancelled(tokio::time::sleep(Duration::from_secs(1))).await.is_some() {
+        service.metrics.sample(service.waiters.count(), service.admission.fair_share_per_s(), &log.stats());
+    }
+}

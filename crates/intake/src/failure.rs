@@ -1,0 +1,84 @@
+//! Every way in which a request can fail. Each API words it in its own JSON.
+
+use std::time::Duration;
+
+use http::StatusCode;
+use larkspur_protocol::Refusal;
+use larkspur_purge::KeyError;
+
+use crate::admission::MAX_BODY_BYTES;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{0}")]
+    BadRequest(String),
+    #[error("cannot purge the {kind} {key}: {cause}")]
+    BadKey { kind: &'static str, key: String, cause: KeyError },
+    #[error("the request has no token; send it as {header}")]
+    NoToken { header: &'static str },
+    #[error("the token is wrong or has been revoked")]
+    WrongToken,
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    NotFound(&'static str),
+    #[error("this path takes only {allow}")]
+    WrongMethod { allow: &'static str },
+    #[error("the body did not arrive within the limit of {} s", .0.as_secs())]
+    SlowBody(Duration),
+    #[error("the body is larger than the limit of {MAX_BODY_BYTES} bytes; split the request")]
+    BodyTooLarge,
+    #[error("the request names more than the limit of {limit} keys; split it")]
+    TooManyKeys { limit: usize },
+    #[error("this publisher is over its limit, which is now {purges_per_s} purges a second")]
+    OverRate { retry_after: Duration, purges_per_s: u32 },
+    #[error("this publisher has too many large requests in progress")]
+    TooManyUploads,
+    #[error("{0}; try another intake")]
+    Unavailable(#[from] Refusal),
+    #[error("this intake is shutting down; try another")]
+    ShuttingDown,
+}
+
+impl Failure {
+    pub fn status(&self) -> StatusCode {
+        self.class().0
+    }
+
+    /// A stable name, for programs and metrics.
+    pub fn code(&self) -> &'static str {
+        self.class().1
+    }
+
+    fn class(&self) -> (StatusCode, &'static str) {
+        match self {
+            Self::BadRequest(_) => (StatusCode::BAD_REQUEST, "bad_request"),
+            Self::BadKey { .. } => (StatusCode::BAD_REQUEST, "bad_key"),
+            Self::NoToken { .. } | Self::WrongToken => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
+            Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
+            Self::SlowBody(_) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
+            Self::BodyTooLarge | Self::TooManyKeys { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Self::OverRate { .. } | Self::TooManyUploads => (StatusCode::TOO_MANY_REQUESTS, "rate_limited"),
+            Self::Unavailable(_) | Self::ShuttingDown => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        }
+    }
+
+    /// Rounded up, so that a client which obeys it is not early.
+    pub fn retry_after_s(&self) -> Option<u64> {
+        match self {
+            Self::OverRate { retry_after, .. } => Some(retry_after.as_secs_f64().ceil() as u64),
+            Self::TooManyUploads | Self::Unavailable(_) | Self::ShuttingDown => Some(1),
+            _ => None,
+        }
+    }
+}
+
+/// A user's text in quotes, with control characters escaped, and short enough for a message.
+pub fn quote(text: impl AsRef<[u8]>) -> String {
+    const SHOWN_BYTES: usize = 200;
+    let text = text.as_ref();
+    let shown = String::from_utf8_lossy(&text[..text.len().min(SHOWN_BYTES)]);
+    format!("{shown:?}{}", if text.len() > SHOWN_BYTES { "..." } else { "" })
+}

@@ -1,0 +1,127 @@
+//! The publishers' port: connections, their timeouts, and request bodies.
+
+mod body;
+mod tap;
+
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::{CONNECTION, HOST};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
+use hyper::body::{Body as _, Incoming};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use larkspur_node::http::Connection;
+use parking_lot::Mutex;
+use tokio::time::{Instant, interval_at, timeout};
+
+pub use self::body::Body;
+use self::tap::{Activity, Scanner, Tap};
+use crate::ARRIVAL_HEADER;
+use crate::api::{self, Reply};
+use crate::service::Service;
+
+const MAX_HEAD_BYTES: usize = 128 << 10;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// When connections run short, idle and slow ones give way after this long.
+const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
+/// Closing a socket that has unread input resets it, and the client can lose the reply that says why.
+const LINGER: Duration = Duration::from_secs(2);
+/// One coarse timer for a connection is much cheaper than an exact one for each request.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A request, up to its body.
+pub struct Head {
+    pub method: Method,
+    /// Exactly as sent.
+    pub target: Vec<u8>,
+    pub headers: HeaderMap,
+    pub peer: IpAddr,
+}
+
+impl Head {
+    pub fn header(&self, name: impl http::header::AsHeaderName) -> Option<&[u8]> {
+        self.headers.get(name).map(HeaderValue::as_bytes)
+    }
+
+    /// The host that the request names, and the rest of its target.
+    pub fn host_and_path(&self) -> (&[u8], &[u8]) {
+        match self.target.strip_prefix(b"http://").or_else(|| self.target.strip_prefix(b"https://")) {
+            Some(rest) => rest.split_at(memchr::memchr2(b'/', b'?', rest).unwrap_or(rest.len())),
+            None => (self.header(HOST).unwrap_or_default(), &self.target),
+        }
+    }
+}
+
+pub async fn serve(service: Arc<Service>, Connection { mut stream, peer, closing }: Connection) {
+    let service = &*service;
+    let _counted = service.metrics.count_connection();
+    let scanner = &Arc::new(Mutex::new(Scanner::new(service.clock.now())));
+    {
+        let tap = Tap::new(&mut stream, || service.clock.now(), Arc::clone(scanner));
+        let answer = service_fn(|request| answer(service, scanner, peer.ip(), request));
+        // With half-close, a client that sends a purge and hangs up has still sent it.
+        let mut connection = pin!(
+            http1::Builder::new()
+                .half_close(true)
+                .writev(false)
+                .max_buf_size(MAX_HEAD_BYTES)
+                .serve_connection(TokioIo::new(tap), answer)
+        );
+        let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
+        loop {
+            tokio::select! {
+                biased;
+                _ = connection.as_mut() => break,
+                _ = checks.tick() => {}
+            }
+            let activity = scanner.lock().activity();
+            if has_overstayed(service, activity, closing.is_cancelled()) {
+                return;
+            }
+        }
+    }
+    if !closing.is_cancelled() {
+        _ = timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    }
+}
+
+fn has_overstayed(service: &Service, activity: Activity, closing: bool) -> bool {
+    let (since, allowed) = match activity {
+        Activity::BeingServed => return false,
+        Activity::Idle { .. } if closing => return true,
+        Activity::Idle { since } => (since, IDLE_TIMEOUT),
+        Activity::SendingHead { since } => (since, service.limits.read_timeout()),
+    };
+    service.clock.now() - since > if service.is_crowded() { CROWDED_TIMEOUT } else { allowed }
+}
+
+/// Tells the scanner the body's length before it returns, and so before hyper reads on.
+fn answer<'a>(
+    service: &'a Service,
+    scanner: &'a Mutex<Scanner>,
+    peer: IpAddr,
+    request: Request<Incoming>,
+) -> impl Future<Output = Result<Reply, Infallible>> + 'a {
+    let (parts, incoming) = request.into_parts();
+    let sighting = scanner.lock().begin(service.clock.now(), incoming.size_hint().exact());
+    let target = sighting.target.unwrap_or_else(|| parts.uri.to_string().into_bytes());
+    let head = Head { method: parts.method, target, headers: parts.headers, peer };
+    async move {
+        let mut body = Body::new(incoming, service.limits.read_timeout());
+        let mut reply = api::answer(service, &head, &mut body).await;
+        let gives_way = reply.status() == StatusCode::TOO_MANY_REQUESTS && service.is_crowded();
+        if gives_way || !body.skip().await {
+            reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        if service.reports_arrival {
+            reply.headers_mut().insert(ARRIVAL_HEADER, sighting.arrived.as_nanos().into());
+        }
+        scanner.lock().end(service.clock.now());
+        Ok(reply)
+    }
+}

@@ -1,0 +1,102 @@
+//! What the publishers' port has done. The protocol's own figures are exported by the node.
+
+use std::time::Duration;
+
+use larkspur_log::Stats;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::failure::Failure;
+
+pub struct Metrics {
+    pub connections: Gauge,
+    pub requests_slowed: Counter,
+    purges_saved: Counter,
+    refusals: Family<[(&'static str, &'static str); 1], Counter>,
+    save_seconds: Histogram,
+    waiters: Gauge,
+    fair_share: Gauge,
+    log_bytes: Gauge,
+    log_damage: Gauge,
+    log_dropped_early: Gauge,
+}
+
+/// Counts a connection for as long as it lives.
+pub struct Counted<'a>(&'a Gauge);
+
+impl Metrics {
+    pub fn register(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("intake");
+        macro_rules! add {
+            ($name:literal, $help:literal, $metric:expr) => {{
+                let metric = $metric;
+                registry.register($name, $help, Clone::clone(&metric));
+                metric
+            }};
+        }
+        Self {
+            connections: add!("connections", "Open connections from publishers", Gauge::default()),
+            requests_slowed: add!(
+                "requests_slowed",
+                "Requests held back by a rate limit",
+                Counter::default()
+            ),
+            purges_saved: add!("purges_saved", "Keys acknowledged", Counter::default()),
+            refusals: add!("refusals", "Requests refused, by error code", Family::default()),
+            save_seconds: add!(
+                "save_seconds",
+                "For each acknowledged request, the time to save it on a majority",
+                Histogram::new(exponential_buckets(0.001, 2.0, 12))
+            ),
+            waiters: add!("waiters", "Requests waiting for a receipt", Gauge::default()),
+            fair_share: add!(
+                "fair_share",
+                "The most purges a second that any publisher gets now",
+                Gauge::default()
+            ),
+            log_bytes: add!("log_bytes", "The size of the log on disk", Gauge::default()),
+            log_damage: add!(
+                "log_damage",
+                "Damaged places found in the log since the start",
+                Gauge::default()
+            ),
+            log_dropped_early: add!(
+                "log_dropped_early",
+                "Segments that the disk cap removed before their retention was up",
+                Gauge::default()
+            ),
+        }
+    }
+
+    pub fn count_connection(&self) -> Counted<'_> {
+        self.connections.inc();
+        Counted(&self.connections)
+    }
+
+    pub fn count_refusal(&self, failure: &Failure) {
+        self.refusals.get_or_create(&[("code", failure.code())]).inc();
+    }
+
+    pub fn count_saved(&self, purges: usize, took: Duration) {
+        self.purges_saved.inc_by(purges as u64);
+        self.save_seconds.observe(took.as_secs_f64());
+    }
+
+    pub fn sample(&self, waiters: usize, fair_share_per_s: u32, log: &Stats) {
+        self.waiters.set(waiters as i64);
+        self.fair_share.set(fair_share_per_s.into());
+        self.log_bytes.set(log.disk_bytes as i64);
+        self.log_damage
+            .set((log.damage.corrupt_stretches + log.damage.missing_segments + log.damaged_reads) as i64);
+        self.log_dropped_early.set(log.segments_dropped_early as i64);
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}

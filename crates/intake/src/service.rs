@@ -1,0 +1,121 @@
+//! The one path that every purge takes: authenticate, admit, fingerprint, save.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_node::{CancellationToken, Clock, LivePublishers, Protocol, Publisher};
+use larkspur_protocol::{PurgeId, Receipt, Refusal};
+use larkspur_purge::{Fingerprinter, Purge};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::Limits;
+use crate::admission::Admission;
+use crate::failure::Failure;
+use crate::http::Body;
+use crate::id::IdKey;
+use crate::machine::{Command, IntakeMachine};
+use crate::metrics::Metrics;
+use crate::order::Order;
+use crate::waiters::Waiters;
+
+/// Reading a body is work even if it names few keys, or none. Each run of this many bytes counts as a purge.
+const BODY_BYTES_PER_PURGE: usize = 512;
+
+pub struct Service {
+    pub limits: Limits,
+    pub reports_arrival: bool,
+    pub clock: Clock,
+    pub publishers: LivePublishers,
+    pub fingerprinter: Fingerprinter,
+    pub ids: IdKey,
+    pub admission: Admission,
+    pub protocol: Protocol<IntakeMachine>,
+    pub waiters: Arc<Waiters>,
+    pub metrics: Metrics,
+    pub shutdown: CancellationToken,
+}
+
+impl Service {
+    pub fn is_crowded(&self) -> bool {
+        self.metrics.connections.get() as usize >= self.limits.connections - self.limits.connections / 8
+    }
+
+    /// `header` tells a client that sent no token where one goes.
+    pub fn authenticate(
+        &self,
+        token: Option<&[u8]>,
+        header: &'static str,
+    ) -> Result<Arc<Publisher>, Failure> {
+        let token = token.filter(|token| !token.is_empty()).ok_or(Failure::NoToken { header })?;
+        self.publishers.current().by_token(token).cloned().ok_or(Failure::WrongToken)
+    }
+
+    /// Saves what `translate` finds in the body on a majority, and returns its ID, also as text.
+    pub async fn purge(
+        &self,
+        publisher: &Publisher,
+        body: &mut Body,
+        translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
+    ) -> Result<(PurgeId, String), Failure> {
+        let purges = self.admit(publisher, body, translate).await?;
+        let (count, began) = (purges.len(), self.clock.now());
+        let (outcome, settled) = oneshot::channel();
+        self.protocol.try_send(Command::Submit { purges, outcome }).map_err(|_| Refusal::Overloaded)?;
+        let id = settled.await.map_err(|_| Failure::ShuttingDown)??;
+        self.metrics.count_saved(count, self.clock.now() - began);
+        Ok((id, self.ids.issue(&publisher.id, id)))
+    }
+
+    async fn admit(
+        &self,
+        publisher: &Publisher,
+        body: &mut Body,
+        translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
+    ) -> Result<Vec<Purge>, Failure> {
+        let to_reserve = body.bytes_to_reserve()?;
+        let _place = self.admission.screen(publisher).await?;
+        let (purges, delay) = {
+            let _memory =
+                to_reserve.map(|bytes| self.admission.reserve_body(publisher, bytes)).transpose()?;
+            let bytes = body.read().await?;
+            let order = translate(&bytes);
+            let cost = order.as_ref().map_or(1, Order::size).max(bytes.len() / BODY_BYTES_PER_PURGE);
+            let delay = self.admission.charge(publisher, cost)?;
+            let keys = self.fingerprinter.publisher(&publisher.id);
+            (order?.purges(publisher, &self.publishers.current(), keys).await?, delay)
+        };
+        self.hold_back(delay).await?;
+        Ok(purges)
+    }
+
+    /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
+    pub async fn look_up(&self, publisher: &Publisher, text: &str) -> Result<PurgeId, Failure> {
+        let id = self
+            .ids
+            .verify(&publisher.id, text)
+            .ok_or(Failure::NotFound("this publisher has no such purge"))?;
+        let _place = self.admission.screen(publisher).await?;
+        self.hold_back(self.admission.charge(publisher, 1)?).await?;
+        Ok(id)
+    }
+
+    /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.
+    pub async fn receipt(&self, publisher: &Publisher, id: PurgeId, wait: Option<Duration>) -> Receipt {
+        if let Some(wait) = wait
+            && let Some(_place) = self.admission.park(publisher)
+        {
+            _ = timeout(wait, self.shutdown.run_until_cancelled(self.waiters.done(id))).await;
+        }
+        let receipt = self.protocol.call(move |machine, now| machine.intake.receipt(now, id)).await;
+        receipt.unwrap_or(Receipt { done: false, applied: 0, barred: 0, pending: 0, lagging: Vec::new() })
+    }
+
+    async fn hold_back(&self, delay: Duration) -> Result<(), Failure> {
+        if !delay.is_zero() {
+            self.metrics.requests_slowed.inc();
+            self.shutdown.run_until_cancelled(sleep(delay)).await.ok_or(Failure::ShuttingDown)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! The `[intake]` section of a node's config.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use larkspur_log::Options;
+use larkspur_node::{RoleSettings, TlsFiles};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Where publishers send purges.
+    pub listen: SocketAddr,
+    /// The log's folder, which is made if it is missing.
+    pub data: PathBuf,
+    /// How long a cut-off edge can be away and still catch up exactly.
+    pub retention_s: u32,
+    /// Past this, the log drops its oldest frames early.
+    pub max_disk_mib: u32,
+    pub tls: Option<TlsFiles>,
+    #[serde(skip_serializing_if = "Limits::is_default")]
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// For a publisher with no limit of its own. It may also run one second's worth ahead.
+    pub publisher_purges_per_s: u32,
+    /// Shared fairly when publishers together want more.
+    pub total_purges_per_s: u32,
+    /// A request over its publisher's rate is held back for up to this long, and refused beyond that.
+    pub longest_delay_ms: u32,
+    /// Further connections wait in the kernel's backlog.
+    pub connections: usize,
+    /// For all large bodies in progress.
+    pub body_memory_mib: usize,
+    /// For a request's head, and again for its body.
+    pub read_timeout_s: u32,
+}
+
+impl Settings {
+    pub fn new(listen: SocketAddr, data: impl Into<PathBuf>) -> Self {
+        Self {
+            listen,
+            data: data.into(),
+            retention_s: Options::DEFAULT_RETENTION.as_secs() as u32,
+            max_disk_mib: (Options::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
+            tls: None,
+            limits: Limits::default(),
+        }
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self::new((Ipv4Addr::LOCALHOST, 7402).into(), "data")
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            // A quarter above the 40,000 that one site may sustain, so that it can catch up after a stall.
+            publisher_purges_per_s: 50_000,
+            total_purges_per_s: 250_000,
+            longest_delay_ms: 1_000,
+            connections: 32_768,
+            body_memory_mib: 256,
+            read_timeout_s: 20,
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn read_timeout(&self) -> Duration {
+        Duration::from_secs(self.read_timeout_s.into())
+    }
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl RoleSettings for Settings {
+    const SECTION: &'static str = "intake";
+
+    fn resolve(&mut self, folder: &Path) -> Result<()> {
+        self.data = folder.join(&self.data);
+        if let Some(tls) = &mut self.tls {
+            tls.resolve(folder);
+        }
+        let limits = &self.limits;
+        for (name, value, least, most) in [
+            ("retention_s", self.retention_s as usize, 1, 30 * 86_400),
+            ("max_disk_mib", self.max_disk_mib as usize, 1, 1 << 24),
+            ("limits.publisher_purges_per_s", limits.publisher_purges_per_s as usize, 1, 1_000_000_000),
+            ("limits.total_purges_per_s", limits.total_purges_per_s as usize, 1, 1_000_000_000),
+            ("limits.longest_delay_ms", limits.longest_delay_ms as usize, 0, 60_000),
+            ("limits.connections", limits.connections, 8, 1 << 20),
+            ("limits.body_memory_mib", limits.body_memory_mib, 8, 1 << 20),
+            ("limits.read_timeout_s", limits.read_timeout_s as usize, 1, 600),
+        ] {
+            ensure!((least..=most).contains(&value), "`{name}` must be from {least} to {most}, not {value}");
+        }
+        Ok(())
+    }
+}
