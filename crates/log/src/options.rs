@@ -51,11 +51,6 @@ impl Options {
         (self.max_disk_bytes / u64::from(MIN_SEGMENTS)).min(MAX_SEGMENT_BYTES)
     }
 
-    /// A file grows by zeros in steps of this size, so that most syncs have no metadata to write.
-    pub(crate) fn growth_bytes(&self) -> u64 {
-        self.segment_bytes() / 64
-    }
-
     pub(crate) fn segment_duration(&self) -> Duration {
         self.retention / MIN_SEGMENTS
     }

@@ -25,12 +25,8 @@ pub struct Expiry {
     pub early: u64,
 }
 
-pub fn index_weight(segment: &Segment) -> u64 {
-    segment.index.memory_bytes() * INDEX_WEIGHT
-}
-
-fn weight(segment: &Segment) -> u64 {
-    segment.file_bytes.max(index_weight(segment))
+pub fn weight(segment: &Segment) -> u64 {
+    segment.file_bytes.max(segment.index.memory_bytes() * INDEX_WEIGHT)
 }
 
 pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) -> Expiry {

@@ -41,7 +41,6 @@ enum Phase {
 struct Commit {
     frames: Vec<(Frame, Extent)>,
     end: u64,
-    file_bytes: u64,
     expiry: Expiry,
 }
 
@@ -182,9 +181,8 @@ impl Log {
     }
 
     fn roll_if_due(&mut self, uptime: Duration) -> Result<bool, Error> {
-        let (number, end, weight) = self.with_newest(|newest| {
-            (newest.name.number, newest.end, newest.end.max(retention::index_weight(newest)))
-        });
+        let (number, end, weight) =
+            self.with_newest(|newest| (newest.name.number, newest.end, retention::weight(newest)));
         let age = uptime.saturating_sub(self.state.segment_began);
         if weight < self.options.segment_bytes() && age < self.options.segment_duration() {
             return Ok(false);
@@ -199,8 +197,7 @@ impl Log {
     }
 
     fn write(&mut self, frames: Vec<Frame>, with_state: bool, expiry: Expiry) -> Result<Commit, Error> {
-        let (salt, start, file_bytes) =
-            self.with_newest(|newest| (newest.name.salt, newest.end, newest.file_bytes));
+        let (salt, start) = self.with_newest(|newest| (newest.name.salt, newest.end));
         let mut encoder = Encoder::new(salt, start);
         encoder.push(&Record::Commit);
         if with_state {
@@ -211,19 +208,14 @@ impl Log {
             (frame, extent)
         };
         let frames = frames.into_iter().map(place).collect();
-        let end = encoder.end();
-        if end > file_bytes {
-            let padded_end = end.next_multiple_of(self.options.growth_bytes());
-            encoder.bytes.resize((padded_end - start) as usize, 0);
-        }
         self.file.write_at(start, &encoder.bytes)?;
-        Ok(Commit { frames, end, file_bytes: file_bytes.max(encoder.end()), expiry })
+        Ok(Commit { frames, end: encoder.end(), expiry })
     }
 
     fn finish(&mut self, commit: Commit) -> Result<(), Error> {
         self.file.sync()?;
         self.with_newest(|newest| {
-            (newest.end, newest.file_bytes) = (commit.end, commit.file_bytes);
+            (newest.end, newest.file_bytes) = (commit.end, commit.end);
             commit.frames.iter().for_each(|(frame, extent)| newest.index.add(&frame.borrowed(), *extent));
         });
         let expired: Vec<Segment> = self.shared.segments.write().drain(..commit.expiry.segments).collect();
