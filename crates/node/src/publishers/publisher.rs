@@ -32,7 +32,7 @@ pub struct Publisher {
 
 /// The SHA-256 of a token. Tokens are 256 random bits, so a slow hash would add nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TokenHash(#[serde(with = "hex")] [u8; 32]);
+pub struct TokenHash(#[serde(serialize_with = "hex::serialize", deserialize_with = "digest")] [u8; 32]);
 
 impl TokenHash {
     pub fn of(token: &[u8]) -> Self {
@@ -102,4 +102,9 @@ impl Publisher {
 fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
     let texts = Vec::<String>::deserialize(deserializer)?;
     texts.iter().map(|text| Publisher::parse_network(text).map_err(serde::de::Error::custom)).collect()
+}
+
+fn digest<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+    let advice = "`tokens` holds SHA-256 hashes, not tokens: make one with `larkspur token add`";
+    hex::deserialize(deserializer).map_err(|_: D::Error| serde::de::Error::custom(advice))
 }

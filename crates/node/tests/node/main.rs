@@ -1,0 +1,10 @@
+//! Real nodes on loopback, with a machine that only passes messages on.
+
+mod admin;
+mod config;
+mod datagrams;
+mod emulation;
+mod fixture;
+mod publishers;
+mod reloading;
+mod serving;
