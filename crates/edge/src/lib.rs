@@ -1,1 +1,21 @@
 //! The edge daemon: a caching reverse proxy that obeys purges.
+//!
+//! `rules` is HTTP caching with no state, `cache` holds copies, and every decision about purges is the gate's.
+
+mod body;
+mod cache;
+mod daemon;
+mod fetch;
+mod metrics;
+mod miss;
+mod origin;
+mod pass;
+mod proxy;
+mod read;
+mod reply;
+mod rules;
+mod settings;
+
+pub use daemon::run;
+pub use proxy::Proxy;
+pub use settings::Settings;

@@ -65,6 +65,13 @@ impl Stamp {
         self.marks.iter().map(|mark| mark.key)
     }
 
+    /// The memory that its keys take in the gate, if no other copy shares them.
+    pub fn bytes(&self) -> usize {
+        // A mark, its place in a table that is half empty, and the pointer here.
+        const KEY_BYTES: usize = 48 + 40 + 8;
+        self.marks.len() * KEY_BYTES
+    }
+
     fn purges(&self) -> Verdict {
         if self.void || self.gate.is_invalidated(self.fetch_number) {
             return Verdict::Refetch;

@@ -1,0 +1,65 @@
+use std::io;
+use std::ops::Range;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures_util::future::ready;
+use futures_util::stream::{BoxStream, Stream, StreamExt};
+use hyper::body::{Frame, SizeHint};
+
+pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
+
+/// The body of a request or a reply. An error breaks the connection, so that a part never passes for the whole.
+pub enum Body {
+    Whole(Bytes),
+    Stream(Chunks),
+}
+
+impl Body {
+    pub const EMPTY: Self = Self::Whole(Bytes::new());
+
+    pub fn stream(chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static) -> Self {
+        Self::Stream(chunks.boxed())
+    }
+
+    /// `range` lies within the body.
+    pub fn slice(self, range: Range<u64>) -> Self {
+        match self {
+            Self::Whole(bytes) => Self::Whole(bytes.slice(range.start as usize..range.end as usize)),
+            Self::Stream(chunks) => Self::stream(chunks.scan(0, move |offset, chunk| {
+                let start = *offset;
+                ready((start < range.end).then(|| {
+                    let chunk = chunk?;
+                    *offset += chunk.len() as u64;
+                    let within = |at: u64| (at.clamp(start, *offset) - start) as usize;
+                    Ok(chunk.slice(within(range.start)..within(range.end)))
+                }))
+            })),
+        }
+    }
+}
+
+impl hyper::body::Body for Body {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        match self.get_mut() {
+            Self::Whole(bytes) if bytes.is_empty() => Poll::Ready(None),
+            Self::Whole(bytes) => Poll::Ready(Some(Ok(Frame::data(std::mem::take(bytes))))),
+            Self::Stream(chunks) => chunks.poll_next_unpin(context).map_ok(Frame::data),
+        }
+    }
+
+    fn is_end_stream(&self) -> bool {
+        matches!(self, Self::Whole(bytes) if bytes.is_empty())
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match self {
+            Self::Whole(bytes) => SizeHint::with_exact(bytes.len() as u64),
+            Self::Stream(_) => SizeHint::new(),
+        }
+    }
+}

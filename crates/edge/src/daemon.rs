@@ -1,0 +1,110 @@
+//! Joins the proxy to the protocol: the protocol thread writes to the gate, and HTTP threads read it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use larkspur_gate::Gate;
+use larkspur_node::{Admin, Config, Machine, Node, Outbox, Report, TlsFiles, Trace, http};
+use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip};
+use larkspur_purge::{Fingerprinter, Time};
+
+use crate::{Proxy, Settings};
+
+/// Runs an edge until SIGINT or SIGTERM.
+pub fn run(config: &Config<Settings>) -> Result<()> {
+    config.runtime()?.block_on(serve(config))
+}
+
+async fn serve(config: &Config<Settings>) -> Result<()> {
+    let settings = &config.role;
+    let mut node = Node::start(config)?;
+    let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+    let mut listeners = vec![(http::listen(settings.listen).context("for `listen`")?, tls)];
+    if let Some(address) = settings.plain_listen {
+        listeners.push((http::listen(address).context("for `plain_listen`")?, None));
+    }
+
+    let gate = Gate::new();
+    let fingerprinter = Fingerprinter::new(node.fingerprint_key);
+    let proxy =
+        Proxy::new(settings, gate.clone(), node.publishers.clone(), fingerprinter, node.clock.clone())?;
+    proxy.register(&mut node.registry);
+    let core = Edge::new(node.protocol.clone(), node.clock.now());
+    let machine = EdgeMachine { core, effects: Effects { gate, trace: node.trace.clone() } };
+    let reported = Arc::clone(&proxy);
+    let protocol =
+        node.run(machine, Admin { details: Box::new(move || reported.status()), ..Admin::default() })?;
+
+    let serve = |(listener, tls)| Arc::clone(&proxy).serve(listener, tls, node.shutdown.clone());
+    join_all(listeners.into_iter().map(serve)).await;
+    // Only now may receipts stop waiting for this edge: until here it could still serve a copy.
+    protocol.stop().await;
+    Ok(())
+}
+
+struct EdgeMachine {
+    core: Edge,
+    effects: Effects,
+}
+
+struct Effects {
+    gate: Gate,
+    trace: Option<Trace>,
+}
+
+impl Machine for EdgeMachine {
+    type Command = std::convert::Infallible;
+
+    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
+        self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
+    }
+
+    fn handle_command(&mut self, _: Time, command: Self::Command, _: &mut Outbox) {
+        match command {}
+    }
+
+    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+        self.core.poll(now, &mut Host(&self.effects, outbox))
+    }
+
+    fn report(&self, now: Time) -> Report {
+        Report::Edge(self.core.status(now))
+    }
+
+    fn stop(self, now: Time, outbox: &mut Outbox) {
+        self.core.leave(now, outbox);
+    }
+}
+
+struct Host<'a>(&'a Effects, &'a mut Outbox);
+
+impl Network for Host<'_> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.1.send(to, message);
+    }
+}
+
+impl EdgeHost for Host<'_> {
+    fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
+        self.0.gate.apply(frame.purges(), issued_by);
+        if let Some(trace) = &self.0.trace {
+            trace.applied(&frame);
+        }
+    }
+
+    fn invalidate_all(&mut self, cause: Skip) {
+        self.0.gate.invalidate_all();
+        if cause != Skip::FreshStart {
+            tracing::warn!(?cause, "invalidated every copy, because missed purges cannot be caught up");
+        }
+        if let Some(trace) = &self.0.trace {
+            trace.skipped(cause);
+        }
+    }
+
+    fn confirm(&mut self, as_of: Time) {
+        self.0.gate.confirm(as_of);
+    }
+}

@@ -1,0 +1,269 @@
+//! One origin request on behalf of the cache: ask, judge the reply, store it and hand it out.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use larkspur_gate::Fetch;
+use larkspur_purge::Fingerprint;
+use tokio::sync::{SetOnce, oneshot};
+
+use crate::Proxy;
+use crate::body::{Body, Chunks};
+use crate::cache::{Fill, Filled, Object};
+use crate::metrics::Unstored;
+use crate::miss::FlightKey;
+use crate::origin::{Failure, Reply};
+use crate::read::Read;
+use crate::reply::{self, Response};
+use crate::rules::freshness::{self, Storable};
+use crate::rules::vary::Variant;
+use crate::rules::{conditional, fields, tags};
+
+/// How long readers of a URL that could not be shared go straight to the origin, without waiting for each other.
+const UNSHARED_FOR: Duration = Duration::from_secs(30);
+
+/// A fetch as its readers see it.
+pub struct Flight {
+    pub fetch: Fetch,
+    /// Set when the reply's headers have been judged.
+    pub outcome: SetOnce<Outcome>,
+    is_joined: AtomicBool,
+}
+
+pub enum Outcome {
+    /// Each reader must still ask the gate. The fill is held so that they can open it.
+    Shared {
+        object: Arc<Object>,
+        origin_status: StatusCode,
+        stored: bool,
+        _fill: Option<Arc<Fill>>,
+    },
+    /// Only for the reader who began the fetch.
+    Unshared {
+        origin_status: StatusCode,
+    },
+    Failed(Failure),
+}
+
+impl Flight {
+    pub fn new(fetch: Fetch) -> Arc<Self> {
+        Arc::new(Self { fetch, outcome: SetOnce::new(), is_joined: AtomicBool::new(false) })
+    }
+
+    pub fn join(self: &Arc<Self>) -> Arc<Self> {
+        self.is_joined.store(true, Ordering::Relaxed);
+        Arc::clone(self)
+    }
+}
+
+pub struct Job {
+    pub proxy: Arc<Proxy>,
+    pub read: Arc<Read>,
+    pub flight: Arc<Flight>,
+    /// The copy that this fetch is to renew or replace.
+    pub held: Option<Arc<Object>>,
+    /// Where other readers can find the flight.
+    pub listed: Option<FlightKey>,
+    /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
+    pub as_sent: bool,
+}
+
+/// A whole reply. After a 304 it is the held copy with its headers brought up to date.
+struct Answer {
+    reply: Reply,
+    origin_status: StatusCode,
+    renewed_body: Option<Bytes>,
+}
+
+/// A body that has yet to be read into its object.
+struct Arriving {
+    object: Arc<Object>,
+    fill: Arc<Fill>,
+    source: Chunks,
+    stored: bool,
+}
+
+impl Job {
+    pub async fn run(self, leader: oneshot::Sender<Response>) {
+        let (outcome, own, arriving) = match self.ask().await {
+            Err(failure) => {
+                self.proxy.metrics.fetch_failures.inc();
+                (Outcome::Failed(failure), None, None)
+            }
+            Ok(answer) => match self.judge(&answer.reply) {
+                Ok((storable, variant, tags)) => self.share(answer, storable, variant, tags),
+                Err(cause) => {
+                    let (outcome, own) = self.keep_to_leader(answer, cause).await;
+                    (outcome, own, None)
+                }
+            },
+        };
+        let Self { proxy, read, flight, listed, held, .. } = self;
+        if let Some(key) = &listed {
+            proxy.flights.remove(key, &flight);
+        }
+        let _ = flight.outcome.set(outcome);
+        drop((flight, held, own.map(|response| leader.send(response))));
+        if let Some(arriving) = arriving {
+            receive(&proxy, &read, arriving).await;
+        }
+    }
+
+    async fn ask(&self) -> Result<Answer, Failure> {
+        let mut headers = self.read.headers.clone();
+        if !self.as_sent {
+            for name in [RANGE, IF_RANGE, IF_NONE_MATCH, IF_MODIFIED_SINCE] {
+                headers.remove(name);
+            }
+        }
+        if let Some(held) = self.held.as_deref().filter(|held| !held.stamp.is_dead())
+            && let Some(body) = held.body.get()
+            && let Some(validator) = conditional::validator(&held.headers)
+        {
+            let mut conditional = headers.clone();
+            conditional.extend([validator]);
+            let mut reply = self.get(conditional).await?;
+            let origin_status = reply.status;
+            if origin_status != StatusCode::NOT_MODIFIED {
+                return Ok(Answer { reply, origin_status, renewed_body: None });
+            }
+            if conditional::is_about(&reply.headers, &held.headers) {
+                let mut updated = held.headers.clone();
+                updated.extend(held.hidden.clone());
+                conditional::update(&mut updated, reply.headers);
+                reply =
+                    Reply { status: held.status, headers: updated, length: Some(body.len() as u64), ..reply };
+                return Ok(Answer { reply, origin_status, renewed_body: Some(body.clone()) });
+            }
+        }
+        let reply = self.get(headers).await?;
+        Ok(Answer { origin_status: reply.status, reply, renewed_body: None })
+    }
+
+    async fn get(&self, headers: HeaderMap) -> Result<Reply, Failure> {
+        self.proxy.metrics.fetches.inc();
+        let reply = self.proxy.origins.get(&self.read.origin_uri, headers).await?;
+        let has_fallback =
+            || self.held.as_ref().is_some_and(|held| held.serves_on_error(self.proxy.clock.now()));
+        if matches!(reply.status.as_u16(), 500 | 502..=504) && has_fallback() {
+            Err(Failure::BadReply)
+        } else {
+            Ok(reply)
+        }
+    }
+
+    fn judge(&self, reply: &Reply) -> Result<(Storable, Variant, Vec<Fingerprint>), Unstored> {
+        let storable = freshness::storable(reply.status, &reply.headers, self.read.authorised);
+        let (storable, variant) =
+            storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
+        if reply.length.is_some_and(|length| length > self.proxy.budget.max_object_bytes as u64) {
+            return Err(Unstored::Size);
+        }
+        let tags =
+            tags::fingerprints(&reply.headers, &self.read.publisher).filter(|_| !reply.has_trailing_tags);
+        Ok((storable, variant, tags.ok_or(Unstored::Tags)?))
+    }
+
+    fn share(
+        &self,
+        Answer { mut reply, origin_status, renewed_body }: Answer,
+        storable: Storable,
+        variant: Variant,
+        tags: Vec<Fingerprint>,
+    ) -> (Outcome, Option<Response>, Option<Arriving>) {
+        let Self { proxy, read, .. } = self;
+        let renewed = self.held.as_ref().filter(|_| renewed_body.is_some());
+        let stamp = self.flight.fetch.finish(tags, renewed.map(|held| &held.stamp));
+        let hidden = fields::take_hidden(&mut reply.headers);
+        if let Some(length) = reply.length.filter(|_| reply.status != StatusCode::NO_CONTENT) {
+            reply.headers.insert(CONTENT_LENGTH, length.into());
+        }
+        let fill = renewed_body.is_none().then(|| Fill::new(&proxy.budget));
+        let object = Arc::new(Object {
+            stamp,
+            freshness: storable.freshness,
+            variant,
+            status: reply.status,
+            headers: detached(&reply.headers, &storable.unshared_fields),
+            hidden: detached(&hidden, &[]),
+            body: renewed_body.map_or_else(OnceLock::new, OnceLock::from),
+            fill: fill.as_ref().map_or_else(Weak::new, Arc::downgrade),
+        });
+        let stored = object.stamp.may_store() && proxy.store.insert(&read.key, &read.headers, &object);
+        if !stored {
+            proxy.metrics.unstored(Unstored::Overtaken).inc();
+        }
+        // The leader opens the body before any of it is read, so even one that overflows reaches it.
+        let own = object.open().map(|body| self.for_leader(reply.status, reply.headers, body));
+        let arriving = fill.clone().map(|fill| Arriving {
+            object: Arc::clone(&object),
+            fill,
+            source: reply.body,
+            stored,
+        });
+        (Outcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
+    }
+
+    async fn keep_to_leader(&self, mut answer: Answer, cause: Unstored) -> (Outcome, Option<Response>) {
+        let Self { proxy, read, flight, .. } = self;
+        proxy.metrics.unstored(cause).inc();
+        let wants_part = read.method == Method::GET && read.headers.contains_key(RANGE) && !self.as_sent;
+        if !answer.origin_status.is_server_error() {
+            if let Some(held) = &self.held {
+                proxy.store.remove(&read.key, held);
+            }
+            if wants_part || flight.is_joined.load(Ordering::Relaxed) {
+                let tags = tags::fingerprints(&answer.reply.headers, &read.publisher).unwrap_or_default();
+                proxy.store.mark_unshared(
+                    &read.key,
+                    proxy.clock.now() + UNSHARED_FOR,
+                    flight.fetch.finish(tags, None),
+                );
+            }
+        }
+        // Reading up to the wanted part of a huge body could take minutes.
+        if wants_part && answer.origin_status == StatusCode::OK {
+            drop(answer);
+            answer = match self.get(read.headers.clone()).await {
+                Ok(reply) => Answer { origin_status: reply.status, reply, renewed_body: None },
+                Err(failure) => return (Outcome::Failed(failure), None),
+            };
+        }
+        let Answer { mut reply, origin_status, renewed_body } = answer;
+        fields::take_hidden(&mut reply.headers);
+        let body = renewed_body.map_or(Body::Stream(reply.body), Body::Whole);
+        (Outcome::Unshared { origin_status }, Some(self.for_leader(reply.status, reply.headers, body)))
+    }
+
+    fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: Body) -> Response {
+        reply::tailor(reply::assemble(status, headers, body), &self.read.method, &self.read.headers)
+    }
+}
+
+async fn receive(proxy: &Proxy, read: &Read, Arriving { object, fill, mut source, stored }: Arriving) {
+    match fill.collect(&mut source, || stored && !object.stamp.is_dead()).await {
+        Filled::Complete(body) => {
+            let _ = object.body.set(body);
+            proxy.store.reweigh(&read.key);
+        }
+        Filled::Broken => proxy.store.remove(&read.key, &object),
+        Filled::Overflowed(chunk) => {
+            proxy.metrics.unstored(Unstored::Size).inc();
+            proxy.store.remove(&read.key, &object);
+            fill.relay(chunk, source).await;
+        }
+    }
+}
+
+/// Received values point into the connection's read buffer, which a stored copy must not keep alive.
+fn detached(headers: &HeaderMap, except: &[http::HeaderName]) -> HeaderMap {
+    let mut copy = HeaderMap::with_capacity(headers.keys_len());
+    for (name, value) in headers.iter().filter(|(name, _)| !except.contains(name)) {
+        copy.append(name, HeaderValue::from_bytes(value.as_bytes()).unwrap_or_else(|_| value.clone()));
+    }
+    copy
+}

@@ -1,0 +1,255 @@
+//! A read that no fresh copy can serve: it joins a fetch or begins one, and does as the gate says.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::StatusCode;
+use http::header::CACHE_CONTROL;
+use larkspur_gate::{Delivery, Doubt, Reader, Verdict};
+use larkspur_purge::Time;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::Proxy;
+use crate::cache::{Key, Object, Resource};
+use crate::fetch::{Flight, Job, Outcome};
+use crate::origin::Failure;
+use crate::read::Read;
+use crate::reply::{self, Forward, Reason, Refusal, Response};
+use crate::rules::fields;
+use crate::rules::vary::Variant;
+
+/// An unconfirmed edge cannot share a fetch with readers who come after it began. They gather this
+/// long for the next one, so a hot page costs the origin a few fetches a second, not one a reader.
+const GATHER: Duration = Duration::from_millis(50);
+
+/// After this many waits that gave it nothing, a reader fetches alone.
+const MAX_WAITS: u8 = 4;
+
+pub type FlightKey = (Key, Variant);
+
+/// The newest fetch in flight for each variant. The limit on origin requests bounds it.
+#[derive(Default)]
+pub struct Flights(Mutex<HashMap<FlightKey, Arc<Flight>>>);
+
+impl Flights {
+    pub fn remove(&self, key: &FlightKey, flight: &Arc<Flight>) {
+        let mut flights = self.0.lock();
+        if flights.get(key).is_some_and(|listed| Arc::ptr_eq(listed, flight)) {
+            flights.remove(key);
+        }
+    }
+}
+
+enum Step {
+    Answer(Response),
+    Gather(Arc<Flight>),
+    Join(Arc<Flight>),
+    Lead(Arc<Flight>, oneshot::Receiver<Response>),
+}
+
+struct Miss {
+    proxy: Arc<Proxy>,
+    read: Arc<Read>,
+    reader: Reader,
+    /// Set when the reader first has to wait.
+    reason: Option<Reason>,
+    /// The copy that it could not be given.
+    held: Option<Arc<Object>>,
+    /// Learned from a reply that turned out to be another variant.
+    variant: Option<Variant>,
+    waits_left: u8,
+    has_gathered: bool,
+}
+
+pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
+    let reader = proxy.gate.reader(proxy.clock.now());
+    let mut miss = Miss {
+        proxy,
+        read,
+        reader,
+        reason: None,
+        held: None,
+        variant: None,
+        waits_left: MAX_WAITS,
+        has_gathered: false,
+    };
+    loop {
+        let response = match miss.next_step() {
+            Step::Answer(response) => Some(response),
+            Step::Gather(flight) => {
+                let left = flight.fetch.began() + GATHER - miss.proxy.clock.now();
+                let _ = timeout(left, flight.outcome.wait()).await;
+                None
+            }
+            Step::Join(flight) => miss.take_shared(flight.outcome.wait().await),
+            Step::Lead(flight, own) => {
+                let own = own.await.ok();
+                miss.take_own(flight.outcome.wait().await, own)
+            }
+        };
+        if let Some(response) = response {
+            return response;
+        }
+    }
+}
+
+impl Miss {
+    fn next_step(&mut self) -> Step {
+        let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
+        // A fetch stores its copy before it leaves this table, so a look under the lock finds one or the other.
+        let mut flights = proxy.flights.0.lock();
+        let now = proxy.clock.now();
+        let resource = proxy.store.get(&read.key).unwrap_or_default();
+        self.held = resource.select(&read.headers).cloned();
+        if let Some(response) = self.held_if(Object::is_hit, now, reply::HIT) {
+            proxy.metrics.hits.inc();
+            return Step::Answer(response);
+        }
+        let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
+        let key = (Arc::clone(&read.key), self.variant.clone().or_else(expected).unwrap_or_default());
+
+        if let Some(response) =
+            self.held_if(Object::serves_while_revalidating, now, reply::HIT_WHILE_REVALIDATING)
+        {
+            if !flights.contains_key(&key) {
+                flights.insert(key.clone(), self.begin(now, Some(key), false).0);
+            }
+            proxy.metrics.stale.inc();
+            return Step::Answer(response);
+        }
+        if fields::list(&read.headers, &CACHE_CONTROL)
+            .any(|word| word.eq_ignore_ascii_case(b"only-if-cached"))
+        {
+            return Step::Answer(
+                Refusal(StatusCode::GATEWAY_TIMEOUT, "no copy can be served unchecked").response(),
+            );
+        }
+        if self.reason.is_none() {
+            let reason = reason(&resource, self.held.as_deref(), now);
+            proxy.metrics.forwarded(reason).inc();
+            self.reason = Some(reason);
+        }
+
+        let as_sent = self.held.is_none() && resource.is_unshared(now);
+        if as_sent
+            || self.waits_left == 0
+            || self.held.as_ref().is_some_and(|held| held.freshness.is_single_use())
+        {
+            let (flight, own) = self.begin(now, None, as_sent);
+            return Step::Lead(flight, own);
+        }
+        match flights.get(&key) {
+            Some(flight) if self.reader.may_join(&flight.fetch) => {
+                self.waits_left -= 1;
+                Step::Join(flight.join())
+            }
+            Some(flight) if !self.has_gathered && !proxy.gate.is_confirmed(now) => {
+                self.has_gathered = true;
+                Step::Gather(Arc::clone(flight))
+            }
+            _ => {
+                let (flight, own) = self.begin(now, Some(key.clone()), false);
+                flights.insert(key, Arc::clone(&flight));
+                Step::Lead(flight, own)
+            }
+        }
+    }
+
+    /// The fetch has its own task, so it goes on for the others if this reader hangs up.
+    fn begin(
+        &self,
+        now: Time,
+        listed: Option<FlightKey>,
+        as_sent: bool,
+    ) -> (Arc<Flight>, oneshot::Receiver<Response>) {
+        let flight =
+            Flight::new(self.proxy.gate.begin_fetch(now, self.read.publisher.implicit(&self.read.url)));
+        let (leader, own) = oneshot::channel();
+        let job = Job {
+            proxy: Arc::clone(&self.proxy),
+            read: Arc::clone(&self.read),
+            flight: Arc::clone(&flight),
+            held: self.held.clone(),
+            listed,
+            as_sent,
+        };
+        tokio::spawn(job.run(leader));
+        (flight, own)
+    }
+
+    fn held_if(
+        &self,
+        allowed: fn(&Object, Time) -> bool,
+        now: Time,
+        cache_status: &'static str,
+    ) -> Option<Response> {
+        let object = self.held.as_deref().filter(|object| allowed(object, now))?;
+        reply::from_object(object, &self.read.method, &self.read.headers, now, Some(cache_status))
+    }
+
+    fn forward(&self, origin_status: Option<StatusCode>) -> Forward {
+        Forward::new(self.reason.unwrap_or(Reason::UriMiss), origin_status)
+    }
+
+    /// `None` means to start over, here and in `take_shared`.
+    fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
+        match *outcome {
+            Outcome::Failed(failure) => Some(self.fail(failure)),
+            Outcome::Unshared { origin_status } => Some(self.forward(Some(origin_status)).label(own?)),
+            Outcome::Shared { ref object, origin_status, stored, .. } => {
+                let forward = Forward { stored, ..self.forward(Some(origin_status)) };
+                own.filter(|_| self.accepts(object)).map(|response| forward.label(response))
+            }
+        }
+    }
+
+    fn take_shared(&mut self, outcome: &Outcome) -> Option<Response> {
+        match *outcome {
+            Outcome::Failed(failure) => return Some(self.fail(failure)),
+            Outcome::Shared { ref object, .. } if !object.variant.matches(&self.read.headers) => {
+                self.variant = Some(object.variant.expected_for(&self.read.headers));
+            }
+            Outcome::Shared { ref object, origin_status, .. } if !object.freshness.is_single_use() => {
+                if self.accepts(object) {
+                    let Read { method, headers, .. } = &*self.read;
+                    let response = reply::from_object(object, method, headers, self.proxy.clock.now(), None)?;
+                    self.proxy.metrics.collapsed.inc();
+                    return Some(
+                        Forward { collapsed: true, ..self.forward(Some(origin_status)) }.label(response),
+                    );
+                }
+            }
+            Outcome::Shared { .. } | Outcome::Unshared { .. } => self.waits_left = 0,
+        }
+        None
+    }
+
+    fn accepts(&mut self, object: &Object) -> bool {
+        self.reader.offer(&object.stamp) == Delivery::Deliver
+    }
+
+    fn fail(&self, failure: Failure) -> Response {
+        if let Some(response) =
+            self.held_if(Object::serves_on_error, self.proxy.clock.now(), reply::STALE_IF_ERROR)
+        {
+            self.proxy.metrics.stale.inc();
+            return response;
+        }
+        let forward = self.forward(None);
+        forward.label(Refusal::of(failure, forward.reason).response())
+    }
+}
+
+fn reason(resource: &Resource, held: Option<&Object>, now: Time) -> Reason {
+    match held.map(|object| object.stamp.check(now)) {
+        None if resource.newest().is_some() => Reason::VaryMiss,
+        None => Reason::UriMiss,
+        Some(Verdict::Serve) => Reason::Expired,
+        Some(Verdict::Refetch) => Reason::Purged,
+        Some(Verdict::Revalidate(Doubt::SoftPurged)) => Reason::SoftPurged,
+        Some(Verdict::Revalidate(Doubt::Unconfirmed)) => Reason::Unconfirmed,
+    }
+}

@@ -1,0 +1,168 @@
+//! Requests to origins.
+
+use std::error::Error;
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http::header::{CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{Builder, Client};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use larkspur_node::{Clock, tls};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::Settings;
+use crate::body::{Body, Chunks};
+use crate::rules::fields::{self, HIDDEN_FROM_READERS};
+
+/// Some origins send a header line for each tag.
+const MAX_HEADER_LINES: usize = 8192;
+const MAX_IDLE_CONNECTIONS_PER_ORIGIN: usize = 64;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Failure {
+    Unreachable,
+    BadReply,
+    Timeout,
+    Overloaded,
+}
+
+/// An origin's reply, with a valid `Date` and without hop-by-hop headers.
+pub struct Reply {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: Chunks,
+    pub length: Option<u64>,
+    /// Its tags will follow the body, too late to be checked.
+    pub has_trailing_tags: bool,
+}
+
+pub struct Origins {
+    plain: Client<HttpConnector, Body>,
+    /// Made when first needed, since loading the system's authorities takes time and memory.
+    secure: OnceLock<Client<HttpsConnector<HttpConnector>, Body>>,
+    permits: Arc<Semaphore>,
+    timeout: Duration,
+    clock: Clock,
+}
+
+impl Origins {
+    pub fn new(settings: &Settings, clock: Clock) -> Result<Self> {
+        let secure = settings.origin_ca.as_deref().map(|path| secure_client(Some(path))).transpose()?;
+        Ok(Self {
+            plain: client_builder().build(connector()),
+            secure: secure.map_or_else(OnceLock::new, OnceLock::from),
+            permits: Arc::new(Semaphore::new(settings.max_fetches)),
+            timeout: Duration::from_millis(settings.origin_timeout_ms),
+            clock,
+        })
+    }
+
+    /// Asks twice if need be, because an origin may close an idle connection just as it is reused.
+    pub async fn get(&self, uri: &Uri, headers: HeaderMap) -> Result<Reply, Failure> {
+        match self.send(Method::GET, uri, headers.clone(), Body::EMPTY).await {
+            Err(Failure::BadReply) => self.send(Method::GET, uri, headers, Body::EMPTY).await,
+            result => result,
+        }
+    }
+
+    pub async fn send(
+        &self,
+        method: Method,
+        uri: &Uri,
+        headers: HeaderMap,
+        body: Body,
+    ) -> Result<Reply, Failure> {
+        let permit = Arc::clone(&self.permits).try_acquire_owned().map_err(|_| Failure::Overloaded)?;
+        let (body, upload) = watch_upload(body);
+        let mut request = Request::new(body);
+        (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, uri.clone(), headers);
+        let reply = if uri.scheme_str() == Some("https") {
+            let default = || secure_client(None).expect("only an extra authority can be invalid");
+            self.secure.get_or_init(default).request(request)
+        } else {
+            self.plain.request(request)
+        };
+        let reply = tokio::select! {
+            reply = reply => reply,
+            () = silence(upload, self.timeout) => return Err(Failure::Timeout),
+        };
+        let reply = reply.map_err(|error| {
+            tracing::debug!(origin = ?uri.authority(), cause = ?error.source(), "an origin request failed");
+            if error.is_connect() { Failure::Unreachable } else { Failure::BadReply }
+        })?;
+
+        let (http::response::Parts { status, mut headers, .. }, body) = reply.into_parts();
+        if status.is_informational() {
+            return Err(Failure::BadReply);
+        }
+        let is_hidden =
+            |name| HeaderName::from_bytes(name).is_ok_and(|name| HIDDEN_FROM_READERS.contains(&&name));
+        let has_trailing_tags = fields::list(&headers, &TRAILER).any(is_hidden);
+        if headers.contains_key(TRANSFER_ENCODING) {
+            headers.remove(CONTENT_LENGTH);
+        }
+        fields::remove_hop_by_hop(&mut headers);
+        if fields::date(&headers, DATE).is_none() {
+            headers.extend(
+                HeaderValue::try_from(httpdate::fmt_http_date(self.clock.wall())).map(|now| (DATE, now)),
+            );
+        }
+        let length = body.size_hint().exact();
+        let body =
+            with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, permit);
+        Ok(Reply { status, headers, body, length, has_trailing_tags })
+    }
+}
+
+type Activity = Arc<tokio::sync::Notify>;
+
+/// A long upload is not the origin's delay, so each chunk of it starts the timeout again.
+fn watch_upload(body: Body) -> (Body, Activity) {
+    let activity = Activity::default();
+    let Body::Stream(chunks) = body else { return (body, activity) };
+    let signal = Arc::clone(&activity);
+    (Body::stream(chunks.inspect(move |_| signal.notify_one())), activity)
+}
+
+async fn silence(activity: Activity, limit: Duration) {
+    while timeout(limit, activity.notified()).await.is_ok() {}
+}
+
+fn with_timeout(chunks: Chunks, limit: Duration, permit: OwnedSemaphorePermit) -> Chunks {
+    let next = move |(mut chunks, permit): (Chunks, _)| async move {
+        Ok(timeout(limit, chunks.try_next()).await??.map(|chunk| (chunk, (chunks, permit))))
+    };
+    stream::try_unfold((chunks, permit), next).boxed()
+}
+
+fn connector() -> HttpConnector {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.enforce_http(false);
+    connector
+}
+
+fn client_builder() -> Builder {
+    let mut builder = Client::builder(TokioExecutor::new());
+    builder
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_ORIGIN)
+        .http1_max_headers(MAX_HEADER_LINES);
+    builder
+}
+
+fn secure_client(extra_ca: Option<&std::path::Path>) -> Result<Client<HttpsConnector<HttpConnector>, Body>> {
+    let builder = HttpsConnectorBuilder::new().with_tls_config(tls::client_config(extra_ca)?);
+    Ok(client_builder().build(builder.https_only().enable_http1().wrap_connector(connector())))
+}

@@ -1,0 +1,139 @@
+//! The way in for every request, and the whole path of a hit.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use http::header::{IF_MATCH, IF_UNMODIFIED_SINCE};
+use http::request::Parts;
+use http::{Method, Request, StatusCode};
+use hyper::body::{Body as _, Incoming};
+use larkspur_gate::Gate;
+use larkspur_node::tls::TlsAcceptor;
+use larkspur_node::{CancellationToken, Clock, LivePublishers};
+use larkspur_purge::Fingerprinter;
+use tokio::net::TcpListener;
+
+use crate::cache::{Budget, Store};
+use crate::metrics::Metrics;
+use crate::miss::{self, Flights};
+use crate::origin::Origins;
+use crate::read::{Aim, Peer, Read};
+use crate::reply::{self, Refusal, Response};
+use crate::{Settings, pass};
+
+/// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
+pub struct Proxy {
+    pub(crate) gate: Gate,
+    pub(crate) clock: Clock,
+    pub(crate) store: Store,
+    pub(crate) budget: Arc<Budget>,
+    pub(crate) flights: Flights,
+    pub(crate) origins: Origins,
+    pub(crate) metrics: Metrics,
+    publishers: LivePublishers,
+    fingerprinter: Fingerprinter,
+}
+
+enum Route {
+    Answered(Response),
+    Miss(Arc<Read>),
+    Pass(Arc<Read>),
+}
+
+impl Proxy {
+    pub fn new(
+        settings: &Settings,
+        gate: Gate,
+        publishers: LivePublishers,
+        fingerprinter: Fingerprinter,
+        clock: Clock,
+    ) -> Result<Arc<Self>> {
+        let memory_bytes = settings.memory_mib << 20;
+        let (arriving_bytes, max_object_bytes) = (memory_bytes / 4, memory_bytes / 16);
+        Ok(Arc::new(Self {
+            // A quarter more than the largest body leaves room for its headers and keys.
+            store: Store::new(memory_bytes - arriving_bytes, max_object_bytes + max_object_bytes / 4),
+            budget: Budget::new(arriving_bytes, max_object_bytes),
+            flights: Flights::default(),
+            origins: Origins::new(settings, clock.clone())?,
+            metrics: Metrics::default(),
+            gate,
+            clock,
+            publishers,
+            fingerprinter,
+        }))
+    }
+
+    /// Serves readers. When it returns, no connection of this listener is open.
+    pub async fn serve(
+        self: Arc<Self>,
+        listener: TcpListener,
+        tls: Option<TlsAcceptor>,
+        shutdown: CancellationToken,
+    ) {
+        let is_tls = tls.is_some();
+        let handler = move |request, address: SocketAddr| {
+            Arc::clone(&self).answer(request, Peer { address: address.ip(), tls: is_tls })
+        };
+        larkspur_node::http::serve(listener, tls, Default::default(), shutdown, handler).await;
+    }
+
+    async fn answer(self: Arc<Self>, request: Request<Incoming>, peer: Peer) -> Response {
+        let (request, body) = request.into_parts();
+        // The slow paths are boxed, so that a hit does not move their large futures about.
+        match self.route(&request, body.is_end_stream(), peer) {
+            Ok(Route::Answered(response)) => response,
+            Ok(Route::Miss(read)) => Box::pin(miss::answer(self, read)).await,
+            Ok(Route::Pass(read)) => Box::pin(pass::answer(self, read, body)).await,
+            Err(refusal) => {
+                self.metrics.refused.inc();
+                refusal.response()
+            }
+        }
+    }
+
+    fn route(&self, request: &Parts, is_empty: bool, peer: Peer) -> Result<Route, Refusal> {
+        let Parts { method, headers, .. } = request;
+        let is_read = method == Method::GET || method == Method::HEAD;
+        if !is_read {
+            refuse_misleading(method)?;
+        }
+        let aim = Aim::of(request)?;
+        let publishers = self.publishers.current();
+        let unknown = Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host");
+        let site = publishers.by_host(aim.host.as_str()).ok_or(unknown)?;
+
+        let is_cacheable = is_read
+            && is_empty
+            && !headers.contains_key(IF_MATCH)
+            && !headers.contains_key(IF_UNMODIFIED_SINCE);
+        if is_cacheable
+            && let Some(resource) = self.store.get(&aim.key(site, peer))
+            && let Some(object) = resource.select(headers)
+            && let now = self.clock.now()
+            && object.is_hit(now)
+            && let Some(response) = reply::from_object(object, method, headers, now, Some(reply::HIT))
+        {
+            self.metrics.hits.inc();
+            return Ok(Route::Answered(response));
+        }
+        let read = Arc::new(Read::new(request, aim, site, peer, &self.fingerprinter)?);
+        Ok(if is_cacheable { Route::Miss(read) } else { Route::Pass(read) })
+    }
+}
+
+/// Many origins answer 200 to any method, which the sender would take for a purge.
+fn refuse_misleading(method: &Method) -> Result<(), Refusal> {
+    let name = method.as_str().to_ascii_uppercase();
+    if name.contains("PURGE") || name.ends_with("BAN") || name == "REFRESH" {
+        return Err(Refusal(
+            StatusCode::METHOD_NOT_ALLOWED,
+            "nothing was purged: send purges to an intake, not an edge",
+        ));
+    }
+    if method == Method::CONNECT {
+        return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, "an edge opens no tunnels"));
+    }
+    Ok(())
+}
