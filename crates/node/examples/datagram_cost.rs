@@ -127,7 +127,8 @@ async fn main() -> Result<()> {
     let world = World::open(None, Some(4000))?;
     Map { addresses: (0..world.nodes().len()).map(address).collect(), world: world.clone() }
         .write(&folder.join("map"))?;
-    let lab = reach.map(|_| LabConfig { map: "map".into(), faults: "faults".into(), trace: None, seed: 0 });
+    let lab =
+        reach.map(|_| LabConfig { map: Some("map".into()), faults: "faults".into(), trace: None, seed: 0 });
 
     let (peers, train, bytes, period_ms) = match pattern {
         Pattern::FanOut => (60, 1, 900, 2),

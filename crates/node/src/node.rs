@@ -55,7 +55,10 @@ impl Node {
         let lab = config.lab.as_ref();
         let clock = lab.map_or_else(Clock::default, |_| Clock::adjustable());
         let wiring = Wiring {
-            emulator: lab.map(|lab| Emulator::open(lab, config.address, clock.clone())).transpose()?,
+            emulator: lab
+                .map(|lab| Emulator::open(lab, config.address, clock.clone()))
+                .transpose()?
+                .flatten(),
             socket: bind(config)?,
             keyring: secrets.keyring(&intake_cities),
         };
@@ -74,7 +77,7 @@ impl Node {
             city = config.city,
             address = %config.address,
             admin = %config.admin,
-            emulated_links = lab.is_some(),
+            emulated_links = wiring.emulator.is_some(),
             "starting"
         );
         Ok(Self {

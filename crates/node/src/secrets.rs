@@ -21,7 +21,8 @@ impl Key {
 
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the kernel supplies random bytes");
+    // Straight from the kernel: AWS-LC's generator first spends tens of milliseconds gathering jitter.
+    getrandom::fill(&mut bytes).expect("the kernel supplies random bytes");
     bytes
 }
 

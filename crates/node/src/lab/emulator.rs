@@ -53,15 +53,16 @@ pub(crate) struct Emulator {
 }
 
 impl Emulator {
-    pub fn open(config: &LabConfig, address: SocketAddr, clock: Clock) -> Result<Self> {
-        let Map { world, addresses } = Map::read(&config.map)?;
+    pub fn open(config: &LabConfig, address: SocketAddr, clock: Clock) -> Result<Option<Self>> {
+        let Some(map) = &config.map else { return Ok(None) };
+        let Map { world, addresses } = Map::read(map)?;
         let node_count = world.nodes().len();
-        ensure!(addresses.len() == node_count, "{} needs one address for each node", config.map.display());
+        ensure!(addresses.len() == node_count, "{} needs one address for each node", map.display());
         let faults_file = Watch::new(&config.faults);
         let faults = Faults::read(&config.faults)?;
         let moved = || faults.moved.iter().find(|moved| moved.0 == address).map(|moved| moved.1);
         let node = (addresses.iter().position(|&listed| listed == address).or_else(moved))
-            .with_context(|| format!("{address} is not in {}", config.map.display()))?;
+            .with_context(|| format!("{address} is not in {}", map.display()))?;
         let healthy = Links::new(&world, config.seed);
         let mut emulator = Self {
             node,
@@ -84,7 +85,7 @@ impl Emulator {
             holding: true,
         };
         emulator.adopt(faults)?;
-        Ok(emulator)
+        Ok(Some(emulator))
     }
 
     fn adopt(&mut self, Faults { zero, links: faults, mut clocks, moved }: Faults) -> Result<()> {

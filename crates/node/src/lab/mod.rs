@@ -18,8 +18,8 @@ pub use trace::{Trace, TraceEvent, TraceRecord, read_trace};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LabConfig {
-    /// A [`Map`], read at the start.
-    pub map: PathBuf,
+    /// A [`Map`], read at the start. Without one, links and clocks are the real ones.
+    pub map: Option<PathBuf>,
     /// [`Faults`], read again within 50 ms of a change. No file means no faults.
     pub faults: PathBuf,
     /// Where to append a [`TraceRecord`] for each frame applied.
@@ -31,7 +31,7 @@ pub struct LabConfig {
 
 impl LabConfig {
     pub(crate) fn resolve(&mut self, folder: &Path) {
-        for path in [&mut self.map, &mut self.faults].into_iter().chain(&mut self.trace) {
+        for path in [&mut self.faults].into_iter().chain(&mut self.map).chain(&mut self.trace) {
             *path = folder.join(&path);
         }
     }

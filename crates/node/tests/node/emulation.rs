@@ -18,10 +18,10 @@ impl Lab {
         let files = Files::new();
         let folder = files.0.path();
         let config =
-            LabConfig { map: folder.join("map"), faults: folder.join("faults"), trace: None, seed: 1 };
+            LabConfig { map: Some(folder.join("map")), faults: folder.join("faults"), trace: None, seed: 1 };
         let world = World::open(None, Some(300)).unwrap();
         let map = Map { addresses: world.nodes().iter().map(|_| free_address()).collect(), world };
-        map.write(&config.map).unwrap();
+        map.write(&folder.join("map")).unwrap();
         Self { files, config, map }
     }
 
