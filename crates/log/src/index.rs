@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use larkspur_protocol::{CHUNK_FRAMES, FrameRef, Position, Read, Span};
 
-const MAX_EXTENT_BYTES: u32 = 64 << 10;
+const MAX_EXTENT_BYTES: u32 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Extent {

@@ -12,7 +12,7 @@ use crate::segment::Segment;
 
 /// A byte of index counts as this many against the disk cap, if that is more than its segment's size.
 /// So the index stays under this share of the cap, in whatever order frames arrive.
-const INDEX_WEIGHT: u64 = 128;
+const INDEX_WEIGHT: u64 = 64;
 
 /// How much of a segment may be copied forward when it goes.
 const CARRIED_SHARE: u64 = 16;

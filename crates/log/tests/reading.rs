@@ -55,7 +55,7 @@ fn the_index_is_far_smaller_than_an_entry_for_each_frame() {
         log.commit(at(0), &batch).unwrap();
     }
     let stats = log.reader().stats();
-    assert!(stats.index_bytes * 500 < stats.disk_bytes, "{stats:?}");
+    assert!(stats.index_bytes * 200 < stats.disk_bytes, "{stats:?}");
 }
 
 #[test]
@@ -64,6 +64,6 @@ fn the_index_is_bounded_even_if_each_frame_is_in_a_chunk_of_its_own() {
     let (mut log, _) = open(&MemoryDisk::default(), options);
     for commit in 0..500 {
         log.commit(at(0), &batch(0, (1..=10).map(|index| (commit * 10 + index) * 256))).unwrap();
-        assert!(log.reader().stats().index_bytes <= options.max_disk_bytes / 100);
+        assert!(log.reader().stats().index_bytes <= options.max_disk_bytes / 60);
     }
 }
