@@ -1,0 +1,72 @@
+use std::time::{Duration, Instant};
+
+use larkspur_intake::Limits;
+use serde_json::json;
+
+use crate::fixture::{Fixture, eventually, tags};
+use crate::wire::request;
+
+#[test]
+fn a_flood_is_refused_while_others_pass_undelayed() {
+    let intake = Fixture::start();
+    intake.purge(2, json!({"tags": tags(10_000)})).expect(200, "id");
+    let refusal = intake.purge(2, json!({"all": true})).expect(429, "100 purges a second");
+    assert!((40..=99).contains(&refusal.headers["retry-after"].parse().unwrap()));
+    intake.purge(0, json!({"all": true})).expect(200, "id");
+    assert_eq!((intake.saved().len(), intake.metric("requests_slowed_total")), (10_001, 0));
+}
+
+#[test]
+fn a_client_that_obeys_retry_after_gets_through() {
+    let intake = Fixture::with_limits(Limits { longest_delay_ms: 0, ..Limits::default() });
+    let batch = || intake.purge(2, json!({"tags": tags(300)}));
+    let refusal =
+        std::iter::repeat_with(batch).find(|reply| reply.status != 200).unwrap().expect(429, "limit");
+    std::thread::sleep(Duration::from_secs(refusal.headers["retry-after"].parse().unwrap()));
+    batch().expect(200, "id");
+}
+
+#[test]
+fn a_publisher_a_little_over_its_rate_is_slowed_but_not_refused() {
+    let intake = Fixture::start();
+    let began = Instant::now();
+    for _ in 0..6 {
+        intake.purge(2, json!({"tags": tags(50)})).expect(200, "id");
+    }
+    // 250 came before the last batch, and 100 of them were the burst.
+    assert!(began.elapsed() >= Duration::from_millis(1_490));
+}
+
+#[test]
+fn stalled_uploads_use_up_only_their_own_publishers_memory() {
+    let intake =
+        Fixture::with_limits(Limits { body_memory_mib: 8, read_timeout_s: 600, ..Limits::default() });
+    let head = format!(
+        "POST /v1/purges HTTP/1.1\r\n{}\r\nContent-Length: 4000000\r\nExpect: 100-continue\r\n\r\n",
+        intake.bearer(0)
+    );
+    let mut stalled = intake.wire().send(&head);
+    stalled.reply().expect(100, "");
+    intake.wire().send(&head).reply().expect(429, "large requests");
+    intake.purge(0, json!({"all": true})).expect(200, "id");
+    intake.purge(1, json!({"tags": tags(5_000)})).expect(200, "id");
+    drop(stalled);
+    eventually("the memory is free again", || intake.wire().send(&head).reply().status == 100);
+}
+
+#[test]
+fn slow_clients_are_timed_out() {
+    let intake = Fixture::with_limits(Limits { read_timeout_s: 1, ..Limits::default() });
+    let whole = request("POST /v1/purges", &[&intake.bearer(0)], r#"{"all": true}"#);
+    let (slow_head, mut slow_body) =
+        (intake.wire().send(&whole[..20]), intake.wire().send(&whole[..whole.len() - 1]));
+    slow_body.reply().expect(408, "1 s");
+    slow_head.expect_closed();
+}
+
+#[test]
+fn idle_connections_give_way_when_there_are_no_more() {
+    let intake = Fixture::with_limits(Limits { connections: 8, ..Limits::default() });
+    let _idle: Vec<_> = (0..12).map(|_| intake.wire()).collect();
+    intake.purge(0, json!({"all": true})).expect(200, "id");
+}

@@ -1,0 +1,170 @@
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::{Duration, Instant};
+
+use larkspur_intake::{Daemon, Limits, Settings};
+use larkspur_log::{Log, MemoryDisk, Options};
+use larkspur_node::{Config, IntakeEntry, Publisher, Publishers, Secrets};
+use larkspur_protocol::{Position, Read, Span};
+use larkspur_purge::{Fingerprint, Fingerprinter, PublisherKeys, Purge, Tag, Time, Url};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::wire::{PATIENCE, Reply, Wire, request};
+
+/// p0 also owns `bücher.example`. p1 takes `PURGE` from loopback. p2 may send 100 purges a second.
+pub struct Fixture {
+    pub address: SocketAddr,
+    pub disk: MemoryDisk,
+    pub tokens: Vec<String>,
+    pub publishers: Vec<Publisher>,
+    pub config: Config<Settings>,
+    fingerprinter: Fingerprinter,
+    daemon: Option<Daemon>,
+    runtime: Runtime,
+    _folder: TempDir,
+}
+
+impl Fixture {
+    pub fn start() -> Self {
+        Self::with_limits(Limits::default())
+    }
+
+    pub fn with_limits(limits: Limits) -> Self {
+        let fixture = Self::launch(limits, 1);
+        eventually("the intake is ready", || fixture.admin("/readyz").status == 200);
+        fixture
+    }
+
+    /// Starts the first of `intakes`. The others never run.
+    pub fn launch(limits: Limits, intakes: u16) -> Self {
+        static NEXT: AtomicU8 = AtomicU8::new(1);
+        // A loopback address of its own spares each test a race for ports.
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let ip = Ipv4Addr::new(127, NEXT.fetch_add(1, Ordering::Relaxed), high, low);
+        let entries =
+            (0..intakes).map(|n| IntakeEntry { city: format!("city-{n}"), address: (ip, 6400 + n).into() });
+        let folder = tempfile::tempdir().unwrap();
+        let settings = Settings { limits, ..Settings::new((ip, 0).into(), "unused") };
+        let mut config = Config::new((ip, 6400).into(), "city-0", entries.collect(), settings);
+        (config.admin, config.threads) = ((ip, 6401).into(), Some(2));
+        (config.secrets, config.publishers) =
+            (folder.path().join("secrets"), folder.path().join("publishers"));
+
+        let origin = url::Url::parse("http://127.0.0.1:9").unwrap();
+        let mut publishers: Vec<_> = (0..3)
+            .map(|n| Publisher::new(format!("p{n}"), vec![format!("p{n}.example")], origin.clone()))
+            .collect();
+        publishers[0].hosts.push("bücher.example".into());
+        publishers[0].purge_from.push(Publisher::parse_network("192.0.2.0/24").unwrap());
+        publishers[1].purge_from.push(Publisher::parse_network("127.0.0.0/8").unwrap());
+        publishers[2].purges_per_s = Some(100);
+        let tokens = publishers.iter_mut().map(Publisher::issue_token).collect();
+        Publishers::write(&config.publishers, &publishers).unwrap();
+        let secrets = Secrets::generate();
+        secrets.write(&config.secrets).unwrap();
+
+        let (runtime, disk) = (config.runtime().unwrap(), MemoryDisk::default());
+        let daemon = runtime.block_on(async { Daemon::start(&config, disk.clone(), false) }).unwrap();
+        let fingerprinter = Fingerprinter::new(secrets.fingerprint_key.0);
+        let address = daemon.address;
+        Self {
+            address,
+            disk,
+            tokens,
+            publishers,
+            config,
+            fingerprinter,
+            daemon: Some(daemon),
+            runtime,
+            _folder: folder,
+        }
+    }
+
+    pub fn stop(&mut self) {
+        if let Some(daemon) = self.daemon.take() {
+            daemon.shutdown.cancel();
+            self.runtime.block_on(daemon.stopped()).unwrap();
+        }
+    }
+
+    pub fn wire(&self) -> Wire {
+        Wire::open(self.address)
+    }
+
+    pub fn call(&self, start: impl AsRef<[u8]>, headers: &[&str], body: impl AsRef<[u8]>) -> Reply {
+        self.wire().send(request(start, headers, body)).reply()
+    }
+
+    pub fn bearer(&self, publisher: usize) -> String {
+        format!("Authorization: Bearer {}", self.tokens[publisher])
+    }
+
+    pub fn purge(&self, publisher: usize, body: Value) -> Reply {
+        self.call("POST /v1/purges", &[&self.bearer(publisher)], body.to_string())
+    }
+
+    pub fn admin(&self, path: &str) -> Reply {
+        Wire::open(self.config.admin).send(request(format!("GET {path}"), &[], "")).reply()
+    }
+
+    pub fn metric(&self, name: &str) -> u64 {
+        let (text, name) = (self.admin("/metrics").text, format!("larkspur_intake_{name} "));
+        text.lines().find_map(|line| line.strip_prefix(&name)).map_or(0, |value| value.parse().unwrap())
+    }
+
+    /// Every purge that a power cut at this moment would leave on the disk, in order.
+    pub fn saved(&self) -> Vec<Purge> {
+        let disk = self.disk.snapshot();
+        disk.lose_power(0);
+        let (log, _) = Log::open(disk, Options::new(0, self.config.intakes.len(), 1), Time::ZERO).unwrap();
+        let span = Span { after: Position(0), through: Position(u64::MAX) };
+        let mut frames = log.reader().read(Read { stream: 0, span });
+        frames.sort_by_key(|frame| frame.position);
+        frames.dedup();
+        frames.iter().flat_map(|frame| frame.purges()).collect()
+    }
+
+    /// Sends one more purge, which would be saved behind any that had slipped through.
+    #[track_caller]
+    pub fn assert_nothing_was_purged(&self) {
+        self.purge(1, serde_json::json!({"all": true})).expect(200, "id");
+        assert_eq!(self.saved(), hard([self.keys(1).everything()]));
+    }
+
+    pub fn keys(&self, publisher: usize) -> PublisherKeys {
+        self.fingerprinter.publisher(&self.publishers[publisher].id)
+    }
+
+    pub fn url(&self, publisher: usize, url: &str) -> Fingerprint {
+        self.keys(publisher).url(&Url::parse(url).unwrap())
+    }
+
+    pub fn tag(&self, publisher: usize, tag: &str) -> Fingerprint {
+        self.keys(publisher).tag(&Tag::parse(tag).unwrap())
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+pub fn hard(fingerprints: impl IntoIterator<Item = Fingerprint>) -> Vec<Purge> {
+    fingerprints.into_iter().map(|fingerprint| Purge::new(fingerprint, false)).collect()
+}
+
+pub fn tags(count: usize) -> Vec<String> {
+    (0..count).map(|n| format!("tag-{n}")).collect()
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never came true that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

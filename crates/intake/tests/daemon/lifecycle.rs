@@ -1,0 +1,78 @@
+use std::path::Path;
+
+use larkspur_intake::{Limits, Settings};
+use larkspur_log::MemoryDisk;
+use larkspur_node::{Config, Publishers};
+use serde_json::json;
+
+use crate::fixture::{Fixture, eventually, tags};
+use crate::wire::request;
+
+#[test]
+fn an_intake_without_its_peers_refuses_and_says_why() {
+    let intake = Fixture::launch(Limits::default(), 3);
+    let refusal = intake.purge(0, json!({"all": true})).expect(503, "recovering");
+    assert_eq!(refusal.headers["retry-after"], "1");
+    intake.admin("/readyz").expect(503, "too few intakes");
+    intake.admin("/healthz").expect(200, "");
+}
+
+#[test]
+fn a_failed_disk_ends_acknowledgements_for_good() {
+    let failures: [fn(&MemoryDisk); 2] =
+        [|disk| disk.set_syncs_fail(true), |disk| disk.set_capacity(Some(0))];
+    for fail in failures {
+        let intake = Fixture::start();
+        fail(&intake.disk);
+        // A full disk shows only when the space that was set aside runs out.
+        let mut acknowledged = 0;
+        while intake.purge(0, json!({"tags": tags(10_000)})).status == 200 {
+            acknowledged += 10_000;
+        }
+        intake.disk.set_syncs_fail(false);
+        intake.disk.set_capacity(None);
+        intake.purge(1, json!({"all": true})).expect(503, "disk has failed");
+        intake.admin("/readyz").expect(503, "disk has failed");
+        intake.admin("/status").expect(200, "the log's disk failed");
+        assert!(intake.saved().len() >= acknowledged);
+    }
+}
+
+#[test]
+fn a_shutdown_answers_the_requests_in_progress() {
+    let mut intake = Fixture::with_limits(Limits { longest_delay_ms: 60_000, ..Limits::default() });
+    intake.purge(2, json!({"tags": tags(6_000)})).expect(200, "id");
+    let idle = intake.wire();
+    let mut slowed = intake.wire().send(request("POST /v1/purges", &[&intake.bearer(2)], r#"{"all": true}"#));
+    eventually("the request is held back", || intake.metric("requests_slowed_total") == 1);
+    intake.stop();
+    slowed.reply().expect(503, "shutting down");
+    idle.expect_closed();
+    assert_eq!(intake.saved().len(), 6_000);
+}
+
+#[test]
+fn tokens_are_added_and_revoked_without_a_restart() {
+    let mut intake = Fixture::start();
+    intake.publishers[0].tokens.clear();
+    let new = format!("Authorization: Bearer {}", intake.publishers[0].issue_token());
+    Publishers::write(&intake.config.publishers, &intake.publishers).unwrap();
+    eventually("the old token is refused", || intake.purge(0, json!({"all": true})).status == 401);
+    intake.call("POST /v1/purges", &[&new], r#"{"all": true}"#).expect(200, "id");
+}
+
+#[test]
+fn a_broken_config_names_its_fault() {
+    let common = "address = '127.0.0.1:1'\ncity = 'a'\nintakes = [{city = 'a', address = '127.0.0.1:1'}]\n";
+    let parse =
+        |section| Config::<Settings>::parse(&format!("{common}[intake]\n{section}"), Path::new("/etc"));
+    assert_eq!(parse("").unwrap().role.data, Path::new("/etc/data"));
+    for (section, words) in [
+        ("listen = 'nowhere'", "socket address"),
+        ("retention = 5", "unknown field `retention`"),
+        ("limits.publisher_purges_per_s = 0", "`limits.publisher_purges_per_s` must be from 1"),
+    ] {
+        let message = format!("{:#}", parse(section).unwrap_err());
+        assert!(message.contains(words), "{message}");
+    }
+}

@@ -1,0 +1,10 @@
+//! A real intake on loopback, with a disk in memory. What it saved is read back from that disk.
+
+mod admission;
+mod bad_input;
+mod fixture;
+mod lifecycle;
+mod native;
+mod openapi;
+mod vendors;
+mod wire;

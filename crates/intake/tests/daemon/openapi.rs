@@ -1,0 +1,70 @@
+//! Holds the served OpenAPI document to what the intake does.
+
+use std::collections::BTreeSet;
+
+use larkspur_intake::Limits;
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, tags};
+use crate::wire::{Reply, request};
+
+const POST: &str = "/paths/~1v1~1purges/post";
+const GET: &str = "/paths/~1v1~1purges~1{id}/get";
+
+fn check(document: &Value, operation: &str, reply: &Reply) {
+    let described = document.pointer(&format!("{operation}/responses/{}", reply.status));
+    let described = described.unwrap_or_else(|| panic!("{operation} does not describe {reply:?}"));
+    let mut schema = described["content"][&reply.headers["content-type"]]["schema"].clone();
+    schema["components"] = document["components"].clone();
+    jsonschema::validate(&schema, &reply.json()).unwrap_or_else(|error| panic!("{error}: {reply:?}"));
+    assert_eq!(described["headers"]["Retry-After"].is_object(), reply.headers.contains_key("retry-after"));
+}
+
+#[test]
+fn every_reply_is_as_the_document_says() {
+    let intake = Fixture::with_limits(Limits { read_timeout_s: 2, ..Limits::default() });
+    let document = intake.call("GET /v1/openapi.json", &[], "").json();
+    let example = &document.pointer(POST).unwrap()["requestBody"]["content"]["application/json"]["example"];
+    let fields = document["components"]["schemas"]["Request"]["properties"].as_object().unwrap();
+    assert!(fields.keys().eq(example.as_object().unwrap().keys()));
+    let accepted = intake.purge(0, json!({"?": 1})).text;
+    assert_eq!(accepted.matches('`').count() / 2 - 1, fields.len(), "{accepted}");
+
+    let most_keys = fields["tags"]["maxItems"].as_u64().unwrap() as usize;
+    let flood = intake.purge(2, json!({"tags": tags(most_keys)})).id();
+    let longest = &document["components"]["parameters"]["Timeout"]["schema"]["maximum"];
+    let post =
+        |query: &str| request(format!("POST /v1/purges{query}"), &[&intake.bearer(0)], example.to_string());
+    let saved = intake.wire().send(post("")).reply();
+    let get = |publisher, rest: String| {
+        intake.call(format!("GET /v1/purges/{rest}"), &[&intake.bearer(publisher)], "")
+    };
+    for (status, reply) in [
+        (200, get(0, saved.id())),
+        (400, get(0, format!("{}?wait", saved.id()))),
+        (404, get(1, saved.id())),
+        (429, get(2, flood)),
+    ] {
+        check(&document, GET, &reply.expect(status, ""));
+    }
+
+    let (mut statuses, whole) = (BTreeSet::new(), post(""));
+    for reply in [
+        saved,
+        intake.wire().send(post(&format!("?wait=applied&timeout_s={longest}"))).reply(),
+        intake.wire().send(post("?wait=applied&timeout_s=0")).reply(),
+        intake.purge(0, json!({"urls": ["/"]})),
+        intake.call("POST /v1/purges", &[], ""),
+        intake.purge(1, example.clone()),
+        intake.wire().send(&whole[..whole.len() - 1]).reply(),
+        intake.purge(0, json!({"tags": tags(most_keys + 1)})),
+        intake.purge(2, json!({"all": true})),
+        Fixture::launch(Limits::default(), 3).purge(0, json!({"all": true})),
+    ] {
+        check(&document, POST, &reply);
+        statuses.insert(reply.status.to_string());
+    }
+    // With no edges to wait for, whether a wait of no time gives 202 is a race.
+    statuses.insert("202".into());
+    assert!(statuses.iter().eq(document.pointer(POST).unwrap()["responses"].as_object().unwrap().keys()));
+}

@@ -1,0 +1,160 @@
+use larkspur_purge::{Host, Prefix, Purge};
+use serde_json::json;
+
+use crate::fixture::{Fixture, hard, tags};
+use crate::wire::Reply;
+
+fn fastly(intake: &Fixture, start: impl AsRef<[u8]>, headers: &[&str], body: &str) -> Reply {
+    let key = format!("Fastly-Key: {}", intake.tokens[0]);
+    intake.call(start, &[headers, &[&key]].concat(), body)
+}
+
+fn cloudflare(intake: &Fixture, path: &str, body: serde_json::Value) -> Reply {
+    intake.call(format!("POST /client/v4/zones/{path}"), &[&intake.bearer(0)], body.to_string())
+}
+
+#[test]
+fn a_fastly_url_is_taken_from_the_raw_target() {
+    let intake = Fixture::start();
+    let cases: [(&[u8], &str); 8] = [
+        (b"p0.example/a/b", "p0.example/a/b"),
+        (b"https://p0.example/a?x=1+2&y=/z", "p0.example/a?x=1+2&y=/z"),
+        (b"p0.example/caf\xe9", "p0.example/café"),
+        (b"p0.example/caf\xc3\xa9", "p0.example/café"),
+        (b"b\xfccher.example/", "bücher.example/"),
+        (b"p0.example/<a>?q=\"{b}\"#top", "p0.example/%3Ca%3E?q=%22%7Bb%7D%22"),
+        (b"p0.example/a%2Fb", "p0.example/a%2Fb"),
+        (b"https%3A%2F%2Fp0.example%2Fa%252Fb", "p0.example/a%2Fb"),
+    ];
+    for (sent, _) in cases {
+        let reply = fastly(&intake, [b"POST /purge/", sent].concat(), &[], "");
+        assert_eq!(reply.json(), json!({"status": "ok", "id": reply.headers["larkspur-purge-id"]}));
+    }
+    assert_eq!(intake.saved(), hard(cases.map(|(_, url)| intake.url(0, url))));
+}
+
+#[test]
+fn a_fastly_tag_in_the_path_is_purged_both_as_sent_and_unescaped() {
+    let intake = Fixture::start();
+    for tag in [&b"a/b+c?d#e"[..], b"caf\xe9", b"x%20y"] {
+        fastly(&intake, [b"POST /service/p0/purge/", tag].concat(), &[], "").expect(200, "ok");
+    }
+    assert_eq!(intake.saved(), hard(["a/b+c?d#e", "café", "x%20y", "x y"].map(|tag| intake.tag(0, tag))));
+}
+
+#[test]
+fn a_fastly_batch_comes_in_the_header_or_the_body() {
+    let intake = Fixture::start();
+    let header = &["Content-Type: application/json", "Surrogate-Key: A  b"][..];
+    for (headers, body) in
+        [(header, ""), (header, "null"), (header, "{}"), (&[], r#"{"surrogate_keys":["A","b"]}"#)]
+    {
+        let reply = fastly(&intake, "POST /service/p0/purge", headers, body);
+        let id = &reply.headers["larkspur-purge-id"];
+        assert_eq!(reply.json(), json!({"A": id, "b": id}));
+    }
+    assert_eq!(intake.saved(), hard([intake.tag(0, "a"), intake.tag(0, "b")]).repeat(4));
+}
+
+#[test]
+fn the_soft_header_counts_whatever_its_value() {
+    let intake = Fixture::start();
+    let reply = fastly(&intake, "POST /service/p0/purge_all", &["Fastly-Purge-Environment: production"], "");
+    assert_eq!(reply.json(), json!({"status": "ok"}));
+    fastly(&intake, "POST /service/p0/purge/t", &["Fastly-Soft-Purge: 0"], "").expect(200, "ok");
+    assert_eq!(
+        intake.saved(),
+        [Purge::new(intake.keys(0).everything(), false), Purge::new(intake.tag(0, "t"), true)]
+    );
+}
+
+#[test]
+fn fastly_refusals_purge_nothing() {
+    let intake = Fixture::start();
+    let too_many = format!("Surrogate-Key: {}", tags(257).join(" "));
+    for start in
+        ["POST /purge/p0.example/", "POST /service/p0/purge/t", "POST /service/p0/purge_all", "PURGE /"]
+    {
+        let headers = ["Host: p0.example", "Fastly-Purge-Environment: staging"];
+        fastly(&intake, start, &headers, "").expect(400, "production was left alone");
+    }
+    fastly(&intake, "POST /service/p0/purge", &[&too_many], "").expect(413, "256");
+    fastly(&intake, "POST /service/p0/purge", &[], "null").expect(400, "nothing to purge");
+    fastly(&intake, "POST /service/p0/purge/", &[], "").expect(400, "empty");
+    fastly(&intake, "POST /service/p1/purge_all", &[], "").expect(403, "service ID");
+    fastly(&intake, "GET /service/p0/purge_all", &[], "").expect(405, "POST");
+    fastly(&intake, "POST /purge/p1.example/", &[], "").expect(403, "detail");
+    fastly(&intake, "POST /purge//path", &[], "").expect(400, "no host");
+    intake.call("POST /service/p0/purge_all", &[], "").expect(401, "Fastly-Key");
+    intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn cloudflare_takes_each_kind_of_key() {
+    let intake = Fixture::start();
+    let files = json!({"files": ["https://p0.example/a", {"url": "https://p0.example/b", "headers": {"Origin": "x"}}]});
+    let others = [
+        json!({"hosts": ["p0.example"]}),
+        json!({"prefixes": ["p0.example/a"]}),
+        json!({"purge_everything": true}),
+    ];
+    for body in [files].into_iter().chain(others) {
+        let reply = cloudflare(&intake, "p0/purge_cache", body);
+        let id = &reply.headers["larkspur-purge-id"];
+        assert_eq!(
+            reply.json(),
+            json!({"success": true, "errors": [], "messages": [], "result": {"id": id}})
+        );
+    }
+    cloudflare(&intake, "p0/invalidate_cache", json!({"tags": ["News"]})).expect(200, "true");
+    let keys = intake.keys(0);
+    let mut wanted = hard([
+        intake.url(0, "p0.example/a"),
+        intake.url(0, "p0.example/b"),
+        keys.host(&Host::parse("p0.example").unwrap()),
+        keys.prefix(&Prefix::parse("p0.example/a").unwrap()),
+        keys.everything(),
+    ]);
+    wanted.push(Purge::new(intake.tag(0, "news"), true));
+    assert_eq!(intake.saved(), wanted);
+}
+
+#[test]
+fn a_cloudflare_refusal_has_an_error_status() {
+    let intake = Fixture::start();
+    for (path, body, status, words) in [
+        ("p0/purge_cache", json!({"tags": tags(501)}), 413, "500"),
+        ("p0/purge_cache", json!({"purge_everything": false}), 400, "nothing to purge"),
+        ("p0/purge_cache", json!({"files": [{"headers": {}}]}), 400, "object with a url"),
+        ("p0/purge_cache", json!({"files": ["p0.example/a", "p1.example/a"]}), 403, "p1.example"),
+        ("p1/purge_cache", json!({"purge_everything": true}), 403, "zone"),
+        ("p0/environments/staging/purge_cache", json!({"purge_everything": true}), 404, "purge_cache"),
+    ] {
+        let reply = cloudflare(&intake, path, body).expect(status, words).json();
+        assert_eq!((&reply["success"], &reply["errors"][0]["code"]), (&json!(false), &json!(1000 + status)));
+    }
+    intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn purge_needs_a_token_or_the_publishers_leave() {
+    let intake = Fixture::start();
+    for host in ["Host: p0.example", "Host: p2.example", "Host: nobody.example"] {
+        intake.call("PURGE /a", &[host, "X-Forwarded-For: 192.0.2.1"], "").expect(403, "purge_from");
+    }
+    intake.call("PURGE /a", &[], "").expect(400, "no host");
+    intake.call("PURGE /a", &["Host: p1.example", "Authorization: Bearer wrong"], "").expect(401, "wrong");
+    fastly(&intake, "PURGE /a", &["Host: p1.example"], "").expect(403, "not one of p0's");
+
+    fastly(&intake, "PURGE /a?b", &["Host: P0.example:8080"], "").expect(200, "ok");
+    intake.call("PURGE http://p0.example/c", &[&intake.bearer(0)], "").expect(200, "ok");
+    intake.call("PURGE /v1/purges", &["Host: p1.example"], "").expect(200, "ok");
+    intake.call("PURGE /", &["Host: p1.example", "xkey: t"], "").expect(200, "ok");
+    let wanted = [
+        intake.url(0, "p0.example/a?b"),
+        intake.url(0, "p0.example/c"),
+        intake.url(1, "p1.example/v1/purges"),
+        intake.tag(1, "t"),
+    ];
+    assert_eq!(intake.saved(), hard(wanted));
+}
