@@ -1,6 +1,6 @@
 //! A non-blocking UDP socket that moves many datagrams in each system call.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::mem::zeroed;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -14,6 +14,8 @@ pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
 pub const RECEIVE_BATCH: usize = 32;
 /// More than any genuine datagram, so one that is cut short here fails authentication.
 const SLOT_BYTES: usize = 1472;
+/// So that a train of full datagrams stays under 64 KiB.
+const LONGEST_TRAIN: usize = 44;
 
 pub struct Socket(socket2::Socket);
 
@@ -54,34 +56,26 @@ impl Socket {
 
     /// Sends and empties `batch`. Returns how many datagrams the kernel refused; they are lost like any other.
     pub fn send(&self, batch: &mut Batch) -> u64 {
-        let Batch { bytes, datagrams, pieces, headers } = batch;
-        pieces.extend(datagrams.iter().map(|(_, range)| libc::iovec {
-            iov_base: bytes[range.clone()].as_ptr().cast_mut().cast(),
-            iov_len: range.len(),
-        }));
-        headers.extend(datagrams.iter().zip(pieces.iter_mut()).map(|((to, _), piece)| {
-            let mut header = header_for(piece);
-            header.msg_hdr.msg_name = to.as_ptr().cast_mut().cast();
-            header.msg_hdr.msg_namelen = to.len();
-            header
-        }));
+        batch.write_headers();
         let (mut done, mut refused) = (0, 0);
-        while done < headers.len() {
-            let rest = &mut headers[done..];
-            // SAFETY: the headers point into `bytes`, `datagrams` and `pieces`, which stay untouched until it returns.
+        while done < batch.headers.len() {
+            let rest = &mut batch.headers[done..];
+            // SAFETY: the headers point into the batch's other lists, which stay untouched until it returns.
             let sent = unsafe { libc::sendmmsg(self.0.as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0) };
             if sent > 0 {
                 done += sent as usize;
-            } else if io::Error::last_os_error().kind() != ErrorKind::Interrupted {
-                // One unreachable peer must not hold up those behind it.
-                done += 1;
-                refused += 1;
+                continue;
             }
+            // One unreachable peer must not hold up those behind it.
+            let datagrams = rest[0].msg_hdr.msg_iovlen as u64;
+            done += 1;
+            refused += datagrams;
+            // A route with a small MTU, or through IPsec, refuses trains but takes their datagrams singly.
+            let error = io::Error::last_os_error().raw_os_error();
+            batch.trains_refused |=
+                datagrams > 1 && matches!(error, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
         }
-        bytes.clear();
-        datagrams.clear();
-        pieces.clear();
-        headers.clear();
+        batch.clear();
         refused
     }
 }
@@ -92,11 +86,11 @@ impl AsFd for Socket {
     }
 }
 
-fn header_for(piece: &mut libc::iovec) -> libc::mmsghdr {
+fn header_for(pieces: &mut [libc::iovec]) -> libc::mmsghdr {
     // SAFETY: all zeroes is a valid, empty header.
     let mut header: libc::mmsghdr = unsafe { zeroed() };
-    header.msg_hdr.msg_iov = piece;
-    header.msg_hdr.msg_iovlen = 1;
+    header.msg_hdr.msg_iov = pieces.as_mut_ptr();
+    header.msg_hdr.msg_iovlen = pieces.len() as _;
     header
 }
 
@@ -116,7 +110,7 @@ impl Inbox {
             iov_len: SLOT_BYTES,
         };
         let mut pieces: Vec<_> = slots.iter_mut().map(piece).collect();
-        let headers = pieces.iter_mut().map(header_for).collect();
+        let headers = pieces.chunks_mut(1).map(header_for).collect();
         Self { slots, _pieces: pieces, headers, count: 0 }
     }
 
@@ -129,20 +123,87 @@ impl Inbox {
 }
 
 /// Datagrams waiting for [`Socket::send`]. Several may share one run of bytes.
+///
+/// A run of datagrams of one size to one peer, of which the last may be shorter, goes down the network
+/// stack once, as a train that is cut up at the far end of it (UDP segmentation offload).
 #[derive(Default)]
 pub struct Batch {
     pub bytes: Vec<u8>,
-    datagrams: Vec<(SockAddr, Range<usize>)>,
-    pieces: Vec<libc::iovec>,
+    pieces: Vec<Range<usize>>,
+    trains: Vec<Train>,
+    trains_refused: bool,
+    vectors: Vec<libc::iovec>,
     headers: Vec<libc::mmsghdr>,
+}
+
+struct Train {
+    to: SocketAddr,
+    raw_address: SockAddr,
+    datagrams: usize,
+    control: SegmentSize,
+}
+
+/// A control message. Its payload follows the header with no padding, as `CMSG_DATA` expects.
+#[repr(C)]
+struct SegmentSize {
+    header: libc::cmsghdr,
+    bytes: u16,
 }
 
 impl Batch {
     pub fn push(&mut self, to: SocketAddr, bytes: Range<usize>) {
-        self.datagrams.push((to.into(), bytes));
+        let last_bytes = self.pieces.last().map_or(0, Range::len);
+        match self.trains.last_mut() {
+            Some(train)
+                if train.to == to
+                    && usize::from(train.control.bytes) == last_bytes
+                    && bytes.len() <= last_bytes
+                    && train.datagrams < LONGEST_TRAIN
+                    && !self.trains_refused =>
+            {
+                train.datagrams += 1;
+            }
+            _ => {
+                // SAFETY: all zeroes is a valid header, and `CMSG_LEN` only adds.
+                let (mut header, length) = unsafe { (zeroed::<libc::cmsghdr>(), libc::CMSG_LEN(2)) };
+                (header.cmsg_len, header.cmsg_level, header.cmsg_type) =
+                    (length as _, libc::SOL_UDP, libc::UDP_SEGMENT);
+                let control = SegmentSize { header, bytes: bytes.len() as u16 };
+                self.trains.push(Train { to, raw_address: to.into(), datagrams: 1, control });
+            }
+        }
+        self.pieces.push(bytes);
     }
 
     pub fn len(&self) -> usize {
-        self.datagrams.len()
+        self.pieces.len()
+    }
+
+    fn write_headers(&mut self) {
+        self.vectors.extend(self.pieces.iter().map(|piece| libc::iovec {
+            iov_base: self.bytes[piece.clone()].as_ptr().cast_mut().cast(),
+            iov_len: piece.len(),
+        }));
+        let mut rest = &mut self.vectors[..];
+        for train in &mut self.trains {
+            let vectors;
+            (vectors, rest) = rest.split_at_mut(train.datagrams);
+            let mut header = header_for(vectors);
+            header.msg_hdr.msg_name = train.raw_address.as_ptr().cast_mut().cast();
+            header.msg_hdr.msg_namelen = train.raw_address.len();
+            if train.datagrams > 1 {
+                header.msg_hdr.msg_control = (&raw mut train.control).cast();
+                header.msg_hdr.msg_controllen = size_of::<SegmentSize>() as _;
+            }
+            self.headers.push(header);
+        }
+    }
+
+    fn clear(&mut self) {
+        self.bytes.clear();
+        self.pieces.clear();
+        self.trains.clear();
+        self.vectors.clear();
+        self.headers.clear();
     }
 }

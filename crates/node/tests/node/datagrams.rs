@@ -24,6 +24,21 @@ async fn messages_reach_every_address_whole_and_in_order() {
 }
 
 #[tokio::test]
+async fn a_train_to_one_peer_arrives_as_the_datagrams_that_were_sent() {
+    let files = Files::new();
+    let [sender, mut receiver] = [(); 2].map(|()| Running::start(&files.config()));
+    let sizes = [1384; 50].into_iter().chain([700, 700, 300, 300, 900, 0, 0, 1384]);
+    let messages: Vec<_> = sizes.enumerate().map(|(index, size)| vec![index as u8; size]).collect();
+    // Queued from the thread itself, so that they all go in one turn.
+    let (protocol, to, queued) = (sender.protocol.clone(), receiver.address, messages.clone());
+    let queue = move || queued.into_iter().for_each(|message| protocol.send((vec![to], message)));
+    sender.protocol.call(|_, _| queue()).await.unwrap();
+    for message in messages {
+        assert_eq!(receiver.hear().await, message);
+    }
+}
+
+#[tokio::test]
 async fn forged_cut_and_oversized_datagrams_are_dropped_and_counted() {
     let files = Files::new();
     let [sender, mut receiver] = [(); 2].map(|()| Running::start(&files.config()));
