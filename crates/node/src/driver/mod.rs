@@ -7,7 +7,7 @@ mod socket;
 use std::time::Duration;
 
 use larkspur_purge::Time;
-use rustix::event::{Timespec, epoll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
 pub use mailbox::Protocol;
@@ -24,9 +24,6 @@ use crate::{Clock, Report, Trace, boot_time};
 const NAP: Duration = Duration::from_micros(150);
 /// The kernel's timers stop while the machine is suspended, so no sleep is left to run for long.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
-
-const SOCKET: u64 = 0;
-const BELL: u64 = 1;
 
 /// One role's protocol core, with whatever it needs to act as the core's host. No method may block.
 pub trait Machine: Send + Sized + 'static {
@@ -97,13 +94,6 @@ impl<M: Machine> Driver<M> {
 
     fn run(mut self, protocol: &Protocol<M>) {
         let (mut inbox, mut jobs) = (Inbox::new(), Vec::new());
-        let sources = epoll::create(epoll::CreateFlags::CLOEXEC).expect("a descriptor is free at the start");
-        epoll::add(&sources, &self.outbox.socket, epoll::EventData::new_u64(SOCKET), epoll::EventFlags::IN)
-            .expect("a socket can be polled");
-        // Each write is an edge, so the bell's counter is never read.
-        let edges = epoll::EventFlags::IN | epoll::EventFlags::ET;
-        epoll::add(&sources, protocol.bell(), epoll::EventData::new_u64(BELL), edges)
-            .expect("an eventfd can be polled");
         let (mut readable, mut nap_until) = (false, Time::ZERO);
         loop {
             self.outbox.traffic.protocol_wakeups += 1;
@@ -125,7 +115,7 @@ impl<M: Machine> Driver<M> {
             }
             let deadline = self.machine.poll(self.clock.now(), &mut self.outbox);
             self.outbox.flush();
-            readable = self.wait(&sources, protocol, deadline, nap_until);
+            readable = self.wait(protocol, deadline, nap_until);
         }
     }
 
@@ -164,13 +154,7 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Sleeps until there is something to do, and tells whether datagrams are waiting.
-    fn wait(
-        &self,
-        sources: &std::os::fd::OwnedFd,
-        protocol: &Protocol<M>,
-        deadline: Time,
-        nap_until: Time,
-    ) -> bool {
+    fn wait(&self, protocol: &Protocol<M>, deadline: Time, nap_until: Time) -> bool {
         let real = boot_time();
         let now = self.clock.at(real);
         let emulator_deadline = self.outbox.emulator.as_ref().map_or(Time::NEVER, Emulator::deadline);
@@ -181,11 +165,15 @@ impl<M: Machine> Driver<M> {
         } else {
             Duration::ZERO
         };
-        let mut events = [std::mem::MaybeUninit::uninit(); 2];
-        let timeout = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
+        let mut sources =
+            [PollFd::new(&self.outbox.socket, PollFlags::IN), PollFd::new(protocol.bell(), PollFlags::IN)];
         // An interruption is one more early wake-up.
-        epoll::wait(sources, &mut events, Some(&timeout))
-            .is_ok_and(|(ready, _)| ready.iter().any(|event| { event.data }.u64() == SOCKET))
+        let _ = poll(&mut sources, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));
+        let [readable, rung] = sources.map(|source| !source.revents().is_empty());
+        if rung {
+            let _ = rustix::io::read(protocol.bell(), &mut [0; 8]);
+        }
+        readable
     }
 
     fn stop(mut self) {
