@@ -1,0 +1,53 @@
+//! With no split, 99.9% of purges offered to a live intake, up to 40,000 a second, are acknowledged
+//! within 1 s. One publisher's flood does not slow the others.
+
+use larkspur_world::NodeFault;
+use rustc_hash::FxHashMap;
+
+use super::{Evidence, Verdict};
+use crate::schedule::Standing;
+use crate::{Attempt, SECOND, ScheduledFault, seconds};
+
+/// A publisher that offers more in a second is flooding, and may be turned away. Nobody else may be.
+const FLOOD_PURGES: u64 = 40_000;
+
+pub(super) fn check(evidence: &Evidence) -> Verdict {
+    let Evidence { plan, record, .. } = evidence;
+    let is_first = |attempt: &Attempt| attempt.intake == plan.intakes_by_distance(attempt.city)[0];
+    let period = |attempt: &Attempt| (attempt.publisher, attempt.due_us / SECOND);
+    let mut offered: FxHashMap<_, u64> = FxHashMap::default();
+    for attempt in record.attempts.iter().filter(|attempt| is_first(attempt)) {
+        *offered.entry(period(attempt)).or_default() += u64::from(attempt.purges);
+    }
+    let excuses = |fault: &&ScheduledFault| {
+        fault.is_partition() || matches!(fault.action(), Some(NodeFault::SlowDisk { .. }))
+    };
+    let excuses: Vec<_> = plan.schedule.faults.iter().filter(excuses).collect();
+
+    let mut verdict = Verdict::default();
+    for attempt in &record.attempts {
+        // Counting from the due time keeps a harness that falls behind from hiding a slow intake.
+        let from_us = if is_first(attempt) { attempt.due_us } else { attempt.sent_us };
+        let until_us = from_us + SECOND;
+        if plan.schedule.standing(attempt.intake).worst(from_us, until_us) == Standing::Fair
+            && !excuses.iter().any(|fault| fault.overlaps(from_us, until_us))
+            && offered.get(&period(attempt)).is_none_or(|&purges| purges <= FLOOD_PURGES)
+        {
+            verdict.examine(
+                attempt.purges.into(),
+                attempt.saved().is_some() && attempt.ended_us <= until_us,
+                || {
+                    let outcome =
+                        attempt.saved().map_or(format!("{:?}", attempt.outcome), |_| "Saved".to_owned());
+                    let (name, took_s) =
+                        (plan.node_name(attempt.intake), seconds(attempt.ended_us - from_us));
+                    format!(
+                        "a request to {name} at {:.3} s ended after {took_s:.3} s ({outcome})",
+                        seconds(from_us)
+                    )
+                },
+            );
+        }
+    }
+    verdict.allowing_one_in_a_thousand()
+}

@@ -1,0 +1,74 @@
+//! Infers from the reads alone when a server must have been holding a copy.
+
+use rustc_hash::FxHashMap;
+
+use crate::{MILLISECOND, Micros, Plan, Read, Served};
+
+/// A fetch that no recorded read began is taken to have reached the origin within this time.
+const TO_ORIGIN_US: Micros = 50 * MILLISECOND;
+
+/// A read of something that the same process had served before, with no other read of it under way.
+pub(super) struct Reread<'a> {
+    pub read: &'a Read,
+    /// The fetch of the copy that it held began no earlier than this.
+    pub fetched_us: Micros,
+}
+
+impl Reread<'_> {
+    pub fn served(&self) -> Option<Served> {
+        self.read.reply.map(|reply| reply.served)
+    }
+}
+
+struct Slot {
+    fetched_us: Option<Micros>,
+    busy_until_us: Micros,
+}
+
+/// `reads` are in the order of their start.
+pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read]) -> Vec<Reread<'a>> {
+    let mut by_server: FxHashMap<usize, Vec<&Read>> = FxHashMap::default();
+    reads.iter().for_each(|read| by_server.entry(read.server).or_default().push(read));
+    let mut found = Vec::new();
+    for (server, reads) in by_server {
+        let blanks = blanks(plan, server, &reads);
+        let mut slots: FxHashMap<usize, Slot> = FxHashMap::default();
+        for read in reads {
+            let slot =
+                slots.entry(read.object).or_insert(Slot { fetched_us: None, busy_until_us: Micros::MIN });
+            let is_alone = slot.busy_until_us < read.started_us;
+            slot.busy_until_us = slot.busy_until_us.max(read.ended_us);
+            let survives = |&fetched_us: &Micros| {
+                blanks.iter().all(|&(from, to)| read.ended_us < from || to < fetched_us)
+            };
+            slot.fetched_us = slot.fetched_us.filter(survives);
+            if let Some(fetched_us) = slot.fetched_us.filter(|_| is_alone) {
+                found.push(Reread { read, fetched_us });
+            }
+            let Some(reply) = read.reply else { continue };
+            let began_us = read.started_us.min(reply.stamp_us - TO_ORIGIN_US);
+            slot.fetched_us = match slot.fetched_us {
+                Some(earlier_us) if reply.served == Served::Hit => Some(earlier_us),
+                // Of fetches that overlap, either may be the one that is kept.
+                Some(earlier_us) if !is_alone => Some(earlier_us.min(began_us)),
+                _ => Some(began_us),
+            };
+        }
+    }
+    found.sort_by_key(|reread| (reread.read.started_us, reread.read.server));
+    found
+}
+
+/// The spans that no copy outlives: from a stop until the new process has joined. It has, at the latest,
+/// when it gives a hit or has had its time to catch up.
+fn blanks(plan: &Plan, server: usize, reads: &[&Read]) -> Vec<(Micros, Micros)> {
+    let has_joined = |read: &Read| {
+        read.reply.is_some_and(|reply| reply.served == Served::Hit)
+            || plan.schedule.standing(server).is_settled(read.started_us, read.ended_us)
+    };
+    let joined_us = |restart_us| {
+        let proof = reads.iter().find(|read| read.started_us >= restart_us && has_joined(read));
+        proof.map_or(Micros::MAX, |read| read.ended_us)
+    };
+    plan.schedule.outages(server).map(|outage| (outage.start_us, joined_us(outage.end_us))).collect()
+}

@@ -1,0 +1,89 @@
+//! The record, indexed for the checks.
+
+use rustc_hash::FxHashMap;
+
+use super::Verdict;
+use super::copies::{Reread, rereads};
+use crate::{Attempt, Micros, Plan, Read, Record, seconds};
+
+pub(crate) struct Evidence<'a> {
+    pub plan: &'a Plan,
+    pub record: &'a Record,
+    /// In the order of their start.
+    pub reads: Vec<&'a Read>,
+    pub(super) rereads: Vec<Reread<'a>>,
+    /// For each request that purges an object that is read.
+    attempts: FxHashMap<u64, Vec<&'a Attempt>>,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(plan: &'a Plan, record: &'a Record) -> Self {
+        let purges = plan.readers.objects.iter().flat_map(|object| &object.purges);
+        let mut attempts: FxHashMap<_, _> = purges.map(|&(_, request)| (request, Vec::new())).collect();
+        for attempt in &record.attempts {
+            attempts.get_mut(&attempt.request).into_iter().for_each(|attempts| attempts.push(attempt));
+        }
+        let mut reads: Vec<&Read> = record.reads.iter().collect();
+        reads.sort_by_key(|read| (read.started_us, read.server, read.object));
+        Self { plan, record, rereads: rereads(plan, &reads), reads, attempts }
+    }
+
+    pub fn attempts(&self, request: u64) -> &[&'a Attempt] {
+        self.attempts.get(&request).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn acknowledgement(&self, request: u64) -> Option<&'a Attempt> {
+        self.attempts(request).iter().copied().find(|attempt| attempt.saved().is_some())
+    }
+
+    /// Each acknowledged purge of an object, with the version that it announces.
+    pub(super) fn acknowledged_purges(&self, object: usize) -> impl Iterator<Item = (u32, &'a Attempt)> {
+        let purges = (1..).zip(&self.plan.readers.objects[object].purges);
+        purges.filter_map(|(version, &(_, request))| Some((version, self.acknowledgement(request)?)))
+    }
+
+    /// Holds every read to each acknowledged purge whose deadline had passed when the read started.
+    pub(super) fn demand_fresh_after(&self, deadline_us: impl Fn(&Attempt) -> Option<Micros>) -> Verdict {
+        let ladder = |object: usize| {
+            let step = |(version, attempt)| Some((deadline_us(attempt)?, version, attempt));
+            let mut steps: Vec<_> = self.acknowledged_purges(object).filter_map(step).collect();
+            steps.sort_by_key(|&(deadline_us, ..)| deadline_us);
+            let mut highest = 0;
+            steps.retain(|&(_, version, _)| {
+                let is_higher = version > highest;
+                highest = highest.max(version);
+                is_higher
+            });
+            steps
+        };
+        let ladders: Vec<_> = (0..self.plan.readers.objects.len()).map(ladder).collect();
+        let mut verdict = Verdict::default();
+        for read in &self.reads {
+            let ladder = &ladders[read.object];
+            let passed = ladder.partition_point(|step| step.0 + self.record.clock_error_us < read.started_us);
+            if let (Some(reply), Some(&(deadline_us, version, attempt))) =
+                (read.reply, ladder[..passed].last())
+            {
+                verdict.examine(1, reply.version >= version, || {
+                    format!(
+                        "{}; version {version} was acknowledged by {} at {:.3} s, and due from {:.3} s",
+                        self.describe(read),
+                        self.plan.node_name(attempt.intake),
+                        seconds(attempt.ended_us),
+                        seconds(deadline_us),
+                    )
+                });
+            }
+        }
+        verdict
+    }
+
+    pub(super) fn describe(&self, read: &Read) -> String {
+        let object = &self.plan.readers.objects[read.object];
+        let result = read.reply.map_or("no reply".to_owned(), |reply| {
+            format!("version {} stamped {:.3} s ({:?})", reply.version, seconds(reply.stamp_us), reply.served)
+        });
+        let (server, at_s) = (self.plan.node_name(read.server), seconds(read.started_us));
+        format!("at {at_s:.3} s, {server} gave {result} for {}{}", object.host(), object.path)
+    }
+}

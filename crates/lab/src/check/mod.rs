@@ -1,0 +1,95 @@
+//! The checker, with one part for each promise. It believes the record and the schedule, and nothing else.
+
+mod accepts;
+mod bounded_cost;
+mod bounded_staleness;
+mod catch_up;
+mod copies;
+mod evidence;
+mod fast;
+mod never_lost;
+mod no_going_back;
+mod no_over_purge;
+mod not_hiding;
+mod receipt;
+mod saved;
+
+use std::collections::BTreeMap;
+
+pub(crate) use evidence::Evidence;
+use serde::Serialize;
+pub(crate) use {no_over_purge::bystanders_kept_ratio, not_hiding::bystander_hit_ratio};
+
+/// A run fails if one of these has a violation.
+pub const SAFETY_CHECKS: [&str; 6] =
+    ["saved", "never-lost", "no-going-back", "no-over-purge", "receipt", "bounded-staleness"];
+
+const MAX_EXAMPLES: usize = 3;
+
+type Check = fn(&Evidence) -> Verdict;
+
+pub(crate) const CHECKS: [(&str, Check); 11] = [
+    ("saved", saved::check),
+    ("never-lost", never_lost::check),
+    ("no-going-back", no_going_back::check),
+    ("no-over-purge", no_over_purge::check),
+    ("receipt", receipt::check),
+    ("bounded-staleness", bounded_staleness::check),
+    ("fast", fast::check),
+    ("catch-up", catch_up::check),
+    ("not-hiding", not_hiding::check),
+    ("accepts", accepts::check),
+    ("bounded-cost", bounded_cost::check),
+];
+
+pub(crate) fn check_all(evidence: &Evidence) -> BTreeMap<&'static str, Verdict> {
+    CHECKS.into_iter().map(|(name, check)| (name, check(evidence))).collect()
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Verdict {
+    pub examined: u64,
+    pub violations: u64,
+    /// The first few violations, in words.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub examples: Vec<String>,
+}
+
+impl Verdict {
+    /// A check that examined nothing has not passed.
+    pub fn passed(&self) -> bool {
+        self.examined > 0 && self.violations == 0
+    }
+
+    fn examine(&mut self, weight: u64, is_kept: bool, describe: impl FnOnce() -> String) {
+        self.examined += weight;
+        if !is_kept {
+            self.violations += weight;
+            if self.examples.len() < MAX_EXAMPLES {
+                self.examples.push(describe());
+            }
+        }
+    }
+
+    fn and(mut self, other: Self) -> Self {
+        self.examined += other.examined;
+        self.violations += other.violations;
+        self.examples.extend(other.examples);
+        self.examples.truncate(MAX_EXAMPLES);
+        self
+    }
+
+    /// For a promise of 99.9%: within it no failure is a violation, and beyond it every one is.
+    fn allowing_one_in_a_thousand(self) -> Self {
+        if self.violations * 1000 <= self.examined {
+            Self { examined: self.examined, ..Self::default() }
+        } else {
+            self
+        }
+    }
+
+    /// NaN if nothing was examined.
+    fn kept_ratio(&self) -> f64 {
+        1.0 - self.violations as f64 / self.examined as f64
+    }
+}

@@ -1,0 +1,86 @@
+//! A purge leaves unmatched copies alone, and copies fetched after it, even if it arrives twice or late.
+
+use rustc_hash::FxHashMap;
+
+use super::copies::Reread;
+use super::{Evidence, Verdict};
+use crate::schedule::Standing;
+use crate::{ATTEMPT_TIMEOUT_US, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
+
+/// A request that its publisher gave up on may sit this much longer in an overloaded intake's queues.
+const ABANDONED_US: Micros = 2 * ATTEMPT_TIMEOUT_US;
+const LONGEST_REQUEST_US: Micros = MAX_ATTEMPTS as Micros * ATTEMPT_TIMEOUT_US + ABANDONED_US;
+
+pub(super) fn check(evidence: &Evidence) -> Verdict {
+    let latest_us: Vec<_> =
+        (0..evidence.plan.readers.objects.len()).map(|it| latest_issues_us(evidence, it)).collect();
+    let mut verdict = Verdict::default();
+    for (reread, is_kept) in evidence.rereads.iter().filter_map(|reread| Some((reread, is_kept(reread)?))) {
+        if !may_be_purged(evidence, reread, &latest_us[reread.read.object])
+            && !may_be_given_up(evidence, reread)
+        {
+            verdict.examine(1, is_kept, || {
+                let (read, fetched_s) = (evidence.describe(reread.read), seconds(reread.fetched_us));
+                format!("{read}; nothing had purged the copy that it fetched at about {fetched_s:.3} s")
+            });
+        }
+    }
+    verdict
+}
+
+/// Of the bystanders' copies, the share that no server ever dropped, even as a last resort.
+pub(crate) fn bystanders_kept_ratio(evidence: &Evidence) -> f64 {
+    let mut copies = FxHashMap::default();
+    for reread in
+        evidence.rereads.iter().filter(|it| evidence.plan.readers.objects[it.read.object].is_bystander)
+    {
+        if let Some(is_kept) = is_kept(reread) {
+            *copies.entry((reread.read.server, reread.read.object)).or_insert(true) &= is_kept;
+        }
+    }
+    copies.values().filter(|&&is_kept| is_kept).count() as f64 / copies.len() as f64
+}
+
+/// A server that is down or unconfirmed shows nothing of what it holds. Doing so needlessly is hiding.
+fn is_kept(reread: &Reread) -> Option<bool> {
+    reread.served().filter(|&served| served != Served::Unconfirmed).map(|served| served == Served::Hit)
+}
+
+/// For each purge of an object, the latest that it or an earlier one can have been issued. A refused
+/// purge counts, because it may still take effect.
+fn latest_issues_us(evidence: &Evidence, object: usize) -> Vec<Micros> {
+    let latest_us = |&(due_us, request): &(Micros, u64)| {
+        let ends = evidence.attempts(request).iter().map(|attempt| match attempt.outcome {
+            Outcome::Saved { .. } | Outcome::Refused => attempt.ended_us,
+            Outcome::TimedOut => attempt.ended_us + ABANDONED_US,
+            Outcome::Unreachable => due_us,
+        });
+        ends.max().unwrap_or(due_us + LONGEST_REQUEST_US)
+    };
+    let mut so_far = Micros::MIN;
+    let running = |purge| {
+        so_far = so_far.max(latest_us(purge));
+        so_far
+    };
+    evidence.plan.readers.objects[object].purges.iter().map(running).collect()
+}
+
+fn may_be_purged(evidence: &Evidence, reread: &Reread, latest_us: &[Micros]) -> bool {
+    let (object, error_us) =
+        (&evidence.plan.readers.objects[reread.read.object], evidence.record.clock_error_us);
+    let sent = object.purges.partition_point(|&(due_us, _)| due_us <= reread.read.ended_us + error_us);
+    object.has_look_alike
+        || latest_us[..sent].last().is_some_and(|&issued_us| {
+            let doubt_us =
+                evidence.plan.schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, reread.read.ended_us);
+            issued_us + doubt_us + error_us >= reread.fetched_us
+        })
+}
+
+/// The last resort is allowed only where the plan forces it, and the server has owned up to it.
+fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
+    let (plan, server) = (evidence.plan, reread.read.server);
+    (plan.retention_us.is_some() || plan.schedule.has_thin_link())
+        && plan.schedule.standing(server).worst(Micros::MIN, reread.read.ended_us) == Standing::Absent
+        && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
+}

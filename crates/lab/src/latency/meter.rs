@@ -1,0 +1,213 @@
+//! Turns "this server applied this frame" into weighted latencies.
+
+use std::collections::VecDeque;
+
+use super::histogram::bin;
+use super::ledger::{Entry, PAGE_FRAMES};
+use super::tally::Applied;
+use super::{FrameKey, Ledger, ServerTally, Tally, Zone};
+use crate::schedule::{CATCH_UP_US, Standing, Timeline};
+use crate::{ATTEMPT_TIMEOUT_US, MILLISECOND, Micros, Plan, SECOND};
+
+/// A purge counts for a server that stays connected for this long after its arrival: the time promised.
+const CONNECTED_US: Micros = SECOND;
+/// A frame's purges were all sent before anyone applied it, so by this long after, each is settled.
+const SETTLED_US: Micros = ATTEMPT_TIMEOUT_US + 100 * MILLISECOND;
+const NEVER: Micros = Micros::MAX;
+
+#[derive(Clone, Copy)]
+struct Application {
+    frame: FrameKey,
+    at_us: Micros,
+    slot: u32,
+}
+
+struct Server {
+    node: usize,
+    zone: usize,
+    is_read: bool,
+    standing: Timeline,
+    /// A bit for each entry of the ledger, so that a frame applied twice cannot stand in for another.
+    counted: Vec<u64>,
+    /// When the schedule stops its process, for each stop that has not yet been followed by a start.
+    stops_us: VecDeque<Micros>,
+    fresh_starts_us: Vec<Micros>,
+    tally: ServerTally,
+}
+
+/// Counts for a set of servers. It holds two seconds of applications, and a bit for each frame and server.
+pub struct Meter {
+    first_node: usize,
+    slots: Vec<u32>,
+    servers: Vec<Server>,
+    intakes: Vec<Timeline>,
+    end_us: Micros,
+    fresh: Vec<Application>,
+    waiting: VecDeque<Application>,
+    /// For each entry of the ledger.
+    last_us: Vec<Micros>,
+    tally: Tally,
+}
+
+impl Meter {
+    /// Intakes among `nodes` are left out.
+    pub fn new(plan: &Plan, nodes: impl IntoIterator<Item = usize>) -> Self {
+        let server = |node: usize| Server {
+            node,
+            zone: Zone::of(plan, plan.world.nodes()[node].city).index(),
+            is_read: plan.readers.servers.binary_search(&node).is_ok(),
+            standing: plan.schedule.standing(node).clone(),
+            counted: Vec::new(),
+            stops_us: plan.schedule.outages(node).map(|outage| outage.start_us).collect(),
+            fresh_starts_us: Vec::new(),
+            tally: ServerTally::default(),
+        };
+        let servers: Vec<Server> =
+            nodes.into_iter().filter(|node| plan.servers().contains(node)).map(server).collect();
+        let first_node = servers.iter().map(|server| server.node).min().unwrap_or(0);
+        let mut slots = vec![u32::MAX; plan.world.nodes().len() - first_node];
+        servers.iter().zip(0..).for_each(|(server, slot)| slots[server.node - first_node] = slot);
+        Self {
+            first_node,
+            slots,
+            servers,
+            intakes: (0..plan.world.intakes().len())
+                .map(|intake| plan.schedule.standing(intake).clone())
+                .collect(),
+            end_us: plan.end_us,
+            fresh: Vec::new(),
+            waiting: VecDeque::new(),
+            last_us: Vec::new(),
+            tally: Tally::default(),
+        }
+    }
+
+    /// From `at_us` on, a read on this server, which is one of the meter's, would see the frame's purges.
+    #[inline]
+    pub fn applied(&mut self, server: usize, stream: u8, position: u64, at_us: Micros) {
+        let slot = self.slots[server - self.first_node];
+        self.fresh.push(Application { frame: FrameKey::new(stream, position), at_us, slot });
+    }
+
+    /// A new process skipped all earlier frames, having nothing cached. It is believed once for each
+    /// restart in the schedule: any other skipping loses purges, as far as the measure goes.
+    pub fn fresh_start(&mut self, server: usize, at_us: Micros) {
+        let server = &mut self.servers[self.slots[server - self.first_node] as usize];
+        if server.stops_us.front().is_some_and(|&stop_us| stop_us <= at_us) {
+            server.stops_us.retain(|&stop_us| stop_us > at_us);
+            server.fresh_starts_us.push(at_us);
+        }
+    }
+
+    /// Counts what can be counted, given a ledger with every acknowledgement received before `known_until_us`.
+    pub fn settle(&mut self, ledger: &Ledger, known_until_us: Micros) {
+        self.last_us.resize(ledger.entries.len(), Micros::MIN);
+        let settled_us = known_until_us.saturating_sub(SETTLED_US);
+        while let Some(application) = self.waiting.pop_front_if(|application| application.at_us <= settled_us)
+        {
+            if let Some(index) = ledger.find(application.frame) {
+                self.count(ledger, index, application);
+            }
+        }
+        let mut fresh = std::mem::take(&mut self.fresh);
+        for application in fresh.drain(..) {
+            // A frame was sealed before its first request timed out. This keeps a catch-up out of the queue.
+            let is_old = |index: usize| ledger.entries[index].first_us + ATTEMPT_TIMEOUT_US <= settled_us;
+            match ledger.find(application.frame) {
+                Some(index) if application.at_us <= settled_us || is_old(index) => {
+                    self.count(ledger, index, application)
+                }
+                None if application.at_us <= settled_us => {}
+                _ => self.waiting.push_back(application),
+            }
+        }
+        self.fresh = fresh;
+    }
+
+    /// Given the complete ledger. Whatever a server has not applied by now never arrived.
+    pub fn finish(mut self, ledger: &Ledger) -> Tally {
+        self.settle(ledger, Micros::MAX);
+        let mut acknowledged = vec![0_u64; ledger.entries.len() / 64];
+        for (index, entry) in ledger.entries.iter().enumerate() {
+            acknowledged[index / 64] |= u64::from(!entry.arrivals.is_empty()) << (index % 64);
+        }
+        for slot in 0..self.servers.len() {
+            for (word, &wanted) in acknowledged.iter().enumerate() {
+                let mut missing = wanted & !self.servers[slot].counted.get(word).unwrap_or(&0);
+                while missing != 0 {
+                    let index = word * 64 + missing.trailing_zeros() as usize;
+                    missing &= missing - 1;
+                    let entry = &ledger.entries[index];
+                    let restart =
+                        self.servers[slot].fresh_starts_us.iter().find(|&&at_us| at_us >= entry.first_us);
+                    self.weigh(slot, index, entry, restart.copied().unwrap_or(NEVER));
+                }
+            }
+        }
+        let pages = ledger.pages.iter().zip(self.last_us.chunks(PAGE_FRAMES));
+        self.tally.last_us = pages.map(|(&page, times)| (page, times.to_vec())).collect();
+        self.tally.servers = self.servers.into_iter().map(|server| (server.node, server.tally)).collect();
+        self.tally
+    }
+
+    #[inline]
+    fn count(&mut self, ledger: &Ledger, index: usize, Application { frame, at_us, slot }: Application) {
+        let (server, entry) = (&mut self.servers[slot as usize], &ledger.entries[index]);
+        if index / 64 >= server.counted.len() {
+            server.counted.resize(ledger.entries.len() / 64, 0);
+        }
+        let (word, bit) = (&mut server.counted[index / 64], 1 << (index % 64));
+        if *word & bit == 0 {
+            *word |= bit;
+            if entry.is_watched && server.is_read {
+                self.tally.applied.push(Applied { server: server.node, frame, at_us });
+            }
+            self.weigh(slot as usize, index, entry, at_us);
+        }
+    }
+
+    #[inline]
+    fn weigh(&mut self, slot: usize, index: usize, entry: &Entry, at_us: Micros) {
+        let server = &mut self.servers[slot];
+        let own = match server.standing.worst(entry.first_us, entry.first_us + CONNECTED_US) {
+            Standing::Absent => return server.catch_up(entry, at_us, self.end_us),
+            Standing::Fair
+                if self.intakes[usize::from(entry.intake)].worst(entry.first_us, entry.first_us)
+                    == Standing::Fair =>
+            {
+                &mut server.tally.fair
+            }
+            _ => &mut server.tally.strained,
+        };
+        self.last_us[index] = self.last_us[index].max(at_us);
+        for arrival in &entry.arrivals {
+            let second = (arrival.arrived_us.clamp(0, self.end_us) / SECOND) as usize;
+            if second >= self.tally.seconds.len() {
+                self.tally.seconds.resize_with(second + 1, Default::default);
+            }
+            let (shared, purges) = (&mut self.tally.seconds[second][server.zone], u64::from(arrival.purges));
+            if at_us == NEVER {
+                [&mut *own, shared, &mut self.tally.from_first_send]
+                    .into_iter()
+                    .for_each(|it| it.add_never(purges));
+            } else {
+                let latency_us = at_us - arrival.arrived_us;
+                let bin = bin(latency_us);
+                own.add_to_bin(bin, purges);
+                shared.add_to_bin(bin, purges);
+                self.tally.from_first_send.add(latency_us + Micros::from(arrival.travel_us), purges);
+            }
+        }
+    }
+}
+
+impl Server {
+    fn catch_up(&mut self, entry: &Entry, at_us: Micros, end_us: Micros) {
+        let purges: u64 = entry.arrivals.iter().map(|arrival| u64::from(arrival.purges)).sum();
+        let took_us = self.standing.time_to_catch_up(entry.first_us, at_us.min(end_us));
+        self.tally.missed += purges;
+        self.tally.slowest_catch_up_us = self.tally.slowest_catch_up_us.max(took_us);
+        self.tally.overdue += if took_us > CATCH_UP_US { purges } else { 0 };
+        self.tally.outstanding += if at_us == NEVER && took_us > 0 { purges } else { 0 };
+    }
+}

@@ -1,0 +1,17 @@
+//! The latency measure, over every pair of an acknowledged purge and a server.
+//!
+//! Servers apply whole frames, usually before the acknowledgement. So a [`Meter`] holds each application
+//! back until the [`Ledger`] knows all that was acknowledged in that frame, and then counts it once for
+//! each time at which the frame's purges arrived.
+
+mod histogram;
+mod ledger;
+mod meter;
+mod tally;
+
+pub use histogram::Histogram;
+pub use ledger::Ledger;
+pub(crate) use ledger::{FrameKey, frames_of};
+pub use meter::Meter;
+pub use tally::Tally;
+pub(crate) use tally::{ServerTally, Zone};

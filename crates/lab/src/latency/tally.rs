@@ -1,0 +1,103 @@
+//! What meters have counted. Tallies of different servers add up.
+
+use std::collections::BTreeMap;
+
+use larkspur_world::Continent;
+use serde::{Deserialize, Serialize};
+
+use super::ledger::PAGE_FRAMES;
+use super::{FrameKey, Histogram};
+use crate::{Micros, Plan};
+
+/// A continent's part inside the scenario's region, or its part outside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Zone {
+    pub continent: Continent,
+    pub in_region: bool,
+}
+
+const ZONES: usize = 2 * Continent::ALL.len();
+
+impl Zone {
+    pub fn of(plan: &Plan, city: usize) -> Self {
+        Self { continent: plan.world.cities()[city].continent, in_region: plan.in_region[city] }
+    }
+
+    pub(super) fn index(self) -> usize {
+        2 * self.continent as usize + usize::from(self.in_region)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ServerTally {
+    /// Purges that arrived while the speed promise held for this server.
+    pub fair: Histogram,
+    /// Those that arrived while it was connected, but its links or the intake's were worse than that.
+    pub strained: Histogram,
+    /// How many arrived while it was absent. They are judged by the time that it took to catch up.
+    pub missed: u64,
+    pub slowest_catch_up_us: Micros,
+    /// How many of those it lacked after 30 s back.
+    pub overdue: u64,
+    /// How many of those it still lacked when the run ended.
+    pub outstanding: u64,
+}
+
+/// A reader's server applied a frame that holds a watched purge.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Applied {
+    pub server: usize,
+    pub frame: FrameKey,
+    pub at_us: Micros,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub(crate) servers: BTreeMap<usize, ServerTally>,
+    pub(crate) from_first_send: Histogram,
+    pub(crate) applied: Vec<Applied>,
+    /// By the second in which the purge arrived, and the server's zone.
+    pub(super) seconds: Vec<[Histogram; ZONES]>,
+    /// By page: when the last connected server applied each frame. `MIN` is none, and `MAX` is never.
+    pub(super) last_us: BTreeMap<u64, Vec<Micros>>,
+}
+
+impl Tally {
+    /// Each server is counted by one meter only.
+    pub fn merge(&mut self, other: Self) {
+        self.servers.extend(other.servers);
+        self.from_first_send.merge(&other.from_first_send);
+        self.applied.extend(other.applied);
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Default::default);
+        for (mine, theirs) in self.seconds.iter_mut().flatten().zip(other.seconds.iter().flatten()) {
+            mine.merge(theirs);
+        }
+        for (page, theirs) in other.last_us {
+            let mine = self.last_us.entry(page).or_insert_with(|| vec![Micros::MIN; PAGE_FRAMES]);
+            mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine = theirs.max(*mine));
+        }
+    }
+
+    /// How many seconds from zero have purges.
+    pub(crate) fn seconds(&self) -> usize {
+        self.seconds
+            .iter()
+            .rposition(|zones| zones.iter().any(|zone| zone.total() > 0))
+            .map_or(0, |last| last + 1)
+    }
+
+    /// The purges that arrived in some seconds, on the servers of some zones.
+    pub(crate) fn slice(&self, seconds: std::ops::Range<usize>, wanted: impl Fn(Zone) -> bool) -> Histogram {
+        let zones =
+            Continent::ALL.map(|continent| [false, true].map(|in_region| Zone { continent, in_region }));
+        let indices: Vec<usize> =
+            zones.into_iter().flatten().filter(|&zone| wanted(zone)).map(Zone::index).collect();
+        let rows = self.seconds.iter().take(seconds.end).skip(seconds.start);
+        rows.flat_map(|row| indices.iter().map(|&index| &row[index])).sum()
+    }
+
+    /// When the last connected server applied a frame, which is `Micros::MAX` if one never did.
+    pub(crate) fn last_applied_us(&self, frame: FrameKey) -> Option<Micros> {
+        self.last_us.get(&frame.page())?.get(frame.offset()).copied().filter(|&at_us| at_us != Micros::MIN)
+    }
+}

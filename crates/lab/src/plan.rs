@@ -1,0 +1,187 @@
+//! Everything that a run will do. The same arguments give the same plan on any machine.
+
+use anyhow::{Context, Result};
+use larkspur_protocol::Tuning;
+use larkspur_world::{Fault, World};
+
+use crate::args::MAX_SECONDS;
+use crate::readers::{STALE_AFTER_US, SWEEP_US, Survey};
+use crate::scenario::{DRAIN_US, Places, place_intakes};
+use crate::schedule::CATCH_UP_US;
+use crate::workload::{Workload, read_faults};
+use crate::{Args, Micros, Readers, Requests, SECOND, Scenario, Schedule, ms_to_us, seconds};
+
+/// A publisher gives up on an intake after this long, and tries the next nearest.
+pub const ATTEMPT_TIMEOUT_US: Micros = 2 * SECOND;
+/// A request goes to this many intakes at most, each of them once.
+pub const MAX_ATTEMPTS: usize = larkspur_protocol::MAX_INTAKES;
+
+/// Readers warm their copies in this time before the load.
+const WARM_UP_US: Micros = 2 * SECOND;
+/// A workload's fault that outlasts its purges by more than this is taken to mean "throughout".
+const LONGEST_OVERHANG_US: Micros = 600 * SECOND;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub world: World,
+    pub seed: u64,
+    pub tuning: Tuning,
+    pub schedule: Schedule,
+    pub readers: Readers,
+    /// The first read, before zero. Every node is up and confirmed by then.
+    pub start_us: Micros,
+    /// No request is due from here on.
+    pub load_us: Micros,
+    /// The last read starts a second before this.
+    pub end_us: Micros,
+    /// How many publishers there must be, from `p0`.
+    pub publishers: u32,
+    /// How many URLs and tags the whole load holds.
+    pub purges: u64,
+    /// How long the intakes' logs should keep frames, if the scenario shortens that.
+    pub retention_us: Option<Micros>,
+    pub(crate) scenario: Scenario,
+    /// For each city, whether it is in the scenario's `@region`.
+    pub(crate) in_region: Vec<bool>,
+    pub(crate) notes: Vec<String>,
+    workload: Workload,
+    nearest_intakes: Vec<Vec<usize>>,
+}
+
+impl Plan {
+    /// Reads the whole load twice, to check it and to choose what readers will watch.
+    pub fn new(args: &Args) -> Result<Self> {
+        let Some(folder) = &args.workload else {
+            let name = args.scenario.as_ref().context("name a scenario, or give --workload")?;
+            return Self::of_scenario(Scenario::find(name)?, args);
+        };
+        args.check()?;
+        let world = place_intakes(World::open(args.world.as_deref(), args.servers)?, &args.intakes)?;
+        let until_us = ms_to_us(args.seconds.unwrap_or(MAX_SECONDS + 1.0) * 1e3);
+        let workload = Workload::Folder { folder: folder.clone(), until_us };
+        let faults = read_faults(folder, &world)?;
+        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, args.seed)?;
+        let load_us = args.seconds.map_or((survey.last_us / SECOND + 1) * SECOND, |_| until_us);
+        let mut notes = Vec::new();
+        let faults = cut_short(faults, load_us, args.seconds.is_some(), &mut notes);
+        let mut scenario = Scenario::default();
+        scenario.name = folder.display().to_string();
+        Ok(Self { notes, ..Self::assemble(args, scenario, world, workload, &faults, survey, load_us)? })
+    }
+
+    /// With this scenario, whichever the arguments name.
+    pub fn of_scenario(mut scenario: Scenario, args: &Args) -> Result<Self> {
+        args.check()?;
+        let world = scenario.prepare(args)?;
+        let places = Places::find(&world, &scenario)?;
+        let load_us = ms_to_us(args.seconds.unwrap_or(scenario.seconds) * 1e3);
+        let faults = scenario.faults(&places, load_us)?;
+        scenario.stretch_phases(load_us);
+        for place in ["@burst", "@neighbour", "@transit", "@region"] {
+            scenario.about = scenario.about.replace(place, &places.resolve(place)?);
+        }
+        let region = world.select(&places.region)?;
+        let workload =
+            Workload::Generated { sources: scenario.sources(&world, &places, args)?, until_us: load_us };
+        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, args.seed)?;
+        let mut plan = Self::assemble(args, scenario, world, workload, &faults, survey, load_us)?;
+        region.into_iter().for_each(|node| plan.in_region[plan.world.nodes()[node].city] = true);
+        if let Some(rate) = args.rate {
+            plan.notes.push(format!("The load is scaled to {rate} purges a second."));
+        }
+        if args.seconds.is_some_and(|seconds| seconds != plan.scenario.seconds)
+            && !plan.scenario.phases.is_empty()
+        {
+            plan.notes.push(format!(
+                "The scenario's {} s are scaled to {} s.",
+                plan.scenario.seconds,
+                seconds(load_us)
+            ));
+        }
+        Ok(plan)
+    }
+
+    fn assemble(
+        args: &Args,
+        scenario: Scenario,
+        world: World,
+        workload: Workload,
+        faults: &[Fault],
+        survey: Survey,
+        load_us: Micros,
+    ) -> Result<Self> {
+        let schedule = Schedule::new(&world, faults, args.seed)?;
+        let sweep_us = match args.settle {
+            Some(settle) => schedule.faults_end_us().max(load_us) + ms_to_us(settle * 1e3),
+            None => (schedule.healed_us() + CATCH_UP_US).max(load_us + STALE_AFTER_US),
+        };
+        let (publishers, purges) = (survey.publishers, survey.purges);
+        let requests = workload.requests(&world, |_| true)?;
+        let readers = Readers::new(&world, survey, requests, -WARM_UP_US..sweep_us)?;
+        Ok(Self {
+            seed: args.seed,
+            tuning: crate::tuning(&args.tune)?,
+            schedule,
+            readers,
+            start_us: -WARM_UP_US,
+            load_us,
+            end_us: sweep_us + SWEEP_US + SECOND,
+            publishers,
+            purges,
+            retention_us: scenario.retention_s.map(|seconds| ms_to_us(seconds * 1e3)),
+            scenario,
+            in_region: vec![false; world.cities().len()],
+            notes: Vec::new(),
+            workload,
+            nearest_intakes: (0..world.cities().len()).map(|city| world.nearest_intakes(city)).collect(),
+            world,
+        })
+    }
+
+    /// The scenario's name, or the workload's folder.
+    pub fn name(&self) -> &str {
+        &self.scenario.name
+    }
+
+    /// The requests of publishers in the chosen cities.
+    pub fn requests(&self, from_city: impl Fn(usize) -> bool) -> Result<Requests> {
+        self.workload.requests(&self.world, from_city)
+    }
+
+    /// The order in which a publisher in this city tries the intakes.
+    pub fn intakes_by_distance(&self, city: usize) -> &[usize] {
+        &self.nearest_intakes[city]
+    }
+
+    pub(crate) fn servers(&self) -> std::ops::Range<usize> {
+        self.world.intakes().len()..self.world.nodes().len()
+    }
+
+    pub(crate) fn node_name(&self, node: usize) -> &str {
+        &self.world.nodes()[node].name
+    }
+}
+
+/// Ends with the load those faults that would otherwise keep the run going to no purpose.
+fn cut_short(
+    mut faults: Vec<Fault>,
+    load_us: Micros,
+    is_cut_off: bool,
+    notes: &mut Vec<String>,
+) -> Vec<Fault> {
+    let drained_ms = (load_us + DRAIN_US) as f64 / 1e3;
+    let limit_ms = if is_cut_off { drained_ms } else { (load_us + LONGEST_OVERHANG_US) as f64 / 1e3 };
+    let mut cut = 0;
+    faults.retain_mut(|fault| {
+        if fault.at_ms + fault.for_ms <= limit_ms {
+            return true;
+        }
+        cut += 1;
+        fault.for_ms = drained_ms - fault.at_ms;
+        fault.for_ms > 0.0
+    });
+    if cut > 0 {
+        notes.push(format!("Faults that outlast the purges end at {} s ({cut} of them).", drained_ms / 1e3));
+    }
+    faults
+}

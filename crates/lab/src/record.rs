@@ -1,0 +1,160 @@
+//! What clients sent and got back, on the harness's clock.
+
+use larkspur_protocol::PurgeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Micros, Request, Tally};
+
+/// Entries may be in any order. Each shard or machine keeps a record of its own, and they are merged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub attempts: Vec<Attempt>,
+    pub reads: Vec<Read>,
+    pub receipts: Vec<Receipt>,
+    pub nodes: Vec<NodeCost>,
+    pub traffic: Vec<Traffic>,
+    pub tally: Tally,
+    /// The most by which two times in this record can be out with respect to each other.
+    pub clock_error_us: Micros,
+}
+
+impl Record {
+    pub fn merge(&mut self, other: Self) {
+        self.attempts.extend(other.attempts);
+        self.reads.extend(other.reads);
+        self.receipts.extend(other.receipts);
+        self.nodes.extend(other.nodes);
+        self.traffic.extend(other.traffic);
+        self.tally.merge(other.tally);
+        self.clock_error_us = self.clock_error_us.max(other.clock_error_us);
+    }
+}
+
+/// One request sent to one intake. A request has an attempt for each retry.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub request: u64,
+    pub city: usize,
+    pub publisher: u32,
+    pub purges: u32,
+    /// When the plan wanted the request first sent.
+    pub due_us: Micros,
+    pub intake: usize,
+    pub sent_us: Micros,
+    /// When the reply reached the publisher, or it gave up.
+    pub ended_us: Micros,
+    pub outcome: Outcome,
+}
+
+impl Attempt {
+    pub fn new(
+        request: &Request,
+        intake: usize,
+        sent_us: Micros,
+        ended_us: Micros,
+        outcome: Outcome,
+    ) -> Self {
+        let Request { id, city, publisher, at_us, .. } = *request;
+        let purges = request.purges() as u32;
+        Self { request: id, city, publisher, purges, due_us: at_us, intake, sent_us, ended_us, outcome }
+    }
+
+    /// Where it was saved and when it reached the intake, if it was acknowledged.
+    pub fn saved(&self) -> Option<(SavedId, Micros)> {
+        match self.outcome {
+            Outcome::Saved { id, arrived_us, .. } => Some((id, arrived_us)),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Saved {
+        id: SavedId,
+        /// When its first byte reached the intake, before any queue.
+        arrived_us: Micros,
+        /// How many intakes had all of it synced at the reply, if the harness can see their disks.
+        synced_copies: Option<u8>,
+    },
+    Refused,
+    /// No connection was made, so the intake never saw it.
+    Unreachable,
+    TimedOut,
+}
+
+/// A [`PurgeId`] that can be written down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SavedId {
+    pub stream: u8,
+    pub position: u64,
+    pub frames: u8,
+    pub index: u8,
+}
+
+impl From<PurgeId> for SavedId {
+    fn from(PurgeId { stream, position, frames, index }: PurgeId) -> Self {
+        Self { stream, position: position.0, frames, index }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    pub server: usize,
+    /// A place in [`crate::Readers::objects`].
+    pub object: usize,
+    pub started_us: Micros,
+    pub ended_us: Micros,
+    /// `None` if the server was down, refused or did not answer.
+    pub reply: Option<Reply>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    /// Of the body.
+    pub version: u32,
+    /// When the origin got the request that last fetched or revalidated this copy.
+    pub stamp_us: Micros,
+    pub served: Served,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Served {
+    Hit,
+    /// It had a copy and asked the origin, although it was confirmed.
+    Revalidated,
+    /// It fetched the object, or joined another reader's fetch.
+    Fetched,
+    /// It asked the origin because its confirmation was too old.
+    Unconfirmed,
+}
+
+/// The asking after one watched request's receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub request: u64,
+    /// When the first reply that said `done` arrived, if one did.
+    pub done_us: Option<Micros>,
+}
+
+/// One process's worst figures. A node that was restarted may have several entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeCost {
+    pub node: usize,
+    pub largest_digest_bytes: usize,
+    pub peak_state_bytes: usize,
+    pub last_resorts: u64,
+    /// Whether its confirmation ever grew too old, after it had first been confirmed.
+    pub lapsed: bool,
+}
+
+/// What one city's servers received in one second. Entries for the same city and second add up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub city: usize,
+    /// Counted from the start of the load.
+    pub second: u32,
+    pub datagrams: u64,
+    /// Of UDP payload, authentication tags included.
+    pub bytes: u64,
+}

@@ -1,0 +1,193 @@
+//! Every latency figure of a report, each with its physical floor.
+
+use std::collections::BTreeMap;
+
+use larkspur_world::{Continent, Floor};
+use serde::Serialize;
+
+use super::{Figure, Quantiles};
+use crate::check::Evidence;
+use crate::latency::{ServerTally, frames_of};
+use crate::{Histogram, Micros, Plan, Record, ms_to_us};
+
+const WINDOW_S: usize = 10;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Latency {
+    /// From the first byte reaching the intake to the server applying it, over all connected servers.
+    pub latency_ms: Quantiles,
+    pub floor_ms: Quantiles,
+    pub pairs_measured: u64,
+    pub pairs_never_arrived: u64,
+    /// Left to catch-up, because the schedule had the server cut off or down.
+    pub pairs_while_absent: u64,
+    pub from_first_send_ms: Quantiles,
+    pub from_first_send_floor_ms: Quantiles,
+    pub to_last_server_ms: Quantiles,
+    pub to_last_server_floor_ms: Quantiles,
+    /// From the first byte reaching the intake to the reply leaving it.
+    pub acknowledgement_ms: Quantiles,
+    pub acknowledgement_floor_ms: Quantiles,
+    /// From the first byte reaching the intake to the publisher hearing `done`.
+    pub receipt_ms: Quantiles,
+    pub worst_10s_ms: Quantiles,
+    /// Of the servers' own figures, while the speed promise held for them.
+    pub worst_server_ms: Quantiles,
+    pub worst_server_floor_ms: Quantiles,
+    /// The slowest p95 first.
+    pub cities: Vec<CityLatency>,
+    pub continents: BTreeMap<Continent, Quantiles>,
+    pub distribution: Vec<Point>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct CityLatency {
+    pub city: String,
+    pub name: String,
+    pub continent: Continent,
+    pub servers: usize,
+    pub latency_ms: Quantiles,
+    pub floor_ms: Quantiles,
+}
+
+/// This share of pairs took no longer than this.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Point {
+    pub share: f64,
+    pub latency_ms: Figure,
+    pub floor_ms: Figure,
+}
+
+impl Latency {
+    pub(super) fn new(evidence: &Evidence) -> Self {
+        let Evidence { plan, record, .. } = evidence;
+        let tally = &record.tally;
+        let traffic = acknowledged_traffic(record);
+        let floor = if traffic.is_empty() {
+            plan.world.floor()
+        } else {
+            plan.world.floor_of(traffic.iter().copied())
+        };
+        let (all, seconds) = (0..usize::MAX, tally.seconds());
+        let pooled = tally.slice(all.clone(), |_| true);
+        let window = |start| Quantiles::from(&tally.slice(start..start + WINDOW_S, |_| true));
+        let continent = |continent| (continent, tally.slice(all.clone(), |zone| zone.continent == continent));
+        let continents = Continent::ALL.into_iter().map(continent).filter(|(_, latency)| latency.total() > 0);
+        let cities = cities(plan, record, &floor);
+        Self {
+            latency_ms: (&pooled).into(),
+            floor_ms: floor.pooled.into(),
+            pairs_measured: pooled.total(),
+            pairs_never_arrived: pooled.never(),
+            pairs_while_absent: tally.servers.values().map(|server| server.missed).sum(),
+            from_first_send_ms: (&tally.from_first_send).into(),
+            from_first_send_floor_ms: floor.from_publisher.into(),
+            to_last_server_ms: (&to_last_server(record)).into(),
+            to_last_server_floor_ms: floor.last_server.into(),
+            acknowledgement_ms: (&acknowledgement(plan, record)).into(),
+            acknowledgement_floor_ms: floor.acknowledgement.into(),
+            receipt_ms: (&receipts(evidence)).into(),
+            worst_10s_ms: Quantiles::worst((0..=seconds.saturating_sub(WINDOW_S)).map(window)),
+            worst_server_ms: Quantiles::worst(tally.servers.values().map(|server| (&server.fair).into())),
+            worst_server_floor_ms: Quantiles::worst(cities.iter().map(|city| city.floor_ms)),
+            continents: continents.map(|(continent, latency)| (continent, (&latency).into())).collect(),
+            distribution: distribution(plan, &pooled, &traffic),
+            cities,
+        }
+    }
+}
+
+/// As (the publisher's city, the intake, how many purges).
+fn acknowledged_traffic(record: &Record) -> Vec<(usize, usize, f64)> {
+    let mut traffic: BTreeMap<_, f64> = BTreeMap::new();
+    for attempt in record.attempts.iter().filter(|attempt| attempt.saved().is_some()) {
+        *traffic.entry((attempt.city, attempt.intake)).or_default() += f64::from(attempt.purges);
+    }
+    traffic.into_iter().map(|((city, intake), purges)| (city, intake, purges)).collect()
+}
+
+fn cities(plan: &Plan, record: &Record, floor: &Floor) -> Vec<CityLatency> {
+    let mut latencies = vec![Histogram::default(); plan.world.cities().len()];
+    for (&server, ServerTally { fair, strained, .. }) in &record.tally.servers {
+        [fair, strained].into_iter().for_each(|own| latencies[plan.world.nodes()[server].city].merge(own));
+    }
+    let rows = plan.world.cities().iter().zip(&latencies).zip(&floor.by_city);
+    let mut cities: Vec<_> = (rows.filter(|((city, _), _)| city.servers > 0))
+        .map(|((city, latency), &floor)| CityLatency {
+            city: city.id.clone(),
+            name: city.name.clone(),
+            continent: city.continent,
+            servers: city.servers,
+            latency_ms: latency.into(),
+            floor_ms: floor.into(),
+        })
+        .collect();
+    cities.sort_by(|a, b| b.latency_ms.p95.0.max(0.0).total_cmp(&a.latency_ms.p95.0.max(0.0)));
+    cities
+}
+
+fn to_last_server(record: &Record) -> Histogram {
+    let mut histogram = Histogram::default();
+    for attempt in &record.attempts {
+        let Some((id, arrived_us)) = attempt.saved() else { continue };
+        for (frame, places) in frames_of(id, attempt.purges) {
+            match record.tally.last_applied_us(frame) {
+                Some(Micros::MAX) => histogram.add_never(places.len() as u64),
+                Some(at_us) => histogram.add(at_us - arrived_us, places.len() as u64),
+                None => {}
+            }
+        }
+    }
+    histogram
+}
+
+fn acknowledgement(plan: &Plan, record: &Record) -> Histogram {
+    let mut histogram = Histogram::default();
+    for attempt in &record.attempts {
+        if let Some((_, arrived_us)) = attempt.saved() {
+            // The reply is taken to travel as long as the request did, less any wait on the way.
+            let travel_us = (arrived_us - attempt.sent_us).clamp(
+                0,
+                ms_to_us(plan.world.one_way_ms(attempt.city, plan.world.intakes()[attempt.intake])),
+            );
+            histogram.add(attempt.ended_us - travel_us - arrived_us, attempt.purges.into());
+        }
+    }
+    histogram
+}
+
+fn receipts(evidence: &Evidence) -> Histogram {
+    let mut histogram = Histogram::default();
+    for receipt in &evidence.record.receipts {
+        if let Some((_, arrived_us)) =
+            evidence.acknowledgement(receipt.request).and_then(|attempt| attempt.saved())
+        {
+            match receipt.done_us {
+                Some(done_us) => histogram.add(done_us - arrived_us, 1),
+                None => histogram.add_never(1),
+            }
+        }
+    }
+    histogram
+}
+
+/// Evenly spaced in "nines", up to 99.99%.
+fn distribution(plan: &Plan, pooled: &Histogram, traffic: &[(usize, usize, f64)]) -> Vec<Point> {
+    let fastest_ms: Vec<_> =
+        plan.world.intakes().iter().map(|&city| plan.world.fastest_paths_ms(city)).collect();
+    let mut floor = Histogram::default();
+    for &(_, intake, purges) in traffic {
+        for (city, &ms) in plan.world.cities().iter().zip(&fastest_ms[intake]) {
+            floor.add(ms_to_us(ms), purges as u64 * city.servers as u64);
+        }
+    }
+    let point = |step: u32| {
+        let share = ((1.0 - 10_f64.powf(-f64::from(step) / 25.0)) * 1e6).round() / 1e6;
+        Point {
+            share,
+            latency_ms: Figure(pooled.quantile_ms(share)),
+            floor_ms: Figure(floor.quantile_ms(share)),
+        }
+    };
+    (0..=100).map(point).collect()
+}

@@ -1,0 +1,167 @@
+//! The words and rows that the terminal and the page both show.
+
+use super::{Phase, Quantiles, Report};
+use crate::check::CHECKS;
+use crate::{SAFETY_CHECKS, Verdict};
+
+/// With commas between thousands.
+pub(super) fn count(number: u64) -> String {
+    let digits = number.to_string();
+    let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
+    groups.join(",")
+}
+
+fn counted(number: usize, singular: &str, plural: &str) -> String {
+    format!("{} {}", count(number as u64), if number == 1 { singular } else { plural })
+}
+
+pub(super) fn outcome(verdict: &Verdict) -> &'static str {
+    match verdict {
+        Verdict { violations: 1.., .. } => "FAILED",
+        Verdict { examined: 0, .. } => "not judged",
+        _ => "passed",
+    }
+}
+
+impl Report {
+    pub(super) fn setting(&self) -> String {
+        let how = if self.harness.simulated {
+            "simulated".to_owned()
+        } else {
+            format!(
+                "{} on {}, clock error {:.2} ms",
+                counted(self.harness.processes, "real process", "real processes"),
+                counted(self.harness.machines, "machine", "machines"),
+                self.clock_error_ms
+            )
+        };
+        format!(
+            "{} in {}, {}, {} s of load, seed {}, {how}",
+            counted(self.servers, "server", "servers"),
+            counted(self.latency.cities.len(), "city", "cities"),
+            counted(self.intakes.len(), "intake", "intakes"),
+            self.seconds,
+            self.seed,
+        )
+    }
+
+    /// Each with its floor, where it has one.
+    pub(super) fn latency_rows(&self) -> Vec<(String, Quantiles, Option<Quantiles>)> {
+        let it = &self.latency;
+        let row = |name: &str, measured, floor| (name.to_owned(), measured, floor);
+        let mut rows = vec![row("intake to server", it.latency_ms, Some(it.floor_ms))];
+        rows.push(row("  in the worst 10 s", it.worst_10s_ms, Some(it.floor_ms)));
+        rows.extend(it.cities.first().map(|city| {
+            (format!("  in the worst city, {}", city.name), city.latency_ms, Some(city.floor_ms))
+        }));
+        rows.extend([
+            row("  on the worst server", it.worst_server_ms, Some(it.worst_server_floor_ms)),
+            row("  on the last server", it.to_last_server_ms, Some(it.to_last_server_floor_ms)),
+            row("first send to server", it.from_first_send_ms, Some(it.from_first_send_floor_ms)),
+            row("acknowledgement", it.acknowledgement_ms, Some(it.acknowledgement_floor_ms)),
+            row("receipt", it.receipt_ms, None),
+        ]);
+        rows
+    }
+
+    pub(super) fn facts(&self) -> Vec<(&'static str, String)> {
+        let it = &self.latency;
+        let percent = |ratio: super::Figure| format!("{:.3}%", super::Figure(ratio.0 * 100.0));
+        let mut facts = vec![
+            (
+                "purges",
+                format!(
+                    "{} offered, {} acknowledged",
+                    count(self.purges_offered),
+                    count(self.purges_acknowledged)
+                ),
+            ),
+            (
+                "purge-server pairs",
+                format!(
+                    "{} measured, {} never arrived, {} left to catch-up",
+                    count(it.pairs_measured),
+                    count(it.pairs_never_arrived),
+                    count(it.pairs_while_absent)
+                ),
+            ),
+            (
+                "servers",
+                format!(
+                    "{} miss the speed promise, {} became unconfirmed while connected",
+                    count(self.servers_missing_promise),
+                    count(self.servers_unconfirmed as u64)
+                ),
+            ),
+            (
+                "each server receives",
+                format!(
+                    "{:.0} datagrams/s, {} bytes a purge",
+                    self.datagrams_per_server_s, self.bytes_per_purge_per_server
+                ),
+            ),
+            (
+                "largest",
+                format!(
+                    "digest {} bytes, edge's state {:.1} MiB",
+                    count(self.largest_digest_bytes as u64),
+                    self.largest_edge_state_bytes as f64 / f64::from(1 << 20)
+                ),
+            ),
+            (
+                "bystanders",
+                format!(
+                    "{} hits, {} kept",
+                    percent(self.bystander_hit_ratio),
+                    percent(self.bystanders_kept_ratio)
+                ),
+            ),
+        ];
+        if !self.catch_up_s.0.is_nan() || self.last_resorts > 0 {
+            let unit = if self.catch_up_s.0.is_finite() { " s" } else { "" };
+            facts.push((
+                "catch-up",
+                format!("{:.2}{unit}, {} last resorts", self.catch_up_s, self.last_resorts),
+            ));
+        }
+        facts
+    }
+
+    pub(super) fn phases_in_order(&self) -> Vec<(&String, &Phase)> {
+        let mut phases: Vec<_> = self.phases.iter().collect();
+        phases.sort_by_key(|(_, phase)| (phase.from_s, phase.to_s));
+        phases
+    }
+
+    /// The safety checks first.
+    pub(super) fn checks_in_order(&self) -> impl Iterator<Item = (&'static str, &Verdict)> {
+        CHECKS.iter().map(|&(name, _)| (name, &self.checks[name]))
+    }
+
+    pub(super) fn conclusion(&self) -> String {
+        let safety_checks = |wanted: fn(&Verdict) -> bool| {
+            SAFETY_CHECKS.into_iter().filter(|name| wanted(&self.checks[name])).collect::<Vec<_>>().join(", ")
+        };
+        let (failed, unjudged) =
+            (safety_checks(|it| it.violations > 0), safety_checks(|it| it.examined == 0));
+        let mut text = match (failed.as_str(), unjudged.as_str()) {
+            ("", "") => "Every safety check passed.".to_owned(),
+            ("", _) => format!("No safety check failed; not judged: {unjudged}."),
+            _ => format!("SAFETY VIOLATED: {failed}."),
+        };
+        let others =
+            self.checks_in_order().filter(|(name, it)| it.violations > 0 && !SAFETY_CHECKS.contains(name));
+        let others: Vec<_> = others.map(|(name, _)| name).collect();
+        if !others.is_empty() {
+            text += &format!(" Other promises missed: {}.", others.join(", "));
+        }
+        if !self.goals.is_empty() {
+            text += &format!(
+                " Goals met: {} of {}.",
+                self.goals.iter().filter(|goal| goal.met).count(),
+                self.goals.len()
+            );
+        }
+        text
+    }
+}

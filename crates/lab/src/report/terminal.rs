@@ -1,0 +1,88 @@
+//! The report as plain text.
+
+use std::fmt::{Display, Formatter, Result};
+
+use super::summary::{count, outcome};
+use super::{Figure, Quantiles, Report};
+
+const MAX_FAULT_LINES: usize = 20;
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> Result {
+        writeln!(out, "{}: {}", self.scenario, self.setting())?;
+        if !self.about.is_empty() {
+            writeln!(out, "{}", self.about)?;
+        }
+        self.write_faults(out)?;
+        self.write_latency(out)?;
+        writeln!(out)?;
+        self.facts().into_iter().try_for_each(|(name, fact)| writeln!(out, "{name:<22}{fact}"))?;
+        self.write_phases(out)?;
+        self.write_checks(out)?;
+        self.write_goals(out)?;
+        writeln!(out)?;
+        self.harness.notes.iter().try_for_each(|note| writeln!(out, "{note}"))?;
+        self.harness.warnings.iter().try_for_each(|warning| writeln!(out, "WARNING: {warning}"))?;
+        writeln!(out, "{}", self.conclusion())
+    }
+}
+
+impl Report {
+    fn write_faults(&self, out: &mut Formatter<'_>) -> Result {
+        if !self.faults.is_empty() {
+            writeln!(out, "\nFaults")?;
+        }
+        self.faults.iter().take(MAX_FAULT_LINES).try_for_each(|fault| writeln!(out, "  {fault}"))?;
+        match self.faults.len().saturating_sub(MAX_FAULT_LINES) {
+            0 => Ok(()),
+            more => writeln!(out, "  and {more} more"),
+        }
+    }
+
+    fn write_latency(&self, out: &mut Formatter<'_>) -> Result {
+        let rows = self.latency_rows();
+        let width = rows.iter().map(|(name, ..)| name.chars().count()).max().unwrap_or(0);
+        let cells = |Quantiles { p50, p95, p99_9 }| format!("{p50:9}{p95:9}{p99_9:9}");
+        let headings = "      p50      p95    p99.9";
+        writeln!(out, "\n{:<width$}{headings}   floor{headings}", "Latency, ms")?;
+        rows.into_iter().try_for_each(|(name, measured, floor)| {
+            let floor = floor.map_or_else(String::new, |floor| format!("        {}", cells(floor)));
+            writeln!(out, "{name:<width$}{}{floor}", cells(measured))
+        })
+    }
+
+    fn write_phases(&self, out: &mut Formatter<'_>) -> Result {
+        let phases = self.phases_in_order();
+        let Some((_, first)) = phases.first() else { return Ok(()) };
+        write!(out, "\n{:<24}{:>15}{:>15}", "p95 ms | kB/s a server", "region", "elsewhere")?;
+        first.continents.keys().try_for_each(|continent| write!(out, "{continent:>15}"))?;
+        for (name, phase) in phases {
+            write!(out, "\n{:<24}", format!("{name}, {}-{} s", phase.from_s, phase.to_s))?;
+            for slice in [&phase.region, &phase.elsewhere].into_iter().chain(phase.continents.values()) {
+                write!(out, "{:8} |{:5.0}", slice.latency.p95, Figure(slice.bytes_per_server_s.0 / 1e3))?;
+            }
+        }
+        writeln!(out)
+    }
+
+    fn write_checks(&self, out: &mut Formatter<'_>) -> Result {
+        writeln!(out, "\n{:<20}{:>12}{:>12}", "Check", "examined", "violations")?;
+        for (name, verdict) in self.checks_in_order() {
+            let (examined, violations) = (count(verdict.examined), count(verdict.violations));
+            writeln!(out, "{name:<20}{examined:>12}{violations:>12}  {}", outcome(verdict))?;
+            verdict.examples.iter().try_for_each(|example| writeln!(out, "    {example}"))?;
+        }
+        Ok(())
+    }
+
+    fn write_goals(&self, out: &mut Formatter<'_>) -> Result {
+        let Some(width) = self.goals.iter().map(|goal| goal.what.chars().count()).max() else {
+            return Ok(());
+        };
+        writeln!(out, "\nGoals")?;
+        self.goals.iter().try_for_each(|goal| {
+            let outcome = if goal.met { "met" } else { "MISSED" };
+            writeln!(out, "{:<width$}{:>10}  {:<17}{outcome}", goal.what, goal.value(), goal.limit())
+        })
+    }
+}

@@ -1,0 +1,227 @@
+//! Scenarios: data files that describe load, faults and goals without naming any one world.
+
+mod chaos;
+mod places;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use larkspur_world::{Fault, World};
+pub(crate) use places::{Places, place_intakes};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::args::{MAX_PURGES_PER_S, MAX_SECONDS, check_range};
+use crate::workload::Source;
+use crate::{Args, Micros, SECOND, ms_to_us};
+
+/// Faults that last as long as the load go on for this much longer, so that its last purges meet them too.
+pub(crate) const DRAIN_US: Micros = 2 * SECOND;
+
+macro_rules! built_in {
+    ($($name:literal),*) => { [$(($name, include_str!(concat!("../../scenarios/", $name, ".toml")))),*] };
+}
+
+const BUILT_IN: [(&str, &str); 9] = built_in![
+    "steady",
+    "lossy",
+    "burst",
+    "sparse",
+    "regional-loss",
+    "peak-failure",
+    "long-split",
+    "chaos",
+    "stretch"
+];
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(skip)]
+    pub(crate) name: String,
+    #[serde(default)]
+    pub(crate) about: String,
+    pub(crate) seconds: f64,
+    pub(crate) servers: Option<usize>,
+    /// Where `@burst` is, if the world has that city.
+    pub(crate) burst_city: Option<String>,
+    /// Where `@region` is, if that continent can be cut off.
+    pub(crate) region: Option<String>,
+    /// For harnesses that can shorten the intakes' retention.
+    pub(crate) retention_s: Option<f64>,
+    chaos: Option<chaos::Chaos>,
+    #[serde(default, rename = "load")]
+    loads: Vec<Load>,
+    #[serde(default, rename = "fault")]
+    faults: Vec<Map<String, Value>>,
+    #[serde(default, rename = "phase")]
+    pub(crate) phases: Vec<Phase>,
+    #[serde(default, rename = "goal")]
+    pub(crate) goals: Vec<Goal>,
+    /// Whether the user named the burst's city, so that no other will do.
+    #[serde(skip)]
+    pub(crate) insists_on_city: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Load {
+    pub purges_per_s: f64,
+    /// A city or `@burst`. Without it, publishers are spread over the world.
+    pub from: Option<String>,
+    /// The mean number of URLs or tags in a request.
+    #[serde(default = "one")]
+    pub batch: u32,
+    /// No key is purged twice.
+    #[serde(default)]
+    pub distinct: bool,
+}
+
+fn one() -> u32 {
+    1
+}
+
+/// A span of whole seconds that the report measures apart.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Phase {
+    pub name: String,
+    pub from_s: u32,
+    pub to_s: u32,
+}
+
+/// A limit on one figure of the report, which is named by a JSON pointer.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Goal {
+    pub what: String,
+    pub figure: String,
+    /// Another figure to subtract from it.
+    pub minus: Option<String>,
+    /// Another figure to divide it by.
+    pub divided_by: Option<String>,
+    pub at_most: Option<f64>,
+    pub at_least: Option<f64>,
+}
+
+impl Scenario {
+    /// A built-in scenario, a variant such as `burst-tokyo`, or a file.
+    pub fn find(name: &str) -> Result<Self> {
+        let lower = name.to_ascii_lowercase();
+        if let Some((name, text)) = BUILT_IN.iter().find(|(known, _)| *known == lower) {
+            return Self::parse(name, text);
+        }
+        if Path::new(name).is_file() {
+            let text = std::fs::read_to_string(name).with_context(|| format!("cannot read {name}"))?;
+            return Self::parse(name, &text);
+        }
+        for (known, text) in BUILT_IN {
+            if let Some(city) = lower.strip_prefix(known).and_then(|rest| rest.strip_prefix('-')) {
+                let scenario = Self::parse(&lower, text)?;
+                if scenario.burst_city.is_some() {
+                    return Ok(Self { burst_city: Some(city.to_owned()), insists_on_city: true, ..scenario });
+                }
+            }
+        }
+        let known = BUILT_IN.map(|(known, _)| known).join(", ");
+        bail!("`{name}` is neither a file nor one of the scenarios: {known}")
+    }
+
+    pub fn parse(name: &str, text: &str) -> Result<Self> {
+        let scenario = toml::from_str(text).map_err(Into::into).and_then(Self::checked);
+        Ok(Self { name: name.to_owned(), ..scenario.with_context(|| format!("in the scenario {name}"))? })
+    }
+
+    fn checked(self) -> Result<Self> {
+        check_range("`seconds`", Some(self.seconds), 1.0, MAX_SECONDS)?;
+        check_range("`retention_s`", self.retention_s, 1.0, MAX_SECONDS)?;
+        ensure!(!self.loads.is_empty() || self.chaos.is_some(), "it has no [[load]]");
+        for load in &self.loads {
+            check_range("`purges_per_s`", Some(load.purges_per_s), 0.1, MAX_PURGES_PER_S)?;
+            check_range("`batch`", Some(load.batch.into()), 1.0, 5000.0)?;
+        }
+        for Phase { name, from_s, to_s } in &self.phases {
+            ensure!(
+                from_s < to_s && f64::from(*to_s) <= self.seconds,
+                "the phase `{name}` is not within `seconds`"
+            );
+        }
+        for goal in &self.goals {
+            let has_one_limit = goal.at_most.is_some() != goal.at_least.is_some();
+            ensure!(has_one_limit, "the goal `{}` takes either `at_most` or `at_least`", goal.what);
+        }
+        self.chaos.as_ref().map_or(Ok(()), chaos::Chaos::check)?;
+        Ok(self)
+    }
+
+    /// The world to run on. Chaos draws it, and the load and faults with it.
+    pub(crate) fn prepare(&mut self, args: &Args) -> Result<World> {
+        match self.chaos.take() {
+            Some(chaos) => chaos.draw(self, args),
+            None => place_intakes(
+                World::open(args.world.as_deref(), args.servers.or(self.servers))?,
+                &args.intakes,
+            ),
+        }
+    }
+
+    pub(crate) fn sources(&self, world: &World, places: &Places, args: &Args) -> Result<Vec<Source>> {
+        let nominal: f64 = self.loads.iter().map(|load| load.purges_per_s).sum();
+        let scale = args.rate.map_or(1.0, |rate| rate / nominal);
+        let mut sources = Vec::new();
+        for load in &self.loads {
+            let shares = match &load.from {
+                Some(place) => vec![(world.find_city(&places.resolve(place)?)?, 1.0)],
+                None => world.publisher_shares().into_iter().enumerate().collect(),
+            };
+            for (city, share) in shares.into_iter().filter(|&(_, share)| share > 0.0) {
+                sources.push(Source::new(
+                    sources.len(),
+                    city,
+                    load,
+                    load.purges_per_s * scale * share,
+                    args.seed,
+                ));
+            }
+        }
+        Ok(sources)
+    }
+
+    /// With places filled in, and times stretched to a load of `load_us`.
+    pub(crate) fn faults(&self, places: &Places, load_us: Micros) -> Result<Vec<Fault>> {
+        let nominal_ms = self.seconds * 1e3;
+        let resolve = |(number, fields): (usize, &Map<String, Value>)| {
+            let mut fields = fields.clone();
+            fields.values_mut().try_for_each(|value| places.fill_in(value))?;
+            let to_the_end = !fields.contains_key("for_ms");
+            fields.entry("for_ms").or_insert(nominal_ms.into());
+            let mut fault = Fault::try_from(fields).with_context(|| format!("in fault {}", number + 1))?;
+            let (start_ms, end_ms) = self.stretch(fault.at_ms, fault.at_ms + fault.for_ms, load_us);
+            let end_ms = if to_the_end { (load_us + DRAIN_US) as f64 / 1e3 } else { end_ms };
+            (fault.at_ms, fault.for_ms) = (start_ms, (end_ms - start_ms).max(0.0));
+            Ok(fault)
+        };
+        self.faults.iter().enumerate().map(resolve).collect()
+    }
+
+    pub(crate) fn stretch_phases(&mut self, load_us: Micros) {
+        let stretched = |phase: &Phase| {
+            let (from_ms, to_ms) =
+                self.stretch(f64::from(phase.from_s) * 1e3, f64::from(phase.to_s) * 1e3, load_us);
+            Phase { name: phase.name.clone(), from_s: (from_ms / 1e3) as u32, to_s: (to_ms / 1e3) as u32 }
+        };
+        self.phases = self.phases.iter().map(stretched).collect();
+    }
+
+    /// Times on whole seconds stay on whole seconds, so that phases and faults still line up.
+    fn stretch(&self, from_ms: f64, to_ms: f64, load_us: Micros) -> (f64, f64) {
+        let scale = load_us as f64 / ms_to_us(self.seconds * 1e3) as f64;
+        let stretch = |ms: f64| match ms {
+            0.0 => 0.0,
+            _ if ms % 1e3 == 0.0 => (ms * scale / 1e3).round().max(1.0) * 1e3,
+            _ => ms * scale,
+        };
+        let (from, to) = (stretch(from_ms), stretch(to_ms));
+        (from, if to <= from && to_ms > from_ms { from + 1e3 } else { to })
+    }
+}

@@ -1,0 +1,205 @@
+//! Works out, from the faults alone, who can reach a majority of intakes at each moment.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
+
+use super::{ScheduledFault, Standing, Timeline};
+use crate::{Micros, SECOND};
+
+/// A restarted edge counts as connected after this long. Its cache is empty meanwhile.
+const JOIN_US: Micros = 2 * SECOND;
+/// A restarted intake counts as recovered once it has been able to reach enough others for this long.
+const RECOVERY_US: Micros = 3 * SECOND;
+
+/// The speed promise covers this much loss.
+const FAIR_LOSS: f64 = 0.1001;
+/// Links beyond these limits are not counted on as routes.
+const USABLE_LOSS: f64 = 0.4;
+const USABLE_DELAY_MS: f64 = 300.0;
+pub(super) const USABLE_MBIT_S: f64 = 20.0;
+const USABLE_SYNC_MS: f64 = 500.0;
+
+pub(super) struct Connectivity {
+    /// For each node.
+    pub standing: Vec<Timeline>,
+    /// For each intake: absent while partitions leave it no route at all to a majority of intakes.
+    pub isolation: Vec<Timeline>,
+}
+
+/// What the faults in force do to one node.
+#[derive(Clone, Copy, Default)]
+struct Condition {
+    loss: f64,
+    delay_ms: f64,
+    capped: bool,
+    unusable: bool,
+}
+
+impl Condition {
+    fn suffer(&mut self, kind: &FaultKind) {
+        match *kind {
+            FaultKind::Link(LinkFault::Loss { percent, .. }) => {
+                self.loss += (1.0 - self.loss) * percent / 100.0
+            }
+            FaultKind::Link(LinkFault::Delay { ms, jitter_ms, .. }) => self.delay_ms += ms + jitter_ms,
+            FaultKind::Link(LinkFault::Bandwidth { mbit_s, .. }) => {
+                self.capped = true;
+                self.unusable |= mbit_s < USABLE_MBIT_S;
+            }
+            FaultKind::Link(LinkFault::Partition { .. }) => {}
+            FaultKind::Node { action, .. } => match action {
+                NodeFault::ClockStep { .. } | NodeFault::ClockRate { .. } => {}
+                NodeFault::SlowDisk { ms } => self.unusable |= ms > USABLE_SYNC_MS,
+                _ => self.unusable = true,
+            },
+        }
+    }
+
+    fn standing(self) -> Standing {
+        if self.unusable || self.loss > USABLE_LOSS || self.delay_ms > USABLE_DELAY_MS {
+            Standing::Absent
+        } else if self.capped || self.loss > FAIR_LOSS || self.delay_ms > 0.0 {
+            Standing::Strained
+        } else {
+            Standing::Fair
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Recovery {
+    Waiting,
+    DoneAt(Micros),
+}
+
+pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) -> Result<Connectivity> {
+    let (nodes, intakes) = (world.nodes().len(), world.intakes().len());
+    let majority = intakes / 2 + 1;
+    let groups = Groups::new(world, faults)?;
+    let mut result = Connectivity {
+        standing: vec![Timeline::default(); nodes],
+        isolation: vec![Timeline::default(); intakes],
+    };
+    let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
+    let mut changes: BTreeSet<Micros> =
+        faults.iter().flat_map(|fault| [fault.start_us, fault.end_us, fault.end_us + JOIN_US]).collect();
+
+    while let Some(now) = changes.pop_first() {
+        let mut conditions = vec![Condition::default(); nodes];
+        for fault in faults.iter().filter(|fault| (fault.start_us..fault.end_us + JOIN_US).contains(&now)) {
+            for &node in &fault.affected {
+                if now < fault.end_us || (fault.restarts() && node >= intakes) {
+                    conditions[node].suffer(&fault.fault.kind);
+                }
+                if now < fault.end_us && fault.restarts() && node < intakes {
+                    recovery[node] = Recovery::Waiting;
+                }
+            }
+        }
+        let standings: Vec<Standing> = conditions.into_iter().map(Condition::standing).collect();
+        let now_ns = now as u64 * 1000;
+        let links = links.during(now_ns..now_ns + 1);
+        let sides = groups.sides(intakes, &links, now_ns, |node| standings[node] != Standing::Absent);
+        let any_route = groups.sides(intakes, &links, now_ns, |_| true);
+        let count = |side: Option<usize>, counts: &dyn Fn(usize) -> bool| {
+            (0..intakes).filter(|&intake| side.is_some() && sides[intake] == side && counts(intake)).count()
+        };
+
+        let recovered: Vec<bool> =
+            recovery.iter().map(|state| matches!(*state, Recovery::DoneAt(at) if at <= now)).collect();
+        let has_majority = |side| count(side, &|intake| recovered[intake]) >= majority;
+        for intake in (0..intakes).filter(|&intake| !recovered[intake]) {
+            if !has_majority(sides[intake]) && count(sides[intake], &|_| true) < intakes {
+                recovery[intake] = Recovery::Waiting;
+            } else if recovery[intake] == Recovery::Waiting {
+                recovery[intake] = Recovery::DoneAt(now + RECOVERY_US);
+                changes.insert(now + RECOVERY_US);
+            }
+        }
+
+        let Some(&until) = changes.first() else { break };
+        let leading = sides[..intakes].iter().copied().find(|&side| has_majority(side)).flatten();
+        for (node, timeline) in result.standing.iter_mut().enumerate() {
+            let connected = leading.is_some() && sides[groups.of[node]] == leading;
+            let counts = connected && recovered.get(node).is_none_or(|&recovered| recovered);
+            timeline.extend(now..until, if counts { standings[node] } else { Standing::Absent });
+        }
+        for (intake, timeline) in result.isolation.iter_mut().enumerate() {
+            if any_route[..intakes].iter().filter(|&&side| side == any_route[intake]).count() < majority {
+                timeline.extend(now..until, Standing::Absent);
+            }
+        }
+    }
+    Ok(result)
+}
+
+/// Nodes that no partition tells apart. Each intake is a group of its own, with its node's number.
+struct Groups {
+    of: Vec<usize>,
+    members: Vec<Vec<usize>>,
+}
+
+impl Groups {
+    fn new(world: &World, faults: &[ScheduledFault]) -> Result<Self> {
+        let mut alone: BTreeSet<usize> = (0..world.intakes().len()).collect();
+        for fault in faults {
+            if let FaultKind::Link(LinkFault::Partition { sides, .. }) = &fault.fault.kind {
+                for place in sides.iter().flatten().filter(|place| !place.eq_ignore_ascii_case("rest")) {
+                    if let [node] = world.select(place)?[..] {
+                        alone.insert(node);
+                    }
+                }
+            }
+        }
+        let mut groups = Self { of: Vec::new(), members: Vec::new() };
+        let mut of_city = vec![None; world.cities().len()];
+        for (node, details) in world.nodes().iter().enumerate() {
+            let next = groups.members.len();
+            let group = if alone.contains(&node) { next } else { *of_city[details.city].get_or_insert(next) };
+            if group == next {
+                groups.members.push(Vec::new());
+            }
+            groups.members[group].push(node);
+            groups.of.push(group);
+        }
+        Ok(groups)
+    }
+
+    /// For each group, the first intake with which it has routes both ways through usable nodes.
+    fn sides(
+        &self,
+        intakes: usize,
+        links: &Links,
+        now_ns: u64,
+        usable: impl Fn(usize) -> bool,
+    ) -> Vec<Option<usize>> {
+        let usable: Vec<bool> =
+            self.members.iter().map(|nodes| nodes.iter().any(|&node| usable(node))).collect();
+        let carries =
+            |from: usize, to: usize| !links.is_cut(self.members[from][0], self.members[to][0], now_ns);
+        let reach = |source: usize, linked: &dyn Fn(usize, usize) -> bool| {
+            let mut reached = vec![false; usable.len()];
+            let mut open = vec![source];
+            while let Some(from) = open.pop() {
+                for to in 0..usable.len() {
+                    if !reached[to] && usable[to] && linked(from, to) {
+                        reached[to] = true;
+                        open.push(to);
+                    }
+                }
+            }
+            reached
+        };
+        let mut sides = vec![None; usable.len()];
+        for intake in (0..intakes).filter(|&intake| usable[intake]) {
+            if sides[intake].is_none() {
+                let (there, back) = (reach(intake, &carries), reach(intake, &|from, to| carries(to, from)));
+                let both = (0..usable.len()).filter(|&group| there[group] && back[group]);
+                both.for_each(|group| sides[group] = Some(intake));
+            }
+        }
+        sides
+    }
+}

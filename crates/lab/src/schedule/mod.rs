@@ -1,0 +1,200 @@
+//! The faults of a run, and what follows from them. The system under test has no say in it.
+
+mod connectivity;
+mod timeline;
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use larkspur_world::{Fault, FaultKind, LinkFault, Links, NodeFault, World};
+pub(crate) use timeline::{CATCH_UP_US, Standing, Timeline};
+
+use crate::{MILLISECOND, Micros, SECOND, ms_to_us};
+
+/// The longest that a frame is taken to spend on wires and in receive queues, on a healthy network.
+const TRANSIT_US: Micros = 500 * MILLISECOND;
+/// How many times a frame's route may cross the border of a place whose links are delayed.
+const DELAYED_HOPS: f64 = 6.0;
+/// A disk stays bad until its intake has been recovered and connected for this long.
+const DISK_MENDING_US: Micros = 10 * SECOND;
+
+#[derive(Clone, Debug)]
+pub struct ScheduledFault {
+    pub fault: Fault,
+    pub start_us: Micros,
+    pub end_us: Micros,
+    /// The nodes that it strikes; none for a fault of links.
+    pub victims: Vec<usize>,
+    /// The victims on which it has an effect, or the nodes whose links it worsens.
+    affected: Vec<usize>,
+}
+
+impl ScheduledFault {
+    fn new(world: &World, fault: Fault, seed: u64) -> Result<Self> {
+        use {LinkFault::*, NodeFault::*};
+        let victims = world.victims(&fault, seed)?;
+        let affected = match &fault.kind {
+            FaultKind::Link(Loss { place, .. } | Delay { place, .. } | Bandwidth { place, .. }) => {
+                world.select(place)?
+            }
+            FaultKind::Node { action: DiskFull | SyncFailure | SlowDisk { .. }, .. } => {
+                victims.iter().copied().filter(|&node| node < world.intakes().len()).collect()
+            }
+            _ => victims.clone(),
+        };
+        let (start_us, end_us) = (ms_to_us(fault.at_ms), ms_to_us(fault.at_ms + fault.for_ms));
+        Ok(Self { fault, start_us, end_us, victims, affected })
+    }
+
+    pub fn action(&self) -> Option<NodeFault> {
+        match self.fault.kind {
+            FaultKind::Node { action, .. } => Some(action),
+            FaultKind::Link(_) => None,
+        }
+    }
+
+    /// Whether its victims start afresh when it ends.
+    pub fn restarts(&self) -> bool {
+        self.action().is_some_and(|action| {
+            action.stops_process() || matches!(action, NodeFault::DiskFull | NodeFault::SyncFailure)
+        })
+    }
+
+    pub(crate) fn spoils_disk(&self) -> bool {
+        use NodeFault::*;
+        matches!(self.action(), Some(Wipe | Rollback | Corrupt | Replace))
+    }
+
+    pub(crate) fn is_partition(&self) -> bool {
+        matches!(self.fault.kind, FaultKind::Link(LinkFault::Partition { .. }))
+    }
+
+    pub(crate) fn overlaps(&self, from_us: Micros, to_us: Micros) -> bool {
+        self.start_us <= to_us && self.end_us > from_us
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// In order of their start.
+    pub faults: Vec<ScheduledFault>,
+    /// With every fault of links added, and zero at the start of the load.
+    pub links: Links,
+    standing: Vec<Timeline>,
+    isolation: Vec<Timeline>,
+    bad_disks: Vec<(usize, Range<Micros>)>,
+}
+
+impl Schedule {
+    pub(crate) fn new(world: &World, faults: &[Fault], seed: u64) -> Result<Self> {
+        let mut links = Links::new(world, seed);
+        let mut scheduled = Vec::new();
+        for fault in faults {
+            links.add(fault).with_context(|| format!("in {fault}"))?;
+            scheduled.push(
+                ScheduledFault::new(world, fault.clone(), seed).with_context(|| format!("in {fault}"))?,
+            );
+        }
+        scheduled.sort_by_key(|fault| fault.start_us);
+        let connectivity::Connectivity { standing, isolation } =
+            connectivity::derive(world, &scheduled, &links)?;
+        let mut bad_disks = Vec::new();
+        for fault in scheduled.iter().filter(|fault| fault.spoils_disk()) {
+            for &intake in fault.victims.iter().filter(|&&node| node < isolation.len()) {
+                let mended = standing[intake]
+                    .returns(fault.start_us)
+                    .find(|span| span.end - span.start >= DISK_MENDING_US);
+                let mended_us = mended.map_or(fault.end_us, |span| span.start) + DISK_MENDING_US;
+                bad_disks.push((intake, fault.start_us..mended_us));
+            }
+        }
+        Ok(Self { faults: scheduled, links, standing, isolation, bad_disks })
+    }
+
+    /// In a split a publisher reaches only its own side.
+    pub fn publisher_reaches(&self, city: usize, intake: usize, at_us: Micros) -> bool {
+        at_us < 0 || self.links.client_reaches(city, intake, at_us as u64 * 1000)
+    }
+
+    pub(crate) fn standing(&self, node: usize) -> &Timeline {
+        &self.standing[node]
+    }
+
+    /// Whether the intake has no route to a majority at any time in the span.
+    pub(crate) fn is_isolated(&self, intake: usize, from_us: Micros, to_us: Micros) -> bool {
+        self.isolation[intake].absences().any(|span| span.start <= from_us && to_us <= span.end)
+    }
+
+    /// The spans for which a node's process is down, each ending in a fresh start.
+    pub(crate) fn outages(&self, node: usize) -> impl Iterator<Item = &ScheduledFault> {
+        self.faults
+            .iter()
+            .filter(move |fault| fault.restarts() && fault.affected.binary_search(&node).is_ok())
+    }
+
+    /// How many intakes have a disk that was spoilt, and may not have been made good yet.
+    pub(crate) fn bad_disks(&self, at_us: Micros) -> usize {
+        let is_bad =
+            |intake| self.bad_disks.iter().any(|(bad, span)| *bad == intake && span.contains(&at_us));
+        (0..self.isolation.len()).filter(|&intake| is_bad(intake)).count()
+    }
+
+    /// The guarantees assume that fewer than half of the disks are bad at once.
+    pub(crate) fn spoils_too_many_disks(&self) -> bool {
+        self.bad_disks.iter().any(|(_, span)| 2 * self.bad_disks(span.start) >= self.isolation.len())
+    }
+
+    pub(crate) fn faults_end_us(&self) -> Micros {
+        self.faults.iter().map(|fault| fault.end_us).fold(0, Micros::max)
+    }
+
+    /// When the faults have ended and every node has had time to rejoin.
+    pub(crate) fn healed_us(&self) -> Micros {
+        let absences = self.standing.iter().flat_map(Timeline::absences);
+        absences.map(|absence| absence.end).fold(self.faults_end_us(), Micros::max)
+    }
+
+    /// Whether some link is so thin that giving up on a catch-up is the documented behaviour.
+    pub(crate) fn has_thin_link(&self) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(fault.fault.kind, FaultKind::Link(LinkFault::Bandwidth { mbit_s, .. })
+                if mbit_s < connectivity::USABLE_MBIT_S)
+        })
+    }
+
+    /// How much later than the truth a server may date a purge that it applies within this span.
+    pub(crate) fn doubt_us(&self, from_us: Micros, to_us: Micros) -> Micros {
+        let intakes = self.isolation.len();
+        // Ages shrink by twice the drift bound on each hop, and so do the clocks' own errors.
+        let mut doubt_us = TRANSIT_US + (to_us - from_us).max(0) / 250;
+        let mut catching_up = false;
+        for fault in self.faults.iter().filter(|fault| fault.overlaps(from_us - CATCH_UP_US, to_us)) {
+            match fault.fault.kind {
+                FaultKind::Link(LinkFault::Delay { ms, jitter_ms, .. }) => {
+                    doubt_us += ms_to_us(DELAYED_HOPS * (ms + jitter_ms));
+                }
+                FaultKind::Node { action: NodeFault::Pause, .. } => doubt_us += fault.end_us - fault.start_us,
+                _ => {}
+            }
+            catching_up |= fault.affected.is_empty() || fault.action().is_some();
+            catching_up |= fault
+                .affected
+                .iter()
+                .take(1)
+                .any(|&node| self.standing[node].worst(from_us, to_us) != Standing::Fair);
+        }
+        // If every intake restarts, none is left to say how long the outage was.
+        let restarted = |intake| {
+            self.outages(intake)
+                .any(|outage| outage.start_us <= to_us && outage.end_us + CATCH_UP_US > from_us)
+        };
+        if (0..intakes).all(restarted) {
+            let outage_us = |intake: usize| -> Micros {
+                let absences = self.standing[intake].absences();
+                absences.map(|span| (span.end.min(to_us) - span.start.max(from_us)).max(0)).sum()
+            };
+            doubt_us += (0..intakes).map(outage_us).fold(0, Micros::max) + SECOND;
+        }
+        doubt_us + if catching_up { SECOND } else { 0 }
+    }
+}

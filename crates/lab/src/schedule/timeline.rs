@@ -1,0 +1,63 @@
+//! How one node stands over time.
+
+use std::ops::Range;
+
+use crate::{Micros, SECOND};
+
+/// The time that a server is promised for catching up after a heal.
+pub(crate) const CATCH_UP_US: Micros = 30 * SECOND;
+
+/// From the best to the worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    /// Connected to a majority of recovered intakes, on links as good as the speed promise assumes.
+    #[default]
+    Fair,
+    /// Connected, on worse links.
+    Strained,
+    /// Down, frozen, joining, or without a usable route to a majority.
+    Absent,
+}
+
+/// The spans in which a node is not [`Standing::Fair`], in order.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Timeline(Vec<(Range<Micros>, Standing)>);
+
+impl Timeline {
+    pub(super) fn extend(&mut self, span: Range<Micros>, standing: Standing) {
+        match self.0.last_mut() {
+            Some((last, same)) if last.end == span.start && *same == standing => last.end = span.end,
+            _ if standing == Standing::Fair => {}
+            _ => self.0.push((span, standing)),
+        }
+    }
+
+    #[inline]
+    pub fn worst(&self, from_us: Micros, to_us: Micros) -> Standing {
+        let later = &self.0[self.0.partition_point(|(span, _)| span.end <= from_us)..];
+        let overlapping = later.iter().take_while(|(span, _)| span.start <= to_us);
+        overlapping.map(|&(_, standing)| standing).max().unwrap_or_default()
+    }
+
+    pub fn absences(&self) -> impl Iterator<Item = &Range<Micros>> {
+        self.0.iter().filter(|(_, standing)| *standing == Standing::Absent).map(|(span, _)| span)
+    }
+
+    /// The spans that run from a heal to the next absence, for each heal after `after_us`.
+    pub fn returns(&self, after_us: Micros) -> impl Iterator<Item = Range<Micros>> {
+        let next_starts = self.absences().skip(1).map(|absence| absence.start).chain([Micros::MAX]);
+        let spans = self.absences().zip(next_starts).map(|(absence, next)| absence.end..next);
+        spans.filter(move |span| span.start > after_us)
+    }
+
+    /// The longest that it stayed connected without something that it missed at `missed_us` and got at `got_us`.
+    pub fn time_to_catch_up(&self, missed_us: Micros, got_us: Micros) -> Micros {
+        let waits = self.returns(missed_us).map(|span| span.end.min(got_us) - span.start);
+        waits.fold(0, Micros::max)
+    }
+
+    /// Whether it is connected throughout, and has had its time to catch up.
+    pub fn is_settled(&self, from_us: Micros, to_us: Micros) -> bool {
+        self.worst(from_us - CATCH_UP_US, to_us) != Standing::Absent
+    }
+}

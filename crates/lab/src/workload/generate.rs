@@ -1,0 +1,105 @@
+//! Open-loop load: a Poisson process for each city and kind of load, each with a seed of its own.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use fastrand::Rng;
+use larkspur_world::mix;
+
+use super::{PUBLISHERS, Request};
+use crate::Micros;
+use crate::scenario::Load;
+
+const KEYS_PER_PUBLISHER: u32 = 1_000_000;
+const TAG_SHARE: f64 = 0.3;
+const SOFT_SHARE: f64 = 0.2;
+const SEQUENCE_BITS: u32 = 40;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Source {
+    pub city: usize,
+    load: Load,
+    mean_gap_us: f64,
+    random: Rng,
+    next_id: u64,
+    next_us: f64,
+}
+
+impl Source {
+    /// `number` tells it from the run's other sources.
+    pub fn new(number: usize, city: usize, load: &Load, purges_per_s: f64, seed: u64) -> Self {
+        let mut source = Self {
+            city,
+            load: load.clone(),
+            mean_gap_us: 1e6 * f64::from(load.batch) / purges_per_s,
+            random: Rng::with_seed(mix(seed, number as u64)),
+            next_id: (number as u64) << SEQUENCE_BITS,
+            next_us: 0.0,
+        };
+        source.advance();
+        source
+    }
+
+    fn advance(&mut self) {
+        self.next_us -= self.mean_gap_us * (1.0 - self.random.f64()).ln();
+    }
+
+    fn take(&mut self) -> Request {
+        let (id, random) = (self.next_id, &mut self.random);
+        let publisher = zipf(random, PUBLISHERS);
+        let (by_tag, soft) = (random.f64() < TAG_SHARE, random.f64() < SOFT_SHARE);
+        let keys = (0..random.u32(1..2 * self.load.batch))
+            .map(|index| match (by_tag, self.load.distinct) {
+                (true, true) => format!("item-{id:x}-{index}"),
+                (true, false) => format!("section-{}", zipf(random, KEYS_PER_PUBLISHER)),
+                (false, true) => format!("https://p{publisher}.example/items/{id:x}-{index}"),
+                (false, false) => {
+                    format!("https://p{publisher}.example/pages/{}", zipf(random, KEYS_PER_PUBLISHER))
+                }
+            })
+            .collect();
+        let (urls, tags) = if by_tag { (Vec::new(), keys) } else { (keys, Vec::new()) };
+        let at_us = self.next_us as Micros;
+        self.next_id += 1;
+        self.advance();
+        Request { id, at_us, city: self.city, publisher, urls, tags, soft }
+    }
+}
+
+/// A rank below `ranks`, where rank k is drawn in proportion to 1 / (k + 1), to within 10% for the first.
+fn zipf(random: &mut Rng, ranks: u32) -> u32 {
+    let drawn = 0.5 * (2.0 * f64::from(ranks) + 1.0).powf(random.f64());
+    (drawn.round() as u32).clamp(1, ranks) - 1
+}
+
+pub(super) fn merge(mut sources: Vec<Source>, until_us: Micros) -> impl Iterator<Item = Request> {
+    let mut due: BinaryHeap<_> = sources
+        .iter()
+        .enumerate()
+        .map(|(index, source)| Reverse((source.next_us as Micros, index)))
+        .collect();
+    std::iter::from_fn(move || {
+        let mut first = due.peek_mut().filter(|first| first.0.0 < until_us)?;
+        let Reverse((at_us, index)) = &mut *first;
+        let request = sources[*index].take();
+        *at_us = sources[*index].next_us as Micros;
+        Some(request)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranks_fall_off_as_zipf_says() {
+        let mut random = Rng::with_seed(3);
+        let mut counts = vec![0.0; PUBLISHERS as usize];
+        (0..2_000_000).for_each(|_| counts[zipf(&mut random, PUBLISHERS) as usize] += 1.0);
+        for (rank, expected) in [(0, 10.0), (4, 2.0), (99, 0.1)] {
+            let ratio: f64 = counts[rank] / counts[9] / expected;
+            assert!((0.88..1.12).contains(&ratio), "rank {rank} is off by a factor of {ratio}");
+        }
+        assert!(counts.iter().all(|&count| count > 0.0));
+    }
+}
