@@ -61,13 +61,15 @@ impl Fill {
 
     /// Collects the body for as long as the cache wants it or any reader holds this fill.
     pub async fn collect(self: &Arc<Self>, source: &mut Chunks, is_wanted: impl Fn() -> bool) -> Filled {
+        let mut length = 0;
         let (end, filled) = loop {
             match source.next().await {
-                None => {
-                    break (End::Complete, Filled::Complete(self.progress.borrow().chunks.concat().into()));
-                }
+                None => break (End::Complete, Filled::Complete(self.join_chunks())),
                 Some(Ok(chunk)) if is_wanted() || Arc::strong_count(self) > 1 => {
-                    if !self.charge(chunk.len() + CHUNK_OVERHEAD_BYTES) {
+                    length += chunk.len();
+                    if length > self.budget.max_object_bytes
+                        || !self.charge(chunk.len() + CHUNK_OVERHEAD_BYTES)
+                    {
                         break (End::Overflowed, Filled::Overflowed(chunk));
                     }
                     // The chunk as received would keep a whole read buffer alive.
@@ -81,14 +83,32 @@ impl Fill {
         filled
     }
 
+    /// Readers go on in the joined body, which the store counts, so slow ones hold none of the budget.
+    fn join_chunks(&self) -> Bytes {
+        let whole = Bytes::from(self.progress.borrow().chunks.concat());
+        let mut rest = whole.clone();
+        self.progress.send_modify(|progress| {
+            progress.chunks.iter_mut().for_each(|chunk| *chunk = rest.split_to(chunk.len()));
+        });
+        self.refund();
+        whole
+    }
+
     fn charge(&self, bytes: usize) -> bool {
-        let take = |free: usize| free.checked_sub(bytes);
-        let fits = self.charged_bytes.load(Ordering::Relaxed) + bytes <= self.budget.max_object_bytes
-            && self.budget.free_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok();
+        // A few large downloads must not take the room that every small page needs.
+        let Budget { free_bytes, max_object_bytes } = &*self.budget;
+        let is_large = self.charged_bytes.load(Ordering::Relaxed) + bytes > max_object_bytes / 16;
+        let reserve = if is_large { *max_object_bytes } else { 0 };
+        let take = |free: usize| free.checked_sub(bytes).filter(|&left| left >= reserve);
+        let fits = free_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok();
         if fits {
             self.charged_bytes.fetch_add(bytes, Ordering::Relaxed);
         }
         fits
+    }
+
+    fn refund(&self) {
+        self.budget.free_bytes.fetch_add(self.charged_bytes.swap(0, Ordering::Relaxed), Ordering::Relaxed);
     }
 
     /// Passes the rest to the present readers without keeping it, at the pace of the slowest.
@@ -130,7 +150,7 @@ impl Fill {
 
 impl Drop for Fill {
     fn drop(&mut self) {
-        self.budget.free_bytes.fetch_add(*self.charged_bytes.get_mut(), Ordering::Relaxed);
+        self.refund();
     }
 }
 

@@ -1,0 +1,9 @@
+//! The proxy between real sockets. Each test plays the origin, so it decides the order of events.
+
+mod bodies;
+mod caching;
+mod in_flight;
+mod matching;
+mod requests;
+mod rig;
+mod unconfirmed;

@@ -1,0 +1,118 @@
+use std::sync::Barrier;
+use std::time::Duration;
+
+use larkspur_gate::{Delivery, Doubt, Gate, MAX_RECENT_BYTES, Verdict};
+use larkspur_purge::{Fingerprint, Purge, Time};
+
+const URL: Fingerprint = Fingerprint::from_hash(2);
+const TAG: Fingerprint = Fingerprint::from_hash(4);
+
+fn at(ms: u64) -> Time {
+    Time::ZERO + Duration::from_millis(ms)
+}
+
+fn confirmed_gate() -> Gate {
+    let gate = Gate::new();
+    gate.confirm(at(0));
+    gate
+}
+
+fn unrelated(count: u64) -> impl Iterator<Item = Purge> {
+    (0..count).map(|number| Purge::new(Fingerprint::from_hash(100 + 2 * number), false))
+}
+
+#[test]
+fn a_confirmation_lapses_within_ten_seconds_of_any_clock() {
+    let gate = confirmed_gate();
+    let stamp = gate.begin_fetch(at(1), [URL]).finish([], None);
+    assert_eq!(stamp.check(at(9_980)), Verdict::Serve);
+    assert_eq!(stamp.check(at(9_990)), Verdict::Revalidate(Doubt::Unconfirmed));
+}
+
+#[test]
+fn a_reader_does_not_join_a_fetch_known_to_be_purged() {
+    let gate = confirmed_gate();
+    let fetch = gate.begin_fetch(at(1), [URL]);
+    assert!(gate.reader(at(1)).may_join(&fetch));
+    gate.apply([Purge::new(URL, true)], at(1));
+    assert!(!gate.reader(at(1)).may_join(&fetch));
+}
+
+#[test]
+fn an_unconfirmed_reader_joins_only_later_fetches_even_in_the_same_instant() {
+    let gate = Gate::new();
+    let earlier = gate.begin_fetch(at(1), [URL]);
+    let reader = gate.reader(at(1));
+    assert!(!reader.may_join(&earlier));
+    assert!(reader.may_join(&gate.begin_fetch(at(1), [URL])));
+}
+
+#[test]
+fn a_second_try_joins_only_a_fetch_that_is_sure_to_serve_it() {
+    let gate = confirmed_gate();
+    let (first, other) = (gate.begin_fetch(at(1), [URL]), gate.begin_fetch(at(2), [URL]));
+    let mut reader = gate.reader(at(3));
+    gate.apply([Purge::new(TAG, false)], at(4));
+    assert_eq!(reader.offer(&first.finish([TAG], None)), Delivery::FetchAgain);
+    assert!(!reader.may_join(&other));
+}
+
+#[test]
+fn a_304_that_drops_the_purged_tag_is_still_overtaken() {
+    for soft in [false, true] {
+        let gate = confirmed_gate();
+        let old = gate.begin_fetch(at(1), [URL]).finish([TAG], None);
+        let fetch = gate.begin_fetch(at(2), [URL]);
+        gate.apply([Purge::new(TAG, soft)], at(3));
+        assert!(!fetch.finish([], Some(&old)).may_store());
+        assert_eq!(gate.begin_fetch(at(4), [URL]).finish([], Some(&old)).may_store(), soft);
+    }
+}
+
+#[test]
+fn a_catch_up_is_not_remembered_for_later_fetches() {
+    let gate = confirmed_gate();
+    let fetch = gate.begin_fetch(at(5), [URL]);
+    gate.apply(unrelated(3_000_000), at(4));
+    assert_eq!(gate.usage().recent_bytes, 0);
+    assert!(fetch.finish([TAG], None).may_store());
+}
+
+#[test]
+fn forgetting_voids_only_the_fetches_that_needed_the_purges() {
+    let gate = confirmed_gate();
+    let (tagged, untagged) = (gate.begin_fetch(at(1), [URL]), gate.begin_fetch(at(1), [URL]));
+    gate.apply([Purge::new(TAG, false)], at(2));
+    gate.apply(unrelated(1_000_000), at(2));
+    let later = gate.begin_fetch(at(3), [URL]);
+    gate.apply(unrelated(1_000_000), at(4));
+    assert!(gate.usage().recent_bytes <= MAX_RECENT_BYTES);
+    assert!(!tagged.finish([TAG], None).may_store());
+    assert!(untagged.finish([], None).may_store());
+    assert!(later.finish([TAG], None).may_store());
+    assert_eq!(gate.usage().recent_bytes, 0);
+}
+
+#[test]
+fn a_purge_that_races_with_a_reply_is_never_missed() {
+    let (gate, barrier) = (confirmed_gate(), Barrier::new(2));
+    let rounds = 1..5_000;
+    let mut missed = 0;
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for round in rounds.clone() {
+                barrier.wait();
+                gate.apply([Purge::new(TAG, false)], at(round));
+                barrier.wait();
+            }
+        });
+        for round in rounds.clone() {
+            let fetch = gate.begin_fetch(at(round), [URL]);
+            barrier.wait();
+            let stamp = fetch.finish(unrelated(round % 200).map(Purge::fingerprint).chain([TAG]), None);
+            barrier.wait();
+            missed += u32::from(stamp.may_store());
+        }
+    });
+    assert_eq!(missed, 0);
+}
