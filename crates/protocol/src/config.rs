@@ -33,10 +33,60 @@ pub struct Config {
 pub struct Tuning {
     /// Without the push, gossip alone delivers everything, more slowly.
     pub push: bool,
+    /// Whether the push may pass through other cities.
+    pub routed: bool,
+    /// How many cities feed each stream to a city. A second hides loss and death, and doubles wide-area traffic.
+    pub parents: u8,
+    /// Below this many frames a second, datagrams are cheap, and every node takes one more parent.
+    pub sparse_frames_per_s: u32,
+    /// How many edges one edge feeds. Fewer spreads the sending, and adds hops.
+    pub fan_out: u8,
+    /// The least time between an intake's frames.
+    pub frame_spacing_us: u64,
+    /// The least time between datagrams on a link between cities.
+    pub wide_spacing_us: u64,
+    /// The least time between datagrams inside a city. It sets most of an edge's protocol CPU.
+    pub city_spacing_us: u64,
+    /// How many successive datagrams carry a frame, room permitting.
+    pub copies: u8,
+    /// How many of those are sent between cities even if they need a datagram of their own.
+    pub wide_sure_copies: u8,
+    /// How often the last frames before a lull are sent, at doubling intervals.
+    pub tail_copies: u8,
+    /// The first of those intervals.
+    pub repeat_after_us: u64,
+    /// How long a gap is left for a repeat to fill before it is pulled.
+    pub repair_grace_us: u64,
+    /// The time between gossip rounds.
+    pub gossip_ms: u64,
+    /// What a node may send in repairs. One asker gets a quarter of it.
+    pub repair_mbit_s: u32,
+    /// What a node may send to those catching up. Keep it well below the link's rate.
+    pub catch_up_mbit_s: u32,
+    /// What an intake may send to each of them.
+    pub catch_up_root_mbit_s: u32,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { push: true }
+        Self {
+            push: true,
+            routed: true,
+            parents: 2,
+            sparse_frames_per_s: 150,
+            fan_out: 16,
+            frame_spacing_us: 1000,
+            wide_spacing_us: 1000,
+            city_spacing_us: 2000,
+            copies: 3,
+            wide_sure_copies: 2,
+            tail_copies: 5,
+            repeat_after_us: 3000,
+            repair_grace_us: 3000,
+            gossip_ms: 100,
+            repair_mbit_s: 100,
+            catch_up_mbit_s: 600,
+            catch_up_root_mbit_s: 180,
+        }
     }
 }

@@ -3,16 +3,26 @@
 //! A driver gives an [`Edge`] or an [`Intake`] each message as it arrives, and calls `poll` after
 //! each batch of input and at the deadline that the last `poll` returned.
 
+mod budget;
+mod catch_up;
 mod config;
+mod contact;
 mod disk;
 mod edge;
+mod feed;
 mod frame;
 mod host;
 mod intake;
+mod lease;
+mod node;
+mod overlay;
 mod position;
+mod repair;
 mod seal;
 mod span;
 mod status;
+mod streams;
+mod wire;
 
 pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};
 pub use disk::{Batch, CHUNK_FRAMES, ClockReading, Fence, Marks, Read, Stored};

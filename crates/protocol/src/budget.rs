@@ -1,0 +1,35 @@
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+/// A rate limit in bytes. It may be overdrawn by one spend, which later ones wait for.
+#[derive(Clone, Copy)]
+pub(crate) struct Budget {
+    bytes_per_s: u64,
+    burst: Duration,
+    /// When all that was spent will have been paid for.
+    paid_at: Time,
+}
+
+impl Budget {
+    pub fn new(bytes_per_s: u64, burst: Duration) -> Self {
+        Self { bytes_per_s: bytes_per_s.max(1), burst, paid_at: Time::ZERO }
+    }
+
+    pub fn ready_at(&self) -> Time {
+        self.paid_at - self.burst
+    }
+
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.ready_at() <= now
+    }
+
+    pub fn is_unused(&self, now: Time) -> bool {
+        self.paid_at <= now
+    }
+
+    pub fn spend(&mut self, now: Time, bytes: usize) {
+        self.paid_at =
+            self.paid_at.max(now) + Duration::from_nanos(bytes as u64 * 1_000_000_000 / self.bytes_per_s);
+    }
+}

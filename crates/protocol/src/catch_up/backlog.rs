@@ -1,0 +1,73 @@
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use super::ChunkKey;
+use crate::streams::Streams;
+use crate::{CHUNK_FRAMES, Position, Positions, Span};
+
+/// A gap this long, or one that has lasted this long, is too much for pull repair.
+const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
+const LASTING_GAP: Duration = Duration::from_secs(1);
+/// A goal that nobody has repeated for this long is out of reach, as in a second split.
+const GOAL_LIFETIME: Duration = Duration::from_secs(3);
+
+/// Decides when a node is far enough behind to read chunks.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    /// Positions that some intake's log holds, and when that was last heard.
+    goal: Option<(Positions, Time)>,
+    /// The oldest goal that has not been reached.
+    unreached: Option<(Positions, Time)>,
+    catching_up_since: Option<Time>,
+}
+
+impl Backlog {
+    pub fn set_goal(&mut self, now: Time, goal: Positions) {
+        self.goal = Some((goal, now));
+    }
+
+    pub fn goal(&self) -> Option<&Positions> {
+        self.goal.as_ref().map(|(goal, _)| goal)
+    }
+
+    /// The goal, if chunks are being read towards it.
+    pub fn target(&self) -> Option<&Positions> {
+        self.catching_up_since.and(self.goal())
+    }
+
+    pub fn catching_up_for(&self, now: Time) -> Option<Duration> {
+        self.catching_up_since.map(|since| now - since)
+    }
+
+    pub fn review(&mut self, now: Time, streams: &Streams) {
+        self.goal.take_if(|(_, heard)| now - *heard > GOAL_LIFETIME);
+        let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
+            (self.unreached, self.catching_up_since) = (None, None);
+            return;
+        };
+        self.unreached.take_if(|(unreached, _)| streams.covers(unreached));
+        let (unreached, since) = self.unreached.get_or_insert_with(|| (goal.clone(), now));
+        unreached.lower_to(goal);
+        let long_gap = streams
+            .iter()
+            .zip(goal.iter())
+            .any(|((_, stream), goal)| goal.0.saturating_sub(stream.held.prefix().0) > LONG_GAP_FRAMES);
+        let behind = long_gap || now - *since > LASTING_GAP;
+        self.catching_up_since = behind.then(|| self.catching_up_since.unwrap_or(now));
+    }
+}
+
+/// The chunks with a gap below `goal`, in the order that every node reads them, each with its stream's goal.
+pub(super) fn missing_chunks<'a>(
+    streams: &'a Streams,
+    goal: &'a Positions,
+) -> impl Iterator<Item = (ChunkKey, Position)> {
+    streams.iter().zip(goal.iter()).flat_map(|((index, stream), &goal)| {
+        stream.held.gaps(Span { after: Position(0), through: goal }).flat_map(move |gap| {
+            std::iter::successors(Some(ChunkKey::after(index, gap.after)), |key| Some(key.next()))
+                .take_while(move |key| !key.span(gap.through).is_empty())
+                .map(move |key| (key, goal))
+        })
+    })
+}

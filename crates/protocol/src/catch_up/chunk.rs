@@ -1,0 +1,198 @@
+use serde::{Deserialize, Serialize};
+
+use crate::wire::append;
+use crate::{CHUNK_FRAMES, Frame, Position, Span};
+
+pub(super) const PIECE_BYTES: usize = 1320;
+const MAX_PIECES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ChunkKey {
+    pub stream: u8,
+    index: u64,
+}
+
+impl ChunkKey {
+    /// The chunk with the position that follows `position`.
+    pub fn after(stream: u8, position: Position) -> Self {
+        Self { stream, index: position.0 / CHUNK_FRAMES }
+    }
+
+    pub fn next(self) -> Self {
+        Self { index: self.index.saturating_add(1), ..self }
+    }
+
+    /// The part of this chunk that does not lie beyond `goal`.
+    pub fn span(self, goal: Position) -> Span {
+        let after = self.index.saturating_mul(CHUNK_FRAMES);
+        Span { after: Position(after), through: Position(after.saturating_add(CHUNK_FRAMES)).min(goal) }
+    }
+}
+
+/// Names one cut of a chunk. Holders cut alike, except at an epoch's end and a stream's tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChunkId {
+    pub key: ChunkKey,
+    /// How many of the chunk's first positions are past retention.
+    discarded: u8,
+    /// It has no gap from those to here.
+    pub through: Position,
+    length: u32,
+    checksum: u32,
+}
+
+impl ChunkId {
+    pub fn length(self) -> usize {
+        self.length as usize
+    }
+
+    pub fn pieces(self) -> usize {
+        self.length().div_ceil(PIECE_BYTES)
+    }
+
+    pub fn is_plausible(self) -> bool {
+        (1..=MAX_PIECES).contains(&self.pieces())
+    }
+
+    pub fn piece_range(self, piece: u8) -> std::ops::Range<usize> {
+        let start = (usize::from(piece) * PIECE_BYTES).min(self.length());
+        start..(start + PIECE_BYTES).min(self.length())
+    }
+
+    /// Where retention has cut into this chunk, if it has.
+    pub fn gone(self) -> Option<Position> {
+        let start = self.key.span(self.through).after;
+        (self.discarded > 0).then_some(Position(start.0.saturating_add(self.discarded.into())))
+    }
+
+    pub fn reaches(self, goal: Position) -> bool {
+        self.through >= self.key.span(goal).through
+    }
+}
+
+/// Encoded frames laid end to end. Caches pass it on without decoding it.
+pub(crate) struct Chunk {
+    pub id: ChunkId,
+    pub bytes: Vec<u8>,
+}
+
+impl Chunk {
+    /// Cuts as much of the chunk as `frames` cover without a gap above `gone`, if that reaches `goal`.
+    pub fn cut<'a>(
+        key: ChunkKey,
+        gone: Position,
+        goal: Position,
+        frames: impl Iterator<Item = &'a Frame>,
+    ) -> Option<Self> {
+        let whole = key.span(Position(u64::MAX));
+        let discarded = u8::try_from(gone.0.saturating_sub(whole.after.0)).ok()?;
+        let mut frames: Vec<&Frame> = frames.collect();
+        frames.sort_by_key(|frame| (frame.span().after, frame.position));
+        let (mut through, mut bytes) = (whole.after.max(gone), Vec::new());
+        for frame in frames {
+            if through < whole.through && frame.span().after <= through && frame.position > through {
+                append(&frame.borrowed(), &mut bytes);
+                through = frame.position;
+            }
+        }
+        let id = ChunkId {
+            key,
+            discarded,
+            through,
+            length: bytes.len() as u32,
+            checksum: crc32fast::hash(&bytes),
+        };
+        (id.is_plausible() && id.reaches(goal)).then_some(Self { id, bytes })
+    }
+
+    pub fn assembled(id: ChunkId, bytes: Vec<u8>) -> Option<Self> {
+        (crc32fast::hash(&bytes) == id.checksum).then_some(Self { id, bytes })
+    }
+}
+
+/// A set of a chunk's pieces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pieces([u64; MAX_PIECES / 64]);
+
+impl Pieces {
+    pub fn first(count: usize) -> Self {
+        Self(std::array::from_fn(|word| match count.saturating_sub(64 * word) {
+            bits @ 0..64 => (1 << bits) - 1,
+            _ => u64::MAX,
+        }))
+    }
+
+    pub fn len(self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    pub fn insert(&mut self, piece: u8) {
+        self.0[usize::from(piece / 64)] |= 1 << (piece % 64);
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
+    pub fn below(self, count: usize) -> Self {
+        self.without(self.without(Self::first(count)))
+    }
+
+    pub fn pop(&mut self) -> Option<u8> {
+        let word = self.0.iter().position(|&word| word != 0)?;
+        let bit = self.0[word].trailing_zeros();
+        self.0[word] &= !(1 << bit);
+        Some((64 * word as u32 + bit) as u8)
+    }
+
+    pub fn lowest(mut self, count: usize) -> Self {
+        let mut lowest = Self::default();
+        std::iter::from_fn(|| self.pop()).take(count).for_each(|piece| lowest.insert(piece));
+        lowest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_FRAME_PURGES;
+
+    fn frame(position: Position, skipped: u64, purges: usize) -> Frame {
+        Frame { stream: 0, position, skipped, stamp_us: u64::MAX, payload: vec![7; 8 * purges].into() }
+    }
+
+    #[test]
+    fn the_largest_chunk_fits_its_pieces() {
+        let start = Position::new(1 << 23, 0);
+        let frames: Vec<_> =
+            (1..=CHUNK_FRAMES).map(|n| frame(Position(start.0 + n), 0, MAX_FRAME_PURGES)).collect();
+        assert!(
+            Chunk::cut(ChunkKey::after(0, start), Position(0), Position(u64::MAX), frames.iter().rev())
+                .is_some()
+        );
+    }
+
+    #[test]
+    fn a_chunk_stops_at_a_gap_unless_an_epochs_opening_covers_it() {
+        let key = ChunkKey::after(0, Position::new(1, 0));
+        let mut frames = [1, 2, 4].map(|sequence| frame(Position::new(1, sequence), 0, 1)).to_vec();
+        assert_eq!(
+            Chunk::cut(key, Position(0), Position::new(1, 1), frames.iter()).unwrap().id.through,
+            Position::new(1, 2)
+        );
+        assert!(Chunk::cut(key, Position(0), Position::new(1, 4), frames.iter()).is_none());
+        frames.push(frame(Position::new(2, 0), Position::new(2, 0).0 - Position::new(1, 3).0, 0));
+        assert_eq!(
+            Chunk::cut(key, Position(0), Position::new(2, 9), frames.iter()).unwrap().id.through,
+            Position::new(2, 0)
+        );
+    }
+}

@@ -1,0 +1,117 @@
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use super::chunk::{Chunk, Pieces};
+use crate::Network;
+use crate::budget::Budget;
+use crate::wire::{Body, Outbox};
+
+/// No more than this much sending goes out in one go, so fresh frames never queue long behind it.
+const BURST: Duration = Duration::from_millis(1);
+const MAX_READERS: usize = 256;
+const MAX_JOBS_PER_READER: usize = 512;
+/// Pieces for one reader go out in runs, which the host can send as one train.
+const RUN_PIECES: usize = 8;
+
+struct Job {
+    request: u32,
+    chunk: Arc<Chunk>,
+    pieces: Pieces,
+}
+
+struct Reader {
+    address: SocketAddr,
+    jobs: VecDeque<Job>,
+    budget: Budget,
+}
+
+/// Sends the pieces that were asked for, paced, in turn, and in order for each reader.
+pub(super) struct Sender {
+    readers: VecDeque<Reader>,
+    total: Budget,
+    per_reader: Budget,
+    due: Time,
+}
+
+impl Sender {
+    pub fn new(total_mbit_s: u32, per_reader_mbit_s: u32) -> Self {
+        let budget = |mbit_s| Budget::new(u64::from(mbit_s) * 125_000, BURST);
+        Self {
+            readers: VecDeque::new(),
+            total: budget(total_mbit_s),
+            per_reader: budget(per_reader_mbit_s),
+            due: Time::NEVER,
+        }
+    }
+
+    /// A request that finds no room is dropped, which its reader takes for loss.
+    pub fn enqueue(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        request: u32,
+        chunk: Arc<Chunk>,
+        pieces: Pieces,
+    ) {
+        // Pieces past the end were meant for another cut. One of this cut tells the reader so.
+        let pieces = Some(pieces.below(chunk.id.pieces()))
+            .filter(|pieces| !pieces.is_empty())
+            .unwrap_or(Pieces::first(1));
+        if self.readers.len() < MAX_READERS && self.readers.iter().all(|reader| reader.address != address) {
+            self.readers.push_back(Reader { address, jobs: VecDeque::new(), budget: self.per_reader });
+        }
+        if let Some(reader) = self.readers.iter_mut().find(|reader| reader.address == address)
+            && reader.jobs.len() < MAX_JOBS_PER_READER
+        {
+            reader.jobs.push_back(Job { request, chunk, pieces });
+            self.due = self.due.min(now.max(self.total.ready_at()).max(reader.budget.ready_at()));
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    /// Returns how many bytes it sent.
+    pub fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {
+        let mut sent_bytes = 0;
+        while self.total.is_ready(now)
+            && let Some(index) =
+                self.readers.iter().position(|reader| !reader.jobs.is_empty() && reader.budget.is_ready(now))
+            && let Some(mut reader) = self.readers.remove(index)
+        {
+            let bytes: usize = (0..RUN_PIECES).map_while(|_| reader.send_piece(outbox, network)).sum();
+            reader.budget.spend(now, bytes);
+            self.total.spend(now, bytes);
+            sent_bytes += bytes;
+            self.readers.push_back(reader);
+        }
+        self.readers.retain(|reader| !reader.jobs.is_empty() || !reader.budget.is_unused(now));
+        let waiting = self.readers.iter().filter(|reader| !reader.jobs.is_empty());
+        let ready_at = waiting.map(|reader| reader.budget.ready_at()).min().unwrap_or(Time::NEVER);
+        self.due = ready_at.max(self.total.ready_at()) + BURST / 2;
+        sent_bytes
+    }
+}
+
+impl Reader {
+    fn send_piece(&mut self, outbox: &mut Outbox, network: &mut impl Network) -> Option<usize> {
+        let job = self.jobs.front_mut()?;
+        let (piece, last) = (job.pieces.pop()?, job.pieces.is_empty());
+        let body = Body::ChunkPiece { request: job.request, chunk: job.chunk.id, piece, last };
+        let bytes = outbox.send_with_tail(
+            self.address,
+            &body,
+            &job.chunk.bytes[job.chunk.id.piece_range(piece)],
+            network,
+        );
+        if last {
+            self.jobs.pop_front();
+        }
+        Some(bytes)
+    }
+}

@@ -1,0 +1,94 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_purge::Time;
+
+use crate::repair::Source;
+
+/// Round trips this much older than the newest no longer count, so a slower link shows within a second or two.
+const SAMPLE_LIFETIME: Duration = Duration::from_millis(1500);
+/// Even at 30% loss each way, this many failures in a row are one in a thousand.
+const TRIES_BEFORE_LOST: u32 = 10;
+
+/// How often to ask a node, and how soon to ask again when it has not answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Cadence {
+    pub interval: Duration,
+    pub retry: Duration,
+}
+
+/// A node that this one asks again and again. Only answers show that both directions work.
+pub(crate) struct Contact {
+    pub address: SocketAddr,
+    last_asked: Option<Time>,
+    /// When the first ask since the last answer was sent.
+    waiting_since: Option<Time>,
+    samples: ArrayVec<(Time, Duration), 8>,
+    round_trip: Duration,
+}
+
+impl Contact {
+    pub fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            last_asked: None,
+            waiting_since: None,
+            samples: ArrayVec::new(),
+            round_trip: Duration::ZERO,
+        }
+    }
+
+    /// The least of the recent round trips, since queues and busy machines only ever add.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn source(&self) -> Source {
+        Source { address: self.address, round_trip: self.round_trip }
+    }
+
+    pub fn last_answered(&self) -> Option<Time> {
+        self.samples.last().map(|&(at, _)| at)
+    }
+
+    pub fn is_overdue(&self, now: Time, by: Duration) -> bool {
+        self.waiting_since.is_some_and(|since| now - since > self.round_trip + by)
+    }
+
+    pub fn is_lost(&self, now: Time, cadence: Cadence) -> bool {
+        self.is_overdue(now, self.round_trip + cadence.retry * TRIES_BEFORE_LOST)
+    }
+
+    pub fn ask_soon(&mut self) {
+        self.last_asked = None;
+    }
+
+    /// Whether to ask now. If so, the ask counts as sent.
+    pub fn take_turn(&mut self, now: Time, cadence: Cadence) -> bool {
+        let retrying = self.is_overdue(now, cadence.retry / 2) && !self.is_lost(now, cadence);
+        let wait = if retrying { cadence.retry } else { cadence.interval };
+        // Ticks are not exact, and a wait that just misses one would take a whole tick longer.
+        let is_turn = self.last_asked.is_none_or(|asked| now - asked + cadence.retry / 4 >= wait);
+        if is_turn {
+            self.last_asked = Some(now);
+            self.waiting_since.get_or_insert(now);
+        }
+        is_turn
+    }
+
+    pub fn answered(&mut self, now: Time, asked: Time) {
+        self.waiting_since = None;
+        self.samples.retain(|(at, _)| now - *at < SAMPLE_LIFETIME);
+        if self.samples.is_full() {
+            self.samples.remove(0);
+        }
+        self.samples.push((now, now - asked));
+        self.round_trip = self.samples.iter().map(|&(_, sample)| sample).min().unwrap_or_default();
+    }
+
+    /// This node was frozen, so the silence is not the contact's fault.
+    pub fn excuse(&mut self) {
+        self.waiting_since = None;
+    }
+}

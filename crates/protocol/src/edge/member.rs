@@ -1,0 +1,187 @@
+//! An edge that follows its city's head.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_purge::Time;
+
+use super::sponsors::Sponsors;
+use crate::Network;
+use crate::contact::{Cadence, Contact};
+use crate::node::{Node, TICK};
+use crate::repair::Source;
+use crate::wire::{ALL_STREAMS, Answer, Ask, CityView, MemberReport, Placement};
+
+const HEAD: Cadence = Cadence { interval: Duration::from_millis(100), retry: Duration::from_millis(25) };
+/// Deputies watch more closely, so that one is head by the time the others turn to it.
+const HEAD_AS_DEPUTY: Cadence = Cadence { interval: Duration::from_millis(40), retry: TICK };
+const PARENT: Cadence = Cadence { interval: Duration::from_millis(300), retry: Duration::from_millis(40) };
+
+pub(super) enum Change {
+    /// Become head for this term, starting from these acquaintances.
+    Succeed(u32, Vec<SocketAddr>),
+    /// Nobody in the line of succession answers, so join afresh, through these too.
+    Rejoin(Vec<SocketAddr>),
+}
+
+pub(super) struct Member {
+    head: Contact,
+    view: Option<Box<CityView>>,
+    /// How many of the view's deputies have been tried since it came.
+    deputies_tried: usize,
+    /// The head that gave the view.
+    last_head: SocketAddr,
+    parents: ArrayVec<Contact, 2>,
+    next_gossip: Time,
+}
+
+impl Member {
+    pub fn new(head: SocketAddr) -> Self {
+        Self {
+            head: Contact::new(head),
+            view: None,
+            deputies_tried: 0,
+            last_head: head,
+            parents: ArrayVec::new(),
+            next_gossip: Time::ZERO,
+        }
+    }
+
+    /// The head, unless there is reason to doubt it.
+    pub fn trusted_head(&self, now: Time) -> Option<SocketAddr> {
+        (self.head.last_answered().is_some() && !self.head.is_overdue(now, 4 * TICK))
+            .then_some(self.head.address)
+    }
+
+    pub fn is_deputy(&self, own: SocketAddr) -> bool {
+        self.view.as_ref().is_some_and(|view| view.deputies.contains(&own))
+    }
+
+    pub fn parents(&self) -> Vec<SocketAddr> {
+        self.parents.iter().map(|parent| parent.address).collect()
+    }
+
+    /// Any node in the city is about as near as the head.
+    pub fn source(&self, address: SocketAddr) -> Source {
+        Source { address, ..self.head.source() }
+    }
+
+    pub fn repair_source(&self, tries: u8) -> Option<Source> {
+        let view = self.view.as_ref()?;
+        Some(
+            self.source(
+                *view.parents.first().filter(|_| tries.is_multiple_of(2)).unwrap_or(&view.gossip_peer),
+            ),
+        )
+    }
+
+    pub fn excuse_silence(&mut self) {
+        self.head.excuse();
+    }
+
+    pub fn hear(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, own: SocketAddr) {
+        let asked = answer.nonce.sent;
+        self.parents
+            .iter_mut()
+            .filter(|parent| parent.address == from)
+            .for_each(|parent| parent.answered(now, asked));
+        match answer.placement.take().filter(|_| from == self.head.address) {
+            Some(Placement::View(view)) => {
+                self.head.answered(now, asked);
+                (self.view, self.deputies_tried, self.last_head) = (Some(view), 0, from);
+            }
+            Some(Placement::Redirect(head)) if head != own => {
+                self.head = Contact::new(head);
+                self.deputies_tried = 0;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        now: Time,
+        node: &mut Node,
+        sponsors: &mut Sponsors,
+        network: &mut impl Network,
+    ) -> Option<Change> {
+        let own = node.config.address;
+        let cadence = if self.is_deputy(own) && self.deputies_tried == 0 { HEAD_AS_DEPUTY } else { HEAD };
+        if self.head.is_lost(now, cadence)
+            && let Some(change) = self.turn_to_next_deputy(own)
+        {
+            return Some(change);
+        }
+        sponsors.choose(now, Some(self.head.address));
+        node.supplier = self.view.as_ref().map(|view| self.source(view.catch_up_source));
+
+        let mut due: ArrayVec<SocketAddr, 6> = self.adopt_parents(node).into_iter().collect();
+        let others = self.parents.iter_mut().filter(|parent| parent.address != self.head.address);
+        due.extend(others.filter_map(|parent| parent.take_turn(now, PARENT).then_some(parent.address)));
+        if self.head.take_turn(now, cadence) {
+            due.push(self.head.address);
+        }
+        if let Some(view) = self.view.as_ref().filter(|_| self.next_gossip <= now) {
+            self.next_gossip = now + Duration::from_millis(node.config.tuning.gossip_ms) - TICK / 2;
+            due.push(view.gossip_peer);
+        }
+        for to in due {
+            let ward = sponsors.report_for(now, to, node);
+            node.send_ask(to, Ask { ward, ..self.ask(now, node, to) }, network);
+        }
+        sponsors.report_to_former(now, node, |node, to| self.ask(now, node, to), network);
+        None
+    }
+
+    fn ask(&self, now: Time, node: &Node, to: SocketAddr) -> Ask {
+        let report = MemberReport {
+            confirmed: node.lease.is_valid(now),
+            frames_repaired: node.counters.frames_repaired,
+        };
+        Ask {
+            subscribe: if self.parents.iter().any(|parent| parent.address == to) { ALL_STREAMS } else { 0 },
+            member: (to == self.head.address).then_some(report),
+            ..node.plain_ask(now)
+        }
+    }
+
+    /// Takes the parents that the view names, and returns those that were dropped, which must be told.
+    fn adopt_parents(&mut self, node: &Node) -> ArrayVec<SocketAddr, 2> {
+        let count = if node.config.tuning.push { 1 + usize::from(node.sparse) } else { 0 };
+        let named: ArrayVec<_, 2> =
+            self.view.iter().flat_map(|view| &view.parents).copied().take(count).collect();
+        let dropped = self
+            .parents
+            .iter()
+            .map(|parent| parent.address)
+            .filter(|address| !named.contains(address))
+            .collect();
+        self.parents.retain(|parent| named.contains(&parent.address));
+        for address in named {
+            if self.parents.iter().all(|parent| parent.address != address) {
+                self.parents.push(Contact::new(address));
+                if address == self.head.address {
+                    self.head.ask_soon();
+                }
+            }
+        }
+        dropped
+    }
+
+    fn turn_to_next_deputy(&mut self, own: SocketAddr) -> Option<Change> {
+        let Some(view) = &self.view else { return Some(Change::Rejoin(Vec::new())) };
+        let acquaintances = view.neighbours.iter().chain(&view.deputies).copied().chain([self.last_head]);
+        match view.deputies.get(self.deputies_tried) {
+            None => Some(Change::Rejoin(acquaintances.collect())),
+            Some(&deputy) if deputy == own => {
+                Some(Change::Succeed(view.term.saturating_add(1), acquaintances.collect()))
+            }
+            Some(&deputy) => {
+                self.head = Contact::new(deputy);
+                self.deputies_tried += 1;
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! An edge's side of the protocol. It joins its city, and is then either the city's head or a member.
+
+mod head;
+mod member;
+mod roster;
+mod sponsors;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+use larkspur_purge::sabotage::Sabotage;
+
+use crate::node::{LONG_HISTORY, Node, SHORT_HISTORY, TICK};
+use crate::repair::Source;
+use crate::wire::{Answer, Ask, Body, CityId, Message, Placement};
+use crate::{Config, EdgeHost, Network, NodeStatus, Positions, Role, Skip};
+use head::Head;
+use member::{Change, Member};
+use sponsors::Sponsors;
+
+const JOIN_INTERVAL: Duration = Duration::from_millis(400);
+/// The promise is 30 s from the heal, which is a little before catch-up starts.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(25);
+/// A tick this late means that the process was frozen or starved.
+const FROZEN: Duration = Duration::from_millis(100);
+
+enum Place {
+    Joining { next_try: Time, acquaintances: Vec<SocketAddr> },
+    Member(Box<Member>),
+    Head(Box<Head>),
+}
+
+pub struct Edge {
+    node: Node,
+    place: Place,
+    sponsors: Sponsors,
+    next_tick: Time,
+}
+
+impl Edge {
+    pub fn new(config: Config, now: Time) -> Self {
+        let mut node = Node::new(config, None, now);
+        let next_tick = now + TICK.mul_f32(node.rng.f32());
+        Self {
+            node,
+            place: Place::Joining { next_try: now, acquaintances: Vec::new() },
+            sponsors: Sponsors::default(),
+            next_tick,
+        }
+    }
+
+    /// Takes an authenticated message. `now` is read after it was received.
+    pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
+        let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
+        let node = &mut self.node;
+        match (body, &mut self.place) {
+            (Body::Ask(ask), _) => self.handle_ask(now, from, *ask, host),
+            (Body::Answer(answer), _) => self.handle_answer(now, from, *answer, host),
+            (Body::Join(city), _) => self.handle_join(now, (from, city), message, host),
+            (Body::Welcome(head), Place::Joining { acquaintances, .. }) => {
+                self.place = if head == node.config.address {
+                    Place::Head(Box::new(Head::new(now, node, 0, acquaintances.drain(..).chain([from]))))
+                } else {
+                    Place::Member(Box::new(Member::new(head)))
+                };
+            }
+            (Body::Leave { incarnation, has_wards }, place) => {
+                if !has_wards {
+                    node.ledger.release(incarnation);
+                }
+                if let Place::Head(head) = place {
+                    head.roster.remove(from);
+                }
+            }
+            (Body::Peers(peers), Place::Head(head)) => {
+                peers.into_iter().for_each(|peer| head.overlay.learn(now, peer))
+            }
+            (Body::Cities { rows, hops_left }, Place::Head(_)) => {
+                if let Some(sponsor) = self.sponsors.present().filter(|_| hops_left > 1) {
+                    node.outbox.send(sponsor, &Body::Cities { rows, hops_left: hops_left - 1 }, host);
+                }
+            }
+            (Body::Forward { intake, hops_left }, Place::Head(head)) => {
+                node.forward(now, &head.overlay, (intake, hops_left), tail, host);
+            }
+            (body, _) => node.handle_transfer(now, Message { from, body, tail }, host),
+        }
+        for arrival in self.node.arrivals.drain(..) {
+            host.apply(arrival.frame.borrowed(), now - arrival.age);
+        }
+        self.adopt_confirmation(now, host);
+    }
+
+    fn handle_join(
+        &mut self,
+        now: Time,
+        (joiner, city): (SocketAddr, CityId),
+        message: &[u8],
+        network: &mut impl Network,
+    ) {
+        let is_own_city = city == CityId::of(&self.node.config.city);
+        let head = match &mut self.place {
+            Place::Head(_) if is_own_city => Some(self.node.config.address),
+            Place::Head(head) => Some(head.overlay.welcome(now, city, joiner)),
+            Place::Member(member) if is_own_city => member.trusted_head(now),
+            // Only heads know other cities, and the joiner's address is inside its message.
+            Place::Member(member) => {
+                network.send(member.trusted_head(now).as_slice(), message);
+                None
+            }
+            Place::Joining { .. } => None,
+        };
+        if let Some(head) = head {
+            self.node.outbox.send(joiner, &Body::Welcome(head), network);
+        }
+    }
+
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: Ask, host: &mut impl EdgeHost) {
+        let node = &mut self.node;
+        match &mut self.place {
+            Place::Head(head) => {
+                let (placement, profile) = (head.place(now, from, &ask, node), head.profile(now, node));
+                head.overlay.hear(now, from, ask.profile.clone(), None);
+                node.answer(now, (from, &ask), Some((&head.overlay, profile)), placement, host);
+            }
+            Place::Member(member) => {
+                let redirect = ask.member.and(member.trusted_head(now)).map(Placement::Redirect);
+                node.answer(now, (from, &ask), None, redirect, host);
+            }
+            Place::Joining { .. } => node.answer(now, (from, &ask), None, None, host),
+        }
+        let source = self.source(now, from, ask.profile.is_some());
+        self.node.read_digest(now, &ask.digest, source, host);
+    }
+
+    fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
+        if answer.nonce.incarnation != self.node.config.incarnation || answer.nonce.sent > now {
+            return;
+        }
+        let is_far = answer.profile.is_some();
+        match &mut self.place {
+            Place::Head(head) => head.overlay.hear(now, from, answer.profile.take(), Some(answer.nonce.sent)),
+            Place::Member(member) => member.hear(now, from, &mut answer, self.node.config.address),
+            Place::Joining { .. } => {}
+        }
+        if let Some(goal) = answer.goal.filter(|_| self.sponsors.present() == Some(from)) {
+            self.node.backlog.set_goal(now, goal);
+        }
+        if let Some(grant) = answer.grant {
+            if !self.has_started(now) {
+                self.skip_to(&grant.positions, Skip::FreshStart, host);
+            }
+            self.node.lease.receive(now, answer.nonce.sent, grant);
+        }
+        let source = self.source(now, from, is_far);
+        self.node.read_digest(now, &answer.digest, source, host);
+    }
+
+    /// Until its first confirmation an edge has served nothing from cache, and so needs no history.
+    fn has_started(&self, now: Time) -> bool {
+        self.node.lease.age(now).is_some()
+    }
+
+    /// Only heads pull from other cities, so that a frame crosses the wide area once.
+    fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
+        match &self.place {
+            _ if !self.has_started(now) => None,
+            Place::Head(head) if is_far => head.overlay.reach(now, address).map(|(source, _)| source),
+            Place::Head(_) => Some(Source { address, round_trip: Duration::from_millis(1) }),
+            Place::Member(member) if !is_far => Some(member.source(address)),
+            _ => None,
+        }
+    }
+
+    fn skip_to(&mut self, positions: &Positions, cause: Skip, host: &mut impl EdgeHost) {
+        host.invalidate_all(cause);
+        (0..).zip(positions.iter()).for_each(|(stream, &position)| self.node.streams.skip(stream, position));
+        self.node.counters.last_resorts += u64::from(cause != Skip::FreshStart);
+    }
+
+    fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
+        let flush =
+            Sabotage::FlushOnHeal.is_active() && self.has_started(now) && !self.node.lease.is_valid(now);
+        if let Some(as_of) = self.node.lease.adopt(&self.node.streams) {
+            if flush {
+                host.invalidate_all(Skip::FreshStart);
+            }
+            host.confirm(as_of);
+        }
+    }
+
+    /// Does what is due, and returns when to call again. It is cheap when nothing is due.
+    pub fn poll(&mut self, now: Time, host: &mut impl EdgeHost) -> Time {
+        if self.next_tick <= now {
+            if now - self.next_tick > FROZEN {
+                self.excuse_silence(now);
+            }
+            self.next_tick = now + TICK;
+            self.tick(now, host);
+        }
+        let repair_source = |stream, tries| match &self.place {
+            Place::Head(head) => head.overlay.repair_source(now, stream, tries),
+            Place::Member(member) => member.repair_source(tries),
+            Place::Joining { .. } => None,
+        };
+        self.node.poll(now, repair_source, host).min(self.next_tick)
+    }
+
+    fn excuse_silence(&mut self, now: Time) {
+        match &mut self.place {
+            Place::Head(head) => {
+                head.overlay.excuse_silence(now);
+                head.roster.excuse_silence(now);
+            }
+            Place::Member(member) => member.excuse_silence(),
+            Place::Joining { .. } => {}
+        }
+    }
+
+    fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if self.has_started(now) {
+            self.node.review_backlog(now);
+            self.consider_last_resort(now, host);
+        }
+        while let Some(place) = self.tick_place(now, host) {
+            self.node.counters.head_changes += 1;
+            self.place = place;
+        }
+        let keeps_long = match &self.place {
+            Place::Member(member) => member.is_deputy(self.node.config.address),
+            _ => true,
+        };
+        self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
+    }
+
+    /// Returns the edge's new place, if it changes.
+    fn tick_place(&mut self, now: Time, network: &mut impl Network) -> Option<Place> {
+        let node = &mut self.node;
+        match &mut self.place {
+            Place::Head(head) => {
+                Some(Place::Member(Box::new(head.tick(now, node, &mut self.sponsors, network)?)))
+            }
+            Place::Member(member) => Some(match member.tick(now, node, &mut self.sponsors, network)? {
+                Change::Succeed(term, acquaintances) => {
+                    Place::Head(Box::new(Head::new(now, node, term, acquaintances)))
+                }
+                Change::Rejoin(acquaintances) => Place::Joining { next_try: now, acquaintances },
+            }),
+            Place::Joining { next_try, acquaintances } => {
+                if *next_try <= now {
+                    *next_try = now + JOIN_INTERVAL;
+                    let to = [&node.config.intakes[..], &node.config.seeds, acquaintances].concat();
+                    network.send(&to, node.outbox.encode(&Body::Join(CityId::of(&node.config.city)), &[]));
+                }
+                None
+            }
+        }
+    }
+
+    fn consider_last_resort(&mut self, now: Time, host: &mut impl EdgeHost) {
+        let node = &self.node;
+        let Some(mut target) = node.backlog.target().cloned() else { return };
+        let too_slow = node.backlog.catching_up_for(now).is_some_and(|time| time > CATCH_UP_LIMIT);
+        let cause = match () {
+            () if !node.streams.covers(&node.catch_up.gone) => Skip::PastRetention,
+            () if too_slow && !node.lease.is_valid(now) => Skip::TooSlow,
+            () => return,
+        };
+        target.raise_to(&node.catch_up.gone);
+        self.skip_to(&target, cause, host);
+        self.node.review_backlog(now);
+    }
+
+    /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.
+    pub fn leave(mut self, now: Time, network: &mut impl Network) {
+        self.sponsors.say_goodbye(now, &mut self.node, network);
+    }
+
+    pub fn status(&self, now: Time) -> NodeStatus {
+        match &self.place {
+            Place::Head(head) => self.node.status(now, Role::Head, head.overlay.all_parents()),
+            Place::Member(member) => self.node.status(now, Role::Leaf, member.parents()),
+            Place::Joining { .. } => self.node.status(now, Role::Joining, Vec::new()),
+        }
+    }
+}

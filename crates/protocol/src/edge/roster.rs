@@ -1,0 +1,135 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_purge::{STALENESS_BOUND, Time};
+use rustc_hash::FxHashMap;
+
+use crate::Positions;
+use crate::wire::{CityRow, DEPUTIES, MemberReport};
+
+/// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
+const MAX_MEMBERS: usize = 8192;
+const SILENT_AFTER: Duration = Duration::from_millis(600);
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// Each child takes a whole stream of catch-up, so a node can feed only a few.
+const CATCH_UP_FAN_OUT: usize = 3;
+
+struct Entry {
+    address: SocketAddr,
+    last_heard: Time,
+    report: MemberReport,
+    progress: Option<Positions>,
+}
+
+/// A head's list of its live members. Their order gives the trees for the push and for catch-up.
+pub(super) struct Roster {
+    head: SocketAddr,
+    fan_out: usize,
+    entries: Vec<Entry>,
+    places: FxHashMap<SocketAddr, usize>,
+    /// When each missing member was last heard.
+    missing: FxHashMap<SocketAddr, Time>,
+    frames_repaired: u64,
+}
+
+impl Roster {
+    pub fn new(head: SocketAddr, fan_out: u8) -> Self {
+        let (entries, places, missing) = Default::default();
+        Self { head, fan_out: usize::from(fan_out.max(2)), entries, places, missing, frames_repaired: 0 }
+    }
+
+    /// Returns the member's place.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        report: MemberReport,
+        progress: Option<Positions>,
+    ) -> Option<usize> {
+        let entry = Entry { address, last_heard: now, report, progress };
+        if let Some(&place) = self.places.get(&address) {
+            let repaired = report.frames_repaired.saturating_sub(self.entries[place].report.frames_repaired);
+            self.frames_repaired = self.frames_repaired.saturating_add(repaired);
+            self.entries[place] = entry;
+        } else if self.entries.len() < MAX_MEMBERS {
+            self.missing.remove(&address);
+            self.places.insert(address, self.entries.len());
+            self.entries.push(entry);
+        }
+        self.places.get(&address).copied()
+    }
+
+    /// The last member takes the place, so that nobody else's parent changes.
+    pub fn remove(&mut self, address: SocketAddr) {
+        if let Some(place) = self.places.remove(&address) {
+            self.entries.swap_remove(place);
+            if let Some(moved) = self.entries.get(place) {
+                self.places.insert(moved.address, place);
+            }
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while let Some(&Entry { address, last_heard, .. }) =
+            self.entries.iter().find(|entry| now - entry.last_heard > SILENT_AFTER)
+        {
+            self.remove(address);
+            if self.missing.len() < MAX_MEMBERS {
+                self.missing.insert(address, last_heard);
+            }
+        }
+        self.missing.retain(|_, last_heard| now - *last_heard < FORGET_AFTER);
+    }
+
+    pub fn excuse_silence(&mut self, now: Time) {
+        self.entries.iter_mut().for_each(|entry| entry.last_heard = now);
+    }
+
+    /// The parent for the push, and then another for when datagrams are cheap.
+    pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, 2> {
+        let parent = (place / self.fan_out).checked_sub(1);
+        let spare = (parent.unwrap_or(place) + 1) % self.fan_out.min(self.entries.len());
+        let spare = (spare != place && Some(spare) != parent).then(|| self.entries[spare].address);
+        [self.at(parent)].into_iter().chain(spare).collect()
+    }
+
+    /// The head feeds only one, since it feeds other cities too.
+    pub fn catch_up_source(&self, place: usize) -> SocketAddr {
+        self.at(place.checked_sub(1).map(|place| place / CATCH_UP_FAN_OUT))
+    }
+
+    /// Any other node of the city.
+    pub fn gossip_peer(&self, place: usize, rng: &mut fastrand::Rng) -> SocketAddr {
+        self.at(Some(rng.usize(..self.entries.len())).filter(|&drawn| drawn != place))
+    }
+
+    /// The head's last children, which are the last to be given children of their own.
+    pub fn deputies(&self) -> ArrayVec<SocketAddr, DEPUTIES> {
+        self.entries
+            .iter()
+            .take(self.fan_out.max(DEPUTIES))
+            .rev()
+            .take(DEPUTIES)
+            .map(|entry| entry.address)
+            .collect()
+    }
+
+    fn at(&self, place: Option<usize>) -> SocketAddr {
+        place.map_or(self.head, |place| self.entries[place].address)
+    }
+
+    /// Adds the members to a row that describes the head alone, over the time since the last row.
+    pub fn add_to(&mut self, now: Time, row: &mut CityRow, elapsed: Duration) {
+        row.live += self.entries.len() as u32;
+        for entry in self.entries.iter().filter(|entry| entry.report.confirmed) {
+            row.confirmed += 1;
+            entry.progress.iter().for_each(|progress| row.applied.lower_to(progress));
+        }
+        row.barred =
+            self.missing.values().filter(|&&last_heard| now - last_heard > STALENESS_BOUND).count() as u32;
+        row.silent = self.missing.len() as u32 - row.barred;
+        row.repaired_frames_per_s =
+            (std::mem::take(&mut self.frames_repaired) as f64 / elapsed.as_secs_f64()) as u32;
+    }
+}

@@ -1,0 +1,168 @@
+//! The push: passes each new frame to whoever subscribes to its stream, and repeats it in later datagrams.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use crate::wire::{Body, Outbox, StreamMask};
+use crate::{Frame, Network, Tuning};
+
+const SUBSCRIPTION: Duration = Duration::from_millis(1500);
+const MAX_SUBSCRIBERS: usize = 1024;
+
+/// How a class of link is fed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Pace {
+    /// The least time between sends. A frame that finds the link idle leaves at once.
+    spacing: Duration,
+    /// How long the link may be idle before the newest frames go again. It doubles each time.
+    repeat_after: Duration,
+    /// Copies that get a datagram of their own if need be.
+    sure_copies: u8,
+    /// Copies in all, room permitting.
+    copies: u8,
+    /// Copies in all when no newer frame follows, whose arrival would reveal a loss.
+    tail_copies: u8,
+}
+
+impl Pace {
+    pub fn between_cities(tuning: &Tuning) -> Self {
+        Self::new(tuning.wide_spacing_us, tuning.wide_sure_copies, tuning)
+    }
+
+    pub fn from_head(tuning: &Tuning) -> Self {
+        Self::new(tuning.city_spacing_us, 1, tuning)
+    }
+
+    /// The head has batched already, so a relay only waits to merge what arrives close together.
+    pub fn from_relay(tuning: &Tuning) -> Self {
+        Self { spacing: Duration::from_micros(tuning.city_spacing_us / 2), ..Self::from_head(tuning) }
+    }
+
+    fn new(spacing_us: u64, sure_copies: u8, tuning: &Tuning) -> Self {
+        Self {
+            spacing: Duration::from_micros(spacing_us),
+            repeat_after: Duration::from_micros(tuning.repeat_after_us.max(spacing_us)),
+            sure_copies: sure_copies.clamp(1, tuning.copies.max(1)),
+            copies: tuning.copies,
+            tail_copies: tuning.tail_copies.min(10),
+        }
+    }
+}
+
+/// Subscribers who get the very same datagrams.
+struct Group {
+    streams: StreamMask,
+    pace: Pace,
+    addresses: Vec<SocketAddr>,
+    expiries: Vec<Time>,
+    /// Oldest first, each with the number of sends since it was queued.
+    queue: VecDeque<(Frame, u8)>,
+    last_sent: Time,
+    due: Time,
+}
+
+pub(crate) struct Feed {
+    groups: Vec<Group>,
+    due: Time,
+}
+
+impl Feed {
+    pub fn new() -> Self {
+        Self { groups: Vec::new(), due: Time::NEVER }
+    }
+
+    pub fn subscribers(&self) -> usize {
+        self.groups.iter().map(|group| group.addresses.len()).sum()
+    }
+
+    pub fn subscribe(&mut self, now: Time, address: SocketAddr, streams: StreamMask, pace: Pace) {
+        for group in &mut self.groups {
+            if let Some(index) = group.addresses.iter().position(|&known| known == address) {
+                if (group.streams, group.pace) == (streams, pace) {
+                    group.expiries[index] = now + SUBSCRIPTION;
+                    return;
+                }
+                group.remove(index);
+            }
+        }
+        if streams == 0 || self.subscribers() >= MAX_SUBSCRIBERS {
+            return;
+        }
+        let index = self.groups.iter().position(|group| (group.streams, group.pace) == (streams, pace));
+        let index = index.unwrap_or_else(|| {
+            self.groups.push(Group::new(streams, pace));
+            self.groups.len() - 1
+        });
+        self.groups[index].addresses.push(address);
+        self.groups[index].expiries.push(now + SUBSCRIPTION);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.groups.retain_mut(|group| {
+            while let Some(index) = group.expiries.iter().position(|&expiry| expiry <= now) {
+                group.remove(index);
+            }
+            !group.addresses.is_empty()
+        });
+    }
+
+    pub fn push(&mut self, frame: &Frame) {
+        for group in self.groups.iter_mut().filter(|group| group.streams >> frame.stream & 1 == 1) {
+            group.queue.push_back((frame.clone(), 0));
+            group.due = group.last_sent + group.pace.spacing;
+            self.due = self.due.min(group.due);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> Time {
+        if self.due <= now {
+            self.due = Time::NEVER;
+            for group in &mut self.groups {
+                if group.due <= now {
+                    group.send(now, outbox, network);
+                }
+                self.due = self.due.min(group.due);
+            }
+        }
+        self.due
+    }
+}
+
+impl Group {
+    fn new(streams: StreamMask, pace: Pace) -> Self {
+        let (addresses, expiries, queue) = Default::default();
+        Self { streams, pace, addresses, expiries, queue, last_sent: Time::ZERO, due: Time::NEVER }
+    }
+
+    fn remove(&mut self, index: usize) {
+        self.addresses.swap_remove(index);
+        self.expiries.swap_remove(index);
+    }
+
+    fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) {
+        let newest_sends = self.queue.back().map_or(0, |&(_, sends)| sends);
+        if newest_sends == 0 {
+            while self.queue.pop_front_if(|(_, sends)| *sends >= self.pace.copies.max(1)).is_some() {}
+        }
+        if !self.addresses.is_empty() {
+            let mut packer = outbox.pack(&self.addresses, &Body::Push, network);
+            let sure = self.queue.partition_point(|&(_, sends)| sends >= self.pace.sure_copies);
+            self.queue.range(sure..).for_each(|(frame, _)| packer.add(frame));
+            for (frame, _) in self.queue.range(..sure).rev() {
+                packer.offer(frame);
+            }
+            packer.finish();
+        }
+        self.queue.iter_mut().for_each(|(_, sends)| *sends = sends.saturating_add(1));
+        self.last_sent = now;
+        self.due = if newest_sends + 1 < self.pace.tail_copies {
+            now + self.pace.repeat_after * (1 << newest_sends)
+        } else {
+            self.queue.clear();
+            Time::NEVER
+        };
+    }
+}

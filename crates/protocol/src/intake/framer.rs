@@ -1,0 +1,140 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use larkspur_purge::sabotage::Sabotage;
+use larkspur_purge::{Purge, Time};
+
+use crate::node::Node;
+use crate::{ClockReading, Frame, IntakeHost, MAX_FRAME_PURGES, Payload, Position, PurgeId, Refusal};
+
+/// About a second of the fastest load.
+const MAX_UNSAVED_PURGES: usize = 1 << 20;
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct Unsaved {
+    ticket: u64,
+    id: PurgeId,
+    purges: usize,
+    deadline: Time,
+}
+
+/// Writes one epoch of an intake's own stream, and holds each request until its frames are saved.
+pub(super) struct Framer {
+    stream: u8,
+    opening: Position,
+    /// The stream's clock at the time of opening. From there it runs with the local clock.
+    clock_start: (u64, Time),
+    /// The position that the open frame will have.
+    next: Position,
+    open: Vec<u8>,
+    spacing: Duration,
+    last_sealed: Time,
+    unsaved: VecDeque<Unsaved>,
+    unsaved_purges: usize,
+}
+
+impl Framer {
+    /// Opens the epoch with a frame that covers everything above what recovery has copied.
+    pub fn open(now: Time, stream: u8, epoch: u32, node: &mut Node) -> Self {
+        let reuse = Sabotage::ReuseFrameNumbers.is_active() && epoch > 1;
+        let opening = Position::new(if reuse { 1 } else { epoch }, 0);
+        let own = node.streams.get(stream);
+        let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
+        let mut framer = Self {
+            stream,
+            opening,
+            clock_start: (own.clock.read(now).micros, now),
+            next: opening,
+            open: Vec::new(),
+            spacing: Duration::from_micros(node.config.tuning.frame_spacing_us),
+            last_sealed: now,
+            unsaved: VecDeque::new(),
+            unsaved_purges: 0,
+        };
+        framer.seal(now, skipped, node);
+        framer
+    }
+
+    /// Until the opening is saved, a later epoch might not know of this one, and misdate its frames.
+    pub fn is_open(&self, saved: Position) -> bool {
+        saved >= self.opening
+    }
+
+    pub fn unsaved_purges(&self) -> usize {
+        self.unsaved_purges
+    }
+
+    pub fn clock(&self, now: Time) -> ClockReading {
+        let (start_us, started) = self.clock_start;
+        ClockReading {
+            epoch: self.opening.epoch(),
+            micros: start_us.saturating_add((now - started).as_micros() as u64),
+        }
+    }
+
+    pub fn add(&mut self, now: Time, ticket: u64, purges: &[Purge], node: &mut Node) -> Result<(), Refusal> {
+        if self.unsaved_purges + purges.len() > MAX_UNSAVED_PURGES {
+            return Err(Refusal::Overloaded);
+        }
+        let (first, index) = (self.next, self.open.len() / Purge::BYTES);
+        let mut last = first;
+        for purge in purges {
+            last = self.next;
+            self.open.extend_from_slice(&purge.to_bytes());
+            if self.open.len() == MAX_FRAME_PURGES * Purge::BYTES {
+                self.seal(now, 0, node);
+            }
+        }
+        let id = PurgeId {
+            stream: self.stream,
+            position: last,
+            frames: (last.0 - first.0 + 1) as u8,
+            index: index as u8,
+        };
+        self.unsaved.push_back(Unsaved { ticket, id, purges: purges.len(), deadline: now + SAVE_TIMEOUT });
+        self.unsaved_purges += purges.len();
+        Ok(())
+    }
+
+    fn seal(&mut self, now: Time, skipped: u64, node: &mut Node) {
+        let stamp_us = self.clock(now).micros;
+        node.accept(
+            now,
+            Frame {
+                stream: self.stream,
+                position: self.next,
+                skipped,
+                stamp_us,
+                payload: Payload(&self.open),
+            },
+        );
+        self.open.clear();
+        (self.next, self.last_sealed) = (self.next.next(), now);
+    }
+
+    /// Seals the open frame if it is time, and returns when it next will be.
+    pub fn poll(&mut self, now: Time, node: &mut Node) -> Time {
+        if !self.open.is_empty() && self.last_sealed + self.spacing <= now {
+            self.seal(now, 0, node);
+        }
+        if self.open.is_empty() { Time::NEVER } else { self.last_sealed + self.spacing }
+    }
+
+    /// Acknowledges what is saved, and refuses what has waited too long.
+    pub fn settle(&mut self, now: Time, saved: Position, host: &mut impl IntakeHost) {
+        let saved = if Sabotage::AcknowledgeBeforeSync.is_active() { self.next } else { saved };
+        while let Some(request) =
+            self.unsaved.pop_front_if(|request| request.id.position <= saved || request.deadline <= now)
+        {
+            self.unsaved_purges -= request.purges;
+            host.settle(
+                request.ticket,
+                if request.id.position <= saved { Ok(request.id) } else { Err(Refusal::NoMajority) },
+            );
+        }
+    }
+
+    pub fn close(self, refusal: Refusal, host: &mut impl IntakeHost) {
+        self.unsaved.into_iter().for_each(|request| host.settle(request.ticket, Err(refusal)));
+    }
+}

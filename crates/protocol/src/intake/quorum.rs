@@ -1,0 +1,267 @@
+//! Every rule that an acknowledgement, an epoch or a confirmation rests on.
+//!
+//! Each start claims a new epoch, and intakes merge what they know of each other's epochs from every
+//! report. Whatever an intake said in an older epoch stops counting at once, since its disk may have been
+//! lost since. Any majority that holds such a stale word also holds a member that knows the new epoch, or
+//! that handed its frames to the recovering intake.
+
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use crate::wire::Report;
+use crate::{Fence, PerIntake, Position, Positions};
+
+/// An intake that has not reported for this long is out of touch.
+pub(super) const IN_TOUCH: Duration = Duration::from_secs(1);
+const MAX_EPOCH: u32 = (1 << 24) - 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Recovering,
+    Recovered,
+    /// Another process has claimed this epoch or a later one. This one claims again once that one is silent.
+    Outbid,
+    DiskFailed,
+}
+
+/// What a peer had synced at some time after this intake asked.
+struct Answer {
+    asked: Time,
+    recovered: bool,
+    synced: Positions,
+}
+
+/// What a peer has said in its newest epoch.
+#[derive(Default)]
+struct Peer {
+    latest: Option<(Report, Time)>,
+    /// The newest answer whose frames this intake has synced too.
+    met: Option<Answer>,
+    /// An answer that waits for frames. Later ones do not displace it, or under load none would be met.
+    unmet: Option<Answer>,
+}
+
+pub(super) struct Quorum {
+    own: usize,
+    incarnation: u64,
+    trust_disks: bool,
+    phase: Phase,
+    epoch: u32,
+    fences: PerIntake<Fence>,
+    /// Peers are only ever told what is on disk.
+    synced_fences: PerIntake<Fence>,
+    synced: Positions,
+    peers: Vec<Peer>,
+    seat_taken_until: Time,
+}
+
+impl Quorum {
+    pub fn new(
+        own: u8,
+        incarnation: u64,
+        trust_disks: bool,
+        fences: PerIntake<Fence>,
+        synced: Positions,
+    ) -> Self {
+        let mut quorum = Self {
+            own: own.into(),
+            incarnation,
+            trust_disks,
+            phase: Phase::Outbid,
+            epoch: 0,
+            peers: fences.iter().map(|_| Peer::default()).collect(),
+            synced_fences: fences.clone(),
+            fences,
+            synced,
+            seat_taken_until: Time::ZERO,
+        };
+        quorum.claim_if_free(Time::ZERO);
+        quorum
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    pub fn fences(&self) -> &PerIntake<Fence> {
+        &self.fences
+    }
+
+    pub fn synced_fences(&self) -> &PerIntake<Fence> {
+        &self.synced_fences
+    }
+
+    pub fn synced(&self) -> &Positions {
+        &self.synced
+    }
+
+    /// A peer's newest report in its newest epoch, and when it came.
+    pub fn latest(&self, index: u8) -> Option<&(Report, Time)> {
+        self.peers[usize::from(index)].latest.as_ref()
+    }
+
+    pub fn in_touch(&self, now: Time) -> impl Iterator<Item = &Report> {
+        let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
+        latest.filter(move |(_, heard)| now - *heard < IN_TOUCH).map(|(report, _)| report)
+    }
+
+    fn majority(&self) -> usize {
+        self.peers.len() / 2 + 1
+    }
+
+    fn claim(&self) -> Fence {
+        Fence { epoch: self.epoch, claimant: Some(self.incarnation) }
+    }
+
+    pub fn claim_if_free(&mut self, now: Time) {
+        if self.phase == Phase::Outbid
+            && self.seat_taken_until <= now
+            && self.fences[self.own].epoch < MAX_EPOCH
+        {
+            (self.phase, self.epoch) = (Phase::Recovering, self.fences[self.own].epoch + 1);
+            self.fences[self.own] = self.claim();
+            self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
+        }
+    }
+
+    pub fn fail(&mut self) {
+        self.phase = Phase::DiskFailed;
+    }
+
+    /// Returns whether the report is the newest word of the process that holds its seat.
+    pub fn hear(&mut self, now: Time, report: &Report) -> bool {
+        self.merge_fences(&report.fences);
+        let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
+        if report.seat_taken && echo.is_none() {
+            self.seat_taken_until = now + IN_TOUCH / 4;
+        }
+        let index = usize::from(report.index);
+        if index == self.own || !self.holds_seat(report) {
+            return false;
+        }
+        let is_fenced_for_me = self.phase == Phase::Recovered || report.fences[self.own] == self.claim();
+        let peer = &mut self.peers[index];
+        match &peer.latest {
+            Some((latest, _)) if latest.nonce.incarnation != report.nonce.incarnation => {
+                *peer = Peer::default()
+            }
+            Some((latest, _)) if latest.nonce.sent >= report.nonce.sent => return false,
+            _ => {}
+        }
+        peer.latest = Some((report.clone(), now));
+        if let Some(echo) = echo.filter(|_| is_fenced_for_me) {
+            let answer =
+                Answer { asked: echo.sent, recovered: report.recovered, synced: report.synced.clone() };
+            if self.synced.covers(&answer.synced) {
+                (peer.met, peer.unmet) = (Some(answer), None);
+            } else {
+                peer.unmet.get_or_insert(answer);
+            }
+        }
+        true
+    }
+
+    /// At most one process ever recovers in an epoch, so a recovered one holds it whoever else claimed it.
+    pub fn holds_seat(&self, report: &Report) -> bool {
+        let fence = self.fences[usize::from(report.index)];
+        report.epoch == fence.epoch && (report.recovered || fence.claimant == Some(report.nonce.incarnation))
+    }
+
+    fn merge_fences(&mut self, theirs: &[Fence]) {
+        for ((mine, theirs), peer) in self.fences.iter_mut().zip(theirs).zip(&mut self.peers) {
+            if theirs.epoch > mine.epoch {
+                (*mine, *peer) = (*theirs, Peer::default());
+            } else if theirs.epoch == mine.epoch && theirs.claimant != mine.claimant {
+                // Spoiling it for both claimants means that no order of merging can let each win a majority.
+                mine.claimant = None;
+            }
+        }
+        let is_outbid = match self.phase {
+            Phase::Recovering => self.fences[self.own] != self.claim(),
+            Phase::Recovered => self.fences[self.own].epoch > self.epoch,
+            Phase::Outbid | Phase::DiskFailed => false,
+        };
+        if is_outbid {
+            self.phase = Phase::Outbid;
+        }
+    }
+
+    pub fn handle_synced(&mut self, fences: PerIntake<Fence>, synced: Positions) {
+        (self.synced_fences, self.synced) = (fences, synced);
+        for peer in &mut self.peers {
+            if let Some(answer) = peer.unmet.take_if(|answer| self.synced.covers(&answer.synced)) {
+                peer.met = Some(answer);
+            }
+        }
+    }
+
+    /// Whether these answers must between them include every acknowledged frame. A recovering intake's
+    /// disk may be old or empty, so it takes a majority of recovered ones, or else everyone.
+    fn suffices<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> bool {
+        let (others, recovered) = answers
+            .fold((0, 0), |(all, recovered), answer| (all + 1, recovered + usize::from(answer.recovered)));
+        let needed = if self.trust_disks { self.majority() } else { self.peers.len() };
+        recovered >= self.majority() || others + 1 >= needed
+    }
+
+    pub fn has_enough_answers(&self) -> bool {
+        self.suffices(self.peers.iter().filter_map(|peer| peer.unmet.as_ref().or(peer.met.as_ref())))
+    }
+
+    /// Returns whether recovery has just ended.
+    pub fn try_recover(&mut self) -> bool {
+        let is_done = self.phase == Phase::Recovering
+            && self.synced_fences == self.fences
+            && self.suffices(self.peers.iter().filter_map(|peer| peer.met.as_ref()));
+        if is_done {
+            self.phase = Phase::Recovered;
+        }
+        is_done
+    }
+
+    /// The highest value that a majority reaches, of this intake's `own` and the peers'.
+    fn reached_by_majority<T: Ord + Copy>(&self, own: T, peers: impl Iterator<Item = T>) -> Option<T> {
+        let mut values: PerIntake<T> = peers.chain([own]).collect();
+        values.sort_unstable_by(|a, b| b.cmp(a));
+        values.get(self.majority() - 1).copied().filter(|_| self.phase == Phase::Recovered)
+    }
+
+    fn voters(&self) -> impl Iterator<Item = &Report> {
+        self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0)).filter(|report| report.recovered)
+    }
+
+    /// For each stream, the position that a majority of recovered intakes has reached.
+    pub fn agreed(&self, own: &Positions, theirs: impl Fn(&Report) -> &Positions) -> Positions {
+        let agreed = |(stream, &own): (usize, &Position)| {
+            self.reached_by_majority(own, self.voters().map(|report| theirs(report)[stream]))
+                .unwrap_or_default()
+        };
+        own.iter().enumerate().map(agreed).collect()
+    }
+
+    pub fn saved(&self) -> Positions {
+        self.agreed(&self.synced, |report| &report.synced)
+    }
+
+    /// This intake holds every purge that was acknowledged before the time returned.
+    pub fn confirmed_as_of(&self, now: Time) -> Option<Time> {
+        let met = self.peers.iter().filter_map(|peer| peer.met.as_ref()).filter(|answer| answer.recovered);
+        self.reached_by_majority(now, met.map(|answer| answer.asked))
+    }
+
+    /// Whether a majority hears this intake, and is heard by it.
+    pub fn has_majority(&self, now: Time) -> bool {
+        let is_mutual = |report: &&Report| {
+            report.recovered
+                && report.echo.is_some_and(|echo| {
+                    echo.incarnation == self.incarnation && now - echo.sent < 2 * IN_TOUCH
+                })
+        };
+        self.in_touch(now).filter(is_mutual).count() + 1 >= self.majority()
+    }
+}

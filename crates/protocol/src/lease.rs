@@ -1,0 +1,200 @@
+//! Confirmations as leases. One is passed down only in reply to a nonce, and whoever passes it down
+//! answers for the receiver's progress until it has run out. That is what makes receipts true.
+
+use std::time::Duration;
+
+use larkspur_purge::sabotage::Sabotage;
+use larkspur_purge::{STALENESS_BOUND, Time, at_least, at_most};
+use rustc_hash::FxHashMap;
+
+use crate::Positions;
+use crate::streams::Streams;
+use crate::wire::{Grant, WardReport};
+
+/// A sponsor whose confirmation is older than this is passed over for one with a fresher one.
+const FRESH_CONFIRMATION: Duration = Duration::from_millis(2500);
+const MAX_PENDING: usize = 8;
+/// Further askers get no confirmation here until a lease runs out.
+const MAX_WARDS: usize = 1 << 16;
+
+/// These positions held every purge acknowledged before `as_of`.
+pub(crate) struct Confirmation {
+    pub positions: Positions,
+    pub as_of: Time,
+    pub depth: u8,
+}
+
+#[derive(Default)]
+pub(crate) struct Lease {
+    adopted: Option<Confirmation>,
+    /// Confirmations that wait for frames.
+    pending: Vec<Confirmation>,
+}
+
+impl Lease {
+    pub fn age(&self, now: Time) -> Option<Duration> {
+        self.adopted.as_ref().map(|confirmation| now - confirmation.as_of)
+    }
+
+    pub fn is_valid(&self, now: Time) -> bool {
+        self.age(now).is_some_and(|age| age < at_least(STALENESS_BOUND))
+    }
+
+    pub fn fresh_depth(&self, now: Time) -> Option<u8> {
+        self.adopted
+            .as_ref()
+            .filter(|adopted| now - adopted.as_of < FRESH_CONFIRMATION)
+            .map(|adopted| adopted.depth)
+    }
+
+    /// Counts the grant's age from when its request was sent, so that delay can only make it older.
+    pub fn receive(&mut self, now: Time, asked: Time, grant: Grant) {
+        let asked = if Sabotage::TrustDelayedConfirmation.is_active() { now } else { asked };
+        let age = at_most(Duration::from_micros(grant.age_us));
+        if age <= asked - Time::ZERO {
+            let depth = grant.depth.saturating_add(1);
+            self.offer(now, Confirmation { positions: grant.positions, as_of: asked - age, depth });
+        }
+    }
+
+    pub fn offer(&mut self, now: Time, confirmation: Confirmation) {
+        if self.adopted.as_ref().is_none_or(|adopted| adopted.as_of < confirmation.as_of) {
+            self.pending.retain(|pending| now - pending.as_of < STALENESS_BOUND);
+            // The oldest stay, or a node that is always a little behind would never adopt any.
+            self.pending.truncate(MAX_PENDING - 1);
+            self.pending.push(confirmation);
+        }
+    }
+
+    /// Adopts the newest confirmation whose frames are all held, and returns its time.
+    pub fn adopt(&mut self, streams: &Streams) -> Option<Time> {
+        let covered =
+            self.pending.iter().enumerate().filter(|(_, pending)| streams.covers(&pending.positions));
+        let (index, _) = covered.max_by_key(|(_, pending)| pending.as_of)?;
+        let as_of = self.adopted.insert(self.pending.remove(index)).as_of;
+        self.pending.retain(|pending| pending.as_of > as_of);
+        Some(as_of)
+    }
+
+    /// Passes the confirmation on to a ward, if it wants one, and records the ward's progress.
+    pub fn sponsor(
+        &self,
+        now: Time,
+        incarnation: u64,
+        ward: &WardReport,
+        ledger: &mut Ledger,
+    ) -> Option<Grant> {
+        let granted = ward.wants_grant && self.is_valid(now) && ledger.enrol(now, incarnation);
+        ledger.record(incarnation, &ward.progress);
+        let adopted = self.adopted.as_ref().filter(|_| granted)?;
+        let mut positions = adopted.positions.clone();
+        positions.raise_to(&ledger.reported);
+        Some(Grant { positions, age_us: (now - adopted.as_of).as_micros() as u64 + 1, depth: adopted.depth })
+    }
+}
+
+struct Ward {
+    progress: Positions,
+    expires: Time,
+}
+
+/// Everyone who may be serving from cache on a confirmation that came through this node.
+pub(crate) struct Ledger {
+    wards: FxHashMap<u64, Ward>,
+    /// Never falls: a later ward must hold this much before its lease is any good.
+    reported: Positions,
+}
+
+impl Ledger {
+    pub fn new(intakes: usize) -> Self {
+        Self { wards: FxHashMap::default(), reported: Positions::zero(intakes) }
+    }
+
+    pub fn has_wards(&self, now: Time) -> bool {
+        self.wards.values().any(|ward| ward.expires > now)
+    }
+
+    /// Starts or renews a lease, unless the ledger is full.
+    pub fn enrol(&mut self, now: Time, incarnation: u64) -> bool {
+        if self.wards.len() >= MAX_WARDS && !self.wards.contains_key(&incarnation) {
+            return false;
+        }
+        let ward = self
+            .wards
+            .entry(incarnation)
+            .or_insert_with(|| Ward { progress: self.reported.clone(), expires: now });
+        ward.expires = now + at_most(STALENESS_BOUND);
+        true
+    }
+
+    pub fn record(&mut self, incarnation: u64, progress: &Positions) {
+        if let Some(ward) = self.wards.get_mut(&incarnation) {
+            ward.progress.raise_to(progress);
+        }
+    }
+
+    pub fn release(&mut self, incarnation: u64) {
+        self.wards.remove(&incarnation);
+    }
+
+    /// What this node, which holds `own`, and all its wards have applied.
+    pub fn progress(&mut self, now: Time, mut own: Positions) -> Positions {
+        self.wards.retain(|_, ward| ward.expires > now);
+        self.wards.values().for_each(|ward| own.lower_to(&ward.progress));
+        self.reported.raise_to(&own);
+        self.reported.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Position, Stored};
+
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn through(position: u64) -> Positions {
+        [Position(position)].into_iter().collect()
+    }
+
+    fn holding(position: u64) -> Streams {
+        let mut streams = Streams::new(&Stored::empty(1), at(0));
+        streams.skip(0, Position(position));
+        streams
+    }
+
+    fn confirmed(as_of: Time) -> Lease {
+        Lease { adopted: Some(Confirmation { positions: through(1), as_of, depth: 0 }), pending: Vec::new() }
+    }
+
+    fn ward(position: u64) -> WardReport {
+        WardReport { progress: through(position), wants_grant: true }
+    }
+
+    #[test]
+    fn a_delayed_grant_is_as_old_as_its_request() {
+        let mut lease = Lease::default();
+        lease.receive(at(120), at(100), Grant { positions: through(5), age_us: 0, depth: 0 });
+        assert_eq!(lease.adopt(&holding(4)), None);
+        assert_eq!(lease.adopt(&holding(5)), Some(at(100)));
+        assert!(!lease.is_valid(at(120)));
+    }
+
+    #[test]
+    fn a_silent_ward_holds_progress_back_until_its_lease_has_run_out() {
+        let mut ledger = Ledger::new(1);
+        assert!(confirmed(at(100)).sponsor(at(100), 7, &ward(3), &mut ledger).is_some());
+        assert_eq!(ledger.progress(at(110), through(9)), through(3));
+        assert_eq!(ledger.progress(at(111), through(9)), through(9));
+    }
+
+    #[test]
+    fn a_newcomer_must_hold_what_was_already_reported_applied() {
+        let mut ledger = Ledger::new(1);
+        assert_eq!(ledger.progress(at(100), through(9)), through(9));
+        let grant = confirmed(at(100)).sponsor(at(100), 7, &ward(3), &mut ledger).unwrap();
+        assert_eq!(grant.positions, through(9));
+    }
+}

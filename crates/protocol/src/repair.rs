@@ -1,0 +1,217 @@
+//! Pull repair: asks for recent frames that the push missed, and answers such requests within a budget.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use crate::budget::Budget;
+use crate::streams::Streams;
+use crate::wire::{Body, Digest, Outbox, Pull};
+use crate::{Counters, MAX_INTAKES, Network, Position, Positions, Span, SpanSet, Tuning};
+
+const MAX_WANTS: usize = 512;
+const MAX_SPANS_IN_A_PULL: usize = 48;
+/// For each stream, from each end: the newest serve latency and the oldest advance the prefix.
+const FRAMES_FROM_EACH_END: u64 = 128;
+/// After that, only a digest that offers the frame starts another try.
+const MAX_TRIES: u8 = 5;
+const STALE_REQUEST: Duration = Duration::from_secs(1);
+const MAX_REPLY_BYTES: usize = 128 << 10;
+const PUSH_FLOWING: Duration = Duration::from_millis(30);
+const MAX_ASKERS: usize = 1024;
+
+/// A node to pull from.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    pub address: SocketAddr,
+    pub round_trip: Duration,
+}
+
+struct Want {
+    stream: u8,
+    span: Span,
+    tries: u8,
+    due: Time,
+}
+
+pub(crate) struct Puller {
+    wants: Vec<Want>,
+    due: Time,
+    /// How long a gap is left for a repeated push to fill.
+    grace: Duration,
+    last_pushed: [Time; MAX_INTAKES],
+}
+
+impl Puller {
+    pub fn new(tuning: &Tuning) -> Self {
+        let grace = Duration::from_micros(tuning.repair_grace_us);
+        Self { wants: Vec::new(), due: Time::NEVER, grace, last_pushed: [Time::ZERO; MAX_INTAKES] }
+    }
+
+    /// A pushed frame has arrived, and has overtaken `span`, which is mostly empty.
+    pub fn notice_push(&mut self, now: Time, stream: u8, span: Span) {
+        self.last_pushed[usize::from(stream)] = now;
+        if (1..=2 * FRAMES_FROM_EACH_END).contains(&span.len()) {
+            self.want(Want { stream, span, tries: 0, due: now + self.grace });
+        }
+    }
+
+    /// What to pull from a peer with this digest, of the frames above `floor` that are not on order.
+    pub fn compare(
+        &mut self,
+        now: Time,
+        streams: &Streams,
+        digest: &Digest,
+        floor: Option<&Positions>,
+        source: Source,
+    ) -> Vec<(u8, Span)> {
+        let mut wanted = Vec::new();
+        for ((index, stream), theirs) in streams.iter().zip(digest) {
+            // While the push is flowing, frames beyond the newest are merely on their way.
+            let flowing = self.last_pushed[usize::from(index)] + PUSH_FLOWING > now;
+            let tip = if flowing { stream.held.highest() } else { Position(u64::MAX) };
+            let offered =
+                theirs.offered().into_iter().map(|span| Span { through: span.through.min(tip), ..span });
+            let mut missing: Vec<Span> = offered.flat_map(|span| stream.held.gaps(span)).collect();
+            if missing.is_empty() {
+                continue;
+            }
+            let mut excluded = SpanSet::through(floor.map_or(Position(0), |floor| floor[usize::from(index)]));
+            let on_order = self.wants.iter().filter(|want| want.stream == index && want.tries > 0);
+            on_order.for_each(|want| excluded.insert(want.span));
+            missing = missing.into_iter().flat_map(|span| excluded.gaps(span)).collect();
+            wanted.extend(both_ends(&missing).into_iter().map(|span| (index, span)));
+        }
+        wanted.truncate(MAX_SPANS_IN_A_PULL);
+        for &(stream, span) in &wanted {
+            self.want(Want { stream, span, tries: 1, due: now + self.patience(source, 1) });
+        }
+        wanted
+    }
+
+    fn want(&mut self, want: Want) {
+        if self.wants.len() < MAX_WANTS {
+            self.due = self.due.min(want.due);
+            self.wants.push(want);
+        }
+    }
+
+    fn patience(&self, source: Source, tries: u8) -> Duration {
+        source.round_trip * 5 / 4 + self.grace * (1 << tries) / 2
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    /// The pulls that are due. `source` names whom to ask for a stream on each try.
+    pub fn take_due(
+        &mut self,
+        now: Time,
+        streams: &Streams,
+        source: impl Fn(u8, u8) -> Option<Source>,
+    ) -> BTreeMap<SocketAddr, Vec<(u8, Span)>> {
+        let mut pulls = BTreeMap::<_, Vec<_>>::new();
+        let mut wants = std::mem::take(&mut self.wants);
+        wants.retain_mut(|want| {
+            let held = &streams.get(want.stream).held;
+            if held.contains(want.span) {
+                return false;
+            }
+            // Taking those nearly due as well lets them share a request.
+            if want.due > now + self.grace / 3 {
+                return true;
+            }
+            let Some(source) = source(want.stream, want.tries).filter(|_| want.tries < MAX_TRIES) else {
+                return false;
+            };
+            let wanted = pulls.entry(source.address).or_default();
+            let room = MAX_SPANS_IN_A_PULL - wanted.len();
+            wanted.extend(held.gaps(want.span).take(room).map(|gap| (want.stream, gap)));
+            want.tries += 1;
+            want.due = now + self.patience(source, want.tries);
+            true
+        });
+        self.due = wants.iter().map(|want| want.due).min().unwrap_or(Time::NEVER);
+        self.wants = wants;
+        pulls
+    }
+}
+
+/// At most [`FRAMES_FROM_EACH_END`] positions from each end of `spans`, newest first.
+fn both_ends(spans: &[Span]) -> Vec<Span> {
+    let mut taken = SpanSet::default();
+    let mut left = FRAMES_FROM_EACH_END;
+    for span in spans {
+        let length = span.len().min(left);
+        taken.insert(Span { through: Position(span.after.0 + length), ..*span });
+        left -= length;
+    }
+    left = FRAMES_FROM_EACH_END;
+    for span in spans.iter().rev() {
+        let length = span.len().min(left);
+        taken.insert(Span { after: Position(span.through.0 - length), ..*span });
+        left -= length;
+    }
+    let first = Span { after: Position(0), through: taken.prefix() };
+    taken.above().iter().rev().copied().chain((!first.is_empty()).then_some(first)).collect()
+}
+
+/// Answers pulls from the history. A request over budget is dropped, and the asker tries elsewhere.
+pub(crate) struct Responder {
+    total: Budget,
+    per_asker: Budget,
+    askers: BTreeMap<SocketAddr, Budget>,
+}
+
+impl Responder {
+    pub fn new(tuning: &Tuning) -> Self {
+        let bytes_per_s = u64::from(tuning.repair_mbit_s) * 125_000;
+        Self {
+            total: Budget::new(bytes_per_s, Duration::from_millis(20)),
+            per_asker: Budget::new(bytes_per_s / 4, Duration::from_millis(40)),
+            askers: BTreeMap::new(),
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.askers.retain(|_, budget| !budget.is_unused(now));
+    }
+
+    pub fn answer(
+        &mut self,
+        now: Time,
+        (asker, pull): (SocketAddr, &Pull),
+        streams: &Streams,
+        outbox: &mut Outbox,
+        counters: &mut Counters,
+        network: &mut impl Network,
+    ) {
+        let Some(&(first_stream, _)) = pull.wanted.first() else { return };
+        let clock = streams.get(first_stream).clock.read(now);
+        let stale = clock.epoch == pull.clock.epoch
+            && Duration::from_micros(clock.micros.saturating_sub(pull.clock.micros)) > STALE_REQUEST;
+        let mut budget = self.askers.get(&asker).copied().unwrap_or(self.per_asker);
+        if stale || !self.total.is_ready(now) || !budget.is_ready(now) || self.askers.len() >= MAX_ASKERS {
+            counters.repair_requests_dropped += 1;
+            return;
+        }
+        let to = [asker];
+        let mut packer = outbox.pack(&to, &Body::Repair, network);
+        for frame in
+            pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).history.overlapping(span))
+        {
+            if packer.total_bytes() >= MAX_REPLY_BYTES {
+                break;
+            }
+            packer.add(frame);
+        }
+        let bytes = packer.finish();
+        self.total.spend(now, bytes);
+        budget.spend(now, bytes);
+        self.askers.insert(asker, budget);
+        counters.repair_bytes_sent += bytes as u64;
+    }
+}

@@ -1,0 +1,58 @@
+use std::collections::VecDeque;
+
+use crate::{Frame, Position, Span};
+
+/// What a kept frame costs beyond its purges: its slot, with room to grow, and its allocation.
+const FRAME_OVERHEAD_BYTES: usize = 96;
+
+/// One stream's recent frames, in order, with holes where frames are missing.
+#[derive(Default)]
+pub(crate) struct History {
+    frames: VecDeque<Frame>,
+    /// Frames up to here may have been let go.
+    floor: Position,
+    bytes: usize,
+}
+
+impl History {
+    pub fn floor(&self) -> Position {
+        self.floor
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn len(&self) -> usize {
+        self.frames.len()
+    }
+
+    pub fn oldest(&self) -> Option<&Frame> {
+        self.frames.front()
+    }
+
+    pub fn insert(&mut self, frame: Frame) {
+        self.bytes += frame.payload.len() + FRAME_OVERHEAD_BYTES;
+        if self.frames.back().is_none_or(|newest| newest.position < frame.position) {
+            self.frames.push_back(frame);
+        } else {
+            self.frames.insert(self.frames.partition_point(|kept| kept.position < frame.position), frame);
+        }
+    }
+
+    pub fn raise_floor(&mut self, position: Position) {
+        self.floor = self.floor.max(position);
+    }
+
+    pub fn drop_oldest(&mut self) {
+        if let Some(frame) = self.frames.pop_front() {
+            self.bytes -= frame.payload.len() + FRAME_OVERHEAD_BYTES;
+            self.raise_floor(frame.position);
+        }
+    }
+
+    pub fn overlapping(&self, span: Span) -> impl Iterator<Item = &Frame> {
+        let first = self.frames.partition_point(|frame| frame.position <= span.after);
+        self.frames.range(first..).take_while(move |frame| frame.span().after < span.through)
+    }
+}

@@ -1,0 +1,141 @@
+//! What a node knows of every stream: which frames it holds, the recent ones themselves, and their ages.
+
+mod clock;
+mod history;
+
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use crate::wire::{Digest, StreamDigest};
+use crate::{
+    CHUNK_FRAMES, ClockReading, Frame, FrameRef, PerIntake, Position, Positions, Span, SpanSet, Stored,
+};
+use clock::StreamClock;
+use history::History;
+
+const MAX_HISTORY_BYTES: usize = 32 << 20;
+
+/// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
+const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
+
+/// A frame that arrives later than this is of use only to nodes that are catching up.
+pub(crate) const FRESH: Duration = Duration::from_secs(2);
+
+/// Past this many holes a frame that would make another is ignored, to be fetched again later.
+const MAX_HOLES: usize = 1 << 16;
+
+pub(crate) struct Stream {
+    pub held: SpanSet,
+    pub history: History,
+    pub clock: StreamClock,
+}
+
+pub(crate) struct Streams(Vec<Stream>);
+
+/// A frame that the node did not hold before.
+pub(crate) struct Arrival {
+    pub frame: Frame,
+    pub age: Duration,
+    /// Positions that it has just shown to be missing.
+    pub overtook: Span,
+}
+
+impl Streams {
+    pub fn new(stored: &Stored, now: Time) -> Self {
+        let streams = stored.held.iter().zip(&stored.marks.clocks).map(|(held, &reading)| {
+            let mut history = History::default();
+            history.raise_floor(held.highest());
+            Stream { held: held.clone(), history, clock: StreamClock::new(reading, now) }
+        });
+        Self(streams.collect())
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get(&self, stream: u8) -> &Stream {
+        &self.0[usize::from(stream)]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u8, &Stream)> {
+        (0..).zip(&self.0)
+    }
+
+    pub fn prefixes(&self) -> Positions {
+        self.0.iter().map(|stream| stream.held.prefix()).collect()
+    }
+
+    pub fn covers(&self, positions: &Positions) -> bool {
+        self.0.iter().zip(positions.iter()).all(|(stream, &position)| stream.held.prefix() >= position)
+    }
+
+    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>) -> Option<Arrival> {
+        let stream = &mut self.0[usize::from(frame.stream)];
+        let span = frame.span();
+        if stream.held.contains(span) {
+            return None;
+        }
+        let overtook = Span { after: stream.held.highest(), through: span.after };
+        if !overtook.is_empty() && stream.held.above().len() >= MAX_HOLES {
+            return None;
+        }
+        stream.held.insert(span);
+        stream.clock.observe(now, ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us });
+        let (frame, age) = (frame.owned(), stream.clock.age(now, frame.stamp_us));
+        if age < FRESH || frame.position == stream.held.highest() {
+            stream.history.insert(frame.clone());
+        } else {
+            stream.history.raise_floor(frame.position);
+        }
+        Some(Arrival { frame, age, overtook })
+    }
+
+    /// Counts everything up to `through` as held, without having it.
+    pub fn skip(&mut self, stream: u8, through: Position) {
+        let stream = &mut self.0[usize::from(stream)];
+        stream.held.insert(Span { after: Position(0), through });
+        stream.history.raise_floor(through);
+    }
+
+    pub fn observe_clock(&mut self, now: Time, stream: u8, reading: ClockReading) {
+        self.0[usize::from(stream)].clock.observe(now, reading);
+    }
+
+    pub fn observe_clocks(&mut self, now: Time, readings: impl Iterator<Item = ClockReading>) {
+        self.0.iter_mut().zip(readings).for_each(|(stream, reading)| stream.clock.observe(now, reading));
+    }
+
+    pub fn clocks(&self, now: Time) -> PerIntake<ClockReading> {
+        self.0.iter().map(|stream| stream.clock.read(now)).collect()
+    }
+
+    pub fn digest(&self, now: Time) -> Digest {
+        let digest =
+            |stream: &Stream| StreamDigest::new(&stream.held, stream.history.floor(), stream.clock.read(now));
+        self.0.iter().map(digest).collect()
+    }
+
+    pub fn history_bytes(&self) -> usize {
+        self.0.iter().map(|stream| stream.history.bytes()).sum()
+    }
+
+    pub fn trim_history(&mut self, now: Time, keep: Duration) {
+        for Stream { history, clock, .. } in &mut self.0 {
+            let expired_us = clock.read(now).micros.saturating_sub(keep.as_micros() as u64);
+            while history.len() > ALWAYS_KEPT_FRAMES
+                && history.oldest().is_some_and(|frame| frame.stamp_us < expired_us)
+            {
+                history.drop_oldest();
+            }
+        }
+        while self.history_bytes() > MAX_HISTORY_BYTES {
+            self.0
+                .iter_mut()
+                .map(|stream| &mut stream.history)
+                .max_by_key(|history| history.bytes())
+                .map(History::drop_oldest);
+        }
+    }
+}

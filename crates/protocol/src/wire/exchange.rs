@@ -1,0 +1,155 @@
+//! The gossip exchange. Every ask and answer carries a digest, and whatever else the pair has to say.
+
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use super::{CityId, Digest, Nonce};
+use crate::{PerIntake, Positions};
+
+pub(crate) const MAX_TRANSIT_CITIES: usize = 6;
+pub(crate) const DEPUTIES: usize = 4;
+pub(crate) const NEIGHBOURS: usize = 5;
+
+/// One bit for each stream.
+pub(crate) type StreamMask = u16;
+pub(crate) const ALL_STREAMS: StreamMask = StreamMask::MAX;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub nonce: Nonce,
+    pub digest: Digest,
+    /// Renews the asker's subscription to the push, or with no streams ends it.
+    pub subscribe: StreamMask,
+    /// From heads and intakes.
+    pub profile: Option<Profile>,
+    pub wants_peers: bool,
+    /// To a sponsor, present or past.
+    pub ward: Option<WardReport>,
+    /// To the asker's head.
+    pub member: Option<MemberReport>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub nonce: Nonce,
+    pub digest: Digest,
+    pub profile: Option<Profile>,
+    /// Where the newest confirmation that the sender has heard of stands.
+    pub goal: Option<Positions>,
+    pub grant: Option<Grant>,
+    pub placement: Option<Placement>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Profile {
+    pub city: CityId,
+    pub office: Office,
+    pub routes: PerIntake<Option<Route>>,
+    /// How many sponsors lie between it and an intake, if it has a fresh confirmation.
+    pub depth: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Office {
+    Head(Rank),
+    /// The epoch is zero until it has recovered.
+    Intake {
+        index: u8,
+        epoch: u32,
+    },
+}
+
+/// Of two heads in one city, the higher stays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Rank {
+    pub term: u32,
+    pub incarnation: u64,
+}
+
+/// How a stream reaches the sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub cost_us: u32,
+    pub transit: ArrayVec<[u8; 2], MAX_TRANSIT_CITIES>,
+    /// Whether the intake at its start has a fresh confirmation, and so a complete log.
+    pub source_current: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WardReport {
+    /// Applied by the asker and by everyone who holds a lease through it.
+    pub progress: Positions,
+    pub wants_grant: bool,
+}
+
+/// A confirmation: these positions held every acknowledged purge as of this long ago.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub positions: Positions,
+    pub age_us: u64,
+    pub depth: u8,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MemberReport {
+    pub confirmed: bool,
+    pub frames_repaired: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Placement {
+    View(Box<CityView>),
+    /// The sender is not the head, but follows this one.
+    Redirect(SocketAddr),
+}
+
+/// All that a member needs to know of its city.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CityView {
+    pub term: u32,
+    pub parents: ArrayVec<SocketAddr, 2>,
+    pub catch_up_source: SocketAddr,
+    /// Drawn afresh for each answer.
+    pub gossip_peer: SocketAddr,
+    /// The line of succession.
+    pub deputies: ArrayVec<SocketAddr, DEPUTIES>,
+    /// The nearest heads and intakes, where a new head starts.
+    pub neighbours: ArrayVec<SocketAddr, NEIGHBOURS>,
+}
+
+impl Ask {
+    pub(super) fn fits(&self, intakes: usize) -> bool {
+        self.digest.len() == intakes
+            && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
+            && self.ward.as_ref().is_none_or(|ward| ward.progress.len() == intakes)
+    }
+}
+
+impl Answer {
+    pub(super) fn fits(&self, intakes: usize) -> bool {
+        self.digest.len() == intakes
+            && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
+            && self.goal.as_ref().is_none_or(|goal| goal.len() == intakes)
+            && self.grant.as_ref().is_none_or(|grant| grant.positions.len() == intakes)
+    }
+}
+
+impl Profile {
+    fn fits(&self, intakes: usize) -> bool {
+        self.routes.len() == intakes && self.intake().is_none_or(|index| usize::from(index) < intakes)
+    }
+
+    pub fn intake(&self) -> Option<u8> {
+        match self.office {
+            Office::Intake { index, .. } => Some(index),
+            Office::Head(_) => None,
+        }
+    }
+
+    /// How far it is from the nearest intake with a complete log.
+    pub fn supply_cost_us(&self) -> Option<u32> {
+        self.routes.iter().flatten().filter(|route| route.source_current).map(|route| route.cost_us).min()
+    }
+}

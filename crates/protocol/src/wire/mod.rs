@@ -1,0 +1,205 @@
+//! Messages as they travel: a version byte, the sender and a body in postcard, then for some bodies a tail
+//! of raw bytes.
+
+mod digest;
+mod exchange;
+mod outbox;
+
+use std::net::SocketAddr;
+
+use larkspur_purge::{Purge, Time};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use digest::{Digest, StreamDigest};
+pub(crate) use exchange::*;
+pub(crate) use outbox::Outbox;
+
+use crate::catch_up::{ChunkId, ChunkKey, Pieces};
+use crate::{City, ClockReading, Fence, FrameRef, MAX_FRAME_PURGES, PerIntake, Position, Positions, Span};
+
+const VERSION: u8 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Frames follow.
+    Push,
+    /// Frames follow.
+    Repair,
+    Pull(Pull),
+    Ask(Box<Ask>),
+    Answer(Box<Answer>),
+    /// A new edge looks for its city's head.
+    Join(CityId),
+    /// Names the head, which may be the joiner itself.
+    Welcome(SocketAddr),
+    /// An edge has stopped serving for good.
+    Leave {
+        incarnation: u64,
+        has_wards: bool,
+    },
+    /// Heads and intakes that the sender can reach.
+    Peers(Vec<SocketAddr>),
+    /// Figures on their way from heads to intakes.
+    Cities {
+        rows: Vec<CityRow>,
+        hops_left: u8,
+    },
+    Report(Box<Report>),
+    /// A whole message follows, for an intake that the sender cannot reach directly.
+    Forward {
+        intake: u8,
+        hops_left: u8,
+    },
+    ChunkRequest(ChunkRequest),
+    /// The piece's bytes follow.
+    ChunkPiece {
+        request: u32,
+        chunk: ChunkId,
+        piece: u8,
+        last: bool,
+    },
+    /// The chunk is being fetched, so ask again.
+    ChunkPending {
+        request: u32,
+    },
+    /// No log holds this stream's frames up to here any longer.
+    ChunkGone {
+        stream: u8,
+        through: Position,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    pub wanted: Vec<(u8, Span)>,
+    /// The first wanted stream's clock, by which the receiver can tell a stale request.
+    pub clock: ClockReading,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ChunkRequest {
+    pub id: u32,
+    pub key: ChunkKey,
+    /// How far the asker means to read this stream.
+    pub goal: Position,
+    pub pieces: Pieces,
+    /// How many caches the demand has passed through, so that it cannot circle for ever.
+    pub hops: u8,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CityRow {
+    pub city: City,
+    pub live: u32,
+    pub confirmed: u32,
+    /// Silent, but perhaps still serving.
+    pub silent: u32,
+    pub barred: u32,
+    /// What every confirmed server has applied.
+    pub applied: Positions,
+    pub loss_percent: f32,
+    pub repaired_frames_per_s: u32,
+}
+
+/// All that one intake tells another. It is at once a vote, a fence, a question and an answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub index: u8,
+    pub epoch: u32,
+    pub recovered: bool,
+    pub nonce: Nonce,
+    /// The newest nonce heard from the receiver.
+    pub echo: Option<Nonce>,
+    /// Whether a recovered process in the receiver's seat was heard from just now.
+    pub seat_taken: bool,
+    /// `fences` and `synced` are both as of one completed sync.
+    pub fences: PerIntake<Fence>,
+    pub synced: Positions,
+    pub clocks: PerIntake<ClockReading>,
+    /// Applied by every edge that holds a lease through the sender.
+    pub progress: Positions,
+    /// Applied by every edge whose lease rests on an answer of the sender's.
+    pub settled: Positions,
+}
+
+pub(crate) struct Message<'a> {
+    pub from: SocketAddr,
+    pub body: Body,
+    pub tail: &'a [u8],
+}
+
+impl<'a> Message<'a> {
+    /// `None` unless it is well formed for a network with this many intakes.
+    pub fn decode(bytes: &'a [u8], intakes: usize) -> Option<Self> {
+        let ((from, body), tail) =
+            postcard::take_from_bytes::<(_, Body)>(bytes.strip_prefix(&[VERSION])?).ok()?;
+        body.fits(intakes).then_some(Self { from, body, tail })
+    }
+}
+
+impl Body {
+    fn fits(&self, intakes: usize) -> bool {
+        let exists = |stream: u8| usize::from(stream) < intakes;
+        match self {
+            Self::Pull(pull) => pull.wanted.iter().all(|&(stream, _)| exists(stream)),
+            Self::Ask(ask) => ask.fits(intakes),
+            Self::Answer(answer) => answer.fits(intakes),
+            Self::Cities { rows, .. } => rows
+                .iter()
+                .all(|row| row.applied.len() == intakes && row.city.name.len() <= crate::MAX_CITY_NAME_BYTES),
+            Self::Report(report) => {
+                let Report { fences, synced, clocks, progress, settled, .. } = &**report;
+                let lengths = [fences.len(), synced.len(), clocks.len(), progress.len(), settled.len()];
+                exists(report.index) && lengths == [intakes; 5]
+            }
+            Self::Forward { intake: stream, .. } | Self::ChunkGone { stream, .. } => exists(*stream),
+            Self::ChunkRequest(request) => exists(request.key.stream),
+            Self::ChunkPiece { chunk, .. } => exists(chunk.key.stream),
+            _ => true,
+        }
+    }
+}
+
+/// Reads frames laid end to end. A malformed one yields `None` and ends the run.
+pub(crate) fn frames(mut bytes: &[u8], intakes: usize) -> impl Iterator<Item = Option<FrameRef<'_>>> {
+    std::iter::from_fn(move || {
+        if bytes.is_empty() {
+            return None;
+        }
+        let decoded = postcard::take_from_bytes::<FrameRef>(bytes).ok().filter(|(frame, _)| {
+            let length = frame.payload.0.len();
+            usize::from(frame.stream) < intakes
+                && length.is_multiple_of(Purge::BYTES)
+                && length <= MAX_FRAME_PURGES * Purge::BYTES
+        });
+        bytes = decoded.map_or(&[], |(_, rest)| rest);
+        Some(decoded.map(|(frame, _)| frame))
+    })
+}
+
+pub(crate) fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("a Vec takes any write");
+}
+
+/// Ties a reply to a request without the asker keeping any state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Nonce {
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u64,
+    /// On the asker's clock. Nobody else interprets it.
+    pub sent: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CityId(u32);
+
+impl CityId {
+    pub fn of(city: &City) -> Self {
+        Self(crc32fast::hash(city.name.as_bytes()))
+    }
+
+    /// A short form for routes, where a collision only costs a candidate.
+    pub fn tag(self) -> [u8; 2] {
+        (self.0 as u16).to_le_bytes()
+    }
+}
