@@ -1,1 +1,26 @@
 //! A deterministic simulator that drives the production protocol, log and gate.
+//!
+//! [`run`] carries out a [`larkspur_lab::Plan`], and the lab judges the record that it leaves. The same
+//! plan gives the same record on any number of threads.
+
+mod cache;
+mod census;
+mod city;
+mod clock;
+mod disk;
+mod event;
+mod machine;
+mod network;
+mod process;
+mod publishers;
+mod receipts;
+mod run;
+mod simulation;
+mod stage;
+mod surroundings;
+mod sweep;
+mod watch;
+
+pub use census::Summary;
+pub use run::{Options, Outcome, run};
+pub use sweep::{Sweep, Total};

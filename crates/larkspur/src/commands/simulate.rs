@@ -1,12 +1,39 @@
+use std::io::Write;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use larkspur_lab::Plan;
+use larkspur_sim::{Options, Sweep};
 use larkspur_world::{Placement, World};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Runs a scenario in the simulator, and checks every promise. Exits with 1 if a safety check fails
+    Sim(Box<SimArgs>),
     /// Shows the least latency that a placement of intakes allows, and the cities it leaves too far away
     Floor(FloorArgs),
+}
+
+#[derive(clap::Args)]
+pub struct SimArgs {
+    #[command(flatten)]
+    lab: larkspur_lab::Args,
+    /// Changes nothing but the time taken [default: to suit the world and the machine]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// Runs the seeds from A up to but not including B, and prints a line for each check that one fails
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "watch", "summary"])]
+    seeds: Option<Range<u64>>,
+    /// Prints these nodes' status as the run goes on: nodes, cities, continents, `intakes` or `all`
+    #[arg(long, value_name = "WHO,WHO", value_delimiter = ',')]
+    watch: Vec<String>,
+    /// How often --watch prints, in simulated time
+    #[arg(long, value_name = "MS", default_value_t = 1000, requires = "watch")]
+    every_ms: u32,
+    /// Also prints the traffic of each role and the protocol's counters, on standard error
+    #[arg(long)]
+    summary: bool,
 }
 
 #[derive(clap::Args)]
@@ -28,9 +55,32 @@ pub struct FloorArgs {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Sim(args) => simulate(*args),
             Self::Floor(args) => floor(&args),
         }
     }
+}
+
+fn simulate(args: SimArgs) -> anyhow::Result<ExitCode> {
+    let threads = args.threads.map(usize::from);
+    if let Some(seeds) = args.seeds {
+        let sweep = Sweep::run(&args.lab, seeds, threads)?;
+        print(&sweep, args.lab.json)?;
+        return Ok(if sweep.is_safe() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
+    let plan = Plan::new(&args.lab)?;
+    let show_progress = args.watch.is_empty();
+    let options = Options { threads, show_progress, watch: args.watch, watch_every_ms: args.every_ms };
+    let outcome = larkspur_sim::run(&plan, &options)?;
+    if args.summary {
+        eprintln!("{}", outcome.summary);
+    }
+    outcome.report(&plan).deliver(&args.lab)
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    range.filter(|range| !range.is_empty()).ok_or("expected a range that is not empty, such as 0..5000")
 }
 
 fn floor(args: &FloorArgs) -> anyhow::Result<ExitCode> {
@@ -39,7 +89,11 @@ fn floor(args: &FloorArgs) -> anyhow::Result<ExitCode> {
         world = world.with_intakes(&args.intakes)?;
     }
     let placement = Placement::of(&world.scaled(args.servers.unwrap_or(world.servers()))?);
-    let text = if args.json { serde_json::to_string(&placement)? + "\n" } else { placement.to_string() };
-    std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?;
+    print(&placement, args.json)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn print(result: &(impl std::fmt::Display + serde::Serialize), json: bool) -> anyhow::Result<()> {
+    let text = if json { serde_json::to_string(result)? + "\n" } else { result.to_string() };
+    Ok(std::io::stdout().write_all(text.as_bytes())?)
 }

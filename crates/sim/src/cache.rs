@@ -1,0 +1,117 @@
+//! An edge's cache in miniature: the production gate, with a version number for a body.
+
+use larkspur_gate::{Delivery, Doubt, Fetch, Gate, Reader, Stamp, Verdict};
+use larkspur_lab::{Reply, Served};
+use larkspur_purge::Time;
+use rustc_hash::FxHashMap;
+
+use crate::event::Input;
+use crate::surroundings::Host;
+
+/// Each way. It is small, so that a stale copy cannot hide behind a slow origin.
+const ORIGIN_NS: u64 = 1_000_000;
+
+#[derive(Default)]
+pub struct Cache {
+    pub gate: Gate,
+    /// By object.
+    copies: FxHashMap<usize, Copy>,
+    /// In the order in which they began.
+    flights: Vec<Flight>,
+    next_fetch: u64,
+}
+
+struct Copy {
+    stamp: Stamp,
+    reply: Reply,
+}
+
+struct Flight {
+    number: u64,
+    object: usize,
+    fetch: Fetch,
+    /// What the origin has said, or will say.
+    reply: Reply,
+    /// The version that a conditional request named.
+    validator: Option<u32>,
+    waiting: Vec<Waiter>,
+}
+
+struct Waiter {
+    read: u32,
+    reader: Reader,
+}
+
+impl Cache {
+    pub fn read(&mut self, now: Time, read: u32, host: &mut Host) {
+        self.serve(now, Waiter { read, reader: self.gate.reader(now) }, host);
+    }
+
+    fn serve(&mut self, now: Time, waiter: Waiter, host: &mut Host) {
+        let stage = host.around.stage;
+        let planned = &stage.plan.readers.reads[waiter.read as usize];
+        let object = planned.object;
+        let (served, validator) =
+            match self.copies.get(&object).map(|copy| (copy.stamp.check(now), copy.reply)) {
+                Some((Verdict::Serve, reply)) => {
+                    return host.around.end_read(waiter.read, Some(Reply { served: Served::Hit, ..reply }));
+                }
+                Some((Verdict::Revalidate(Doubt::SoftPurged), reply)) => {
+                    (Served::Revalidated, Some(reply.version))
+                }
+                Some((Verdict::Revalidate(Doubt::Unconfirmed), reply)) => {
+                    (Served::Unconfirmed, Some(reply.version))
+                }
+                Some((Verdict::Refetch, _)) | None => (Served::Fetched, None),
+            };
+        let joinable =
+            |flight: &&mut Flight| flight.object == object && waiter.reader.may_join(&flight.fetch);
+        if let Some(flight) = self.flights.iter_mut().rev().find(joinable) {
+            return flight.waiting.push(waiter);
+        }
+
+        let fetch = self.gate.begin_fetch(now, stage.object_keys[object].implicit.iter().copied());
+        let stamp_us = host.around.epoch.harness_us(host.around.now_ns + ORIGIN_NS);
+        let version = stage.plan.readers.objects[object].version_at(stamp_us);
+        let served = if served == Served::Revalidated && validator != Some(version) {
+            Served::Fetched
+        } else {
+            served
+        };
+        let number = self.next_fetch;
+        self.next_fetch += 1;
+        let reply = Reply { version, stamp_us, served };
+        self.flights.push(Flight { number, object, fetch, reply, validator, waiting: vec![waiter] });
+        host.complete(
+            2 * ORIGIN_NS + planned.origin_delay_us as u64 * 1000,
+            Input::OriginReply { fetch: number },
+        );
+    }
+
+    pub fn handle_reply(&mut self, now: Time, number: u64, host: &mut Host) {
+        let Some(place) = self.flights.iter().position(|flight| flight.number == number) else { return };
+        let Flight { object, fetch, reply, validator, waiting, .. } = self.flights.remove(place);
+        let stored = self.copies.get(&object);
+        let renewed =
+            stored.filter(|copy| validator == Some(reply.version) && copy.reply.version == reply.version);
+        let tag = host.around.stage.object_keys[object].tag;
+        let stamp = fetch.finish(tag, renewed.map(|copy| &copy.stamp));
+
+        let mut unserved = Vec::new();
+        for mut waiter in waiting {
+            match waiter.reader.offer(&stamp) {
+                Delivery::Deliver => host.around.end_read(waiter.read, Some(reply)),
+                Delivery::FetchAgain => unserved.push(waiter),
+            }
+        }
+        if stamp.may_store() && stored.is_none_or(|copy| copy.stamp.began() <= stamp.began()) {
+            self.copies.insert(object, Copy { stamp, reply });
+        }
+        unserved.into_iter().for_each(|waiter| self.serve(now, waiter, host));
+    }
+
+    /// The reads that wait for the origin.
+    pub fn open_reads(&self) -> impl Iterator<Item = u32> {
+        self.flights.iter().flat_map(|flight| &flight.waiting).map(|waiter| waiter.read)
+    }
+}

@@ -1,0 +1,165 @@
+//! Carries datagrams between machines, through the world's links and queues.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::{AddAssign, Sub};
+use std::sync::Arc;
+
+use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
+use larkspur_world::{LINK_MBIT_S, Links, Queue};
+
+use crate::event::{Agenda, Event, What};
+
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+/// A machine that replaces another has the next port, which to the protocol is a new address.
+pub const FIRST_PORT: u16 = 7000;
+/// A shorter wait at the receiver is not worth an event. The sender has charged for the sending time.
+const NEGLIGIBLE_WAIT_NS: u64 = 25_000;
+
+pub fn address(node: usize, port: u16) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + node as u32), port).into()
+}
+
+pub fn node_at(address: SocketAddr) -> Option<usize> {
+    let IpAddr::V4(ip) = address.ip() else { return None };
+    ip.to_bits().checked_sub(FIRST_ADDRESS.to_bits()).map(|node| node as usize)
+}
+
+/// Bytes are UDP payload: the message and its tag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub datagrams_sent: u64,
+    pub bytes_sent: u64,
+    pub datagrams_received: u64,
+    pub bytes_received: u64,
+    /// Datagrams from or to this machine that met a full queue.
+    pub queue_drops: u64,
+}
+
+impl Traffic {
+    fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
+        Self {
+            datagrams_sent: operation(self.datagrams_sent, other.datagrams_sent),
+            bytes_sent: operation(self.bytes_sent, other.bytes_sent),
+            datagrams_received: operation(self.datagrams_received, other.datagrams_received),
+            bytes_received: operation(self.bytes_received, other.bytes_received),
+            queue_drops: operation(self.queue_drops, other.queue_drops),
+        }
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        self.combine(other, u64::max)
+    }
+}
+
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        *self = self.combine(other, u64::saturating_add);
+    }
+}
+
+impl Sub for Traffic {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        self.combine(earlier, u64::saturating_sub)
+    }
+}
+
+/// A machine's network card.
+pub struct Card {
+    pub node: usize,
+    pub port: u16,
+    pub traffic: Traffic,
+    outward: Queue,
+    inward: Queue,
+}
+
+impl Card {
+    pub fn new(node: usize) -> Self {
+        let (outward, inward) = Default::default();
+        Self { node, port: FIRST_PORT, traffic: Traffic::default(), outward, inward }
+    }
+}
+
+/// One city's part of the network.
+pub struct Wires {
+    city: usize,
+    nodes: usize,
+    pub links: Links,
+    /// The true time that is zero to `links`.
+    pub faults_start_ns: u64,
+    random: fastrand::Rng,
+    outward: Queue,
+    inward: Queue,
+    /// Datagrams for other cities, handed over at the end of each window.
+    pub departures: Vec<Event>,
+}
+
+impl Wires {
+    pub fn new(city: usize, nodes: usize, links: Links, seed: u64) -> Self {
+        let (outward, inward, departures) = Default::default();
+        let random = fastrand::Rng::with_seed(seed);
+        Self { city, nodes, links, faults_start_ns: 0, random, outward, inward, departures }
+    }
+
+    /// Before the start it wraps round to a time long after every fault.
+    fn fault_time_ns(&self, now_ns: u64) -> u64 {
+        now_ns.wrapping_sub(self.faults_start_ns)
+    }
+
+    pub fn send(
+        &mut self,
+        now_ns: u64,
+        card: &mut Card,
+        to: &[SocketAddr],
+        message: &[u8],
+        agenda: &mut Agenda,
+    ) {
+        let (bytes, fault_time_ns) = (message.len() + TAG_BYTES, self.fault_time_ns(now_ns));
+        assert!(bytes <= MAX_DATAGRAM_BYTES, "the protocol sent a datagram of {bytes} bytes");
+        let message: Arc<[u8]> = message.into();
+        for &address in to {
+            card.traffic.datagrams_sent += 1;
+            card.traffic.bytes_sent += bytes as u64;
+            let Some(node) = node_at(address).filter(|&node| node < self.nodes) else { continue };
+            let from_another_city = self.links.city_of(node) != self.city;
+            let mut sent_ns = card.outward.admit(now_ns, bytes, LINK_MBIT_S);
+            if from_another_city {
+                // Both queues are entered now, because a queue must see time in order.
+                let mbit_s = self.links.wide_area_mbit_s(self.city, fault_time_ns);
+                sent_ns = sent_ns.and_then(|ns| Some(ns.max(self.outward.admit(now_ns, bytes, mbit_s)?)));
+            }
+            let Some(sent_ns) = sent_ns else {
+                card.traffic.queue_drops += 1;
+                continue;
+            };
+            let Some(transit_ns) = self.links.transit(card.node, node, fault_time_ns, &mut self.random)
+            else {
+                continue;
+            };
+            let what = What::Arrival { port: address.port(), from_another_city, message: message.clone() };
+            let event = Event { at_ns: sent_ns + transit_ns, node: node as u32, what };
+            if from_another_city { self.departures.push(event) } else { agenda.add(event) }
+        }
+    }
+
+    /// When a message that arrives now is through the receiving queues, unless one is full.
+    pub fn receive(
+        &mut self,
+        now_ns: u64,
+        card: &mut Card,
+        from_another_city: bool,
+        message: &[u8],
+    ) -> Option<u64> {
+        let (bytes, fault_time_ns) = (message.len() + TAG_BYTES, self.fault_time_ns(now_ns));
+        let in_city_ns = if from_another_city {
+            self.inward.admit(now_ns, bytes, self.links.wide_area_mbit_s(self.city, fault_time_ns))
+        } else {
+            Some(now_ns)
+        };
+        let received_ns =
+            in_city_ns.and_then(|ns| Some(ns.max(card.inward.admit(now_ns, bytes, LINK_MBIT_S)?)));
+        card.traffic.queue_drops += u64::from(received_ns.is_none());
+        received_ns.map(|ns| if ns - now_ns < NEGLIGIBLE_WAIT_NS { now_ns } else { ns })
+    }
+}

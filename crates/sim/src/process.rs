@@ -1,0 +1,220 @@
+//! The production state machines, with simulated hosts in place of the daemons.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_log::{Log, Options};
+use larkspur_protocol::{
+    Batch, Config, Edge, EdgeHost, FrameRef, Intake, IntakeHost, Network, NodeStatus, PurgeId, Read, Refusal,
+    Seat, Skip,
+};
+use larkspur_purge::Time;
+
+use crate::cache::Cache;
+use crate::disk::{Disk, READ_NS};
+use crate::event::Input;
+use crate::surroundings::{Host, News};
+
+pub enum Process {
+    Edge(Box<EdgeProcess>),
+    Intake(Box<IntakeProcess>),
+}
+
+pub struct EdgeProcess {
+    core: Edge,
+    /// Only on the servers that have readers.
+    cache: Option<Cache>,
+}
+
+pub struct IntakeProcess {
+    pub core: Intake,
+    log: Log,
+    /// The batch that awaits its sync, unless appending it failed.
+    appended: Option<Batch>,
+}
+
+impl Process {
+    pub fn edge(config: Config, now: Time, has_readers: bool) -> Self {
+        Self::Edge(Box::new(EdgeProcess {
+            core: Edge::new(config, now),
+            cache: has_readers.then(Cache::default),
+        }))
+    }
+
+    pub fn intake(
+        config: Config,
+        now: Time,
+        disk: &Disk,
+        host: &mut Host,
+    ) -> Result<Self, larkspur_log::Error> {
+        let index = host.card.node as u8;
+        let mut options = Options::new(index, config.intakes.len(), config.incarnation);
+        if let Some(retention_us) = host.around.stage.plan.retention_us {
+            options.retention = Duration::from_micros(retention_us as u64);
+        }
+        let (log, stored) = Log::open(disk.files.clone(), options, now)?;
+        host.tell(News::Opened(stored.held.clone()));
+        let core = Intake::new(config, Seat { index, trust_disks: false }, stored, now);
+        Ok(Self::Intake(Box::new(IntakeProcess { core, log, appended: None })))
+    }
+
+    #[inline]
+    pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
+        match self {
+            Self::Edge(edge) => edge.handle(now, input, host),
+            Self::Intake(intake) => intake.handle(now, input, disk, host),
+        }
+    }
+
+    #[inline]
+    pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
+        match self {
+            Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, cache: edge.cache.as_ref() }),
+            Self::Intake(intake) => intake.with_host(now, disk, host, |core, host| core.poll(now, host)),
+        }
+    }
+
+    /// Ends the process. A graceful end says goodbye.
+    pub fn stop(self, now: Time, graceful: bool, host: &mut Host) {
+        match self {
+            Self::Edge(edge) => {
+                edge.cache
+                    .iter()
+                    .flat_map(Cache::open_reads)
+                    .for_each(|read| host.around.end_read(read, None));
+                if graceful {
+                    edge.core.leave(now, host);
+                }
+            }
+            Self::Intake(_) => {}
+        }
+    }
+
+    pub fn status(&self, now: Time) -> NodeStatus {
+        match self {
+            Self::Edge(edge) => edge.core.status(now),
+            Self::Intake(intake) => intake.core.status(now).node,
+        }
+    }
+}
+
+impl EdgeProcess {
+    #[inline]
+    fn handle(&mut self, now: Time, input: Input, host: &mut Host) {
+        match (input, &mut self.cache) {
+            (Input::Message(message), cache) => {
+                self.core.handle_message(now, &message, &mut CacheHost { host, cache: cache.as_ref() });
+            }
+            (Input::Read(read), Some(cache)) => cache.read(now, read, host),
+            (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
+            _ => unreachable!("an edge has no disk or publishers, and only one with a cache has readers"),
+        }
+    }
+}
+
+impl IntakeProcess {
+    fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
+        match input {
+            Input::Message(message) => {
+                self.with_host(now, disk, host, |core, host| core.handle_message(now, &message, host));
+            }
+            Input::Submit { ticket, purges } => {
+                self.with_host(now, disk, host, |core, host| core.submit(now, ticket, &purges, host));
+            }
+            Input::Synced => {
+                match self.appended.take().and_then(|batch| Some((batch, self.log.sync().ok()?))) {
+                    Some((batch, discarded)) => {
+                        host.tell(News::Synced(batch.frames));
+                        self.core.handle_synced(now, &discarded);
+                    }
+                    None => self.core.handle_disk_failure(),
+                }
+            }
+            Input::DiskRead(read) => self.core.handle_read(now, read, self.log.reader().read(read)),
+            Input::Read(_) | Input::OriginReply { .. } => unreachable!("an intake has no cache"),
+        }
+    }
+
+    fn with_host<T>(
+        &mut self,
+        now: Time,
+        disk: &Disk,
+        host: &mut Host,
+        call: impl FnOnce(&mut Intake, &mut DiskHost) -> T,
+    ) -> T {
+        call(
+            &mut self.core,
+            &mut DiskHost { host, now, disk, log: &mut self.log, appended: &mut self.appended },
+        )
+    }
+}
+
+struct CacheHost<'a, 'host, 'stage> {
+    host: &'a mut Host<'host, 'stage>,
+    cache: Option<&'a Cache>,
+}
+
+impl Network for CacheHost<'_, '_, '_> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.host.send(to, message);
+    }
+}
+
+impl EdgeHost for CacheHost<'_, '_, '_> {
+    #[inline]
+    fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
+        if let Some(cache) = self.cache {
+            cache.gate.apply(frame.purges(), issued_by);
+        }
+        self.host.around.applied(self.host.card.node, &frame);
+    }
+
+    fn invalidate_all(&mut self, cause: Skip) {
+        if let Some(cache) = self.cache {
+            cache.gate.invalidate_all();
+        }
+        self.host.around.skipped(self.host.card.node, cause);
+    }
+
+    fn confirm(&mut self, as_of: Time) {
+        if let Some(cache) = self.cache {
+            cache.gate.confirm(as_of);
+        }
+    }
+}
+
+struct DiskHost<'a, 'host, 'stage> {
+    host: &'a mut Host<'host, 'stage>,
+    now: Time,
+    disk: &'a Disk,
+    log: &'a mut Log,
+    appended: &'a mut Option<Batch>,
+}
+
+impl Network for DiskHost<'_, '_, '_> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.host.send(to, message);
+    }
+}
+
+impl IntakeHost for DiskHost<'_, '_, '_> {
+    fn write(&mut self, batch: Batch) {
+        assert!(self.appended.is_none(), "the protocol began a batch before the last one was synced");
+        let sync_ns = self.disk.sync_ns(&batch, &mut self.host.around.random);
+        *self.appended = match self.log.append(self.now, &batch) {
+            Ok(()) => Some(batch),
+            Err(error @ larkspur_log::Error::BadBatch(_)) => panic!("{error}"),
+            Err(_) => None,
+        };
+        self.host.complete(sync_ns, Input::Synced);
+    }
+
+    fn read(&mut self, read: Read) {
+        let read_ns = self.host.around.random.u64(READ_NS);
+        self.host.complete(read_ns, Input::DiskRead(read));
+    }
+
+    fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
+        self.host.tell(News::Settled { ticket, outcome });
+    }
+}

@@ -1,0 +1,173 @@
+//! Moves all the cities through time together.
+//!
+//! No datagram crosses between cities in less than the lookahead, so within a window of that length
+//! each city runs alone. Windows do not depend on the threads, and neither does anything else.
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use larkspur_lab::{MILLISECOND, Micros, Record};
+use larkspur_world::{NodeFault, ROLLBACK_MS, World, ms_to_ns};
+use rayon::iter::{IntoParallelIterator, ParallelBridge, ParallelIterator};
+
+use crate::city::City;
+use crate::event::{Event, What};
+use crate::machine::Machine;
+use crate::publishers::Publishers;
+use crate::stage::{Epoch, Stage};
+use crate::surroundings::Surroundings;
+
+/// Cities nearer than this are treated as this far apart, or a run would crawl.
+const LEAST_LOOKAHEAD_NS: u64 = 100_000;
+/// Publishers hear from the intakes only between windows.
+const MOST_LOOKAHEAD_NS: u64 = 5_000_000;
+
+pub struct Simulation<'stage> {
+    stage: &'stage Stage<'stage>,
+    cities: Vec<City<'stage>>,
+    publishers: Publishers<'stage>,
+    lookahead_ns: u64,
+    is_parallel: bool,
+    pub epoch: Epoch,
+    pub now_ns: u64,
+    in_transit: Vec<Event>,
+}
+
+/// The nodes of each city that has any. The busiest come first, so that no thread starts one last.
+pub fn shards(world: &World) -> Vec<Vec<usize>> {
+    let mut shards = vec![Vec::new(); world.cities().len()];
+    world.nodes().iter().enumerate().for_each(|(node, details)| shards[details.city].push(node));
+    shards.retain(|nodes| !nodes.is_empty());
+    shards.sort_by_key(|nodes| Reverse((nodes[0] < world.intakes().len(), nodes.len())));
+    shards
+}
+
+impl<'stage> Simulation<'stage> {
+    pub fn new(stage: &'stage Stage, shards: &[Vec<usize>], is_parallel: bool) -> Result<Self> {
+        let world = &stage.plan.world;
+        let cities = || shards.iter().map(|nodes| world.nodes()[nodes[0]].city);
+        let delays_ns = cities()
+            .flat_map(|from| cities().filter(move |&to| to != from).map(move |to| world.one_way_ms(from, to)))
+            .map(|ms| (ms * 1e6) as u64);
+        Ok(Self {
+            stage,
+            cities: shards.iter().map(|nodes| City::new(Surroundings::new(stage, nodes), nodes)).collect(),
+            publishers: Publishers::new(stage)?,
+            lookahead_ns: delays_ns.fold(MOST_LOOKAHEAD_NS, u64::min).max(LEAST_LOOKAHEAD_NS),
+            is_parallel,
+            epoch: Epoch::UNDECIDED,
+            now_ns: 0,
+            in_transit: Vec::new(),
+        })
+    }
+
+    /// Fixes the start of the load, and with it the time of every read and fault.
+    pub fn schedule(&mut self, load_start_ns: u64) {
+        let (stage, epoch) = (self.stage, Epoch { load_start_ns });
+        self.epoch = epoch;
+        for city in &mut self.cities {
+            (city.around.epoch, city.around.wires.faults_start_ns) = (epoch, load_start_ns);
+        }
+        for (read, planned) in stage.plan.readers.reads.iter().enumerate().rev() {
+            self.cities[stage.places[planned.server].shard].unread.push(read as u32);
+        }
+        for (fault, scheduled) in (0..).zip(&stage.plan.schedule.faults) {
+            let Some(action) = scheduled.action() else { continue };
+            let start_ns = epoch.true_ns(scheduled.start_us);
+            for &node in &scheduled.victims {
+                let mut add = |at_ns, what| self.in_transit.push(Event { at_ns, node: node as u32, what });
+                if action == NodeFault::Rollback {
+                    // Before the load, one copy of a disk is as good as another.
+                    add(
+                        start_ns.saturating_sub(ms_to_ns(ROLLBACK_MS)).max(self.now_ns),
+                        What::Backup { fault },
+                    );
+                }
+                add(start_ns, What::FaultStart { fault, action });
+                add(epoch.true_ns(scheduled.end_us).max(start_ns + 1), What::FaultEnd { fault, action });
+            }
+        }
+    }
+
+    /// Keep steps well under a second: what the edges applied is counted only at the end of one.
+    pub fn step_to(&mut self, end_ns: u64) -> Result<()> {
+        let since_load = |true_ns: u64| true_ns.saturating_sub(self.epoch.load_start_ns);
+        let links = self.stage.plan.schedule.links.during(since_load(self.now_ns)..since_load(end_ns));
+        self.cities.iter_mut().for_each(|city| city.around.wires.links = links.clone());
+        while self.now_ns < end_ns {
+            self.run_window(end_ns.min(self.now_ns + self.lookahead_ns), end_ns)?;
+        }
+        Ok(())
+    }
+
+    fn run_window(&mut self, end_ns: u64, step_end_ns: u64) -> Result<()> {
+        let (stage, epoch, start_ns) = (self.stage, self.epoch, self.now_ns);
+        self.publishers.send(epoch, start_ns..end_ns, &mut self.in_transit)?;
+        for mut event in self.in_transit.drain(..) {
+            event.at_ns = event.at_ns.max(start_ns);
+            self.cities[stage.places[event.node as usize].shard].inbox.push(event);
+        }
+
+        let (ledger, known_until_us) = (&self.publishers.ledger, epoch.harness_us(start_ns) - MILLISECOND);
+        let run = |city: &mut City| {
+            city.run_until(end_ns);
+            if end_ns == step_end_ns {
+                city.around.meter.settle(ledger, known_until_us);
+            }
+        };
+        if self.is_parallel {
+            self.cities.iter_mut().par_bridge().for_each(run);
+        } else {
+            self.cities.iter_mut().for_each(run);
+        }
+        self.now_ns = end_ns;
+
+        let mut news = Vec::new();
+        for City { around, .. } in &mut self.cities {
+            self.in_transit.append(&mut around.wires.departures);
+            news.append(&mut around.news);
+        }
+        news.sort_by_key(|bulletin| bulletin.at_ns);
+        news.into_iter().for_each(|bulletin| self.publishers.hear(epoch, bulletin));
+        self.publishers.receipts.ask(stage, epoch.harness_us(end_ns), |intake, id| {
+            let place = stage.places[intake];
+            let running = self.cities[place.shard].machines[place.machine].intake(end_ns);
+            running.is_some_and(|(intake, now)| intake.receipt(now, id).done)
+        });
+        Ok(())
+    }
+
+    pub fn now_us(&self) -> Micros {
+        self.epoch.harness_us(self.now_ns)
+    }
+
+    pub fn purges_acknowledged(&self) -> u64 {
+        self.publishers.purges_acknowledged
+    }
+
+    pub fn machine(&self, node: usize) -> &Machine {
+        let place = self.stage.places[node];
+        &self.cities[place.shard].machines[place.machine]
+    }
+
+    /// In the order of the nodes.
+    pub fn machines(&self) -> impl Iterator<Item = &Machine> {
+        (0..self.stage.places.len()).map(|node| self.machine(node))
+    }
+
+    pub fn finish(self) -> Record {
+        let Publishers { attempts, ledger, receipts, .. } = self.publishers;
+        let close = |mut city: City| {
+            city.machines.iter_mut().for_each(|machine| machine.switch_off(&mut city.around));
+            Record { reads: city.around.reads, tally: city.around.meter.finish(&ledger), ..Record::default() }
+        };
+        let parts: Vec<Record> = if self.is_parallel {
+            self.cities.into_par_iter().map(close).collect()
+        } else {
+            self.cities.into_iter().map(close).collect()
+        };
+        let mut record = Record { attempts, receipts: receipts.finish(), ..Record::default() };
+        parts.into_iter().for_each(|part| record.merge(part));
+        record
+    }
+}
