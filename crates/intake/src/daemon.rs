@@ -10,10 +10,10 @@ use larkspur_log::{Folder, Log, Options, Reader, Storage};
 use larkspur_node::{Admin, CancellationToken, Config, Node, Protocol, TlsFiles, http};
 use larkspur_protocol::{Intake, Seat, Stored};
 use larkspur_purge::Fingerprinter;
+use rustix::process::{Resource, getrlimit};
 use serde_json::json;
 use tokio::task::JoinHandle;
 
-use crate::Settings;
 use crate::admission::Admission;
 use crate::disk::{Disk, DiskFailure};
 use crate::id::IdKey;
@@ -21,6 +21,10 @@ use crate::machine::IntakeMachine;
 use crate::metrics::Metrics;
 use crate::service::Service;
 use crate::waiters::Waiters;
+use crate::{Limits, Settings};
+
+/// For the log, the admin port and reloads.
+const RESERVED_DESCRIPTORS: usize = 512;
 
 /// Runs the intake that a config file describes, until SIGINT or SIGTERM.
 pub fn run(config: &Path, trust_disks: bool) -> Result<()> {
@@ -57,15 +61,16 @@ impl Daemon {
             tracing::warn!("--trust-disks is on: if a disk is old or empty, acknowledged purges may be lost");
         }
 
+        let limits = Limits { connections: affordable(settings.limits.connections), ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
         let service = Arc::new(Service {
-            limits: settings.limits.clone(),
+            limits: limits.clone(),
             reports_arrival: config.lab.is_some(),
             clock: node.clock.clone(),
             publishers: node.publishers.clone(),
             fingerprinter: Fingerprinter::new(node.fingerprint_key),
             ids: IdKey::derive(&node.fingerprint_key),
-            admission: Admission::new(&settings.limits, node.clock.clone()),
+            admission: Admission::new(&limits, node.clock.clone()),
             protocol: protocol.clone(),
             waiters: Arc::clone(&waiters),
             metrics: Metrics::register(&mut node.registry),
@@ -83,7 +88,7 @@ impl Daemon {
         )?;
 
         tracing::info!(%address, tls = tls.is_some(), "listening for purges");
-        let limits = http::Limits { max_connections: settings.limits.connections, ..http::Limits::default() };
+        let limits = http::Limits { max_connections: limits.connections, ..http::Limits::default() };
         let shutdown = service.shutdown.clone();
         let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
         let serving = tokio::spawn(http::accept(listener, tls, limits, shutdown.clone(), serve));
@@ -97,6 +102,16 @@ impl Daemon {
         tracing::info!("stopped");
         Ok(())
     }
+}
+
+/// If clients could use up the descriptors, the log would fail to open its next segment, and voting would end.
+fn affordable(wanted: usize) -> usize {
+    let open_files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let connections = wanted.min(open_files - RESERVED_DESCRIPTORS.min(open_files / 2));
+    if connections < wanted {
+        tracing::info!(connections, open_files, "the limit on open files lowers `limits.connections`");
+    }
+    connections
 }
 
 fn open_log(

@@ -15,6 +15,7 @@ use hyper::body::{Body as _, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use larkspur_node::CancellationToken;
 use larkspur_node::http::Connection;
 use parking_lot::Mutex;
 use tokio::time::{Instant, interval_at, timeout};
@@ -25,7 +26,7 @@ use crate::ARRIVAL_HEADER;
 use crate::api::{self, Reply};
 use crate::service::Service;
 
-const MAX_HEAD_BYTES: usize = 128 << 10;
+const MAX_HEAD_BYTES: usize = 64 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// When connections run short, idle and slow ones give way after this long.
 const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
@@ -63,7 +64,7 @@ pub async fn serve(service: Arc<Service>, Connection { mut stream, peer, closing
     let scanner = &Arc::new(Mutex::new(Scanner::new(service.clock.now())));
     {
         let tap = Tap::new(&mut stream, || service.clock.now(), Arc::clone(scanner));
-        let answer = service_fn(|request| answer(service, scanner, peer.ip(), request));
+        let answer = service_fn(|request| answer(service, scanner, peer.ip(), &closing, request));
         // With half-close, a client that sends a purge and hangs up has still sent it.
         let mut connection = pin!(
             http1::Builder::new()
@@ -97,7 +98,11 @@ fn has_overstayed(service: &Service, activity: Activity, closing: bool) -> bool 
         Activity::Idle { since } => (since, IDLE_TIMEOUT),
         Activity::SendingHead { since } => (since, service.limits.read_timeout()),
     };
-    service.clock.now() - since > if service.is_crowded() { CROWDED_TIMEOUT } else { allowed }
+    service.clock.now() - since > patience(service, allowed)
+}
+
+fn patience(service: &Service, usual: Duration) -> Duration {
+    if service.is_crowded() { CROWDED_TIMEOUT } else { usual }
 }
 
 /// Tells the scanner the body's length before it returns, and so before hyper reads on.
@@ -105,6 +110,7 @@ fn answer<'a>(
     service: &'a Service,
     scanner: &'a Mutex<Scanner>,
     peer: IpAddr,
+    closing: &'a CancellationToken,
     request: Request<Incoming>,
 ) -> impl Future<Output = Result<Reply, Infallible>> + 'a {
     let (parts, incoming) = request.into_parts();
@@ -112,10 +118,10 @@ fn answer<'a>(
     let target = sighting.target.unwrap_or_else(|| parts.uri.to_string().into_bytes());
     let head = Head { method: parts.method, target, headers: parts.headers, peer };
     async move {
-        let mut body = Body::new(incoming, service.limits.read_timeout());
+        let mut body = Body::new(incoming, patience(service, service.limits.read_timeout()));
         let mut reply = api::answer(service, &head, &mut body).await;
         let gives_way = reply.status() == StatusCode::TOO_MANY_REQUESTS && service.is_crowded();
-        if gives_way || !body.skip().await {
+        if gives_way || closing.is_cancelled() || !body.skip().await {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         if service.reports_arrival {
