@@ -2,10 +2,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arrayvec::ArrayVec;
 use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, at_least};
 use parking_lot::Mutex;
 
-use crate::index::{Index, Mark};
+use crate::index::{BATCH, Index, Mark};
 use crate::recent::Recent;
 use crate::{Fetch, Reader};
 
@@ -70,12 +71,18 @@ impl Gate {
     /// Kills each matching copy whose fetch began at or before `issued_by`, a local time no earlier
     /// than the purges were issued. Repeats and order make no difference.
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
-        let state = &mut *self.lock();
-        if state.oldest_fetch().is_some_and(|began| began <= issued_by) {
-            let purges = purges.into_iter().inspect(|&purge| state.index.record(purge, issued_by));
-            state.recent.remember(purges, issued_by);
-        } else if state.index.keys() > 0 {
-            purges.into_iter().for_each(|purge| state.index.record(purge, issued_by));
+        let mut state = self.lock();
+        let is_needed_later = state.oldest_fetch().is_some_and(|began| began <= issued_by);
+        if !is_needed_later && state.index.keys() == 0 {
+            return;
+        }
+        let mut purges = purges.into_iter().peekable();
+        while purges.peek().is_some() {
+            let batch: ArrayVec<Purge, BATCH> = purges.by_ref().take(BATCH).collect();
+            state.index.record(&batch, issued_by);
+            if is_needed_later {
+                state.recent.remember(batch.iter().copied(), issued_by);
+            }
         }
     }
 

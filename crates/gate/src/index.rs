@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arrayvec::ArrayVec;
 use larkspur_purge::{Fingerprint, Purge, Time};
 use rustc_hash::FxHashMap;
 
 /// A table moves all its entries when it grows, with the lock held. Many tables keep that pause short.
 const TABLES: usize = 256;
+
+pub(crate) const BATCH: usize = 64;
 
 /// When one key was last purged. Every copy that carries the key points here, so a purge is one write.
 pub(crate) struct Mark {
@@ -50,9 +53,16 @@ impl Index {
         self.keys
     }
 
-    pub fn record(&self, purge: Purge, issued_by: Time) {
-        let key = purge.fingerprint();
-        if let Some(mark) = self.tables.get(table_of(key)).and_then(|table| table.get(&key)) {
+    /// Takes at most [`BATCH`] purges. An atomic write waits for memory on its own, so all the
+    /// marks are found and read first, while those waits can overlap.
+    pub fn record(&self, purges: &[Purge], issued_by: Time) {
+        let find = |&purge: &Purge| {
+            let key = purge.fingerprint();
+            Some((purge, &**self.tables.get(table_of(key))?.get(&key)?))
+        };
+        let mut found: ArrayVec<_, BATCH> = purges.iter().filter_map(find).collect();
+        found.retain(|(_, mark)| mark.hard_before() <= issued_by);
+        for (purge, mark) in found {
             mark.record(purge, issued_by);
         }
     }

@@ -59,7 +59,9 @@ impl Recent {
                 None => Arc::default(),
             };
             let page = Arc::make_mut(&mut shared);
-            page.frames.push((issued_by, page.purges.len()));
+            if page.frames.last().is_none_or(|&(time, _)| time != issued_by) {
+                page.frames.push((issued_by, page.purges.len()));
+            }
             page.purges.extend(purges.by_ref().take(PAGE_PURGES - page.purges.len()));
             page.latest = page.latest.max(issued_by);
             if page.purges.len() == PAGE_PURGES {
