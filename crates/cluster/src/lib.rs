@@ -1,1 +1,23 @@
 //! Clusters of real processes: starting them, breaking them and measuring them.
+
+mod bench;
+mod blueprint;
+mod client;
+mod demo;
+mod disks;
+mod fleet;
+mod machine_time;
+mod manifest;
+mod origin;
+mod ports;
+mod process;
+mod supervisor;
+mod testbed;
+mod up;
+
+pub use bench::{BenchArgs, bench};
+pub use demo::demo;
+pub use manifest::{Control, Manifest, NodeEntry, PublisherEntry};
+pub use rustix::process::Signal;
+pub use testbed::Testbed;
+pub use up::{UpArgs, fault, up};

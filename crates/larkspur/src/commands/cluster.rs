@@ -1,10 +1,35 @@
+use std::path::PathBuf;
 use std::process::ExitCode;
 
+use larkspur_cluster::{BenchArgs, UpArgs};
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// See it work: a small world, a purge, a split and a heal, in half a minute
+    Demo,
+    /// Start a whole cluster on this machine, one process a node, with the world's delays emulated
+    Up(UpArgs),
+    /// Apply one fault to the cluster that `up` is running. It is undone after `for_ms`
+    Fault {
+        /// The folder given to `up`
+        #[arg(long, value_name = "FOLDER")]
+        dir: PathBuf,
+        /// Such as '{"fault": "loss", "where": "all", "percent": 10, "for_ms": 60000}'
+        json: String,
+    },
+    /// Run a scenario on real processes, on this machine or on many, and check every promise
+    Bench(Box<BenchArgs>),
+}
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {}
+    #[tokio::main]
+    pub async fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Demo => larkspur_cluster::demo().await?,
+            Self::Bench(args) => return larkspur_cluster::bench(*args).await,
+            Self::Up(args) => larkspur_cluster::up(args).await?,
+            Self::Fault { dir, json } => println!("{}", larkspur_cluster::fault(&dir, &json).await?),
+        }
+        Ok(ExitCode::SUCCESS)
     }
 }

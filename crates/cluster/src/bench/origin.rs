@@ -1,0 +1,47 @@
+//! The versioned origin. Versions follow from the plan and the time, so each machine has its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::response::{IntoResponse, Response};
+use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
+use http::{HeaderMap, HeaderValue, StatusCode};
+
+use super::stage::Stage;
+use crate::machine_time::now_us;
+
+/// In a request: which object the reader means.
+pub const OBJECT_HEADER: &str = "lab-object";
+/// In a request: how long to wait once the reply has been chosen.
+pub const DELAY_HEADER: &str = "lab-delay-us";
+/// In a reply, a 304 too: when the request came, on this machine's clock.
+pub const STAMP_HEADER: &str = "lab-stamp-us";
+
+pub fn router(stage: Arc<Stage>) -> Router {
+    Router::new()
+        .fallback(async move |request: HeaderMap| answer(&stage, request).await.ok_or(StatusCode::NOT_FOUND))
+}
+
+async fn answer(stage: &Stage, request: HeaderMap) -> Option<Response> {
+    let number = |name| request.get(name)?.to_str().ok()?.parse::<u64>().ok();
+    let object = stage.plan.readers.objects.get(number(OBJECT_HEADER)? as usize)?;
+    let (stamp_us, version) = (now_us(), object.version_at(stage.now_us()));
+    let etag = HeaderValue::try_from(format!("\"{version}\"")).ok()?;
+    let unchanged = request.get(IF_NONE_MATCH) == Some(&etag);
+    let mut headers = HeaderMap::new();
+    headers.insert(ETAG, etag);
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000"));
+    headers.insert(STAMP_HEADER, stamp_us.into());
+    if let Some(tag) = &object.tag {
+        headers.insert("surrogate-key", tag.parse().ok()?);
+    }
+    if let Some(delay_us @ 1..) = number(DELAY_HEADER) {
+        tokio::time::sleep(Duration::from_micros(delay_us)).await;
+    }
+    Some(if unchanged {
+        (StatusCode::NOT_MODIFIED, headers).into_response()
+    } else {
+        (headers, version.to_string()).into_response()
+    })
+}

@@ -1,0 +1,122 @@
+//! Which part runs which node. Every part works it out for itself, from the world and each part's cores.
+//!
+//! Most datagrams stay inside a city, and one that crosses machines costs several that do not. So a city
+//! is split only when it does not fit on the emptiest machine.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, Result};
+use larkspur_world::{Role, World};
+
+use crate::blueprint::Addresses;
+
+/// Costs in CPU, where an edge that only receives costs 1.
+const INTAKE_COST: f64 = 30.0;
+const HEAD_COST: f64 = 3.0;
+/// What feeding each server adds to its city's head.
+const HEAD_COST_PER_SERVER: f64 = 0.05;
+/// A machine takes this much more than its share, if that keeps a city whole.
+const SLACK: f64 = 1.1;
+/// With this many parts for each intake, part 0 only keeps time and each intake has a part to itself.
+const ROOMY_PARTS_PER_INTAKE: usize = 2;
+
+/// The part of each node.
+pub fn place(world: &World, cores: &[usize]) -> Vec<usize> {
+    let intakes = world.intakes().len();
+    let reserved = if cores.len() > ROOMY_PARTS_PER_INTAKE * intakes { 1 + intakes } else { 0 };
+    let mut cities = vec![Vec::new(); world.cities().len()];
+    for (number, node) in world.nodes().iter().enumerate().filter(|(_, node)| node.role == Role::Edge) {
+        cities[node.city].push(number);
+    }
+    cities.retain(|edges| !edges.is_empty());
+    cities.sort_by_key(|edges| std::cmp::Reverse(edges.len()));
+
+    let head_cost = |edges: &Vec<usize>| HEAD_COST + HEAD_COST_PER_SERVER * edges.len() as f64;
+    let shared_intakes = if reserved == 0 { intakes } else { 0 };
+    let total_cost = world.servers() as f64
+        + cities.iter().map(head_cost).sum::<f64>()
+        + shared_intakes as f64 * INTAKE_COST;
+    let cost_per_core = total_cost / cores[reserved..].iter().sum::<usize>() as f64;
+    let mut room: Vec<f64> = cores.iter().map(|&cores| cores as f64 * cost_per_core).collect();
+    let emptiest =
+        |room: &[f64]| (reserved..room.len()).rev().max_by(|&a, &b| room[a].total_cmp(&room[b])).unwrap_or(0);
+
+    let mut parts: Vec<usize> = (1..=world.nodes().len()).collect();
+    for part in &mut parts[..shared_intakes] {
+        *part = emptiest(&room);
+        room[*part] -= INTAKE_COST;
+    }
+    for edges in &cities {
+        let (mut left, mut overhead) = (&edges[..], head_cost(edges));
+        while !left.is_empty() {
+            let part = emptiest(&room);
+            let free = room[part] - overhead;
+            let spare = cores[part] as f64 * cost_per_core * (SLACK - 1.0);
+            let count = if left.len() as f64 <= free + spare { left.len() } else { (free as usize).max(1) };
+            left.split_off(..count).into_iter().flatten().for_each(|&edge| parts[edge] = part);
+            room[part] = free - count as f64;
+            overhead = 0.0;
+        }
+    }
+    parts
+}
+
+/// A part's nodes take the ports that follow its own, two each. Admin ports stay on loopback.
+pub fn addresses(parts: &[usize], part_addresses: &[SocketAddr]) -> Result<Vec<Addresses>> {
+    let mut last = part_addresses.to_vec();
+    let mut next = |part: usize| {
+        let port = last[part].port().checked_add(1);
+        last[part].set_port(port.with_context(|| format!("too few ports follow {}", part_addresses[part]))?);
+        anyhow::Ok(last[part])
+    };
+    let node = |&part: &usize| {
+        let (service, mut admin) = (next(part)?, next(part)?);
+        if !admin.ip().is_loopback() {
+            admin.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        Ok(Addresses { service, admin })
+    };
+    parts.iter().map(node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    fn nodes_on_each(parts: &[usize], count: usize) -> Vec<usize> {
+        (0..count).map(|part| parts.iter().filter(|&&other| other == part).count()).collect()
+    }
+
+    #[test]
+    fn machines_get_even_shares_and_cities_are_seldom_split() {
+        let world = World::open(None, Some(4000)).unwrap();
+        for count in [100, 250, 1000] {
+            let parts = place(&world, &vec![2; count]);
+            let nodes = nodes_on_each(&parts, count);
+            assert_eq!(nodes[..8], [0, 1, 1, 1, 1, 1, 1, 1]);
+            assert_eq!(nodes.iter().sum::<usize>(), 4007);
+            assert!(nodes.iter().all(|&nodes| nodes <= 4000 * 13 / 10 / (count - 8) + 1), "{nodes:?}");
+            let pieces: HashSet<_> = world.nodes().iter().map(|node| node.city).zip(parts).skip(7).collect();
+            assert!(pieces.len() <= count + 90, "{} pieces on {count} machines", pieces.len());
+        }
+    }
+
+    #[test]
+    fn a_few_machines_share_everything_by_their_cores() {
+        let world = World::open(None, Some(600)).unwrap();
+        assert_eq!(place(&world, &[32]), vec![0; 607]);
+        let nodes = nodes_on_each(&place(&world, &[2, 8, 2]), 3);
+        assert!(nodes[1] > 2 * nodes[0] && nodes[0] > 0 && nodes[2] > 0, "{nodes:?}");
+    }
+
+    #[test]
+    fn ports_follow_the_parts_own() {
+        let parts = ["192.0.2.1:9000".parse().unwrap(), "192.0.2.2:65533".parse().unwrap()];
+        let found = addresses(&[0, 1, 0], &parts).unwrap();
+        let ports: Vec<_> = found.iter().map(|node| (node.service.port(), node.admin.port())).collect();
+        assert_eq!(ports, [(9001, 9002), (65534, 65535), (9003, 9004)]);
+        assert!(addresses(&[1, 1], &parts).is_err());
+    }
+}

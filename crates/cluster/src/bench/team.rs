@@ -1,0 +1,194 @@
+//! How the parts of a benchmark pool their measurements: over TCP, along a tree rooted at part 0.
+//!
+//! Every part makes the same calls in the same order. A tree keeps each machine's share of a large
+//! record constant, however many parts there are.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+const FAN_OUT: usize = 4;
+const MAX_MESSAGE_BYTES: u64 = 4 << 30;
+const ASSEMBLY_TIME: Duration = Duration::from_secs(180);
+const GREETING_TIME: Duration = Duration::from_secs(5);
+
+/// The same on parts that were given the same key and arguments.
+pub type Greeting = [u8; 32];
+
+struct Link {
+    part: usize,
+    stream: TcpStream,
+}
+
+impl Link {
+    async fn send(&mut self, message: &[u8]) -> Result<()> {
+        let sending = async {
+            self.stream.write_u64(message.len() as u64).await?;
+            self.stream.write_all(message).await
+        };
+        sending.await.with_context(|| format!("lost part {}", self.part))
+    }
+
+    async fn receive(&mut self) -> Result<Vec<u8>> {
+        let receiving = async {
+            let length = self.stream.read_u64().await?;
+            ensure!(length <= MAX_MESSAGE_BYTES, "it sent a message of {length} bytes");
+            let mut message = vec![0; length as usize];
+            self.stream.read_exact(&mut message).await?;
+            Ok(message)
+        };
+        receiving.await.with_context(|| format!("lost part {}: its own output says why", self.part))
+    }
+}
+
+#[derive(Default)]
+pub struct Team {
+    parent: Option<Link>,
+    children: Vec<Link>,
+}
+
+impl Team {
+    /// Waits until this part's neighbours in the tree have started too.
+    pub async fn assemble(
+        listener: TcpListener,
+        part: usize,
+        addresses: &[SocketAddr],
+        greeting: Greeting,
+    ) -> Result<Self> {
+        let mut team = Self::default();
+        let children =
+            (part * FAN_OUT + 1).min(addresses.len())..((part + 1) * FAN_OUT + 1).min(addresses.len());
+        if part > 0 {
+            let parent = (part - 1) / FAN_OUT;
+            let stream = timeout(ASSEMBLY_TIME, greet(addresses[parent], part, greeting))
+                .await
+                .map_err(|_| anyhow!("part {parent} did not answer at {}", addresses[parent]))??;
+            team.parent = Some(Link { part: parent, stream });
+        }
+        let mut missing: Vec<usize> = children.collect();
+        while !missing.is_empty() {
+            let (mut stream, _) = timeout(ASSEMBLY_TIME, listener.accept()).await.map_err(|_| {
+                anyhow!("parts {missing:?} did not connect with the same key and arguments")
+            })??;
+            // Anything else that connects is dropped.
+            if let Ok(Ok(child)) = timeout(GREETING_TIME, read_greeting(&mut stream, greeting)).await
+                && missing.contains(&child)
+            {
+                missing.retain(|&other| other != child);
+                stream.set_nodelay(true)?;
+                stream.write_u8(0).await?;
+                team.children.push(Link { part: child, stream });
+            }
+        }
+        Ok(team)
+    }
+
+    /// Merges every part's value, in no set order. Only part 0 gets the result.
+    pub async fn gather<T>(&mut self, mut value: T, merge: impl Fn(&mut T, T)) -> Result<Option<T>>
+    where
+        T: Serialize + DeserializeOwned,
+    {
+        for child in &mut self.children {
+            merge(&mut value, decode(&child.receive().await?)?);
+        }
+        let Some(parent) = &mut self.parent else { return Ok(Some(value)) };
+        parent.send(&postcard::to_stdvec(&value)?).await?;
+        Ok(None)
+    }
+
+    /// Gives every part the value that part 0 has.
+    pub async fn spread<T: Serialize + DeserializeOwned>(&mut self, value: Option<T>) -> Result<T> {
+        let message = match (&mut self.parent, value) {
+            (Some(parent), _) => parent.receive().await?,
+            (None, Some(value)) if self.children.is_empty() => return Ok(value),
+            (None, value) => postcard::to_stdvec(&value.context("part 0 has nothing to spread")?)?,
+        };
+        for child in &mut self.children {
+            child.send(&message).await?;
+        }
+        decode(&message)
+    }
+
+    /// Gives every part the merge of all their values. It is also a barrier.
+    pub async fn share<T>(&mut self, value: T, merge: impl Fn(&mut T, T)) -> Result<T>
+    where
+        T: Serialize + DeserializeOwned,
+    {
+        let merged = self.gather(value, merge).await?;
+        self.spread(merged).await
+    }
+
+    pub async fn barrier(&mut self) -> Result<()> {
+        self.share((), |(), ()| ()).await
+    }
+}
+
+fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
+    postcard::from_bytes(message).context("another part sent something unreadable: is it the same version?")
+}
+
+async fn greet(address: SocketAddr, part: usize, greeting: Greeting) -> Result<TcpStream> {
+    loop {
+        if let Ok(mut stream) = TcpStream::connect(address).await {
+            stream.set_nodelay(true)?;
+            stream.write_all(&greeting).await?;
+            stream.write_u32(part as u32).await?;
+            (stream.read_u8().await).with_context(|| {
+                format!("{address} turned this part away: give all the same key and arguments")
+            })?;
+            return Ok(stream);
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn read_greeting(stream: &mut TcpStream, expected: Greeting) -> Result<usize> {
+    let mut greeting = Greeting::default();
+    stream.read_exact(&mut greeting).await?;
+    ensure!(greeting == expected);
+    Ok(stream.read_u32().await? as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    async fn teams(parts: usize) -> Vec<Team> {
+        let mut listeners = Vec::new();
+        for _ in 0..parts {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let addresses: Vec<_> = listeners.iter().map(|listener| listener.local_addr().unwrap()).collect();
+        let assembling = listeners.into_iter().enumerate().map(|(part, listener)| {
+            let addresses = addresses.clone();
+            async move { Team::assemble(listener, part, &addresses, [7; 32]).await.unwrap() }
+        });
+        JoinSet::from_iter(assembling).join_all().await
+    }
+
+    #[tokio::test]
+    async fn every_part_gets_the_merge_of_all() {
+        let sharing = teams(23).await.into_iter().enumerate().map(|(value, mut team)| async move {
+            team.share(value, |sum, other| *sum += other).await.unwrap()
+        });
+        assert_eq!(JoinSet::from_iter(sharing).join_all().await, vec![253; 23]);
+    }
+
+    #[tokio::test]
+    async fn a_lost_part_fails_the_others_instead_of_hanging_them() {
+        let mut teams = teams(7).await;
+        teams.remove(3);
+        let waiting = teams.into_iter().map(|mut team| async move { team.barrier().await });
+        for outcome in JoinSet::from_iter(waiting).join_all().await {
+            assert!(outcome.unwrap_err().to_string().contains("lost part"));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Counts the edges' traces of applied frames against the ledger of acknowledged purges.
+
+use anyhow::{Context, Result};
+use larkspur_lab::{Ledger, Meter, Micros, Plan, Tally};
+use larkspur_node::lab::{TraceEvent, TraceRecord, read_trace};
+use larkspur_protocol::Skip;
+
+use crate::blueprint::Blueprint;
+use crate::machine_time::to_us;
+
+/// `to_plan` turns this machine's time into the plan's.
+pub fn tally(
+    plan: &Plan,
+    blueprint: &Blueprint,
+    ledger: &Ledger,
+    threads: usize,
+    to_plan: &(impl Fn(i64) -> Micros + Sync),
+) -> Result<Tally> {
+    let edges =
+        &blueprint.local[blueprint.local.partition_point(|&node| node < plan.world.intakes().len())..];
+    let count = |edges: &[usize]| {
+        let mut meter = Meter::new(plan, edges.iter().copied());
+        for &edge in edges {
+            let path = blueprint.files(edge).trace;
+            for record in read_trace(&path).with_context(|| format!("cannot read {}", path.display()))? {
+                let TraceRecord { at, event } = record?;
+                match (event, to_plan(to_us(at))) {
+                    (_, at_us) if at_us > plan.end_us => break,
+                    (TraceEvent::Applied { stream, position }, at_us) => {
+                        meter.applied(edge, stream, position.0, at_us)
+                    }
+                    (TraceEvent::Skipped(Skip::FreshStart), at_us) => meter.fresh_start(edge, at_us),
+                    (TraceEvent::Skipped(_), _) => {}
+                }
+            }
+            meter.settle(ledger, Micros::MAX);
+        }
+        anyhow::Ok(meter.finish(ledger))
+    };
+    std::thread::scope(|scope| {
+        let shares = edges.chunks(edges.len().div_ceil(threads).max(1));
+        let counters: Vec<_> = shares.map(|edges| scope.spawn(|| count(edges))).collect();
+        counters.into_iter().try_fold(Tally::default(), |mut tally, counter| {
+            tally.merge(counter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+            Ok(tally)
+        })
+    })
+}

@@ -1,0 +1,68 @@
+//! `cluster.json`: where a running cluster's nodes are, and who may purge.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use larkspur_node::files;
+use larkspur_world::{Continent, Role};
+use serde::{Deserialize, Serialize};
+
+pub const FILE_NAME: &str = "cluster.json";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The intakes first.
+    pub nodes: Vec<NodeEntry>,
+    pub publishers: Vec<PublisherEntry>,
+    pub origin: String,
+    pub control: Control,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub name: String,
+    pub role: Role,
+    pub city: String,
+    pub continent: Continent,
+    /// `None` while it is down.
+    pub pid: Option<u32>,
+    pub http: String,
+    pub admin: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublisherEntry {
+    pub id: String,
+    pub host: String,
+    pub token: String,
+}
+
+/// Where `larkspur up` takes faults.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Control {
+    pub address: SocketAddr,
+    pub token: String,
+}
+
+impl Manifest {
+    pub fn read(folder: &Path) -> Result<Self> {
+        let path = folder.join(FILE_NAME);
+        let text = files::read_text(&path).with_context(|| {
+            format!("no cluster is running in {}: start one with `larkspur up`", folder.display())
+        })?;
+        serde_json::from_str(&text).with_context(|| format!("in {}", path.display()))
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        files::replace(&folder.join(FILE_NAME), &serde_json::to_vec_pretty(self)?, files::PRIVATE)
+    }
+
+    pub fn edges(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.iter().filter(|node| node.role == Role::Edge)
+    }
+
+    pub fn intakes(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.iter().filter(|node| node.role == Role::Intake)
+    }
+}

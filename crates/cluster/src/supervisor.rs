@@ -1,0 +1,177 @@
+//! One node's process, kept in the state that the faults in force call for.
+
+use std::fs::OpenOptions;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use larkspur_world::{NodeFault, Role};
+use rustix::process::Signal;
+use tokio::process::{Child, Command};
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::blueprint::NodeFiles;
+use crate::disks::{self, Backups};
+use crate::process;
+
+/// How long a node may take to shut down before it is killed.
+const GRACE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy)]
+pub enum Order {
+    Begin(NodeFault),
+    End(NodeFault),
+    Stop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum State {
+    Starting,
+    Running {
+        pid: u32,
+    },
+    /// By a fault, or because the cluster is stopping.
+    Down,
+    /// It ended unasked, or could not be started. It stays down until a fault restarts it.
+    Failed(String),
+}
+
+pub struct Supervisor {
+    program: PathBuf,
+    role: Role,
+    files: NodeFiles,
+    backups: Option<Backups>,
+    /// Each node's state, of which `slot` is this one's.
+    states: watch::Sender<Vec<State>>,
+    slot: usize,
+    child: Option<Child>,
+    // Faults may overlap, so each kind is counted.
+    outages: usize,
+    pauses: usize,
+}
+
+impl Supervisor {
+    pub fn new(
+        program: PathBuf,
+        role: Role,
+        files: NodeFiles,
+        keep_backups: bool,
+        (states, slot): (watch::Sender<Vec<State>>, usize),
+    ) -> Self {
+        let backups = keep_backups.then(|| Backups::new(files.data.clone(), files.backups.clone()));
+        Self { program, role, files, backups, states, slot, child: None, outages: 0, pauses: 0 }
+    }
+
+    pub async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>) {
+        let mut backup_due = interval(disks::INTERVAL);
+        backup_due.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut outcome = self.start().await;
+        loop {
+            if let Err(error) = outcome {
+                self.publish(State::Failed(format!("{error:#}")));
+            }
+            outcome = tokio::select! {
+                order = orders.recv() => match order {
+                    Some(Order::Begin(fault)) => self.begin(fault).await,
+                    Some(Order::End(fault)) => self.end(fault).await,
+                    Some(Order::Stop) | None => return self.stop(Signal::TERM).await,
+                },
+                Some(status) = async { self.child.as_mut()?.wait().await.ok() } => {
+                    self.child = None;
+                    Err(anyhow::anyhow!("{status}; {}", self.last_words()))
+                }
+                _ = backup_due.tick(), if self.backups.is_some() => {
+                    self.with_backups(|backups| backups.take(Instant::now())).await.context("copying its disk")
+                }
+            };
+        }
+    }
+
+    async fn begin(&mut self, fault: NodeFault) -> Result<()> {
+        if fault == NodeFault::Pause {
+            self.pauses += 1;
+            self.signal(Signal::STOP);
+            return Ok(());
+        }
+        self.outages += 1;
+        self.stop(if fault == NodeFault::Leave { Signal::TERM } else { Signal::KILL }).await;
+        let data = self.files.data.clone();
+        match fault {
+            NodeFault::Wipe => Ok(spawn_blocking(move || disks::empty_folder(&data)).await??),
+            NodeFault::Replace => {
+                std::mem::swap(&mut self.files.config, &mut self.files.successor_config);
+                Ok(spawn_blocking(move || disks::empty_folder(&data)).await??)
+            }
+            NodeFault::Corrupt => Ok(spawn_blocking(move || disks::corrupt_folder(&data)).await??),
+            NodeFault::Rollback => self.with_backups(|backups| backups.restore()).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn end(&mut self, fault: NodeFault) -> Result<()> {
+        if fault == NodeFault::Pause {
+            self.pauses -= 1;
+            if self.pauses == 0 {
+                self.signal(Signal::CONT);
+            }
+            return Ok(());
+        }
+        self.outages -= 1;
+        if self.outages == 0 { self.start().await } else { Ok(()) }
+    }
+
+    async fn start(&mut self) -> Result<()> {
+        let log = OpenOptions::new().create(true).append(true).open(&self.files.log)?;
+        let mut command = Command::new(&self.program);
+        command.arg(if self.role == Role::Intake { "intake" } else { "edge" });
+        command.arg("--config").arg(&self.files.config);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child =
+            process::spawn(command).await.with_context(|| format!("running {}", self.program.display()))?;
+        self.publish(State::Running { pid: child.id().unwrap_or_default() });
+        self.child = Some(child);
+        if self.pauses > 0 {
+            self.signal(Signal::STOP);
+        }
+        Ok(())
+    }
+
+    async fn stop(&mut self, signal: Signal) {
+        self.signal(signal);
+        // A frozen process could not act on SIGTERM.
+        self.signal(Signal::CONT);
+        if let Some(mut child) = self.child.take()
+            && timeout(GRACE, child.wait()).await.is_err()
+        {
+            let _ = child.kill().await;
+        }
+        self.publish(State::Down);
+    }
+
+    async fn with_backups(&mut self, work: fn(&mut Backups) -> std::io::Result<()>) -> Result<()> {
+        let Some(mut backups) = self.backups.take() else { return Ok(()) };
+        let (outcome, backups) = spawn_blocking(move || (work(&mut backups), backups)).await?;
+        self.backups = Some(backups);
+        Ok(outcome?)
+    }
+
+    fn signal(&self, signal: Signal) {
+        if let Some(child) = &self.child {
+            process::signal(child, signal);
+        }
+    }
+
+    fn publish(&self, state: State) {
+        self.states.send_modify(|states| states[self.slot] = state);
+    }
+
+    fn last_words(&self) -> String {
+        let log = std::fs::read(&self.files.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().filter(|line| !line.trim().is_empty()).collect();
+        format!("{} ends: {}", self.files.log.display(), lines[lines.len().saturating_sub(3)..].join(" | "))
+    }
+}
