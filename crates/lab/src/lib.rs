@@ -16,6 +16,8 @@ mod record;
 mod report;
 mod scenario;
 mod schedule;
+#[cfg(test)]
+mod story;
 mod workload;
 
 pub use args::{Args, tuning};

@@ -13,6 +13,8 @@ mod no_over_purge;
 mod not_hiding;
 mod receipt;
 mod saved;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

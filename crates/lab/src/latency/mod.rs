@@ -8,6 +8,8 @@ mod histogram;
 mod ledger;
 mod meter;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 pub use histogram::Histogram;
 pub use ledger::Ledger;

@@ -46,7 +46,7 @@ pub struct Object {
 }
 
 impl Object {
-    fn new(publisher: u32, path: String, tag: Option<String>, is_bystander: bool) -> Self {
+    pub(crate) fn new(publisher: u32, path: String, tag: Option<String>, is_bystander: bool) -> Self {
         Self { publisher, path, tag, purges: Vec::new(), has_look_alike: false, is_bystander }
     }
 

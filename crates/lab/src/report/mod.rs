@@ -3,6 +3,7 @@
 mod figure;
 mod goals;
 mod latency;
+mod page;
 mod phases;
 mod summary;
 mod terminal;
@@ -152,9 +153,6 @@ impl Report {
             eprintln!("wrote {}", path.display());
         }
         Ok(if self.is_safe() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-    }
-    pub fn to_html(&self) -> String {
-        format!("<pre>{}</pre>", self.to_string().replace('&', "&amp;").replace('<', "&lt;"))
     }
 }
 

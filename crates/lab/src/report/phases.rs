@@ -1,6 +1,6 @@
 //! Figures for a part of the run and a part of the world.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use larkspur_world::Continent;
@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::{Figure, Quantiles};
 use crate::latency::Zone;
-use crate::{Plan, Record, SECOND, Served};
+use crate::{Micros, Plan, Record, SECOND, Served};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Slice {
@@ -53,9 +53,16 @@ pub struct Phase {
     pub continents: BTreeMap<Continent, Slice>,
 }
 
+impl Phase {
+    /// In the order of a table's columns.
+    pub(super) fn slices(&self) -> impl Iterator<Item = &Slice> {
+        [&self.region, &self.elsewhere].into_iter().chain(self.continents.values())
+    }
+}
+
 pub(super) fn phases(plan: &Plan, record: &Record) -> BTreeMap<String, Phase> {
     let served = plan.world.cities().iter().filter(|city| city.servers > 0);
-    let continents: std::collections::BTreeSet<Continent> = served.map(|city| city.continent).collect();
+    let continents: BTreeSet<Continent> = served.map(|city| city.continent).collect();
     let measure = |&crate::scenario::Phase { ref name, from_s, to_s }| {
         let slice =
             |wanted: &dyn Fn(Zone) -> bool| Slice::new(plan, record, from_s as usize..to_s as usize, wanted);
@@ -85,7 +92,7 @@ pub struct Step {
 }
 
 /// Steps are a second long, or longer in a run of over ten minutes.
-pub(super) fn timeline(plan: &Plan, record: &Record, offered: &[(crate::Micros, u32)]) -> Vec<Step> {
+pub(super) fn timeline(plan: &Plan, record: &Record, offered: &[(Micros, u32)]) -> Vec<Step> {
     let seconds = (plan.end_us / SECOND - 1).max(1) as usize;
     let step_s = seconds.div_ceil(600);
     let mut steps: Vec<Step> = ((0..seconds).step_by(step_s))
@@ -98,7 +105,7 @@ pub(super) fn timeline(plan: &Plan, record: &Record, offered: &[(crate::Micros, 
         })
         .collect();
     let count = steps.len();
-    let place = |at_us: crate::Micros| {
+    let place = |at_us: Micros| {
         usize::try_from(at_us.div_euclid(SECOND)).ok().map(|it| it / step_s).filter(|&it| it < count)
     };
     for (step, purges) in offered.iter().filter_map(|&(due_us, purges)| Some((place(due_us)?, purges))) {

@@ -58,7 +58,7 @@ impl Report {
         first.continents.keys().try_for_each(|continent| write!(out, "{continent:>15}"))?;
         for (name, phase) in phases {
             write!(out, "\n{:<24}", format!("{name}, {}-{} s", phase.from_s, phase.to_s))?;
-            for slice in [&phase.region, &phase.elsewhere].into_iter().chain(phase.continents.values()) {
+            for slice in phase.slices() {
                 write!(out, "{:8} |{:5.0}", slice.latency.p95, Figure(slice.bytes_per_server_s.0 / 1e3))?;
             }
         }

@@ -2,6 +2,8 @@
 
 mod chaos;
 mod places;
+#[cfg(test)]
+mod tests;
 
 use std::path::Path;
 

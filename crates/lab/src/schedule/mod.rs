@@ -1,6 +1,8 @@
 //! The faults of a run, and what follows from them. The system under test has no say in it.
 
 mod connectivity;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 use std::ops::Range;

@@ -1,0 +1,288 @@
+use crate::Served::{Fetched, Hit, Revalidated, Unconfirmed};
+use crate::story::{BYSTANDER, PAGE, Story, us};
+use crate::{Attempt, NodeCost, Outcome, Receipt};
+
+const INTAKE: &str = "washington-intake";
+const NEAR: &str = "washington-0";
+const FAR: &str = "frankfurt-0";
+const SPLIT: &str = "fault='partition', sides=[['eu'], ['rest']], at_ms=10000, for_ms=40000";
+
+fn set_copies(attempt: &mut Attempt, copies: u8) {
+    let Outcome::Saved { synced_copies, .. } = &mut attempt.outcome else { unreachable!() };
+    *synced_copies = Some(copies);
+}
+
+#[test]
+fn an_empty_record_passes_nothing() {
+    let report = Story::new(&[]).report();
+    assert_eq!(report.checks.len(), 11);
+    assert!(report.checks.values().all(|verdict| !verdict.passed()));
+}
+
+#[test]
+fn saved_needs_a_majority_of_synced_disks() {
+    let mut story = Story::new(&[]);
+    set_copies(story.purge(INTAKE, 1.0), 2);
+    assert_eq!(story.verdict("saved"), (1, 0));
+    set_copies(story.purge(INTAKE, 2.0), 1);
+    assert_eq!(story.verdict("saved"), (2, 1));
+    assert!(!story.report().is_safe());
+}
+
+#[test]
+fn saved_allows_for_a_disk_wiped_after_its_vote() {
+    let mut story = Story::new(&["fault='wipe', where='chicago-intake', at_ms=5010, for_ms=1000"]);
+    set_copies(story.purge(INTAKE, 5.0), 1);
+    assert_eq!(story.verdict("saved"), (1, 0));
+    set_copies(story.purge(INTAKE, 60.0), 1);
+    assert_eq!(story.verdict("saved"), (2, 1));
+}
+
+#[test]
+fn an_intake_that_is_cut_off_must_refuse() {
+    let mut story = Story::new(&[SPLIT]);
+    story.purge(INTAKE, 19.0);
+    story.purge("frankfurt-intake", 20.0).outcome = Outcome::Refused;
+    assert_eq!(story.verdict("saved"), (1, 0));
+    story.purge("frankfurt-intake", 21.0);
+    assert_eq!(story.verdict("saved"), (2, 1));
+}
+
+#[test]
+fn a_purge_acknowledged_just_before_a_power_cut_must_take_effect() {
+    let mut story = Story::new(&["fault='kill', where='all', role='intake', at_ms=5100, for_ms=1000"]);
+    story.purge(INTAKE, 5.0);
+    story.fetch(NEAR, PAGE, 40.0);
+    assert_eq!(story.verdict("saved"), (1, 0));
+    story.read(FAR, PAGE, 40.0, Hit, 1.0);
+    assert_eq!(story.verdict("saved"), (2, 1));
+}
+
+#[test]
+fn two_requests_cannot_share_a_place() {
+    let mut story = Story::new(&[]);
+    let first = story.purge(INTAKE, 1.0).outcome;
+    story.purge(INTAKE, 2.0).outcome = first;
+    assert_eq!(story.verdict("saved"), (1, 1));
+}
+
+#[test]
+fn never_lost_judges_reads_from_30_s_after_the_faults() {
+    let mut story = Story::new(&[SPLIT]);
+    story.purge(INTAKE, 20.0);
+    story.read(FAR, PAGE, 79.0, Hit, 1.0);
+    story.fetch(NEAR, PAGE, 81.0);
+    assert_eq!(story.verdict("never-lost"), (1, 0));
+    story.read(FAR, PAGE, 81.0, Hit, 1.0);
+    assert_eq!(story.verdict("never-lost"), (2, 1));
+}
+
+#[test]
+fn staleness_ends_10_s_after_the_acknowledgement_even_in_a_split() {
+    let mut story = Story::new(&[SPLIT]);
+    story.purge(INTAKE, 20.0);
+    story.read(FAR, PAGE, 30.04, Hit, 1.0);
+    story.read(NEAR, PAGE, 31.0, Hit, 21.0);
+    assert_eq!(story.verdict("bounded-staleness"), (1, 0));
+    story.read(FAR, PAGE, 30.06, Hit, 1.0);
+    assert_eq!(story.verdict("bounded-staleness"), (2, 1));
+    story.record.clock_error_us = us(0.02);
+    assert_eq!(story.verdict("bounded-staleness"), (1, 0));
+}
+
+#[test]
+fn a_refused_purge_promises_nothing_and_a_later_one_covers_it() {
+    let mut story = Story::new(&[]);
+    story.purge(INTAKE, 1.0).outcome = Outcome::Refused;
+    story.read(NEAR, PAGE, 20.0, Hit, 0.0);
+    assert_eq!(story.verdict("bounded-staleness"), (0, 0));
+    story.purge(INTAKE, 30.0);
+    story.read(NEAR, PAGE, 50.0, Hit, 25.0);
+    assert_eq!(story.verdict("bounded-staleness"), (1, 1));
+}
+
+#[test]
+fn a_receipt_binds_every_server() {
+    let mut story = Story::new(&[]);
+    let request = story.purge(INTAKE, 1.0).request;
+    story.record.receipts.push(Receipt { request, done_us: Some(us(1.5)) });
+    story.read(FAR, PAGE, 1.4, Hit, 0.0);
+    story.fetch(NEAR, PAGE, 1.6);
+    assert_eq!(story.verdict("receipt"), (1, 0));
+    story.read(FAR, PAGE, 1.6, Hit, 0.0);
+    assert_eq!(story.verdict("receipt"), (2, 1));
+}
+
+#[test]
+fn a_server_that_has_applied_a_purge_never_gives_an_earlier_fetch() {
+    let mut story = Story::new(&[]);
+    story.purge(INTAKE, 5.0);
+    story.apply(NEAR, 5.01);
+    story.read(FAR, PAGE, 5.5, Hit, 0.0);
+    story.read(NEAR, PAGE, 5.005, Hit, 0.0);
+    story.fetch(NEAR, PAGE, 5.1);
+    assert_eq!(story.verdict("no-going-back"), (1, 0));
+    story.read(NEAR, PAGE, 7.0, Hit, 4.7);
+    assert_eq!(story.verdict("no-going-back"), (2, 1));
+    // This one has the new version, but it too began before the purge.
+    story.read(NEAR, PAGE, 8.0, Hit, 4.99);
+    assert_eq!(story.verdict("no-going-back"), (3, 2));
+}
+
+#[test]
+fn a_bystander_must_be_kept() {
+    for lost in [Fetched, Revalidated] {
+        let mut story = Story::new(&[SPLIT]);
+        story.fetch(FAR, BYSTANDER, 1.0);
+        story.read(FAR, BYSTANDER, 2.0, Hit, 1.0);
+        story.read(FAR, BYSTANDER, 30.0, Unconfirmed, 30.0);
+        assert_eq!(story.verdict("no-over-purge"), (1, 0));
+        assert_eq!(story.report().bystanders_kept_ratio.0, 1.0);
+        story.read(FAR, BYSTANDER, 55.0, lost, 55.0);
+        story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
+        assert_eq!(story.verdict("no-over-purge"), (2, 1), "nothing forced that last resort");
+        assert_eq!(story.report().bystanders_kept_ratio.0, 0.0);
+    }
+}
+
+#[test]
+fn a_late_purge_spares_a_copy_fetched_after_it_but_not_one_in_doubt() {
+    for (fetched_s, expected) in [(19.0, (0, 0)), (21.0, (0, 0)), (23.0, (1, 1))] {
+        let mut story = Story::new(&[SPLIT]);
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, fetched_s);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge"), expected, "fetched at {fetched_s}");
+    }
+}
+
+#[test]
+fn the_outage_of_every_intake_adds_to_the_doubt() {
+    for (victims, violations) in [("all", 0), ("chicago", 1)] {
+        let kill = format!("fault='kill', where='{victims}', role='intake', at_ms=21000, for_ms=20000");
+        let mut story = Story::new(&[SPLIT, &kill]);
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, 35.0);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations);
+    }
+}
+
+#[test]
+fn a_restart_empties_the_cache_once() {
+    let mut story = Story::new(&["fault='kill', where='frankfurt-0', at_ms=5000, for_ms=1000"]);
+    story.fetch(FAR, BYSTANDER, 1.0);
+    story.fetch(FAR, BYSTANDER, 6.1);
+    story.fetch(FAR, BYSTANDER, 7.0);
+    story.read(FAR, BYSTANDER, 8.0, Hit, 7.0);
+    story.fetch(FAR, PAGE, 9.0);
+    assert_eq!(story.verdict("no-over-purge").1, 0);
+    story.fetch(FAR, PAGE, 10.0);
+    assert_eq!(story.verdict("no-over-purge"), (1, 1));
+}
+
+#[test]
+fn only_a_server_that_is_cut_off_may_hide() {
+    let mut story = Story::new(&[SPLIT]);
+    for server in [NEAR, FAR] {
+        story.fetch(server, BYSTANDER, 0.0);
+    }
+    story.read(FAR, BYSTANDER, 30.0, Unconfirmed, 30.0);
+    (0..1000).for_each(|step| story.read(NEAR, BYSTANDER, 1.0 + f64::from(step) / 100.0, Hit, 0.0));
+    story.read(NEAR, BYSTANDER, 30.0, Unconfirmed, 30.0);
+    assert_eq!(story.verdict("not-hiding"), (1001, 0));
+    story.read(NEAR, BYSTANDER, 31.0, Hit, 30.0);
+    story.record.reads.last_mut().unwrap().reply = None;
+    assert_eq!(story.verdict("not-hiding"), (1002, 2));
+    assert_eq!(story.report().servers_unconfirmed, 1);
+}
+
+#[test]
+fn catching_up_is_timed_from_the_schedules_heal() {
+    for (applied_s, violates, catch_up_s) in
+        [(Some(57.0), 0, 7.0), (Some(81.0), 1, 31.0), (None, 1, f64::INFINITY)]
+    {
+        let mut story = Story::new(&[SPLIT]);
+        story.purge(INTAKE, 20.0);
+        applied_s.into_iter().for_each(|at_s| story.apply("eu", at_s));
+        let cut_off = story.plan.world.select("eu").unwrap().len() as u64 - 1;
+        assert_eq!(story.verdict("catch-up"), (cut_off, violates * cut_off));
+        assert_eq!(story.report().catch_up_s.0, catch_up_s);
+    }
+}
+
+#[test]
+fn bystanders_are_hits_again_30_s_after_a_heal() {
+    let mut story = Story::new(&[SPLIT]);
+    story.fetch(FAR, BYSTANDER, 0.0);
+    story.read(FAR, BYSTANDER, 79.0, Unconfirmed, 79.0);
+    story.read(FAR, BYSTANDER, 81.0, Hit, 79.0);
+    assert_eq!(story.verdict("catch-up"), (1, 0));
+    story.read(FAR, BYSTANDER, 82.0, Unconfirmed, 82.0);
+    assert_eq!(story.verdict("catch-up"), (2, 1));
+}
+
+#[test]
+fn each_server_is_held_to_its_own_figures() {
+    let mut story = Story::new(&[]);
+    story.purge(INTAKE, 1.0).purges = 94;
+    story.apply("all", 1.151);
+    assert_eq!(story.verdict("fast"), (12, 0));
+    story.purge(INTAKE, 2.0).purges = 6;
+    story.apply(FAR, 2.152);
+    story.apply("all", 2.1);
+    assert_eq!(story.verdict("fast"), (12, 1));
+    assert_eq!(story.report().latency.latency_ms.p95.0, 150.0);
+}
+
+#[test]
+fn speed_is_promised_only_up_to_10_percent_loss() {
+    for (percent, expected) in [(10, (12, 12)), (11, (0, 0))] {
+        let mut story = Story::new(&[&format!("fault='loss', where='all', percent={percent}")]);
+        story.purge(INTAKE, 1.0);
+        story.apply("all", 1.501);
+        assert_eq!(story.verdict("fast"), expected);
+        assert!(story.report().latency.latency_ms.p95.0 >= 500.0);
+    }
+}
+
+#[test]
+fn a_live_intake_acknowledges_within_a_second_unless_flooded_or_split() {
+    let mut story = Story::new(&[SPLIT]);
+    story.purge(INTAKE, 1.0).purges = 100;
+    story.purge("frankfurt-intake", 20.0).outcome = Outcome::Refused;
+    let flood = story.purge(INTAKE, 60.0);
+    (flood.publisher, flood.purges, flood.outcome) = (7, 50_000, Outcome::Refused);
+    assert_eq!(story.verdict("accepts"), (100, 0));
+    story.purge(INTAKE, 60.5).ended_us = us(61.6);
+    assert_eq!(story.verdict("accepts"), (101, 1));
+}
+
+#[test]
+fn digests_and_memory_are_bounded() {
+    let mut story = Story::new(&[]);
+    let cost = NodeCost {
+        node: story.node(NEAR),
+        largest_digest_bytes: 1400,
+        peak_state_bytes: 64 << 20,
+        ..NodeCost::default()
+    };
+    story.record.nodes.push(cost);
+    assert_eq!(story.verdict("bounded-cost"), (1, 0));
+    story.record.nodes.push(NodeCost { largest_digest_bytes: 1401, ..cost });
+    story.record.nodes.push(NodeCost { peak_state_bytes: 65 << 20, ..cost });
+    assert_eq!(story.verdict("bounded-cost"), (3, 2));
+}
+
+#[test]
+fn loss_in_one_region_must_not_slow_another() {
+    for (elsewhere_s, violations) in [(0.1, 0), (0.11, 1)] {
+        let mut story = Story::new(&["fault='loss', where='eu', percent=30, at_ms=10000"]);
+        story.purge(INTAKE, 1.0);
+        story.apply("all", 1.1);
+        story.purge(INTAKE, 11.0);
+        story.apply("eu", 11.9);
+        story.apply("all", 11.0 + elsewhere_s);
+        assert_eq!(story.verdict("bounded-cost"), (1, violations));
+    }
+}

@@ -1,0 +1,63 @@
+use crate::seconds;
+use crate::story::{Story, us};
+
+fn absences(faults: &[&str], node: &str) -> Vec<(f64, f64)> {
+    let story = Story::new(faults);
+    let absences = story.plan.schedule.standing(story.node(node)).absences();
+    absences.map(|span| (seconds(span.start), seconds(span.end))).collect()
+}
+
+fn partition(sides: &str) -> String {
+    format!("fault='partition', sides={sides}, at_ms=10000, for_ms=20000")
+}
+
+#[test]
+fn only_the_side_with_a_majority_of_intakes_is_connected() {
+    for sides in
+        ["[['eu'], ['rest']]", "[['eu'], ['rest']], one_way=true", "[['rest'], ['eu']], one_way=true"]
+    {
+        assert_eq!(absences(&[&partition(sides)], "frankfurt-0"), [(10.0, 30.0)]);
+        assert_eq!(absences(&[&partition(sides)], "washington-0"), []);
+    }
+    assert_eq!(absences(&[&partition("[['eu'], ['chicago'], ['rest']]")], "washington-0"), [(10.0, 30.0)]);
+}
+
+#[test]
+fn a_route_through_a_third_place_counts_while_it_is_up() {
+    let partial = partition("[['eu'], ['na']]");
+    assert_eq!(absences(&[&partial], "frankfurt-0"), []);
+    let pause = |place| format!("fault='pause', where='{place}', at_ms=15000, for_ms=5000");
+    let pauses = ["as", "sa", "oc", "af"].map(pause);
+    let faults: Vec<&str> = pauses.iter().chain([&partial]).map(String::as_str).collect();
+    assert_eq!(absences(&faults, "frankfurt-0"), [(15.0, 20.0)]);
+}
+
+#[test]
+fn one_node_can_be_cut_off_from_its_city() {
+    let cut = partition("[['washington-0'], ['rest']]");
+    assert_eq!(absences(&[&cut], "washington-0"), [(10.0, 30.0)]);
+    assert_eq!(absences(&[&cut], "washington-intake"), []);
+}
+
+#[test]
+fn a_restarted_intake_counts_once_it_has_been_able_to_recover() {
+    let restart = "fault='kill', where='chicago-intake', at_ms=12000, for_ms=1000";
+    assert_eq!(absences(&[restart], "chicago-intake"), [(12.0, 16.0)]);
+    assert_eq!(absences(&[restart], "washington-0"), []);
+    // Of three intakes it needs both others, and Frankfurt is away.
+    assert_eq!(absences(&[restart, &partition("[['eu'], ['rest']]")], "washington-0"), [(12.0, 30.0)]);
+    let blackout = "fault='kill', where='all', role='intake', at_ms=12000, for_ms=1000";
+    assert_eq!(absences(&[blackout], "washington-0"), [(12.0, 16.0)]);
+}
+
+#[test]
+fn a_wiped_disk_is_bad_until_well_after_its_intake_could_recover() {
+    let wipe =
+        |city, at_s| format!("fault='wipe', where='{city}', role='intake', at_ms={at_s}000, for_ms=1000");
+    let schedule = |faults: &[&str]| Story::new(faults).plan.schedule;
+    let (first, second, split) =
+        (wipe("frankfurt", 11), wipe("chicago", 35), partition("[['eu'], ['rest']]"));
+    assert_eq!([10.0, 24.0, 26.0].map(|at_s| schedule(&[&first]).bad_disks(us(at_s))), [0, 1, 0]);
+    assert!(!schedule(&[&first, &second]).spoils_too_many_disks());
+    assert!(schedule(&[&first, &second, &split]).spoils_too_many_disks());
+}
