@@ -29,7 +29,7 @@ pub struct IntakeEntry {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, bound = "S: RoleSettings")]
 pub struct Config<S> {
     /// The UDP address at which other nodes reach this one.
     pub address: SocketAddr,
@@ -38,7 +38,7 @@ pub struct Config<S> {
     pub city: String,
     /// Latitude and longitude, for the status map.
     pub location: Option<(f32, f32)>,
-    #[serde(default = "default_admin")]
+    #[serde(default = "default_admin::<S>")]
     pub admin: SocketAddr,
     #[serde(default = "default_secrets")]
     pub secrets: PathBuf,
@@ -56,8 +56,9 @@ pub struct Config<S> {
     pub role: S,
 }
 
-fn default_admin() -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, 7401).into()
+/// The roles differ, so that one machine can run both.
+fn default_admin<S: RoleSettings>() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, if S::SECTION == "intake" { 7401 } else { 7411 }).into()
 }
 
 fn default_secrets() -> PathBuf {
@@ -79,7 +80,7 @@ impl<S: RoleSettings> Config<S> {
             bind: None,
             city: city.into(),
             location: None,
-            admin: default_admin(),
+            admin: default_admin::<S>(),
             secrets: default_secrets(),
             publishers: default_publishers(),
             threads: None,

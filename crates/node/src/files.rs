@@ -21,6 +21,15 @@ pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Holds off other editors until it is dropped. The file itself cannot be locked, since each edit replaces it.
+pub fn lock_folder_of(path: &Path) -> Result<File> {
+    let lock = || {
+        let folder = File::open(folder_of(&fs::canonicalize(path)?))?;
+        folder.lock().map(|()| folder)
+    };
+    lock().with_context(|| format!("cannot open {}", path.display()))
+}
+
 /// Writes a file so that a reader, or a restart after a power cut, sees all of it or none.
 /// A file that is already there passes on its mode and owner, so the daemon can still read it.
 pub fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {

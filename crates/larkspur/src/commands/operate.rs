@@ -1,10 +1,44 @@
+mod files;
+mod init;
+mod publisher;
+mod status;
+mod table;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Write the keys and configs for a real deployment
+    Init(init::Args),
+    /// Check a node's config and the files that it names, without starting the node
+    Check {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Show how a node is doing and, from an intake, how every city is. Exits 1 if the node is not ready
+    Status(status::Args),
+    /// Add, change, list and remove publishers. Nodes follow the file without a restart
+    Publisher(publisher::Args<publisher::PublisherAction>),
+    /// Add, list and revoke publishers' tokens. Intakes follow the file without a restart
+    Token(publisher::Args<publisher::TokenAction>),
+    /// Take the next of the three steps that replace the packet key without downtime
+    RotateKey {
+        #[arg(long, value_name = "FILE", default_value = "secrets.toml")]
+        secrets: PathBuf,
+    },
+}
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {}
+        match self {
+            Self::Init(args) => init::run(args)?,
+            Self::Check { config } => files::check(&config)?,
+            Self::Status(args) => return status::run(args),
+            Self::Publisher(args) => args.action.run(&args.file)?,
+            Self::Token(args) => args.action.run(&args.file)?,
+            Self::RotateKey { secrets } => files::rotate_key(&secrets)?,
+        }
+        Ok(ExitCode::SUCCESS)
     }
 }

@@ -1,6 +1,7 @@
 //! The admin port. It only reads, and it has no authentication.
 
 mod metrics;
+mod page;
 mod status;
 
 use std::net::SocketAddr;
@@ -33,7 +34,7 @@ use crate::{LivePublishers, Machine, Protocol, boot_time, http};
 pub(crate) const METRIC_PREFIX: &str = "larkspur";
 const PROTOCOL_PATIENCE: Duration = Duration::from_secs(5);
 /// Intakes hear each other several times a second.
-const PEER_SILENCE_MS: u64 = 2000;
+const PEER_SILENCE_MS: u64 = 3000;
 
 /// Whether an intake can vote, as far as the one that reports on it knows.
 pub fn is_up(peer: &PeerStatus) -> bool {
@@ -78,6 +79,7 @@ impl<M: Machine> Port<M> {
             .route("/status", get(Self::json))
             .route("/metrics", get(Self::metrics))
             .with_state(Arc::new(self))
+            .merge(page::routes())
             .merge(role_routes);
         let service = TowerToHyperService::new(routes);
         let limits = http::Limits { max_connections: 256, ..http::Limits::default() };

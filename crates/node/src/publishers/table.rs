@@ -60,6 +60,14 @@ impl Publishers {
         Ok(table)
     }
 
+    /// Reads, changes and replaces the file, while other edits to its folder wait.
+    pub fn edit<T>(path: &Path, change: impl FnOnce(&mut Vec<Publisher>) -> Result<T>) -> Result<T> {
+        let _lock = files::lock_folder_of(path)?;
+        let mut publishers = Self::load(path)?.list.into_iter().map(Arc::unwrap_or_clone).collect();
+        let outcome = change(&mut publishers)?;
+        Self::write(path, &publishers).map(|()| outcome)
+    }
+
     /// Replaces the file in one step, unless a node would refuse the result.
     pub fn write(path: &Path, publishers: &[Publisher]) -> Result<()> {
         let mut text = Vec::new();

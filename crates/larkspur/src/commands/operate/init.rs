@@ -1,0 +1,114 @@
+use std::fs::DirBuilder;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use larkspur_node::{Config, IntakeEntry, Publishers, RoleSettings, Secrets, TlsFiles, files};
+use larkspur_world::World;
+
+const INTAKE_UDP_PORT: u16 = 7400;
+const EDGE_UDP_PORT: u16 = 7410;
+const EDGE_TLS_PORT: u16 = 8443;
+/// Where the systemd unit gives an intake its disk.
+const DATA_FOLDER: &str = "/var/lib/larkspur";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder to write, which must be new or empty
+    #[arg(long, value_name = "FOLDER")]
+    dir: PathBuf,
+    /// An intake's city and machine, once for each. Seven ride out three failures, five two, three one
+    #[arg(long = "intake", value_name = "CITY=IP", value_parser = Place::parse, required = true)]
+    intakes: Vec<Place>,
+    /// An edge's city and machine, once for each. More can be added at any time
+    #[arg(long = "edge", value_name = "CITY=IP", value_parser = Place::parse)]
+    edges: Vec<Place>,
+    /// Serve HTTPS with certificate.pem and key.pem, which you put beside each config.
+    /// Without it, intakes take tokens on loopback only
+    #[arg(long)]
+    tls: bool,
+}
+
+#[derive(Clone)]
+struct Place {
+    city: String,
+    ip: IpAddr,
+}
+
+impl Place {
+    fn parse(text: &str) -> Result<Self> {
+        let (city, ip) = text.split_once('=').context("write it like frankfurt=192.0.2.1")?;
+        let city = city.split_whitespace().collect::<Vec<_>>().join("-").to_lowercase();
+        ensure!(
+            city.chars().all(|letter| letter.is_alphanumeric() || "-_".contains(letter)),
+            "name the city with letters, digits, '-' and '_', since it names a file too"
+        );
+        Ok(Self { city, ip: ip.trim().parse().context("after the '=' comes an IP address, with no port")? })
+    }
+
+    /// Keeps a port on loopback. Nodes that are tried out on one machine each have their own address there.
+    fn private(&self, default: SocketAddr) -> SocketAddr {
+        if self.ip.is_loopback() { (self.ip, default.port()).into() } else { default }
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let configs = args.configs()?;
+    let dir = &args.dir;
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    let _lock = files::lock_folder_of(dir)?;
+    ensure!(
+        dir.read_dir()?.next().is_none(),
+        "{} is not empty, and new keys would cut off any nodes that use the old ones: choose a new folder",
+        dir.display()
+    );
+    Secrets::generate().write(&dir.join("secrets.toml"))?;
+    Publishers::write(&dir.join("publishers.jsonl"), &[])?;
+    println!("Wrote to {}:\n  secrets.toml      for every node; keep it secret", dir.display());
+    println!("  publishers.jsonl  for every node; fill it with `larkspur publisher add`");
+    for (name, text) in configs {
+        files::replace(&dir.join(&name), text.as_bytes(), files::PUBLIC)?;
+        println!("  {name}");
+    }
+    Ok(())
+}
+
+impl Args {
+    /// Each file's name and text, all checked before any is written.
+    fn configs(&self) -> Result<Vec<(String, String)>> {
+        let world = World::built_in();
+        let tls = self.tls.then(|| TlsFiles { certificate: "certificate.pem".into(), key: "key.pem".into() });
+        let mut configs = Vec::new();
+        for place in &self.intakes {
+            let name = format!("intake-{}", place.city);
+            let mut role = larkspur_intake::Settings { tls: tls.clone(), ..Default::default() };
+            role.listen = if self.tls { (place.ip, role.listen.port()).into() } else { place.private(role.listen) };
+            role.data = if place.ip.is_loopback() { role.data.join(&name) } else { DATA_FOLDER.into() };
+            configs.push((name + ".toml", self.config(&world, place, INTAKE_UDP_PORT, role)?));
+        }
+        for (index, place) in self.edges.iter().enumerate() {
+            let earlier = &self.edges[..index];
+            ensure!(earlier.iter().all(|other| other.ip != place.ip), "two edges have the address {}", place.ip);
+            let number = 1 + earlier.iter().filter(|other| other.city == place.city).count();
+            let mut role = larkspur_edge::Settings { tls: tls.clone(), ..Default::default() };
+            role.listen.set_ip(place.ip);
+            if self.tls {
+                role.plain_listen = Some(role.listen);
+                role.listen.set_port(EDGE_TLS_PORT);
+            }
+            configs.push((format!("edge-{}-{number}.toml", place.city), self.config(&world, place, EDGE_UDP_PORT, role)?));
+        }
+        Ok(configs)
+    }
+
+    fn config(&self, world: &World, place: &Place, port: u16, role: impl RoleSettings) -> Result<String> {
+        let entry = |intake: &Place| IntakeEntry { city: intake.city.clone(), address: (intake.ip, INTAKE_UDP_PORT).into() };
+        let mut config = Config::new((place.ip, port).into(), &place.city, self.intakes.iter().map(entry).collect(), role);
+        config.admin = place.private(config.admin);
+        let known = world.find_city(&place.city).ok().map(|city| &world.cities()[city]);
+        config.location = known.map(|city| (city.lat as f32, city.lon as f32));
+        config.check()?;
+        config.to_toml()
+    }
+}

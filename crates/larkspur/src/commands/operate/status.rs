@@ -1,0 +1,116 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use larkspur_cluster::Manifest;
+use larkspur_node::{Report, Status, is_up};
+use larkspur_protocol::{CityStatus, IntakeStatus};
+
+use super::table;
+
+const PATIENCE: Duration = Duration::from_secs(6);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Admin ports to try in turn, such as 127.0.0.1:7401
+    #[arg(value_name = "ADMIN", default_values = ["127.0.0.1:7401", "127.0.0.1:7411"])]
+    admins: Vec<String>,
+    /// Ask the intakes of the cluster that `larkspur up` runs in this folder
+    #[arg(long, value_name = "FOLDER", conflicts_with = "admins")]
+    dir: Option<PathBuf>,
+    /// Print the node's whole /status
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Args { mut admins, dir, json }: Args) -> Result<ExitCode> {
+    if let Some(dir) = dir {
+        admins = Manifest::read(&dir)?.intakes().map(|intake| intake.admin.clone()).collect();
+    }
+    let (admin, status) = ask_first(&admins)?;
+    if json {
+        println!("{}", serde_json::to_string_pretty(&status)?);
+    } else {
+        print_node(&status);
+        if let Report::Intake(intake) = &status.report {
+            println!("live map at {admin}/\n");
+            print_intakes(intake, &status.intake_cities)?;
+            print_cities(&intake.cities)?;
+        }
+    }
+    Ok(if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn ask_first(admins: &[String]) -> Result<(String, Status)> {
+    let client = reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE).build()?;
+    let mut failures = Vec::new();
+    for admin in admins {
+        let admin = format!("http://{}", admin.trim_start_matches("http://").trim_end_matches('/'));
+        let ask = || -> Result<Status> {
+            let reply = client.get(format!("{admin}/status")).send()?.error_for_status()?;
+            reply.json().ok().context("that is not a node's admin port")
+        };
+        match ask() {
+            Ok(status) => return Ok((admin, status)),
+            Err(error) => failures.push(format!("\n  {admin}: {}", error.root_cause())),
+        }
+    }
+    Err(anyhow!("no node answered:{}", failures.concat()))
+}
+
+fn print_node(status: &Status) {
+    let Status { city, address, version, uptime_s, publishers, packet_keys, traffic, .. } = status;
+    let node = status.report.node();
+    let role = format!("{:?}", node.role).to_lowercase();
+    let role = if matches!(status.report, Report::Edge(_)) { format!("edge ({role})") } else { role };
+    let health = status.trouble.as_ref().map_or("ready".into(), |trouble| format!("NOT READY, {trouble}"));
+    println!("{role} in {} at {address}: {health}", city.escape_debug());
+    println!("version {version}, up {uptime_s} s, publishers {publishers}, packet keys {packet_keys}");
+    if let Some(age_ms) = node.confirmation_age_ms {
+        println!("confirmed as of {age_ms} ms ago{}", if node.catching_up { ", catching up" } else { "" });
+    }
+    println!(
+        "datagrams: {} received, {} sent, {} rejected; purges received: {}",
+        traffic.datagrams_received, traffic.datagrams_sent, traffic.datagrams_rejected, node.counters.purges_received
+    );
+    if !status.ready && traffic.datagrams_received == 0 {
+        println!("It has heard from nobody. Check the firewall, and that its secrets and intakes are the same as theirs.");
+    }
+    for error in &status.reload_errors {
+        println!("NOT RELOADED: {error}");
+    }
+}
+
+fn print_intakes(intake: &IntakeStatus, cities: &[String]) -> Result<()> {
+    let rows = cities.iter().zip(&intake.intakes).map(|(city, peer)| {
+        let heard = peer.silent_ms.map_or("never".into(), |silent_ms| format!("{silent_ms} ms ago"));
+        let state = if is_up(peer) { "up" } else { "DOWN" };
+        [city.clone(), peer.address.to_string(), state.into(), peer.epoch.to_string(), heard]
+    });
+    table::print(["INTAKE", "ADDRESS", "STATE", "EPOCH", "HEARD"], rows)
+}
+
+fn print_cities(cities: &[CityStatus]) -> Result<()> {
+    let total = |count: fn(&CityStatus) -> u32| cities.iter().map(count).sum::<u32>();
+    println!(
+        "\n{} of {} servers confirmed, {} barred",
+        total(|city| city.confirmed),
+        total(|city| city.servers),
+        total(|city| city.barred)
+    );
+    let mut cities: Vec<_> = cities.iter().filter(|city| city.servers > 0).collect();
+    cities.sort_by_key(|city| (city.confirmed == city.servers, &city.name));
+    let rows = cities.into_iter().map(|city| {
+        [
+            city.name.clone(),
+            format!("{}/{}", city.confirmed, city.servers),
+            city.barred.to_string(),
+            format!("{} ms", city.lag_ms),
+            format!("{:.1}%", city.loss_percent),
+            city.repaired_frames_per_s.to_string(),
+            format!("{} ms ago", city.silent_ms),
+        ]
+    });
+    table::print(["CITY", "CONFIRMED", "BARRED", "LAG", "LOSS", "REPAIRS/S", "HEARD"], rows)
+}
