@@ -51,6 +51,7 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
 }
 
 /// Tells when a file has been edited, replaced or removed.
+#[derive(Debug)]
 pub(crate) struct Watch {
     pub path: PathBuf,
     seen: Option<[i64; 4]>,

@@ -5,11 +5,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::files::Watch;
 use crate::{Key, LivePublishers, Machine, Protocol, Publishers, Secrets};
 
 const INTERVAL: Duration = Duration::from_millis(500);
+const SETTLING_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default)]
 pub(crate) struct Loaded {
@@ -29,15 +31,17 @@ pub(crate) struct Reloader {
 
 impl Reloader {
     pub async fn run<M: Machine>(mut self, protocol: Protocol<M>) {
+        let (mut retry_publishers, mut retry_secrets) = (false, false);
         loop {
-            tokio::time::sleep(INTERVAL).await;
-            // A failure may be passing, as when descriptors run out, and a revoked token must not outlast it.
-            if self.publishers_file.changed() | self.loaded.borrow().publishers_error.is_some() {
+            sleep(INTERVAL).await;
+            if edited(&mut self.publishers_file).await || retry_publishers {
                 let outcome = self.reload_publishers().await;
+                retry_publishers = may_pass(&outcome);
                 self.loaded.send_modify(|loaded| note("publishers", outcome, &mut loaded.publishers_error));
             }
-            if self.secrets_file.changed() | self.loaded.borrow().secrets_error.is_some() {
+            if edited(&mut self.secrets_file).await || retry_secrets {
                 let outcome = self.reload_secrets(&protocol).await;
+                retry_secrets = outcome.is_err();
                 self.loaded.send_modify(|loaded| note("secrets", outcome, &mut loaded.secrets_error));
             }
         }
@@ -63,6 +67,21 @@ impl Reloader {
         self.loaded.send_modify(|loaded| loaded.packet_keys = secrets.packet_keys_id());
         Ok(())
     }
+}
+
+/// Waits until writing has stopped, since half of a publishers file can be a valid one.
+async fn edited(file: &mut Watch) -> bool {
+    let mut edited = false;
+    while file.changed() {
+        edited = true;
+        sleep(SETTLING_TIME).await;
+    }
+    edited
+}
+
+/// A failure to read may be passing, as when descriptors run out, and a revoked token must not outlast it.
+fn may_pass(outcome: &Result<()>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.is::<std::io::Error>())
 }
 
 /// Logs each success, and each failure that differs from the last.

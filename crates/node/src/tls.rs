@@ -2,13 +2,23 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use larkspur_purge::Time;
+use parking_lot::Mutex;
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 pub use tokio_rustls::TlsAcceptor;
+
+use crate::boot_time;
+use crate::files::{Watch, read_text};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A listener's PEM files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,21 +35,55 @@ impl TlsFiles {
         self.key = folder.join(&self.key);
     }
 
+    /// It takes up a renewed certificate without a restart, which would cost an edge its cache.
     pub fn acceptor(&self) -> Result<TlsAcceptor> {
-        // The parser's own message can quote a line of the key.
-        let pem = crate::files::read_text(&self.key)?;
-        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
-            .ok()
-            .with_context(|| format!("{} holds no unencrypted PEM private key", self.key.display()))?;
+        let watches = [&self.certificate, &self.key].map(|path| Watch::new(path));
+        let state = RenewingState { watches, current: self.load()?, next_look: Time::ZERO };
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(certificates(&self.certificate)?, key)
-            .with_context(|| {
-                format!("cannot use {} with {}", self.certificate.display(), self.key.display())
-            })?;
+            .with_cert_resolver(Arc::new(Renewing { files: self.clone(), state: Mutex::new(state) }));
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         Ok(Arc::new(config).into())
+    }
+
+    fn load(&self) -> Result<Arc<CertifiedKey>> {
+        // The parser's own message can quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(read_text(&self.key)?.as_bytes())
+            .ok()
+            .with_context(|| format!("{} holds no unencrypted PEM private key", self.key.display()))?;
+        CertifiedKey::from_der(certificates(&self.certificate)?, key, &provider())
+            .map(Arc::new)
+            .with_context(|| format!("cannot use {} with {}", self.certificate.display(), self.key.display()))
+    }
+}
+
+#[derive(Debug)]
+struct Renewing {
+    files: TlsFiles,
+    state: Mutex<RenewingState>,
+}
+
+#[derive(Debug)]
+struct RenewingState {
+    watches: [Watch; 2],
+    current: Arc<CertifiedKey>,
+    next_look: Time,
+}
+
+impl ResolvesServerCert for Renewing {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let (mut state, now) = (self.state.lock(), boot_time());
+        if now >= state.next_look {
+            state.next_look = now + RENEWAL_INTERVAL;
+            if state.watches.each_mut().map(Watch::changed).contains(&true) {
+                match self.files.load() {
+                    Ok(renewed) => state.current = renewed,
+                    Err(error) => tracing::error!(error = format!("{error:#}"), "keeping the old certificate"),
+                }
+            }
+        }
+        Some(Arc::clone(&state.current))
     }
 }
 

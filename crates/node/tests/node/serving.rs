@@ -87,7 +87,7 @@ async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
 }
 
 #[tokio::test]
-async fn tls_serves_a_client_that_trusts_the_certificate_and_a_mismatched_key_is_refused() {
+async fn tls_serves_a_client_that_trusts_the_certificate_and_follows_a_renewal() {
     let folder = tempfile::tempdir().unwrap();
     let files = TlsFiles { certificate: folder.path().join("chain.pem"), key: folder.path().join("key.pem") };
     let [issued, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["a.example".into()]).unwrap());
@@ -105,4 +105,13 @@ async fn tls_serves_a_client_that_trusts_the_certificate_and_a_mismatched_key_is
     };
     assert!(connect(None).await.is_err());
     assert!(exchange(connect(Some(&files.certificate)).await.unwrap(), GET).await.ends_with("hello"));
+
+    std::fs::write(&files.certificate, other.cert.pem()).unwrap();
+    std::fs::write(&files.key, other.signing_key.serialize_pem()).unwrap();
+    let renewed = async {
+        while connect(Some(&files.certificate)).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(PATIENCE, renewed).await.expect("the old certificate is still served");
 }

@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use larkspur_node::{Config, Publishers, RoleSettings, Secrets, TlsFiles, files};
 
 pub fn check(path: &Path) -> Result<()> {
-    let table: toml::Table = files::read_text(path)?.parse().with_context(|| format!("in {}", path.display()))?;
+    let table: toml::Table =
+        files::read_text(path)?.parse().with_context(|| format!("in {}", path.display()))?;
     if table.contains_key(larkspur_intake::Settings::SECTION) {
         check_role(path, |settings: &larkspur_intake::Settings| settings.tls.as_ref())
     } else {
@@ -39,6 +40,10 @@ pub fn rotate_key(path: &Path) -> Result<()> {
         (None, None) => ("3 of 3: the old key is gone", "the rotation is complete"),
     };
     println!("Step {step}.");
-    println!("Copy {} to every node. Once each shows packet keys {}, {then}.", path.display(), secrets.packet_keys_id());
+    println!(
+        "Copy {} to every node. Once each shows packet keys {}, {then}.",
+        path.display(),
+        secrets.packet_keys_id()
+    );
     Ok(())
 }

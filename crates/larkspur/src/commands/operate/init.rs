@@ -56,7 +56,11 @@ impl Place {
 pub fn run(args: Args) -> Result<()> {
     let configs = args.configs()?;
     let dir = &args.dir;
-    DirBuilder::new().recursive(true).mode(0o700).create(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir)
+        .with_context(|| format!("cannot make {}", dir.display()))?;
     let _lock = files::lock_folder_of(dir)?;
     ensure!(
         dir.read_dir()?.next().is_none(),
@@ -83,13 +87,18 @@ impl Args {
         for place in &self.intakes {
             let name = format!("intake-{}", place.city);
             let mut role = larkspur_intake::Settings { tls: tls.clone(), ..Default::default() };
-            role.listen = if self.tls { (place.ip, role.listen.port()).into() } else { place.private(role.listen) };
+            role.listen =
+                if self.tls { (place.ip, role.listen.port()).into() } else { place.private(role.listen) };
             role.data = if place.ip.is_loopback() { role.data.join(&name) } else { DATA_FOLDER.into() };
             configs.push((name + ".toml", self.config(&world, place, INTAKE_UDP_PORT, role)?));
         }
         for (index, place) in self.edges.iter().enumerate() {
             let earlier = &self.edges[..index];
-            ensure!(earlier.iter().all(|other| other.ip != place.ip), "two edges have the address {}", place.ip);
+            ensure!(
+                earlier.iter().all(|other| other.ip != place.ip),
+                "two edges have the address {}",
+                place.ip
+            );
             let number = 1 + earlier.iter().filter(|other| other.city == place.city).count();
             let mut role = larkspur_edge::Settings { tls: tls.clone(), ..Default::default() };
             role.listen.set_ip(place.ip);
@@ -97,14 +106,21 @@ impl Args {
                 role.plain_listen = Some(role.listen);
                 role.listen.set_port(EDGE_TLS_PORT);
             }
-            configs.push((format!("edge-{}-{number}.toml", place.city), self.config(&world, place, EDGE_UDP_PORT, role)?));
+            configs.push((
+                format!("edge-{}-{number}.toml", place.city),
+                self.config(&world, place, EDGE_UDP_PORT, role)?,
+            ));
         }
         Ok(configs)
     }
 
     fn config(&self, world: &World, place: &Place, port: u16, role: impl RoleSettings) -> Result<String> {
-        let entry = |intake: &Place| IntakeEntry { city: intake.city.clone(), address: (intake.ip, INTAKE_UDP_PORT).into() };
-        let mut config = Config::new((place.ip, port).into(), &place.city, self.intakes.iter().map(entry).collect(), role);
+        let entry = |intake: &Place| IntakeEntry {
+            city: intake.city.clone(),
+            address: (intake.ip, INTAKE_UDP_PORT).into(),
+        };
+        let mut config =
+            Config::new((place.ip, port).into(), &place.city, self.intakes.iter().map(entry).collect(), role);
         config.admin = place.private(config.admin);
         let known = world.find_city(&place.city).ok().map(|city| &world.cities()[city]);
         config.location = known.map(|city| (city.lat as f32, city.lon as f32));

@@ -122,7 +122,10 @@ impl TokenAction {
                     let place = find(publishers, &publisher)?;
                     Ok(publishers[place].issue_token())
                 })?;
-                eprintln!("The token with ID {} follows. It cannot be shown again.", TokenHash::of(token.as_bytes()).id());
+                eprintln!(
+                    "The token with ID {} follows. It cannot be shown again.",
+                    TokenHash::of(token.as_bytes()).id()
+                );
                 println!("{token}");
                 Ok(())
             }
@@ -132,12 +135,15 @@ impl TokenAction {
                     Some(id) => vec![publishers.by_id(&id).with_context(|| unknown(&id))?],
                     None => publishers.iter().collect(),
                 };
-                let rows = listed.iter().flat_map(|owner| owner.tokens.iter().map(|token| [token.id(), owner.id.clone()]));
+                let rows = listed
+                    .iter()
+                    .flat_map(|owner| owner.tokens.iter().map(|token| [token.id(), owner.id.clone()]));
                 table::print(["TOKEN ID", "PUBLISHER"], rows)
             }
             Self::Revoke { token } => Publishers::edit(file, |publishers| {
                 let (hash, mut revoked) = (TokenHash::of(token.trim().as_bytes()), 0);
-                let named = |held: &mut TokenHash| *held == hash || held.id().eq_ignore_ascii_case(token.trim());
+                let named =
+                    |held: &mut TokenHash| *held == hash || held.id().eq_ignore_ascii_case(token.trim());
                 publishers.iter_mut().for_each(|owner| revoked += owner.tokens.extract_if(.., named).count());
                 ensure!(revoked > 0, "no publisher has that token: `larkspur token list` shows the IDs");
                 Ok(())
@@ -155,5 +161,9 @@ fn unknown(id: &str) -> String {
 }
 
 fn joined(items: &[impl Display]) -> String {
-    if items.is_empty() { "-".into() } else { items.iter().map(ToString::to_string).collect::<Vec<_>>().join(",") }
+    if items.is_empty() {
+        "-".into()
+    } else {
+        items.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+    }
 }

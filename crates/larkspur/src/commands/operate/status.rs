@@ -72,10 +72,15 @@ fn print_node(status: &Status) {
     }
     println!(
         "datagrams: {} received, {} sent, {} rejected; purges received: {}",
-        traffic.datagrams_received, traffic.datagrams_sent, traffic.datagrams_rejected, node.counters.purges_received
+        traffic.datagrams_received,
+        traffic.datagrams_sent,
+        traffic.datagrams_rejected,
+        node.counters.purges_received
     );
     if !status.ready && traffic.datagrams_received == 0 {
-        println!("It has heard from nobody. Check the firewall, and that its secrets and intakes are the same as theirs.");
+        println!(
+            "It has heard from nobody. Check the firewall, and that its secrets and intakes are the same as theirs."
+        );
     }
     for error in &status.reload_errors {
         println!("NOT RELOADED: {error}");

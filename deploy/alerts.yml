@@ -1,0 +1,92 @@
+# Example Prometheus alerts. Only intakes export larkspur_intakes, which tells the roles apart.
+# Add your usual alert on `up == 0`: a node that is down exports nothing.
+groups:
+  - name: larkspur
+    rules:
+      - alert: LarkspurNoIntakeAccepting
+        expr: max(larkspur_ready and larkspur_intakes) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "No intake accepts purges, and edges revalidate every read"
+      - alert: LarkspurMajorityAtRisk
+        expr: max(sum without (city) (larkspur_intake_up)) <= floor(max(larkspur_intakes) / 2) + 1 < max(larkspur_intakes)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "One more intake failure would stop purges and caching"
+      - alert: LarkspurIntakeNotAccepting
+        expr: larkspur_ready == 0 and larkspur_intakes
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses purges; `larkspur status` says why"
+      - alert: LarkspurIntakeDown
+        expr: max by (city) (larkspur_intake_up) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No intake counts the one in {{ $labels.city }} as up"
+      - alert: LarkspurEdgeUnconfirmed
+        expr: larkspur_ready == 0 unless larkspur_intakes
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} revalidates every read"
+      - alert: LarkspurCityBarred
+        expr: min by (city) (larkspur_city_barred_servers / larkspur_city_servers) > 0.25
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Over a quarter of the servers in {{ $labels.city }} cannot serve from cache"
+      - alert: LarkspurCityLagging
+        expr: min by (city) (larkspur_city_lag_seconds) > 3
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Purges take seconds to be reported applied in {{ $labels.city }}"
+      - alert: LarkspurCityLossy
+        expr: min by (city) (larkspur_city_loss_ratio) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.city }} loses more datagrams than the latency promise allows for"
+      - alert: LarkspurCacheInvalidated
+        expr: increase(larkspur_last_resorts_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} could not catch up, and invalidated every copy"
+      - alert: LarkspurLogDamaged
+        expr: larkspur_intake_log_damage > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its log; check the disk"
+      - alert: LarkspurRetentionShort
+        expr: delta(larkspur_intake_log_dropped_early[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} drops its log early; raise max_disk_mib"
+      - alert: LarkspurFileNotReloaded
+        expr: larkspur_broken_files > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} ignores a broken edit, so a revoked token may still work"
+      - alert: LarkspurDatagramsRejected
+        expr: rate(larkspur_datagrams_rejected_total[5m]) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} hears a node with other keys or intakes, or a stranger"
+      - alert: LarkspurReceiveBufferFull
+        expr: rate(larkspur_receive_drops_total[5m]) > 10
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} drops datagrams; check net.core.rmem_max and its CPU"
+      - alert: LarkspurProtocolBusy
+        expr: rate(larkspur_protocol_cpu_seconds_total[5m]) > 0.8
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The protocol thread of {{ $labels.instance }} is near a whole core"
