@@ -149,7 +149,9 @@ fn edits_at_the_same_time_are_all_kept_and_a_refused_one_changes_nothing() {
     assert_eq!(site.ok("token list news").lines().skip(1).count(), 13);
 
     let listed = site.ok("publisher list");
-    assert!(site.refused("publisher add rival --host NEWS.example --origin http://o").contains("belongs to news"));
+    assert!(
+        site.refused("publisher add rival --host NEWS.example --origin http://o").contains("belongs to news")
+    );
     assert!(site.refused("publisher remove rival").contains("no publisher"));
     assert!(site.refused("token revoke 0123456789ab").contains("no publisher has"));
     assert_eq!(site.ok("publisher list"), listed);
@@ -173,7 +175,9 @@ fn tokens_and_the_packet_key_change_without_a_restart() {
         }
         assert_eq!(site.purge(1, &token), 200);
     }
-    (0..4).for_each(|machine| site.await_status(machine, |status| status["traffic"]["datagrams_rejected"] == 0));
+    (0..4).for_each(|machine| {
+        site.await_status(machine, |status| status["traffic"]["datagrams_rejected"] == 0)
+    });
 
     let second = site.ok("token add news");
     let first_id = site.ok("token list").lines().nth(1).unwrap()[..12].to_owned();
@@ -218,7 +222,8 @@ fn the_example_alerts_and_the_guide_name_only_real_metrics() {
     let metrics = scrape(0).unwrap() + &scrape(3).unwrap();
     let exported: Vec<_> = metrics.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
     for file in ["deploy/alerts.yml", "docs/operations.md"] {
-        let text = fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(file)).unwrap();
+        let text =
+            fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(file)).unwrap();
         let words = text.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
         let named: Vec<_> = words.filter(|word| word.starts_with("larkspur_")).collect();
         assert!(named.len() > 5);

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use larkspur_purge::Time;
 use parking_lot::Mutex;
-use rustls::server::{ClientHello, ResolvesServerCert};
-use rustls::sign::CertifiedKey;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 pub use tokio_rustls::TlsAcceptor;
@@ -79,7 +79,9 @@ impl ResolvesServerCert for Renewing {
             if state.watches.each_mut().map(Watch::changed).contains(&true) {
                 match self.files.load() {
                     Ok(renewed) => state.current = renewed,
-                    Err(error) => tracing::error!(error = format!("{error:#}"), "keeping the old certificate"),
+                    Err(error) => {
+                        tracing::error!(error = format!("{error:#}"), "keeping the old certificate")
+                    }
                 }
             }
         }
