@@ -114,7 +114,7 @@ impl Demo {
         println!(
             "   The links between their cities have the delays of the real ones, and lose 10% of all packets."
         );
-        self.fleet.ready().await?;
+        self.fleet.start(|_| true).await?;
         apply_fault(&self.fleet, r#"{"fault": "loss", "where": "all", "percent": 10, "for_ms": 3600000}"#)
             .await?;
         done(&format!("every edge is ready after {:.1} s", started.elapsed().as_secs_f64()));

@@ -41,7 +41,8 @@ pub fn unsupported(fault: &Fault) -> Option<String> {
 }
 
 impl Fleet {
-    pub fn start(blueprint: Blueprint) -> Result<Arc<Self>> {
+    /// Writes the nodes' files, and starts none of them yet.
+    pub fn new(blueprint: Blueprint) -> Result<Arc<Self>> {
         raise_open_file_limit()?;
         blueprint.write()?;
         let (publisher, states) = watch::channel(vec![State::Starting; blueprint.local.len()]);
@@ -71,10 +72,12 @@ impl Fleet {
         self.states.borrow().iter().zip(&self.blueprint.local).filter_map(describe).collect()
     }
 
-    /// Waits until every edge is confirmed and every intake accepts purges.
-    pub async fn ready(&self) -> Result<()> {
+    /// Starts the chosen nodes, and waits until each edge is confirmed and each intake accepts purges.
+    pub async fn start(&self, is_chosen: impl Fn(usize) -> bool) -> Result<()> {
         let client = Client::default();
-        for &node in &self.blueprint.local {
+        let chosen = || self.orders.iter().filter(|(node, _)| is_chosen(**node));
+        chosen().for_each(|(_, orders)| drop(orders.send(Order::Start)));
+        for (&node, _) in chosen() {
             let deadline = Instant::now() + STALL_TIME;
             loop {
                 let request = client::get(self.blueprint.addresses[node].admin, "/readyz");

@@ -22,6 +22,7 @@ const GRACE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy)]
 pub enum Order {
+    Start,
     Begin(NodeFault),
     End(NodeFault),
     Stop,
@@ -68,13 +69,14 @@ impl Supervisor {
     pub async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>) {
         let mut backup_due = interval(disks::INTERVAL);
         backup_due.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut outcome = self.start().await;
+        let mut outcome: Result<()> = Ok(());
         loop {
             if let Err(error) = outcome {
                 self.publish(State::Failed(format!("{error:#}")));
             }
             outcome = tokio::select! {
                 order = orders.recv() => match order {
+                    Some(Order::Start) => self.start().await,
                     Some(Order::Begin(fault)) => self.begin(fault).await,
                     Some(Order::End(fault)) => self.end(fault).await,
                     Some(Order::Stop) | None => return self.stop(Signal::TERM).await,

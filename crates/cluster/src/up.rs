@@ -98,7 +98,7 @@ impl Cluster {
             origin,
             tuning,
         };
-        Ok(Self { fleet: Fleet::start(blueprint)?, _ports: ports, _lock: lock })
+        Ok(Self { fleet: Fleet::new(blueprint)?, _ports: ports, _lock: lock })
     }
 }
 
@@ -205,7 +205,7 @@ pub async fn up(args: UpArgs) -> Result<()> {
 async fn attend(fleet: &Arc<Fleet>, dir: &Path) -> Result<()> {
     let mut manifest = describe(&fleet.blueprint, serve_control(Arc::clone(fleet)).await?);
     let mut states = fleet.states.clone();
-    fleet.ready().await?;
+    fleet.start(|_| true).await?;
     let (mut announced, mut reported) = (false, HashSet::new());
     loop {
         for (node, state) in manifest.nodes.iter_mut().zip(states.borrow_and_update().iter()) {

@@ -93,7 +93,7 @@ async fn run(
         Part::join(args, &plan).await?;
     let stage = Arc::new(Stage::new(plan, clocks));
     let plan = &stage.plan;
-    let fleet = started.insert(Fleet::start(Blueprint {
+    let fleet = started.insert(Fleet::new(Blueprint {
         program: std::env::current_exe()?,
         world: plan.world.clone(),
         local: nodes,
@@ -110,8 +110,11 @@ async fn run(
         addresses,
         key,
     })?);
-    fleet.ready().await?;
-    team.barrier().await?;
+    // The first edge to join becomes its city's head, and the placement has left room for that one.
+    for first_wave in [true, false] {
+        fleet.start(|node| placement::is_first_of_its_kind(&plan.world, node) == first_wave).await?;
+        team.barrier().await?;
+    }
     stage.set_zero(team.spread(Some(now_us() + LEAD_US - plan.start_us)).await?);
     let notes = schedule_faults(&stage, fleet)?;
 

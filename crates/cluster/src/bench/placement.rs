@@ -12,7 +12,7 @@ use crate::blueprint::Addresses;
 
 /// Costs in CPU, where an edge that only receives costs 1.
 const INTAKE_COST: f64 = 30.0;
-const HEAD_COST: f64 = 3.0;
+const HEAD_COST: f64 = 6.0;
 /// What feeding each server adds to its city's head.
 const HEAD_COST_PER_SERVER: f64 = 0.05;
 /// A machine takes this much more than its share, if that keeps a city whole.
@@ -59,6 +59,11 @@ pub fn place(world: &World, cores: &[usize]) -> Vec<usize> {
         }
     }
     parts
+}
+
+/// Whether the node is an intake or the first edge of its city.
+pub fn is_first_of_its_kind(world: &World, node: usize) -> bool {
+    node <= world.intakes().len() || world.nodes()[node - 1].city != world.nodes()[node].city
 }
 
 /// A part's nodes take the ports that follow its own, two each. Admin ports stay on loopback.
