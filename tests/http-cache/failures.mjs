@@ -1,0 +1,16 @@
+// Lists the tests that did not pass, with their kinds, and prints the totals on standard error.
+import { readFileSync } from 'node:fs'
+
+const [suite, resultsFile] = process.argv.slice(2)
+const load = async name => (await import(`${suite}/tests/${name}.mjs`)).default
+const groups = [...await load('index'), await load('surrogate-control')]
+const tests = groups.flatMap(group => group.tests).filter(test => !test.browser_only)
+const results = JSON.parse(readFileSync(resultsFile, 'utf8'))
+const passed = test => results[test.id] === true
+
+for (const kind of ['required', 'optimal', 'check']) {
+  const ofKind = tests.filter(test => (test.kind ?? 'required') === kind)
+  ofKind.filter(test => !passed(test)).forEach(test => console.log(kind, test.id))
+  console.error(`${kind}: ${ofKind.filter(passed).length} of ${ofKind.length}`)
+}
+console.error(`in all: ${tests.filter(passed).length} of ${tests.length}`)
