@@ -1,0 +1,59 @@
+//! Europe misses more than the history holds, and then catches up at 10% loss.
+
+use crate::trial::Trial;
+
+/// The heal is at 70 s. Europe's links are slow enough for the catch-up to take some seconds.
+fn long_split() -> Trial {
+    let trial = Trial::lasting(85).args(|args| args.servers = Some(20)).burst(10_000);
+    trial.cut_off(1.0..70.0, &["eu"]).lossy(70.0..85.0).fault(
+        "bandwidth",
+        70.0..85.0,
+        "where = 'eu', mbit_s = 25",
+    )
+}
+
+#[test]
+fn it_is_exact() {
+    let run = long_split().run();
+    run.recovers().passes(&["catch-up"]).hits(0.0..85.0, &["na", "as"]);
+    assert!(run.outcome.summary.counters["frames_caught_up"] > 0);
+    assert_eq!(run.report.bystanders_kept_ratio.0, 1.0);
+}
+
+#[test]
+fn it_resumes_after_a_second_cut() {
+    long_split().cut_off(71.5..83.0, &["eu"]).run().recovers().passes(&["catch-up"]);
+}
+
+#[test]
+fn it_outlives_its_sources() {
+    let trial = long_split().fault("kill", 71.0..110.0, "where = 'washington'");
+    trial.fault("kill", 72.0..110.0, "where = 'chicago'").run().recovers().passes(&["catch-up"]);
+}
+
+#[test]
+fn it_goes_on_when_edges_and_intakes_restart_midway() {
+    let trial = long_split().fault("kill", 71.0..72.0, "where = 'eu', role = 'edge', percent = 50");
+    trial.intakes("kill", 71.5..73.0, &["eu"]).run().recovers().passes(&["catch-up"]);
+}
+
+#[test]
+fn past_retention_the_last_resort_is_counted_and_nothing_stale_is_served() {
+    let run = Trial::lasting(110).retention_s(8).cut_off(1.0..100.0, &["eu"]).run();
+    run.is_safe()
+        .hits(0.0..110.0, &["na", "as"])
+        .hits(108.0..110.0, &["eu"])
+        .acknowledges(106.0..110.0, &["all"]);
+    let europe = run.plan.world.select("eu").unwrap();
+    for cost in &run.outcome.record.nodes[run.plan.world.intakes().len()..] {
+        assert_eq!(cost.last_resorts > 0, europe.contains(&cost.node), "{cost:?}");
+    }
+}
+
+#[test]
+fn on_a_link_too_thin_the_last_resort_brings_the_hits_back() {
+    let trial =
+        Trial::lasting(125).args(|args| args.servers = Some(12)).burst(4000).cut_off(1.0..80.0, &["oc"]);
+    let run = trial.fault("bandwidth", 80.0..125.0, "where = 'oc', mbit_s = 0.9").run();
+    run.is_safe().hits(0.0..125.0, &["na", "eu"]).hits(118.0..125.0, &["oc"]);
+}

@@ -1,0 +1,9 @@
+//! Whole clusters in the simulator. Every run is seeded, so a failure here happens every time.
+
+mod catch_up;
+mod chaos;
+mod edges;
+mod recovery;
+mod scenarios;
+mod splits;
+mod trial;

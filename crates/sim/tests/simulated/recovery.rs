@@ -1,0 +1,122 @@
+//! Intakes that lose power or their disks. Oceania is often cut off meanwhile: it keeps its old copies,
+//! so an acknowledged purge that the intakes lost would show there.
+
+use crate::trial::Trial;
+
+const THREE: [&str; 3] = ["washington", "frankfurt", "tokyo"];
+const OTHER_THREE: [&str; 3] = ["chicago", "london", "osaka"];
+const OTHER_FOUR: [&str; 4] = ["san-jose", "chicago", "london", "osaka"];
+
+#[test]
+fn one_intake_loses_power() {
+    let run = Trial::lasting(15).lossy(0.0..15.0).intakes("kill", 3.0..6.0, &["washington"]).run();
+    run.recovers()
+        .acknowledges(0.0..15.0, &OTHER_FOUR)
+        .acknowledges(9.0..15.0, &["all"])
+        .hits(0.0..15.0, &["all"]);
+    assert_eq!(run.report.purges_acknowledged, run.report.purges_offered);
+}
+
+#[test]
+fn every_intake_loses_power() {
+    for intakes in ["1", "3", "7"] {
+        let trial = Trial::lasting(28).args(|args| args.intakes = vec![intakes.to_owned()]);
+        let run = trial.cut_off(1.0..22.0, &["oc"]).intakes("kill", 4.0..19.0, &["all"]).run();
+        run.recovers().revalidates(14.0..19.0, &["all"]).acknowledges(23.0..28.0, &["all"]);
+        run.hits(26.0..28.0, &["all"]);
+    }
+}
+
+#[test]
+fn every_intake_loses_power_and_three_their_disks() {
+    for kind in ["wipe", "rollback", "corrupt"] {
+        let trial = Trial::lasting(15).lossy(0.0..15.0).cut_off(1.0..14.0, &["oc"]);
+        let run = trial.intakes(kind, 5.0..7.0, &THREE).intakes("kill", 5.0..7.0, &OTHER_FOUR).run();
+        run.recovers().passes(&["catch-up"]).acknowledges(11.0..15.0, &["eu", "na"]);
+    }
+}
+
+#[test]
+fn three_of_seven_are_down() {
+    let run = Trial::lasting(25).lossy(0.0..25.0).intakes("kill", 2.0..20.0, &THREE).run();
+    run.recovers().acknowledges(4.0..25.0, &OTHER_FOUR).hits(0.0..25.0, &["all"]);
+}
+
+#[test]
+fn four_of_seven_are_down() {
+    let run = Trial::lasting(25).intakes("kill", 2.0..16.0, &OTHER_FOUR).run();
+    run.recovers()
+        .refuses(2.0..15.0, &THREE)
+        .revalidates(12.1..16.0, &["all"])
+        .acknowledges(20.0..25.0, &["all"]);
+}
+
+#[test]
+fn three_of_seven_come_back_with_empty_old_or_corrupt_disks() {
+    for kind in ["wipe", "rollback", "corrupt"] {
+        let run = Trial::lasting(45).cut_off(20.0..44.0, &["oc"]).intakes(kind, 35.0..37.0, &THREE).run();
+        run.recovers()
+            .acknowledges(37.0..44.0, &["london", "chicago"])
+            .acknowledges(41.0..45.0, &["eu", "na"]);
+        run.hits(0.0..45.0, &["eu", "na", "as"]);
+    }
+}
+
+#[test]
+fn lost_copies_are_made_again() {
+    let trial = Trial::lasting(80).cut_off(1.0..78.0, &["oc"]).intakes("wipe", 10.0..11.0, &THREE);
+    let run =
+        trial.intakes("wipe", 30.0..31.0, &OTHER_THREE).intakes("wipe", 50.0..51.0, &["san-jose"]).run();
+    run.recovers().passes(&["catch-up"]);
+}
+
+#[test]
+fn torn_writes_lose_nothing() {
+    let mut trial = Trial::lasting(30).burst(2000).cut_off(1.0..29.0, &["oc"]);
+    trial = trial.fault("slow_disk", 0.0..30.0, "where = 'all', ms = 50");
+    for at_s in [3.0, 8.0, 13.0, 18.0, 23.0] {
+        trial = trial.intakes("kill", at_s..at_s + 0.5, &["all"]);
+    }
+    trial.run().recovers().passes(&["catch-up"]).acknowledges(27.0..30.0, &["washington"]);
+}
+
+#[test]
+fn a_full_disk_or_a_failed_sync_ends_voting() {
+    for kind in ["disk_full", "sync_failure"] {
+        let run = Trial::lasting(20).intakes(kind, 2.0..14.0, &THREE).run();
+        run.recovers().refuses(2.5..13.0, &THREE).acknowledges(4.0..20.0, &OTHER_FOUR);
+        run.acknowledges(18.0..20.0, &["all"]).hits(0.0..20.0, &["all"]);
+
+        let run = Trial::lasting(15).intakes(kind, 2.0..8.0, &OTHER_FOUR).run();
+        run.recovers().refuses(2.5..6.0, &["all"]).acknowledges(12.0..15.0, &["all"]);
+    }
+}
+
+#[test]
+fn intakes_crash_again_at_each_step_of_recovery() {
+    for victims in [&THREE[..], &["all"]] {
+        let mut trial = Trial::lasting(20).lossy(0.0..20.0).cut_off(1.0..19.0, &["oc"]);
+        let mut at_s = 3.0;
+        for up_s in [0.002, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.7, 1.0, 0.0] {
+            trial = trial.intakes("kill", at_s..at_s + 0.25, victims);
+            at_s += 0.25 + up_s;
+        }
+        trial.run().recovers().passes(&["catch-up"]).acknowledges(14.0..20.0, &["eu", "na"]);
+    }
+}
+
+#[test]
+fn new_machines_at_new_addresses_take_over() {
+    let trial =
+        Trial::lasting(40).intakes("replace", 2.0..5.0, &THREE).intakes("kill", 20.0..38.0, &OTHER_THREE);
+    // The restarted edges know only the old addresses.
+    let run = trial.fault("kill", 24.0..25.0, "where = 'sa', role = 'edge'").run();
+    run.recovers().acknowledges(10.0..20.0, &THREE).acknowledges(22.0..38.0, &THREE);
+    run.hits(0.0..40.0, &["eu", "na", "as"]).hits(31.0..40.0, &["sa"]);
+}
+
+#[test]
+fn a_paused_intake_wakes_to_a_changed_world() {
+    let trial = Trial::lasting(28).intakes("pause", 2.0..22.0, &["washington"]);
+    trial.intakes("wipe", 4.0..6.0, &["chicago"]).run().recovers().acknowledges(25.0..28.0, &["all"]);
+}
