@@ -83,7 +83,7 @@ impl Daemon {
         let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
         node.run_with(
             protocol.clone(),
-            IntakeMachine::new(intake, disk, waiters),
+            IntakeMachine::new(intake, disk, waiters, node.clock.now()),
             Admin { details, ..Admin::default() },
         )?;
 

@@ -15,6 +15,8 @@ use tokio::sync::oneshot;
 use crate::disk::Disk;
 use crate::waiters::Waiters;
 
+/// A healthy start waits a moment for its peers, which is no cause for a warning.
+const START_GRACE: Duration = Duration::from_secs(3);
 const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 const SILENT_AFTER_MS: u64 = 2_000;
@@ -46,7 +48,7 @@ struct Host<'a> {
 }
 
 impl IntakeMachine {
-    pub fn new(intake: Intake, disk: Disk, waiters: Arc<Waiters>) -> Self {
+    pub fn new(intake: Intake, disk: Disk, waiters: Arc<Waiters>, now: Time) -> Self {
         Self {
             intake,
             disk,
@@ -55,7 +57,7 @@ impl IntakeMachine {
             waiters,
             announced_done: Positions::default(),
             logged_state: None,
-            next_state_check: Time::ZERO,
+            next_state_check: now + START_GRACE,
         }
     }
 

@@ -84,8 +84,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
 
     let patience = Duration::from_secs(args.timeout.into());
-    let client =
-        reqwest::blocking::Client::builder().use_preconfigured_tls(tls::client_config(args.ca.as_deref())?);
+    let client = reqwest::blocking::Client::builder()
+        .tls_backend_preconfigured(tls::client_config(args.ca.as_deref())?);
     let mut sender = Sender::new(client, args.intakes, &token, patience)?;
     let (batches, total) = (list::batches(&keys, args.all, args.soft), keys.len() + usize::from(args.all));
     let (mut ids, mut saved) = (Vec::new(), 0);
