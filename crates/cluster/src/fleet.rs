@@ -76,7 +76,9 @@ impl Fleet {
     pub async fn start(&self, is_chosen: impl Fn(usize) -> bool) -> Result<()> {
         let client = Client::default();
         let chosen = || self.orders.iter().filter(|(node, _)| is_chosen(**node));
-        chosen().for_each(|(_, orders)| drop(orders.send(Order::Start)));
+        for (_, orders) in chosen() {
+            let _ = orders.send(Order::Start);
+        }
         for (&node, _) in chosen() {
             let deadline = Instant::now() + STALL_TIME;
             loop {
