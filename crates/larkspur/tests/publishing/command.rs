@@ -1,0 +1,55 @@
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use crate::site::{PROGRAM, Site, page};
+
+/// Runs `larkspur purge`, and gives its exit status and all that it printed.
+fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32, String) {
+    let mut child = Command::new(PROGRAM)
+        .arg("purge")
+        .args(arguments)
+        .env_clear()
+        .envs([("LARKSPUR_INTAKES", intakes.join(",").as_str()), ("LARKSPUR_TOKEN", token)])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    let output = child.wait_with_output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[track_caller]
+fn expect((status, text): (i32, String), wanted_status: i32, words: &str) {
+    assert!(status == wanted_status && text.contains(words), "wanted {words:?}, got status {status}: {text}");
+}
+
+#[test]
+fn the_command_takes_arguments_and_lists_and_fails_over() {
+    let site = Site::start();
+    let (intakes, token) = ([0, 1, 2].map(|index| site.intake(index)), site.token());
+    let list: String = (0..10_001).map(|n| format!("https://p0.example/{n}\r\n")).collect();
+    site.check(&["/0", "/10000", "/news/1"].map(page), &[page("/other")], || {
+        let arguments = ["--wait", "--prefix", "p0.example/news", "--file", "-"];
+        expect(purge(&intakes, token, &arguments, &list), 0, "2 keys\ndone ");
+    });
+
+    site.check(&[], &[page("/0")], || {
+        expect(purge(&intakes, token, &["--file", "-"], &format!("{list}/oops\n")), 2, "line 10002");
+        expect(purge(&intakes, token, &["p0.example/0", "p1.example/0"], ""), 2, "not one of p0's");
+        expect(purge(&intakes, "wrong", &["--all"], ""), 2, "token is wrong");
+        expect(purge(&intakes, "", &["--all"], ""), 2, "LARKSPUR_TOKEN");
+        expect(purge(&intakes, token, &["--wait", "p0.example/unrelated"], ""), 0, "done");
+    });
+
+    let token_file = site.testbed.dir().join("token");
+    std::fs::write(&token_file, format!("\u{feff}{token}\r\n")).unwrap();
+    let first = &site.manifest.intakes().next().unwrap().name;
+    site.testbed.fault(&format!(r#"{{"fault": "kill", "where": "{first}", "for_ms": 600000}}"#)).unwrap();
+    site.check(&[page("/0")], &[page("/other")], || {
+        let arguments = ["--wait", "--token-file", token_file.to_str().unwrap(), "p0.example/0"];
+        expect(purge(&intakes, "", &arguments, ""), 0, "done");
+    });
+    expect(purge(&intakes[..1], token, &["--all", "--timeout", "1"], ""), 2, "no intake took");
+}

@@ -1,0 +1,6 @@
+//! What a publisher sees of a real cluster: which purges match, receipts, and `larkspur purge`.
+
+mod command;
+mod matching;
+mod receipts;
+mod site;

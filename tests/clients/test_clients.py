@@ -1,0 +1,171 @@
+"""Each client purges with only its base URL and token changed, and every edge must then show it."""
+
+import json
+import os
+import subprocess
+import sys
+import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+from cluster import Cluster, Origin, eventually
+
+HOST = "p0.example"
+cluster: Cluster
+
+
+def setUpModule() -> None:
+    global cluster
+    sys.addaudithook(stay_on_loopback)
+    cluster = Cluster()
+    unittest.addModuleCleanup(cluster.stop)
+
+
+def stay_on_loopback(event: str, arguments: tuple[Any, ...]) -> None:
+    if event == "socket.getaddrinfo" and arguments[0] != "127.0.0.1":
+        raise RuntimeError(f"a client tried to reach {arguments[0]}")
+
+
+@contextmanager
+def purging(*paths: str, soft: bool = False, whole_site: bool = False) -> Iterator[None]:
+    """Caches pages everywhere and changes them. The block must purge those, and leave a bystander alone."""
+    bystander = ("p1.example" if whole_site else HOST, f"/bystander/{Origin.version}")
+    for path in paths:
+        cluster.versions(HOST, path)
+    cached = cluster.versions(*bystander)
+    Origin.version += 1
+    Origin.revalidated.clear()
+    assert all(Origin.version not in cluster.versions(HOST, path) for path in paths), "it was not cached"
+    yield
+    eventually(f"{paths} are new", lambda: all(cluster.versions(HOST, p) == {Origin.version} for p in paths))
+    assert cluster.versions(*bystander) == cached, "a bystander was purged"
+    assert not soft or Origin.revalidated >= set(paths), "a soft purge did not keep the copy"
+
+
+def javascript(sdk: str, method: str, arguments: dict[str, Any]) -> Any:
+    name = method.split("_")[0] + "".join(word.title() for word in method.split("_")[1:])
+    command = ["node", str(Path(__file__).with_name("call.cjs")), sdk, name, json.dumps(arguments)]
+    environment = os.environ | {"INTAKE": cluster.intake, "TOKEN": cluster.token}
+    return json.loads(subprocess.check_output(command, env=environment))
+
+
+class PythonFastly(unittest.TestCase):
+    def call(self, method: str, **arguments: Any) -> Any:
+        fastly = import_module("fastly")
+        configuration = fastly.Configuration()
+        configuration.host, configuration.api_token = cluster.intake, cluster.token
+        with fastly.ApiClient(configuration) as client:
+            api = import_module("fastly.api.purge_api").PurgeApi(client)
+            try:
+                result = getattr(api, method)(**arguments)
+            except fastly.ApiException as error:
+                return {"refused": error.status}
+        return result if isinstance(result, dict) else result.to_dict()
+
+    def test_url(self) -> None:
+        for url, path in [
+            ("p0.example/plain", "/plain"),
+            ("https://p0.example/search?q=a+b&next=/x", "/search?next=/x&q=a+b"),
+            ("p0.example/café/menu", "/caf%C3%A9/menu"),
+            ("p0.example/a b/%E2%82%ac", "/a%20b/%E2%82%AC"),
+        ]:
+            with self.subTest(url), purging(path):
+                self.assertEqual(self.call("purge_single_url", cached_url=url).get("status"), "ok")
+
+    def test_tag(self) -> None:
+        for tag, path in [
+            ("sport", "/Sport/1"),
+            ("a+b", "/a+b/1"),
+            ("thé", "/th%C3%A9/1"),
+            ("x/y", "/x%2Fy/1"),
+        ]:
+            with self.subTest(tag), purging(path):
+                self.assertEqual(
+                    self.call("purge_tag", service_id="p0", surrogate_key=tag).get("status"), "ok"
+                )
+
+    def test_soft(self) -> None:
+        with purging("/gentle/1", soft=True):
+            self.call("purge_tag", service_id="p0", surrogate_key="gentle", fastly_soft_purge=1)
+
+    def test_batch(self) -> None:
+        keys: Any
+        for keys in [{"surrogate_key": "one twö"}, {"purge_response": {"surrogate_keys": ["one", "twö"]}}]:
+            with self.subTest(keys), purging("/one/1", "/tw%C3%B6/1"):
+                self.assertEqual(set(self.call("bulk_purge_tag", service_id="p0", **keys)), {"one", "twö"})
+
+    def test_everything(self) -> None:
+        with purging("/any", "/other/page", whole_site=True):
+            self.assertEqual(self.call("purge_all", service_id="p0"), {"status": "ok"})
+
+    def test_refusal(self) -> None:
+        self.assertEqual(self.call("purge_single_url", cached_url="p1.example/"), {"refused": 403})
+
+
+class JavaScriptFastly(PythonFastly):
+    def call(self, method: str, **arguments: Any) -> Any:
+        return javascript("fastly", method, arguments)
+
+
+class PythonCloudflare(unittest.TestCase):
+    def call(self, method: str, **arguments: Any) -> Any:
+        cloudflare = import_module("cloudflare")
+        with cloudflare.Cloudflare(api_token=cluster.token, base_url=f"{cluster.intake}/client/v4") as client:
+            try:
+                return getattr(client.cache, method)(zone_id="p0", **arguments).to_dict()
+            except cloudflare.APIStatusError as error:
+                return {"refused": error.status_code}
+
+    def test_keys(self) -> None:
+        keys: Any
+        for keys, path in [
+            ({"files": ["https://p0.example/crème?b=2&a=1"]}, "/cr%C3%A8me?a=1&b=2"),
+            ({"files": [{"url": "https://p0.example/object", "headers": {"Origin": "x"}}]}, "/object"),
+            ({"tags": ["NEWS"]}, "/news/1"),
+            ({"prefixes": ["p0.example/images/2027"]}, "/images/2027/a.png"),
+        ]:
+            with self.subTest(keys), purging(path):
+                self.assertEqual(len(self.call("purge", **keys)["id"]), 32)
+
+    def test_whole_site(self) -> None:
+        keys: Any
+        for keys in [{"hosts": [HOST]}, {"purge_everything": True}]:
+            with self.subTest(keys), purging("/any", "/other/page", whole_site=True):
+                self.call("purge", **keys)
+
+    def test_soft(self) -> None:
+        with purging("/mild/1", soft=True):
+            self.call("invalidate", tags=["mild"])
+
+    def test_refusal(self) -> None:
+        self.assertEqual(self.call("purge", files=["/no-host"]), {"refused": 400})
+
+
+class JavaScriptCloudflare(PythonCloudflare):
+    def call(self, method: str, **arguments: Any) -> Any:
+        return javascript("cloudflare", method, {"zone_id": "p0", **arguments})
+
+
+class Wagtail(unittest.TestCase):
+    def test_purge_once_the_publisher_allows_it(self) -> None:
+        backend = {
+            "BACKEND": "wagtail.contrib.frontend_cache.backends.HTTPBackend",
+            "LOCATION": cluster.intake,
+        }
+        import_module("django.conf").settings.configure(WAGTAILFRONTENDCACHE={"larkspur": backend})
+        import_module("django").setup()
+        cache = import_module("wagtail.contrib.frontend_cache.utils")
+        with self.assertLogs("wagtail.frontendcache", "ERROR") as logs:
+            cache.purge_url_from_cache("https://p0.example/blog/")
+        self.assertIn("403", logs.output[0])
+
+        cluster.let_loopback_purge("p0", HOST)
+        with purging("/blog/", "/blog/?page=2"):
+            cache.purge_urls_from_cache(["https://p0.example/blog/", "http://p0.example:8000/blog/?page=2"])
+
+
+if __name__ == "__main__":
+    unittest.main()
