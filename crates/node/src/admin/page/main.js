@@ -5,6 +5,8 @@ const POLL_MS = 1000;
 const PATIENCE_MS = 4000;
 // Lag includes the time that a city's report takes to come back, so a healthy city shows some.
 const LAGGING_MS = 1500;
+// Intakes do not follow lag past the staleness bound.
+const LONGEST_LAG_MS = 10_000;
 const LOSSY_PERCENT = 5;
 const SILENT_MS = 3000;
 const TONES = ["good", "warn", "bad"];
@@ -16,6 +18,10 @@ function duration(ms) {
   if (ms < 1000) return `${ms} ms`;
   return ms < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${count(ms / 60_000)} min`;
 }
+
+const lag = (ms) => (ms >= LONGEST_LAG_MS ? "10 s +" : duration(ms));
+// What a silent city last said of its links no longer holds.
+const ifHeard = (text) => (city) => (city.silent_ms >= SILENT_MS ? "–" : text(city));
 
 function element(tag, properties, ...children) {
   const node = Object.assign(document.createElement(tag), properties);
@@ -29,9 +35,9 @@ const COLUMNS = [
   ["State", (city) => city.state, (city) => TONES.indexOf(city.tone) * 1e9 + city.servers],
   ["Confirmed", (city) => `${city.confirmed} / ${city.servers}`, (city) => city.servers - city.confirmed],
   ["Barred", (city) => count(city.barred), (city) => city.barred],
-  ["Lag", (city) => duration(city.lag_ms), (city) => city.lag_ms],
-  ["Loss", (city) => `${city.loss_percent.toFixed(1)}%`, (city) => city.loss_percent],
-  ["Repairs/s", (city) => count(city.repaired_frames_per_s), (city) => city.repaired_frames_per_s],
+  ["Lag", (city) => lag(city.lag_ms), (city) => city.lag_ms],
+  ["Loss", ifHeard((city) => `${city.loss_percent.toFixed(1)}%`), (city) => city.loss_percent],
+  ["Repairs/s", ifHeard((city) => count(city.repaired_frames_per_s)), (city) => city.repaired_frames_per_s],
   ["Last heard", (city) => duration(city.silent_ms), (city) => city.silent_ms],
 ];
 
@@ -105,7 +111,7 @@ function showNetwork(status) {
     ["Servers barred", count(barred), barred > 0 && "bad"],
     ["Intakes up", `${up} / ${intakes.length}`, up < intakes.length && (2 * up > intakes.length ? "warn" : "bad")],
     ["Purges a second", purgeRate(node)],
-    ["Worst lag", duration(worstLag), worstLag >= LAGGING_MS && "warn"],
+    ["Worst lag", lag(worstLag), worstLag >= LAGGING_MS && "warn"],
     ["Frames repaired a second", count(sum("repaired_frames_per_s"))],
   ]);
 
