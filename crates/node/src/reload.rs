@@ -48,6 +48,12 @@ impl Reloader {
     }
 
     async fn reload_publishers(&self) -> Result<()> {
+        let file = std::fs::metadata(&self.publishers_file.path);
+        ensure!(
+            !file.is_ok_and(|file| file.len() == 0),
+            "{} has no bytes, as after a failed copy. To remove every publisher, leave a blank line in it",
+            self.publishers_file.path.display()
+        );
         let (path, live) = (self.publishers_file.path.clone(), self.publishers.clone());
         spawn_blocking(move || Publishers::load(&path).map(|table| live.replace(table))).await?
     }

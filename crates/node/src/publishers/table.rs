@@ -75,6 +75,8 @@ impl Publishers {
             serde_json::to_writer(&mut text, publisher)?;
             text.push(b'\n');
         }
+        // A blank line tells a file that is empty on purpose from one that a failed copy left.
+        let text = if text.is_empty() { b"\n".into() } else { text };
         files::replace(path, &text, files::PRIVATE)
     }
 

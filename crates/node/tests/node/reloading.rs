@@ -19,7 +19,11 @@ async fn edits_to_publishers_take_effect_and_a_broken_one_keeps_the_old_table() 
     assert!(status.reload_errors[0].contains("line 1"), "{:?}", status.reload_errors);
     assert_eq!(holder().as_deref(), Some("b"));
 
-    Publishers::write(&config.publishers, &[publisher("b", "b.example")]).unwrap();
+    std::fs::write(&config.publishers, "").unwrap();
+    node.status_when(|status| status.reload_errors.concat().contains("no bytes")).await;
+    assert_eq!(holder().as_deref(), Some("b"));
+
+    Publishers::write(&config.publishers, &[]).unwrap();
     node.status_when(|status| status.reload_errors.is_empty()).await;
     assert_eq!(holder(), None);
 }
