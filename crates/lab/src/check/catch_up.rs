@@ -8,9 +8,10 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
     for (&server, tally) in &evidence.record.tally.servers {
         // A run that ends before the 30 s do, with purges outstanding, shows nothing either way.
-        if tally.overdue > 0 || (tally.missed > 0 && tally.outstanding == 0) {
+        if tally.overdue > 0 || (tally.missed_in_all() > 0 && tally.outstanding == 0) {
             verdict.examine(1, tally.overdue == 0, || {
-                let (name, overdue, missed) = (evidence.plan.node_name(server), tally.overdue, tally.missed);
+                let (name, overdue, missed) =
+                    (evidence.plan.node_name(server), tally.overdue, tally.missed_in_all());
                 format!(
                     "30 s after its heal, {name} lacked {overdue} of the {missed} purges that it had missed"
                 )

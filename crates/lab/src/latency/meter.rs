@@ -205,7 +205,7 @@ impl Server {
     fn catch_up(&mut self, entry: &Entry, at_us: Micros, end_us: Micros) {
         let purges: u64 = entry.arrivals.iter().map(|arrival| u64::from(arrival.purges)).sum();
         let took_us = self.standing.time_to_catch_up(entry.first_us, at_us.min(end_us));
-        self.tally.missed += purges;
+        self.tally.missed[usize::from(entry.intake)] += purges;
         self.tally.slowest_catch_up_us = self.tally.slowest_catch_up_us.max(took_us);
         self.tally.overdue += if took_us > CATCH_UP_US { purges } else { 0 };
         self.tally.outstanding += if at_us == NEVER && took_us > 0 { purges } else { 0 };

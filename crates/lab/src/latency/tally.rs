@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use larkspur_protocol::MAX_INTAKES;
 use larkspur_world::Continent;
 use serde::{Deserialize, Serialize};
 
@@ -34,13 +35,19 @@ pub(crate) struct ServerTally {
     pub fair: Histogram,
     /// Those that arrived while it was connected, but its links or the intake's were worse than that.
     pub strained: Histogram,
-    /// How many arrived while it was absent. They are judged by the time that it took to catch up.
-    pub missed: u64,
+    /// How many arrived at each intake while it was absent. They are judged by its time to catch up.
+    pub missed: [u64; MAX_INTAKES],
     pub slowest_catch_up_us: Micros,
     /// How many of those it lacked after 30 s back.
     pub overdue: u64,
     /// How many of those it still lacked when the run ended.
     pub outstanding: u64,
+}
+
+impl ServerTally {
+    pub fn missed_in_all(&self) -> u64 {
+        self.missed.iter().sum()
+    }
 }
 
 /// A reader's server applied a frame that holds a watched purge.

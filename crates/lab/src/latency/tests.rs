@@ -119,3 +119,14 @@ fn a_fresh_start_is_believed_only_after_a_scheduled_restart() {
     assert_eq!((report.latency.pairs_while_absent, report.latency.pairs_never_arrived), (1, 3));
     assert_eq!(report.catch_up_s.0, 0.0);
 }
+
+#[test]
+fn the_floor_is_of_the_pairs_that_were_measured() {
+    let farthest_ms = |faults: &[&str]| {
+        let mut story = Story::new(faults);
+        story.purge(INTAKE, 5.0);
+        story.report().latency.floor_ms.p99_9.0
+    };
+    assert!(farthest_ms(&[]) > 100.0);
+    assert!(farthest_ms(&["fault='partition', sides=[['na'], ['rest']]"]) < 35.0);
+}

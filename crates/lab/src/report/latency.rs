@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_world::{Continent, Floor};
+use larkspur_world::Continent;
 use serde::Serialize;
 
+use super::floors::Floors;
 use super::{Figure, Quantiles};
 use crate::check::Evidence;
 use crate::latency::{ServerTally, frames_of};
@@ -62,56 +63,42 @@ impl Latency {
     pub(super) fn new(evidence: &Evidence) -> Self {
         let Evidence { plan, record, .. } = evidence;
         let tally = &record.tally;
-        let traffic = acknowledged_traffic(record);
-        let floor = if traffic.is_empty() {
-            plan.world.floor()
-        } else {
-            plan.world.floor_of(traffic.iter().copied())
-        };
+        let floors = Floors::new(plan, record);
         let (all, seconds) = (0..usize::MAX, tally.seconds());
         let pooled = tally.slice(all.clone(), |_| true);
         let window = |start| Quantiles::from(&tally.slice(start..start + WINDOW_S, |_| true));
         let continent = |continent| (continent, tally.slice(all.clone(), |zone| zone.continent == continent));
         let continents = Continent::ALL.into_iter().map(continent).filter(|(_, latency)| latency.total() > 0);
-        let cities = cities(plan, record, &floor);
+        let cities = cities(plan, record, &floors.by_city);
         Self {
             latency_ms: (&pooled).into(),
-            floor_ms: floor.pooled.into(),
+            floor_ms: floors.pooled,
             pairs_measured: pooled.total(),
             pairs_never_arrived: pooled.never(),
-            pairs_while_absent: tally.servers.values().map(|server| server.missed).sum(),
+            pairs_while_absent: tally.servers.values().map(ServerTally::missed_in_all).sum(),
             from_first_send_ms: (&tally.from_first_send).into(),
-            from_first_send_floor_ms: floor.from_publisher.into(),
+            from_first_send_floor_ms: floors.from_publisher,
             to_last_server_ms: (&to_last_server(record)).into(),
-            to_last_server_floor_ms: floor.last_server.into(),
+            to_last_server_floor_ms: floors.last_server,
             acknowledgement_ms: (&acknowledgement(plan, record)).into(),
-            acknowledgement_floor_ms: floor.acknowledgement.into(),
+            acknowledgement_floor_ms: floors.acknowledgement,
             receipt_ms: (&receipts(evidence)).into(),
             worst_10s_ms: Quantiles::worst((0..=seconds.saturating_sub(WINDOW_S)).map(window)),
             worst_server_ms: Quantiles::worst(tally.servers.values().map(|server| (&server.fair).into())),
             worst_server_floor_ms: Quantiles::worst(cities.iter().map(|city| city.floor_ms)),
             continents: continents.map(|(continent, latency)| (continent, (&latency).into())).collect(),
-            distribution: distribution(plan, &pooled, &traffic),
+            distribution: distribution(&pooled, &floors.distribution),
             cities,
         }
     }
 }
 
-/// As (the publisher's city, the intake, how many purges).
-fn acknowledged_traffic(record: &Record) -> Vec<(usize, usize, f64)> {
-    let mut traffic: BTreeMap<_, f64> = BTreeMap::new();
-    for attempt in record.attempts.iter().filter(|attempt| attempt.saved().is_some()) {
-        *traffic.entry((attempt.city, attempt.intake)).or_default() += f64::from(attempt.purges);
-    }
-    traffic.into_iter().map(|((city, intake), purges)| (city, intake, purges)).collect()
-}
-
-fn cities(plan: &Plan, record: &Record, floor: &Floor) -> Vec<CityLatency> {
+fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency> {
     let mut latencies = vec![Histogram::default(); plan.world.cities().len()];
     for (&server, ServerTally { fair, strained, .. }) in &record.tally.servers {
         [fair, strained].into_iter().for_each(|own| latencies[plan.world.nodes()[server].city].merge(own));
     }
-    let rows = plan.world.cities().iter().zip(&latencies).zip(&floor.by_city);
+    let rows = plan.world.cities().iter().zip(&latencies).zip(floors);
     let mut cities: Vec<_> = (rows.filter(|((city, _), _)| city.servers > 0))
         .map(|((city, latency), &floor)| CityLatency {
             city: city.id.clone(),
@@ -119,7 +106,7 @@ fn cities(plan: &Plan, record: &Record, floor: &Floor) -> Vec<CityLatency> {
             continent: city.continent,
             servers: city.servers,
             latency_ms: latency.into(),
-            floor_ms: floor.into(),
+            floor_ms: floor,
         })
         .collect();
     cities.sort_by(|a, b| b.latency_ms.p95.0.max(0.0).total_cmp(&a.latency_ms.p95.0.max(0.0)));
@@ -172,15 +159,7 @@ fn receipts(evidence: &Evidence) -> Histogram {
 }
 
 /// Evenly spaced in "nines", up to 99.99%.
-fn distribution(plan: &Plan, pooled: &Histogram, traffic: &[(usize, usize, f64)]) -> Vec<Point> {
-    let fastest_ms: Vec<_> =
-        plan.world.intakes().iter().map(|&city| plan.world.fastest_paths_ms(city)).collect();
-    let mut floor = Histogram::default();
-    for &(_, intake, purges) in traffic {
-        for (city, &ms) in plan.world.cities().iter().zip(&fastest_ms[intake]) {
-            floor.add(ms_to_us(ms), purges as u64 * city.servers as u64);
-        }
-    }
+fn distribution(pooled: &Histogram, floor: &Histogram) -> Vec<Point> {
     let point = |step: u32| {
         let share = ((1.0 - 10_f64.powf(-f64::from(step) / 25.0)) * 1e6).round() / 1e6;
         Point {

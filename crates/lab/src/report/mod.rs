@@ -1,6 +1,7 @@
 //! The report of a run, as JSON, as text and as a page.
 
 mod figure;
+mod floors;
 mod goals;
 mod latency;
 mod page;
@@ -176,7 +177,7 @@ fn servers_unconfirmed(plan: &Plan, record: &Record) -> usize {
 }
 
 fn catch_up_s(record: &Record) -> Figure {
-    let servers = record.tally.servers.values().filter(|server| server.missed > 0);
+    let servers = record.tally.servers.values().filter(|server| server.missed_in_all() > 0);
     let times =
         servers.map(|it| if it.outstanding > 0 { f64::INFINITY } else { seconds(it.slowest_catch_up_us) });
     Figure(times.fold(f64::NAN, f64::max))

@@ -14,7 +14,9 @@ const PANEL_HEIGHT: f64 = 170.0;
 pub(super) fn distribution(report: &Report) -> Markup {
     let points = &report.latency.distribution;
     let nines = |share: f64| -(1.0 - share).log10();
-    let values = points.iter().map(|point| point.latency_ms.0).chain([PROMISE_MS]);
+    // The scale fits the promised quantiles, and a longer tail runs along its top.
+    let promised = points.iter().filter(|point| point.share <= 0.999);
+    let values = promised.map(|point| 1.2 * point.latency_ms.0).chain([1.1 * PROMISE_MS]);
     let plot = Plot { x: Scale::across(4.0), y: Scale::for_latency(values, (300.0, 26.0)) };
     let promise_y = plot.y.place(PROMISE_MS);
     html! {

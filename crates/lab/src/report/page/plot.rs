@@ -32,7 +32,7 @@ impl Scale {
     /// Logarithmic if a long tail would otherwise flatten the rest.
     pub fn for_latency(values: impl Iterator<Item = f64>, pixels: (f64, f64)) -> Self {
         let scale = Self::holding(values, pixels);
-        if scale.most <= 600.0 {
+        if scale.most <= 2000.0 {
             return scale;
         }
         Self { least: 10.0, most: 10_f64.powf(scale.most.log10().ceil()), pixels, is_logarithmic: true }
