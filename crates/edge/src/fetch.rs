@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
-use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::Fetch;
 use larkspur_purge::Fingerprint;
 use tokio::sync::{SetOnce, oneshot};
@@ -260,10 +260,16 @@ async fn receive(proxy: &Proxy, read: &Read, Arriving { object, fill, mut source
 }
 
 /// Received values point into the connection's read buffer, which a stored copy must not keep alive.
-fn detached(headers: &HeaderMap, except: &[http::HeaderName]) -> HeaderMap {
+/// In one block of their own they also cost a hit fewer trips to memory.
+fn detached(headers: &HeaderMap, except: &[HeaderName]) -> HeaderMap {
+    let kept = || headers.iter().filter(|(name, _)| !except.contains(name));
+    let mut block = Bytes::from(kept().map(|(_, value)| value.as_bytes()).collect::<Vec<_>>().concat());
     let mut copy = HeaderMap::with_capacity(headers.keys_len());
-    for (name, value) in headers.iter().filter(|(name, _)| !except.contains(name)) {
-        copy.append(name, HeaderValue::from_bytes(value.as_bytes()).unwrap_or_else(|_| value.clone()));
+    for (name, value) in kept() {
+        copy.append(
+            name,
+            HeaderValue::from_maybe_shared(block.split_to(value.len())).unwrap_or(value.clone()),
+        );
     }
     copy
 }
