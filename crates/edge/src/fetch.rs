@@ -146,7 +146,7 @@ impl Job {
 
     async fn get(&self, headers: HeaderMap) -> Result<Reply, Failure> {
         self.proxy.metrics.fetches.inc();
-        let reply = self.proxy.origins.get(&self.read.origin_uri, headers).await?;
+        let reply = self.proxy.origins.get(&self.read, headers).await?;
         let has_fallback =
             || self.held.as_ref().is_some_and(|held| held.serves_on_error(self.proxy.clock.now()));
         if matches!(reply.status.as_u16(), 500 | 502..=504) && has_fallback() {

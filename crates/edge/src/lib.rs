@@ -15,6 +15,7 @@ mod read;
 mod reply;
 mod rules;
 mod settings;
+mod slots;
 
 pub use daemon::run;
 pub use proxy::Proxy;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::{CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -16,12 +16,13 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{Builder, Client};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use larkspur_node::{Clock, tls};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::Settings;
 use crate::body::{Body, Chunks};
+use crate::read::Read;
 use crate::rules::fields::{self, HIDDEN_FROM_READERS};
+use crate::slots::{Slot, Slots};
 
 /// Some origins send a header line for each tag.
 const MAX_HEADER_LINES: usize = 8192;
@@ -50,7 +51,7 @@ pub struct Origins {
     plain: Client<HttpConnector, Body>,
     /// Made when first needed, since loading the system's authorities takes time and memory.
     secure: OnceLock<Client<HttpsConnector<HttpConnector>, Body>>,
-    permits: Arc<Semaphore>,
+    slots: Slots,
     timeout: Duration,
     clock: Clock,
 }
@@ -61,28 +62,29 @@ impl Origins {
         Ok(Self {
             plain: client_builder().build(connector()),
             secure: secure.map_or_else(OnceLock::new, OnceLock::from),
-            permits: Arc::new(Semaphore::new(settings.max_fetches)),
+            slots: Slots::new(settings.max_fetches),
             timeout: Duration::from_millis(settings.origin_timeout_ms),
             clock,
         })
     }
 
     /// Asks twice if need be, because an origin may close an idle connection just as it is reused.
-    pub async fn get(&self, uri: &Uri, headers: HeaderMap) -> Result<Reply, Failure> {
-        match self.send(Method::GET, uri, headers.clone(), Body::EMPTY).await {
-            Err(Failure::BadReply) => self.send(Method::GET, uri, headers, Body::EMPTY).await,
+    pub async fn get(&self, read: &Read, headers: HeaderMap) -> Result<Reply, Failure> {
+        match self.send(read, Method::GET, headers.clone(), Body::EMPTY).await {
+            Err(Failure::BadReply) => self.send(read, Method::GET, headers, Body::EMPTY).await,
             result => result,
         }
     }
 
     pub async fn send(
         &self,
+        read: &Read,
         method: Method,
-        uri: &Uri,
         headers: HeaderMap,
         body: Body,
     ) -> Result<Reply, Failure> {
-        let permit = Arc::clone(&self.permits).try_acquire_owned().map_err(|_| Failure::Overloaded)?;
+        let slot = self.slots.take(read.publisher.everything()).ok_or(Failure::Overloaded)?;
+        let uri = &read.origin_uri;
         let (body, upload) = watch_upload(body);
         let mut request = Request::new(body);
         (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, uri.clone(), headers);
@@ -119,7 +121,7 @@ impl Origins {
         }
         let length = body.size_hint().exact();
         let body =
-            with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, permit);
+            with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, slot);
         Ok(Reply { status, headers, body, length, has_trailing_tags })
     }
 }
@@ -138,11 +140,11 @@ async fn silence(activity: Activity, limit: Duration) {
     while timeout(limit, activity.notified()).await.is_ok() {}
 }
 
-fn with_timeout(chunks: Chunks, limit: Duration, permit: OwnedSemaphorePermit) -> Chunks {
-    let next = move |(mut chunks, permit): (Chunks, _)| async move {
-        Ok(timeout(limit, chunks.try_next()).await??.map(|chunk| (chunk, (chunks, permit))))
+fn with_timeout(chunks: Chunks, limit: Duration, slot: Slot) -> Chunks {
+    let next = move |(mut chunks, slot): (Chunks, _)| async move {
+        Ok(timeout(limit, chunks.try_next()).await??.map(|chunk| (chunk, (chunks, slot))))
     };
-    stream::try_unfold((chunks, permit), next).boxed()
+    stream::try_unfold((chunks, slot), next).boxed()
 }
 
 fn connector() -> HttpConnector {

@@ -34,7 +34,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
         Body::stream(body.into_data_stream().map_err(io::Error::other))
     };
     proxy.metrics.fetches.inc();
-    match proxy.origins.send(read.method.clone(), &read.origin_uri, headers, body).await {
+    match proxy.origins.send(&read, read.method.clone(), headers, body).await {
         Ok(mut reply) => {
             if !read.method.is_safe() && reply.status.as_u16() < 400 {
                 invalidate(&proxy, &read, &reply.headers);

@@ -17,7 +17,7 @@ pub struct Settings {
     pub memory_mib: usize,
     /// How long an origin may take over its headers, and then over each part of its body.
     pub origin_timeout_ms: u64,
-    /// Origin requests at once. Further misses get 503.
+    /// Origin requests at once, of which one publisher gets half at most. Further misses get 503.
     pub max_fetches: usize,
     /// A PEM file of authorities to trust for origins, besides the system's.
     pub origin_ca: Option<PathBuf>,

@@ -112,3 +112,15 @@ proptest! {
         prop_assert!(keys().implicit(&url).count() >= 3);
     }
 }
+
+/// Logs hold fingerprints and nodes of two versions run together, so a change here loses purges.
+#[test]
+fn fingerprints_never_change() {
+    let page = Url::parse("https://a.example/caf%C3%A9/%2F?b=2&a=1").unwrap();
+    let keys = keys();
+    let all = keys.implicit(&page).chain([keys.tag(&Tag::parse("News").unwrap())]);
+    assert_eq!(
+        all.map(|key| format!("{:016x}", key.to_bits())).collect::<Vec<_>>().join(" "),
+        "58ffe3cea56ad188 877baca03da9e040 4ffae2337f042b9c 2f1070809ea22164 7ce302d82083e654 2a34b51890c54ea2"
+    );
+}

@@ -4,6 +4,7 @@ mod bodies;
 mod caching;
 mod in_flight;
 mod matching;
+mod races;
 mod requests;
 mod rig;
 mod unconfirmed;

@@ -63,12 +63,13 @@ async fn a_silent_origin_times_out() {
 }
 
 #[tokio::test]
-async fn fetches_beyond_the_limit_are_refused_while_hits_go_on() {
-    let rig = Rig::with(Settings { max_fetches: 1, ..Settings::default() }).await;
+async fn an_origin_that_hangs_stops_neither_hits_nor_other_publishers() {
+    let rig = Rig::with(Settings { max_fetches: 2, ..Settings::default() }).await;
     rig.miss("/hit", FRESH, "page").await;
     let _held = (rig.get("/slow"), rig.asked().await);
     assert_eq!(rig.get("/another").await.unwrap().status, 503);
     rig.hit("/hit").await;
+    rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
 }
 
 #[tokio::test]

@@ -89,3 +89,20 @@ async fn stale_if_error_is_judged_when_the_origin_fails() {
         assert_eq!(reader.await.unwrap().body, expected);
     }
 }
+
+#[tokio::test]
+async fn an_expired_copy_is_no_fallback_unless_the_origin_allowed_it() {
+    let rig = Rig::new().await;
+    for (target, headers) in [
+        ("/a", "Cache-Control: max-age=10"),
+        ("/b", "Cache-Control: max-age=10, stale-if-error=3600, must-revalidate"),
+        ("/c", "Cache-Control: stale-if-error=3600, no-cache"),
+    ] {
+        rig.miss(target, &format!("{headers}\nAge: 20\nETag: \"1\""), "old").await;
+        let reader = rig.get(target);
+        for _attempt in 0..2 {
+            drop(rig.asked().await);
+        }
+        assert_eq!(reader.await.unwrap().status, 502);
+    }
+}
