@@ -1,6 +1,7 @@
 //! Confirmations as leases. One is passed down only in reply to a nonce, and whoever passes it down
 //! answers for the receiver's progress until it has run out. That is what makes receipts true.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_purge::sabotage::Sabotage;
@@ -80,34 +81,41 @@ impl Lease {
     pub fn sponsor(
         &self,
         now: Time,
-        incarnation: u64,
+        (address, incarnation): (SocketAddr, u64),
         ward: &WardReport,
         ledger: &mut Ledger,
     ) -> Option<Grant> {
-        let granted = ward.wants_grant && self.is_valid(now) && ledger.enrol(now, incarnation);
-        ledger.record(incarnation, &ward.progress);
+        let granted = ward.wants_grant && self.is_valid(now) && ledger.enrol(now, address, incarnation);
+        if ward.leaves_out.is_none_or(|left_out| left_out == ledger.owner) {
+            ledger.record(incarnation, &ward.progress);
+        }
         let adopted = self.adopted.as_ref().filter(|_| granted)?;
         let mut positions = adopted.positions.clone();
-        positions.raise_to(&ledger.reported);
+        positions.raise_to(&ledger.demanded);
         Some(Grant { positions, age_us: (now - adopted.as_of).as_micros() as u64 + 1, depth: adopted.depth })
     }
 }
 
 struct Ward {
+    address: SocketAddr,
     progress: Positions,
     expires: Time,
 }
 
 /// Everyone who may be serving from cache on a confirmation that came through this node.
 pub(crate) struct Ledger {
+    owner: u64,
     wards: FxHashMap<u64, Ward>,
-    /// Never falls: a later ward must hold this much before its lease is any good.
+    /// What all wards have applied. It need never fall, because of `demanded`.
     reported: Positions,
+    /// The most that was ever reported. A later ward must hold it before its lease is any good.
+    demanded: Positions,
 }
 
 impl Ledger {
-    pub fn new(intakes: usize) -> Self {
-        Self { wards: FxHashMap::default(), reported: Positions::zero(intakes) }
+    pub fn new(owner: u64, intakes: usize) -> Self {
+        let zero = Positions::zero(intakes);
+        Self { owner, wards: FxHashMap::default(), reported: zero.clone(), demanded: zero }
     }
 
     pub fn has_wards(&self, now: Time) -> bool {
@@ -115,14 +123,15 @@ impl Ledger {
     }
 
     /// Starts or renews a lease, unless the ledger is full.
-    pub fn enrol(&mut self, now: Time, incarnation: u64) -> bool {
+    pub fn enrol(&mut self, now: Time, address: SocketAddr, incarnation: u64) -> bool {
         if self.wards.len() >= MAX_WARDS && !self.wards.contains_key(&incarnation) {
             return false;
         }
-        let ward = self
-            .wards
-            .entry(incarnation)
-            .or_insert_with(|| Ward { progress: self.reported.clone(), expires: now });
+        let ward = self.wards.entry(incarnation).or_insert_with(|| Ward {
+            address,
+            progress: self.reported.clone(),
+            expires: now,
+        });
         ward.expires = now + at_most(STALENESS_BOUND);
         true
     }
@@ -138,11 +147,36 @@ impl Ledger {
     }
 
     /// What this node, which holds `own`, and all its wards have applied.
-    pub fn progress(&mut self, now: Time, mut own: Positions) -> Positions {
-        self.wards.retain(|_, ward| ward.expires > now);
-        self.wards.values().for_each(|ward| own.lower_to(&ward.progress));
-        self.reported.raise_to(&own);
+    pub fn progress(&mut self, now: Time, own: Positions) -> Positions {
+        self.reported = self.progress_without(now, own, None);
         self.reported.clone()
+    }
+
+    /// The report for a sponsor. After a change of head that sponsor can be a ward too. It answers for
+    /// itself, and is left out, or each would wait for the other until a lease ran out.
+    pub fn report(
+        &mut self,
+        now: Time,
+        own: Positions,
+        sponsor: SocketAddr,
+        wants_grant: bool,
+    ) -> WardReport {
+        let there = self.wards.iter().filter(|(_, ward)| ward.address == sponsor && ward.expires > now);
+        let leaves_out = there.max_by_key(|(_, ward)| ward.expires).map(|(&incarnation, _)| incarnation);
+        let progress = match leaves_out {
+            None => self.progress(now, own),
+            Some(_) => self.progress_without(now, own, leaves_out),
+        };
+        WardReport { progress, leaves_out, wants_grant }
+    }
+
+    fn progress_without(&mut self, now: Time, mut own: Positions, left_out: Option<u64>) -> Positions {
+        self.wards.retain(|_, ward| ward.expires > now);
+        let counted = self.wards.iter().filter(|&(&incarnation, _)| Some(incarnation) != left_out);
+        counted.for_each(|(_, ward)| own.lower_to(&ward.progress));
+        own.raise_to(&self.reported);
+        self.demanded.raise_to(&own);
+        own
     }
 }
 
@@ -170,7 +204,26 @@ mod tests {
     }
 
     fn ward(position: u64) -> WardReport {
-        WardReport { progress: through(position), wants_grant: true }
+        WardReport { progress: through(position), leaves_out: None, wants_grant: true }
+    }
+
+    fn address(port: u16) -> SocketAddr {
+        ([127, 0, 0, 1], port).into()
+    }
+
+    #[test]
+    fn two_nodes_that_sponsored_each_other_still_make_progress() {
+        let (lease, mut old, mut new) = (confirmed(at(100)), Ledger::new(1, 1), Ledger::new(2, 1));
+        lease.sponsor(at(100), (address(2), 2), &ward(3), &mut old);
+        lease.sponsor(at(100), (address(1), 1), &ward(3), &mut new);
+        let report = new.report(at(101), through(9), address(1), false);
+        lease.sponsor(at(101), (address(2), 2), &report, &mut old);
+        assert_eq!(old.progress(at(101), through(9)), through(9));
+
+        let mut restarted = Ledger::new(5, 1);
+        lease.sponsor(at(100), (address(2), 2), &ward(3), &mut restarted);
+        lease.sponsor(at(101), (address(2), 2), &report, &mut restarted);
+        assert_eq!(restarted.progress(at(101), through(9)), through(3));
     }
 
     #[test]
@@ -184,17 +237,17 @@ mod tests {
 
     #[test]
     fn a_silent_ward_holds_progress_back_until_its_lease_has_run_out() {
-        let mut ledger = Ledger::new(1);
-        assert!(confirmed(at(100)).sponsor(at(100), 7, &ward(3), &mut ledger).is_some());
+        let mut ledger = Ledger::new(1, 1);
+        assert!(confirmed(at(100)).sponsor(at(100), (address(7), 7), &ward(3), &mut ledger).is_some());
         assert_eq!(ledger.progress(at(110), through(9)), through(3));
         assert_eq!(ledger.progress(at(111), through(9)), through(9));
     }
 
     #[test]
     fn a_newcomer_must_hold_what_was_already_reported_applied() {
-        let mut ledger = Ledger::new(1);
+        let mut ledger = Ledger::new(1, 1);
         assert_eq!(ledger.progress(at(100), through(9)), through(9));
-        let grant = confirmed(at(100)).sponsor(at(100), 7, &ward(3), &mut ledger).unwrap();
+        let grant = confirmed(at(100)).sponsor(at(100), (address(7), 7), &ward(3), &mut ledger).unwrap();
         assert_eq!(grant.positions, through(9));
     }
 }

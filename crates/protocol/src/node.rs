@@ -55,7 +55,7 @@ impl Node {
             catch_up: CatchUp::new(intakes, stored.is_some(), &config.tuning),
             backlog: Backlog::default(),
             lease: Lease::default(),
-            ledger: Ledger::new(intakes),
+            ledger: Ledger::new(config.incarnation, intakes),
             counters: Counters::default(),
             arrivals: Vec::new(),
             supplier: None,
@@ -181,8 +181,9 @@ impl Node {
             digest: self.streams.digest(now),
             profile: profile.filter(|_| ask.profile.is_some()),
             goal: ward.and(self.backlog.goal()).cloned(),
-            grant: ward
-                .and_then(|ward| self.lease.sponsor(now, ask.nonce.incarnation, ward, &mut self.ledger)),
+            grant: ward.and_then(|ward| {
+                self.lease.sponsor(now, (from, ask.nonce.incarnation), ward, &mut self.ledger)
+            }),
             placement,
         };
         self.send_digest(from, &Body::Answer(Box::new(answer)), network);

@@ -155,7 +155,8 @@ impl CatchUp {
     fn demand(&mut self, now: Time, key: ChunkKey, need: Need, streams: &Streams) {
         let expires = now + DEMAND_LIFETIME;
         if let Some(demand) = self.demands.get_mut(&key) {
-            (demand.need, demand.expires) = (Need { goal: demand.need.goal.max(need.goal), ..need }, expires);
+            // The newest goal wins even if it is lower: an earlier one may name frames that no log has.
+            (demand.need, demand.expires) = (need, expires);
         } else if self.demands.len() < MAX_DEMANDS {
             let in_log = self.has_log && streams.get(key.stream).held.contains(key.span(need.goal));
             self.demands.insert(
@@ -210,9 +211,12 @@ impl CatchUp {
         Some(self.store(now, chunk))
     }
 
+    /// An intake takes nobody's word for it, since another's log may reach further back.
     pub fn handle_gone(&mut self, stream: u8, through: Position) {
-        let gone = &mut self.gone[usize::from(stream)];
-        *gone = through.max(*gone);
+        if !self.has_log {
+            let gone = &mut self.gone[usize::from(stream)];
+            *gone = through.max(*gone);
+        }
     }
 
     pub fn handle_pending(&mut self, now: Time, order: u32) {
@@ -287,10 +291,10 @@ impl CatchUp {
                 self.last_progress = now;
             }
             fetcher.retain(|key, goal_then| {
-                let span = key.span(goal.map_or(Position(0), |goal| goal[usize::from(key.stream)]));
-                // A goal that has fallen may have named frames that no log has.
-                let own = !span.is_empty() && span.through >= key.span(goal_then).through;
-                self.demands.contains_key(&key) || (own && !streams.get(key.stream).held.contains(span))
+                let still_stands = |goal: Position| goal >= key.span(goal_then).through;
+                let own = goal.map(|goal| goal[usize::from(key.stream)]).filter(|&goal| still_stands(goal));
+                self.demands.get(&key).is_some_and(|demand| still_stands(demand.need.goal))
+                    || own.is_some_and(|goal| !streams.get(key.stream).held.contains(key.span(goal)))
             });
             fetcher.order(now, needs, outbox, network);
         }

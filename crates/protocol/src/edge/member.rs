@@ -16,6 +16,13 @@ use crate::wire::{ALL_STREAMS, Answer, Ask, CityView, MemberReport, Placement};
 const HEAD: Cadence = Cadence { interval: Duration::from_millis(100), retry: Duration::from_millis(25) };
 /// Deputies watch more closely, so that one is head by the time the others turn to it.
 const HEAD_AS_DEPUTY: Cadence = Cadence { interval: Duration::from_millis(40), retry: TICK };
+/// The head's silence is checked with other members from here on.
+const DOUBT: Duration = Duration::from_millis(60);
+/// A deputy takes over when neither it nor anyone it asks has heard the head for this long. The others
+/// turn to it at the same time, and give each deputy as long again.
+const GIVE_UP: Duration = Duration::from_millis(140);
+/// A member that alone cannot hear the head gives up too in the end, well before its lease does.
+const GIVE_UP_ALONE: Duration = Duration::from_secs(3);
 const PARENT: Cadence = Cadence { interval: Duration::from_millis(300), retry: Duration::from_millis(40) };
 
 pub(super) enum Change {
@@ -32,6 +39,8 @@ pub(super) struct Member {
     deputies_tried: usize,
     /// The head that gave the view.
     last_head: SocketAddr,
+    /// When another member last said that it still hears the head.
+    vouched_for: Time,
     parents: ArrayVec<Contact, 2>,
     next_gossip: Time,
 }
@@ -43,6 +52,7 @@ impl Member {
             view: None,
             deputies_tried: 0,
             last_head: head,
+            vouched_for: Time::ZERO,
             parents: ArrayVec::new(),
             next_gossip: Time::ZERO,
         }
@@ -50,8 +60,7 @@ impl Member {
 
     /// The head, unless there is reason to doubt it.
     pub fn trusted_head(&self, now: Time) -> Option<SocketAddr> {
-        (self.head.last_answered().is_some() && !self.head.is_overdue(now, 4 * TICK))
-            .then_some(self.head.address)
+        (self.head.last_answered().is_some() && !self.head.is_overdue(now, TICK)).then_some(self.head.address)
     }
 
     pub fn is_deputy(&self, own: SocketAddr) -> bool {
@@ -86,7 +95,11 @@ impl Member {
             .iter_mut()
             .filter(|parent| parent.address == from)
             .for_each(|parent| parent.answered(now, asked));
-        match answer.placement.take().filter(|_| from == self.head.address) {
+        match answer.placement.take() {
+            Some(Placement::Redirect(head)) if head == self.head.address => self.vouched_for = asked,
+            // A witness that has just taken over.
+            Some(Placement::View(_)) if from != self.head.address => self.head = Contact::new(from),
+            _ if from != self.head.address => {}
             Some(Placement::View(view)) => {
                 self.head.answered(now, asked);
                 (self.view, self.deputies_tried, self.last_head) = (Some(view), 0, from);
@@ -108,9 +121,12 @@ impl Member {
     ) -> Option<Change> {
         let own = node.config.address;
         let cadence = if self.is_deputy(own) && self.deputies_tried == 0 { HEAD_AS_DEPUTY } else { HEAD };
-        if self.head.is_lost(now, cadence)
-            && let Some(change) = self.turn_to_next_deputy(own)
-        {
+        let patience =
+            if self.last_head == self.head.address && self.view.is_some() { GIVE_UP } else { 2 * GIVE_UP };
+        let is_gone = self
+            .head
+            .is_overdue(now, if now - self.vouched_for > GIVE_UP { patience } else { GIVE_UP_ALONE });
+        if is_gone && let Some(change) = self.turn_to_next_deputy(own) {
             return Some(change);
         }
         sponsors.choose(now, Some(self.head.address));
@@ -130,18 +146,27 @@ impl Member {
             let ward = sponsors.report_for(now, to, node);
             node.send_ask(to, Ask { ward, ..self.ask(now, node, to) }, network);
         }
+        if let Some(view) = self.view.as_ref().filter(|_| self.head.is_overdue(now, DOUBT))
+            && let Some(&witness) = node.rng.choice(&view.deputies).filter(|&&witness| witness != own)
+        {
+            node.send_ask(
+                witness,
+                Ask { member: Some(self.report(now, node)), ..self.ask(now, node, witness) },
+                network,
+            );
+        }
         sponsors.report_to_former(now, node, |node, to| self.ask(now, node, to), network);
         None
     }
 
+    fn report(&self, now: Time, node: &Node) -> MemberReport {
+        MemberReport { confirmed: node.lease.is_valid(now), frames_repaired: node.counters.frames_repaired }
+    }
+
     fn ask(&self, now: Time, node: &Node, to: SocketAddr) -> Ask {
-        let report = MemberReport {
-            confirmed: node.lease.is_valid(now),
-            frames_repaired: node.counters.frames_repaired,
-        };
         Ask {
             subscribe: if self.parents.iter().any(|parent| parent.address == to) { ALL_STREAMS } else { 0 },
-            member: (to == self.head.address).then_some(report),
+            member: (to == self.head.address).then(|| self.report(now, node)),
             ..node.plain_ask(now)
         }
     }

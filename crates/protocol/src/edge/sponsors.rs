@@ -45,7 +45,7 @@ impl Sponsors {
         // A lease that it could not use would only make receipts wait for it.
         let wants_grant = is_present && (node.lease.is_valid(now) || node.backlog.target().is_none());
         (is_present || self.is_former(to))
-            .then(|| WardReport { progress: node.ledger.progress(now, node.streams.prefixes()), wants_grant })
+            .then(|| node.ledger.report(now, node.streams.prefixes(), to, wants_grant))
     }
 
     /// Tells former sponsors of progress. `ask` builds what would be said to each anyway.

@@ -2,6 +2,7 @@
 
 mod cities;
 mod framer;
+mod lobby;
 mod quorum;
 mod receipts;
 mod reporter;
@@ -10,6 +11,7 @@ mod writer;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_purge::sabotage::Sabotage;
 use larkspur_purge::{Purge, Time};
 
 use crate::catch_up::ChunkKey;
@@ -24,6 +26,7 @@ use crate::{
 };
 use cities::Cities;
 use framer::Framer;
+use lobby::Lobby;
 use quorum::{IN_TOUCH, Phase, Quorum};
 use receipts::Receipts;
 use reporter::Reporter;
@@ -55,16 +58,22 @@ pub struct Intake {
     reporter: Reporter,
     /// Present while this process holds a recovered epoch.
     framer: Option<Framer>,
+    lobby: Lobby,
     receipts: Receipts,
     cities: Cities,
     /// What this intake's wards had applied at the last tick.
     progress: Positions,
+    /// Frames that it lacks and that no peer keeps any longer.
+    given_up: Positions,
     /// How far its own stream is saved, and whether a majority is in touch. Both are read for each request.
     saved: Position,
     has_majority: bool,
     /// Chunks that the log could not supply, to be written again when a peer has.
     damaged: Vec<ChunkKey>,
     stalls: usize,
+    outbid_for: Duration,
+    /// With nothing on record, an intake listens first: edges may remember a network whose disks are all lost.
+    first_epoch_from: Time,
     next_tick: Time,
     next_share: Time,
 }
@@ -82,13 +91,17 @@ impl Intake {
             writer: Writer::new(stored, now),
             reporter: Reporter::new(seat.index, intakes),
             framer: None,
-            receipts: Receipts::new(intakes),
+            lobby: Lobby::default(),
+            receipts: Receipts::new(node.config.incarnation, intakes),
             cities: Cities::default(),
             progress: Positions::zero(intakes),
+            given_up: Positions::zero(intakes),
             saved: Position(0),
             has_majority: false,
             damaged: Vec::new(),
             stalls: 0,
+            outbid_for: Duration::ZERO,
+            first_epoch_from: now + IN_TOUCH / 2,
             next_tick: now,
             next_share: now,
             node,
@@ -142,7 +155,7 @@ impl Intake {
     fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {
         self.node.streams.observe_clocks(now, report.clocks.iter().copied());
         let is_newest = self.quorum.hear(now, report);
-        self.receipts.hear(now, report, is_newest);
+        self.receipts.hear(now, from, report, is_newest);
         if is_newest {
             self.overlay.place_intake(now, report.index, from, report.epoch);
         } else if !self.quorum.holds_seat(report) {
@@ -156,10 +169,22 @@ impl Intake {
         self.has_majority = self.quorum.has_majority(now);
     }
 
-    /// Takes one request whole. It is settled within about two seconds, perhaps before this returns.
+    /// Takes one request whole. It is settled within three seconds, perhaps before this returns.
     pub fn submit(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
+        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
+            host.settle(ticket, Err(Refusal::BadSize));
+        } else if self.is_decided() || !self.lobby.enter(now, ticket, purges) {
+            self.take(now, ticket, purges, host);
+        }
+    }
+
+    /// Whether waiting would change nothing for a request.
+    fn is_decided(&self) -> bool {
+        matches!(self.state(), IntakeState::Accepting | IntakeState::Replaced | IntakeState::DiskFailed)
+    }
+
+    fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
         let taken = match (self.state(), &mut self.framer) {
-            _ if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) => Err(Refusal::BadSize),
             (IntakeState::Accepting, _) if self.writer.is_full() => Err(Refusal::Overloaded),
             (IntakeState::Accepting, Some(framer)) => framer.add(now, ticket, purges, &mut self.node),
             (IntakeState::DiskFailed, _) => Err(Refusal::DiskFailed),
@@ -178,7 +203,9 @@ impl Intake {
             Phase::Recovered => IntakeState::NoMajority,
             Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
             Phase::Recovering => IntakeState::AwaitingPeers,
-            Phase::Outbid => IntakeState::Replaced,
+            Phase::Outbid if self.outbid_for > 3 * IN_TOUCH => IntakeState::Replaced,
+            // Its own dead predecessor may only just have fallen silent.
+            Phase::Outbid => IntakeState::AwaitingPeers,
             Phase::DiskFailed => IntakeState::DiskFailed,
         }
     }
@@ -210,17 +237,20 @@ impl Intake {
     }
 
     pub fn poll(&mut self, now: Time, host: &mut impl IntakeHost) -> Time {
+        while let Some(request) = self.lobby.leave(now, self.is_decided()) {
+            self.take(now, request.ticket, &request.purges, host);
+        }
         match self.quorum.phase() {
             Phase::DiskFailed => {
                 self.framer.take().into_iter().for_each(|framer| framer.close(Refusal::DiskFailed, host));
                 return now + IN_TOUCH;
             }
-            Phase::Outbid => {
+            Phase::Outbid | Phase::Recovering => {
                 self.framer.take().into_iter().for_each(|framer| framer.close(Refusal::Recovering, host))
             }
-            Phase::Recovering | Phase::Recovered => {}
+            Phase::Recovered => {}
         }
-        if self.quorum.try_recover() {
+        if (self.quorum.epoch() > 1 || now >= self.first_epoch_from) && self.quorum.try_recover() {
             self.framer = Some(Framer::open(now, self.index, self.quorum.epoch(), &mut self.node));
             self.receipts.recovered(now, self.quorum.epoch());
         }
@@ -241,13 +271,8 @@ impl Intake {
 
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {
         self.node.arrivals.drain(..).for_each(|arrival| self.writer.add(arrival.frame));
-        // Frames that no log keeps any longer are given up here too, or recovery would never end.
-        let mut given_up = self.node.catch_up.gone.clone();
-        for (gone, &synced) in given_up.iter_mut().zip(self.quorum.synced().iter()) {
-            *gone = if *gone > synced { *gone } else { Position(0) };
-        }
         if let Some(batch) =
-            self.writer.next_batch(now, self.quorum.fences(), self.node.streams.clocks(now), &given_up)
+            self.writer.next_batch(now, self.quorum.fences(), self.node.streams.clocks(now), &self.given_up)
         {
             host.write(batch);
         }
@@ -257,7 +282,10 @@ impl Intake {
     }
 
     fn tick(&mut self, now: Time, network: &mut impl Network) {
+        self.notice_forgotten_epoch(now);
         self.quorum.claim_if_free(now);
+        self.outbid_for =
+            if self.quorum.phase() == Phase::Outbid { self.outbid_for + TICK } else { Duration::ZERO };
         self.count_votes(now);
         if let Some(framer) = &self.framer {
             self.node.streams.observe_clock(now, self.index, framer.clock(now));
@@ -274,6 +302,11 @@ impl Intake {
         let mut goal = self.quorum.synced().clone();
         self.quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
         self.node.backlog.set_goal(now, goal);
+        for (stream, &own) in self.quorum.synced().iter().enumerate() {
+            let ahead = self.quorum.in_touch(now).filter(|report| report.synced[stream] > own);
+            let discarded_by_all = ahead.map(|report| report.discarded[stream]).min();
+            self.given_up[stream] = discarded_by_all.filter(|&discarded| discarded > own).unwrap_or_default();
+        }
         self.node.review_backlog(now);
         self.choose_supplier(now);
         self.mend_log();
@@ -302,6 +335,19 @@ impl Intake {
             }
         }
         self.node.keep_house(now, LONG_HISTORY);
+    }
+
+    /// With more disks lost than are allowed for, only the gossip remembers this stream's epochs. Using one
+    /// again would make edges drop new frames as duplicates.
+    fn notice_forgotten_epoch(&mut self, now: Time) {
+        let heard = self.node.streams.get(self.index).clock.read(now);
+        let is_anothers = match &self.framer {
+            None => heard.epoch >= self.quorum.epoch(),
+            Some(framer) => heard > framer.clock(now + IN_TOUCH),
+        };
+        if is_anothers && !Sabotage::ReuseFrameNumbers.is_active() {
+            self.quorum.give_way(heard.epoch);
+        }
     }
 
     /// Prefers the nearest intake that has what this one lacks first, and moves on from one that stalls.
@@ -351,9 +397,12 @@ impl Intake {
                 recovered: self.quorum.phase() == Phase::Recovered,
                 nonce: self.node.nonce(now),
                 echo: theirs.map(|(report, _)| report.nonce),
-                seat_taken: theirs.is_some_and(|(report, heard)| report.recovered && now - *heard < IN_TOUCH),
+                seat_taken: theirs.is_some_and(|(report, heard)| {
+                    now - *heard < IN_TOUCH && self.quorum.is_prompt(now, report)
+                }),
                 fences: self.quorum.synced_fences().clone(),
                 synced: self.quorum.synced().clone(),
+                discarded: self.writer.discarded().clone(),
                 clocks: self.node.streams.clocks(now),
                 progress: self.progress.clone(),
                 settled: self.receipts.settled().clone(),

@@ -129,16 +129,24 @@ impl Quorum {
         }
     }
 
+    /// Some other process has used `epoch` in this seat, though no intake has it on record.
+    pub fn give_way(&mut self, epoch: u32) {
+        if matches!(self.phase, Phase::Recovering | Phase::Recovered) {
+            self.fences[self.own] = Fence { epoch: epoch.max(self.epoch), claimant: None };
+            self.phase = Phase::Outbid;
+        }
+    }
+
     pub fn fail(&mut self) {
         self.phase = Phase::DiskFailed;
     }
 
     /// Returns whether the report is the newest word of the process that holds its seat.
     pub fn hear(&mut self, now: Time, report: &Report) -> bool {
-        self.merge_fences(&report.fences);
+        self.merge_fences(now, &report.fences);
         let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
         if report.seat_taken && echo.is_none() {
-            self.seat_taken_until = now + IN_TOUCH / 4;
+            self.seat_taken_until = self.seat_taken_until.max(now + IN_TOUCH / 4);
         }
         let index = usize::from(report.index);
         if index == self.own || !self.holds_seat(report) {
@@ -172,7 +180,7 @@ impl Quorum {
         report.epoch == fence.epoch && (report.recovered || fence.claimant == Some(report.nonce.incarnation))
     }
 
-    fn merge_fences(&mut self, theirs: &[Fence]) {
+    fn merge_fences(&mut self, now: Time, theirs: &[Fence]) {
         for ((mine, theirs), peer) in self.fences.iter_mut().zip(theirs).zip(&mut self.peers) {
             if theirs.epoch > mine.epoch {
                 (*mine, *peer) = (*theirs, Peer::default());
@@ -187,7 +195,16 @@ impl Quorum {
             Phase::Outbid | Phase::DiskFailed => false,
         };
         if is_outbid {
-            self.phase = Phase::Outbid;
+            // A rival gets time to be heard, and two that spoiled each other's claim do not try again together.
+            let wait = match (self.phase, self.fences[self.own].claimant) {
+                (Phase::Recovered, _) => IN_TOUCH,
+                (_, None) => {
+                    IN_TOUCH * fastrand::Rng::with_seed(self.incarnation ^ u64::from(self.epoch)).u32(..16)
+                        / 16
+                }
+                (_, Some(_)) => Duration::ZERO,
+            };
+            (self.phase, self.seat_taken_until) = (Phase::Outbid, self.seat_taken_until.max(now + wait));
         }
     }
 
@@ -254,14 +271,14 @@ impl Quorum {
         self.reached_by_majority(now, met.map(|answer| answer.asked))
     }
 
+    /// Whether the report answers a recent ask, and so is not a late packet from a process long dead.
+    pub fn is_prompt(&self, now: Time, report: &Report) -> bool {
+        report.echo.is_some_and(|echo| echo.incarnation == self.incarnation && now - echo.sent < 2 * IN_TOUCH)
+    }
+
     /// Whether a majority hears this intake, and is heard by it.
     pub fn has_majority(&self, now: Time) -> bool {
-        let is_mutual = |report: &&Report| {
-            report.recovered
-                && report.echo.is_some_and(|echo| {
-                    echo.incarnation == self.incarnation && now - echo.sent < 2 * IN_TOUCH
-                })
-        };
-        self.in_touch(now).filter(is_mutual).count() + 1 >= self.majority()
+        let mutual = self.in_touch(now).filter(|report| report.recovered && self.is_prompt(now, report));
+        mutual.count() + 1 >= self.majority()
     }
 }

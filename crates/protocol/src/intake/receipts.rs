@@ -4,6 +4,7 @@
 //! its answers have applied a purge, nobody is left. Failing that, leases from before the save run out.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_purge::{STALENESS_BOUND, Time, at_most};
@@ -25,10 +26,10 @@ pub(super) struct Receipts {
 }
 
 impl Receipts {
-    pub fn new(intakes: usize) -> Self {
+    pub fn new(incarnation: u64, intakes: usize) -> Self {
         let zero = Positions::zero(intakes);
         Self {
-            askers: Ledger::new(intakes),
+            askers: Ledger::new(incarnation, intakes),
             vouches_from: Time::NEVER,
             settled: zero.clone(),
             timeline: VecDeque::new(),
@@ -41,9 +42,9 @@ impl Receipts {
     }
 
     /// `answered` says whether this intake will answer the report's ask.
-    pub fn hear(&mut self, now: Time, report: &Report, answered: bool) {
+    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, answered: bool) {
         if answered {
-            self.askers.enrol(now, report.nonce.incarnation);
+            self.askers.enrol(now, from, report.nonce.incarnation);
         }
         self.askers.record(report.nonce.incarnation, &report.progress);
     }

@@ -81,6 +81,8 @@ pub(crate) struct Route {
 pub(crate) struct WardReport {
     /// Applied by the asker and by everyone who holds a lease through it.
     pub progress: Positions,
+    /// The receiver's own incarnation, if it is one of those and was not counted.
+    pub leaves_out: Option<u64>,
     pub wants_grant: bool,
 }
 

@@ -110,11 +110,12 @@ pub(crate) struct Report {
     pub nonce: Nonce,
     /// The newest nonce heard from the receiver.
     pub echo: Option<Nonce>,
-    /// Whether a recovered process in the receiver's seat was heard from just now.
+    /// Whether the process that holds the receiver's seat is in touch.
     pub seat_taken: bool,
     /// `fences` and `synced` are both as of one completed sync.
     pub fences: PerIntake<Fence>,
     pub synced: Positions,
+    pub discarded: Positions,
     pub clocks: PerIntake<ClockReading>,
     /// Applied by every edge that holds a lease through the sender.
     pub progress: Positions,
@@ -148,9 +149,16 @@ impl Body {
                 .iter()
                 .all(|row| row.applied.len() == intakes && row.city.name.len() <= crate::MAX_CITY_NAME_BYTES),
             Self::Report(report) => {
-                let Report { fences, synced, clocks, progress, settled, .. } = &**report;
-                let lengths = [fences.len(), synced.len(), clocks.len(), progress.len(), settled.len()];
-                exists(report.index) && lengths == [intakes; 5]
+                let Report { fences, synced, discarded, clocks, progress, settled, .. } = &**report;
+                let lengths = [
+                    fences.len(),
+                    synced.len(),
+                    discarded.len(),
+                    clocks.len(),
+                    progress.len(),
+                    settled.len(),
+                ];
+                exists(report.index) && lengths == [intakes; 6]
             }
             Self::Forward { intake: stream, .. } | Self::ChunkGone { stream, .. } => exists(*stream),
             Self::ChunkRequest(request) => exists(request.key.stream),
