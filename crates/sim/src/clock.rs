@@ -1,24 +1,33 @@
 use larkspur_purge::Time;
 
 /// A healthy clock's error. A `clock_rate` fault goes up to the documented bound.
-const NATURAL_DRIFT_PPB: i64 = 100_000;
+const NATURAL_DRIFT_PPM: f64 = 100.0;
 /// A machine has been up for anything from no time to about four months.
 const MAX_UPTIME_BITS: u32 = 53;
 
 /// One machine's monotonic clock, as a function of true time.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Clock {
-    /// The true time of the last change of rate, and the reading then.
-    anchor: (u64, u64),
-    natural_drift_ppb: i64,
+    natural_drift_ppm: f64,
+    present: Stretch,
+    /// Since the last boot, oldest first.
+    earlier: Vec<Stretch>,
+}
+
+/// A time in which the rate does not change.
+#[derive(Clone, Copy, Debug)]
+struct Stretch {
+    from_ns: u64,
+    first_reading: Time,
     rate: f64,
 }
 
 impl Clock {
     pub fn new(now_ns: u64, random: &mut fastrand::Rng) -> Self {
-        let natural_drift_ppb = random.i64(-NATURAL_DRIFT_PPB..=NATURAL_DRIFT_PPB);
-        let mut clock = Self { anchor: (now_ns, 0), natural_drift_ppb, rate: 1.0 };
-        clock.set_drift(now_ns, None);
+        let natural_drift_ppm = NATURAL_DRIFT_PPM * (2.0 * random.f64() - 1.0);
+        let present =
+            Stretch { from_ns: now_ns, first_reading: Time::ZERO, rate: 1.0 + natural_drift_ppm / 1e6 };
+        let mut clock = Self { natural_drift_ppm, present, earlier: Vec::new() };
         clock.reboot(now_ns, random);
         clock
     }
@@ -26,25 +35,36 @@ impl Clock {
     /// Readings from before a boot have nothing to do with those after it.
     pub fn reboot(&mut self, now_ns: u64, random: &mut fastrand::Rng) {
         let bits = random.u32(20..=MAX_UPTIME_BITS);
-        self.anchor = (now_ns, random.u64(..1 << bits));
+        (self.present.from_ns, self.present.first_reading) =
+            (now_ns, Time::from_nanos(random.u64(..1 << bits)));
+        self.earlier.clear();
     }
 
     /// `None` returns to the clock's own drift.
     pub fn set_drift(&mut self, now_ns: u64, ppm: Option<f64>) {
-        self.anchor = (now_ns, self.read(now_ns).as_nanos());
-        self.rate = 1.0 + ppm.map_or(self.natural_drift_ppb as f64 / 1e9, |ppm| ppm / 1e6);
+        let rate = 1.0 + ppm.unwrap_or(self.natural_drift_ppm) / 1e6;
+        if rate != self.present.rate {
+            let next = Stretch { from_ns: now_ns, first_reading: self.read(now_ns), rate };
+            self.earlier.push(std::mem::replace(&mut self.present, next));
+        }
     }
 
     #[inline]
     pub fn read(&self, now_ns: u64) -> Time {
-        Time::from_nanos(self.anchor.1 + ((now_ns - self.anchor.0) as f64 * self.rate) as u64)
+        let Stretch { from_ns, first_reading, rate } = self.present;
+        Time::from_nanos(first_reading.as_nanos() + ((now_ns - from_ns) as f64 * rate) as u64)
     }
 
-    /// A true time at which the clock has reached `reading`, and not much later than the first.
+    /// The true time at which the clock reached `reading`, or will at its present rate. It rounds up.
     #[inline]
     pub fn reaches(&self, reading: Time) -> u64 {
-        let elapsed_ns = (reading.as_nanos().saturating_sub(self.anchor.1) as f64 / self.rate) as u64;
-        self.anchor.0.saturating_add(elapsed_ns).saturating_add(2)
+        let mut stretch = &self.present;
+        for earlier in self.earlier.iter().rev() {
+            stretch = if reading < stretch.first_reading { earlier } else { break };
+        }
+        let ahead_ns =
+            reading.as_nanos().min(i64::MAX as u64) as i64 - stretch.first_reading.as_nanos() as i64;
+        (stretch.from_ns + 2).saturating_add_signed((ahead_ns as f64 / stretch.rate) as i64)
     }
 }
 
@@ -59,6 +79,7 @@ mod tests {
         clock.set_drift(1_000_000_000, Some(-500.0));
         assert_eq!(clock.read(1_000_000_000), before);
         assert!((clock.read(2_000_000_000) - before).as_nanos().abs_diff(999_500_000) <= 1);
+        assert!(clock.reaches(before - std::time::Duration::from_millis(1)).abs_diff(999_000_000) <= 110);
     }
 
     #[test]
@@ -68,7 +89,7 @@ mod tests {
             let clock = Clock::new(random.u64(..1 << 30), &mut random);
             let deadline = clock.read(random.u64(1 << 30..1 << 42));
             assert!(clock.read(clock.reaches(deadline)) >= deadline);
-            assert_eq!(clock.reaches(Time::NEVER) >> 62, 3);
+            assert!(clock.reaches(Time::NEVER) > 1 << 62);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! [`run`] carries out a [`larkspur_lab::Plan`], and the lab judges the record that it leaves. The same
 //! plan gives the same record on any number of threads.
 
+mod audit;
 mod cache;
 mod census;
 mod city;
@@ -22,5 +23,5 @@ mod sweep;
 mod watch;
 
 pub use census::Summary;
-pub use run::{Options, Outcome, run};
+pub use run::{AUDIT, Options, Outcome, run};
 pub use sweep::{Sweep, Total};

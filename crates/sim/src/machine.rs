@@ -4,6 +4,7 @@ use larkspur_protocol::{City, Config, Intake, NodeStatus, TAG_BYTES};
 use larkspur_purge::Time;
 use larkspur_world::{NodeFault, Role};
 
+use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::event::{Event, Input, What};
@@ -115,7 +116,7 @@ impl Machine {
     fn run(&mut self, inputs: impl IntoIterator<Item = Input>, around: &mut Surroundings) {
         let (Some(process), None) = (&mut self.process, &self.paused) else { return };
         let now = self.clock.read(around.now_ns);
-        let host = &mut Host { around, card: &mut self.card, life: self.life };
+        let host = &mut Host { around, card: &mut self.card, clock: &self.clock, life: self.life };
         for input in inputs {
             process.handle(now, input, &self.disk, host);
         }
@@ -152,11 +153,13 @@ impl Machine {
             tuning: stage.plan.tuning.clone(),
         };
         self.process = match world.nodes()[node].role {
-            Role::Edge => {
-                Some(Process::edge(config, now, stage.plan.readers.servers.binary_search(&node).is_ok()))
-            }
+            Role::Edge => Some(Process::edge(
+                config,
+                now,
+                stage.plan.readers.servers.binary_search(&node).is_ok().then(|| Cache::new(around.now_ns)),
+            )),
             Role::Intake => {
-                let host = &mut Host { around, card: &mut self.card, life: self.life };
+                let host = &mut Host { around, card: &mut self.card, clock: &self.clock, life: self.life };
                 match Process::intake(config, now, &self.disk, host) {
                     Ok(process) => Some(process),
                     // It stays down until the end of the disk's fault starts it again.
@@ -172,7 +175,7 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         let now = self.clock.read(around.now_ns);
         self.past_lives.push(process.status(now));
-        let host = &mut Host { around, card: &mut self.card, life: self.life };
+        let host = &mut Host { around, card: &mut self.card, clock: &self.clock, life: self.life };
         process.stop(now, graceful && self.paused.is_none(), host);
         self.life += 1;
         self.timer_ns = u64::MAX;

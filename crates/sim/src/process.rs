@@ -34,11 +34,8 @@ pub struct IntakeProcess {
 }
 
 impl Process {
-    pub fn edge(config: Config, now: Time, has_readers: bool) -> Self {
-        Self::Edge(Box::new(EdgeProcess {
-            core: Edge::new(config, now),
-            cache: has_readers.then(Cache::default),
-        }))
+    pub fn edge(config: Config, now: Time, cache: Option<Cache>) -> Self {
+        Self::Edge(Box::new(EdgeProcess { core: Edge::new(config, now), cache }))
     }
 
     pub fn intake(
@@ -69,7 +66,7 @@ impl Process {
     #[inline]
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
         match self {
-            Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, cache: edge.cache.as_ref() }),
+            Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, cache: edge.cache.as_mut() }),
             Self::Intake(intake) => intake.with_host(now, disk, host, |core, host| core.poll(now, host)),
         }
     }
@@ -103,7 +100,7 @@ impl EdgeProcess {
     fn handle(&mut self, now: Time, input: Input, host: &mut Host) {
         match (input, &mut self.cache) {
             (Input::Message(message), cache) => {
-                self.core.handle_message(now, &message, &mut CacheHost { host, cache: cache.as_ref() });
+                self.core.handle_message(now, &message, &mut CacheHost { host, cache: cache.as_mut() });
             }
             (Input::Read(read), Some(cache)) => cache.read(now, read, host),
             (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
@@ -151,7 +148,7 @@ impl IntakeProcess {
 
 struct CacheHost<'a, 'host, 'stage> {
     host: &'a mut Host<'host, 'stage>,
-    cache: Option<&'a Cache>,
+    cache: Option<&'a mut Cache>,
 }
 
 impl Network for CacheHost<'_, '_, '_> {
@@ -163,22 +160,22 @@ impl Network for CacheHost<'_, '_, '_> {
 impl EdgeHost for CacheHost<'_, '_, '_> {
     #[inline]
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
-        if let Some(cache) = self.cache {
-            cache.gate.apply(frame.purges(), issued_by);
+        if let Some(cache) = &mut self.cache {
+            cache.apply(&frame, issued_by, self.host);
         }
         self.host.around.applied(self.host.card.node, &frame);
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
-        if let Some(cache) = self.cache {
-            cache.gate.invalidate_all();
+        if let Some(cache) = &mut self.cache {
+            cache.invalidate_all(self.host);
         }
         self.host.around.skipped(self.host.card.node, cause);
     }
 
     fn confirm(&mut self, as_of: Time) {
-        if let Some(cache) = self.cache {
-            cache.gate.confirm(as_of);
+        if let Some(cache) = &mut self.cache {
+            cache.confirm(as_of, self.host);
         }
     }
 }

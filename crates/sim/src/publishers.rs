@@ -150,6 +150,10 @@ impl<'stage> Publishers<'stage> {
             News::Settled { ticket, outcome: Err(_) } => self.reply(ticket, at_us, |_| Outcome::Refused),
             News::Settled { ticket, outcome: Ok(id) } => {
                 let synced_copies = Some(self.synced_copies(id));
+                let stage = self.stage;
+                if let Some(Some(flight)) = self.slot(ticket) {
+                    stage.book.write().enter(id, epoch.true_ns(flight.arrived_us), at_ns);
+                }
                 self.reply(ticket, at_us, |arrived_us| Outcome::Saved {
                     id: id.into(),
                     arrived_us,
@@ -165,6 +169,10 @@ impl<'stage> Publishers<'stage> {
         self.synced.iter().filter(|streams| streams[usize::from(id.stream)].contains(span)).count() as u8
     }
 
+    fn slot(&mut self, ticket: u64) -> Option<&mut Option<Flight>> {
+        self.in_flight.get_mut(ticket.checked_sub(self.first_ticket)? as usize)
+    }
+
     /// A reply that is late or cut off leaves its attempt to time out.
     fn reply(&mut self, ticket: u64, at_us: Micros, outcome: impl FnOnce(Micros) -> Outcome) {
         let stage = self.stage;
@@ -173,9 +181,7 @@ impl<'stage> Publishers<'stage> {
             ended_us(flight) < flight.sent_us + ATTEMPT_TIMEOUT_US
                 && stage.plan.schedule.publisher_reaches(flight.errand.request.city, flight.intake, at_us)
         };
-        let slot =
-            ticket.checked_sub(self.first_ticket).and_then(|place| self.in_flight.get_mut(place as usize));
-        if let Some(flight) = slot.and_then(|slot| slot.take_if(is_heard)) {
+        if let Some(flight) = self.slot(ticket).and_then(|slot| slot.take_if(is_heard)) {
             let (ended_us, outcome) = (ended_us(&flight), outcome(flight.arrived_us));
             self.end(flight, ended_us, outcome);
         }

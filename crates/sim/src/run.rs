@@ -1,7 +1,7 @@
 //! One run from start to end: warm up, load, settle.
 
 use anyhow::Result;
-use larkspur_lab::{Harness, MILLISECOND, Micros, Plan, Progress, Record, Report, SECOND};
+use larkspur_lab::{Harness, MILLISECOND, Micros, Plan, Progress, Record, Report, SECOND, Verdict};
 use larkspur_protocol::IntakeState;
 use rayon::ThreadPoolBuilder;
 
@@ -10,6 +10,9 @@ use crate::census::Census;
 use crate::simulation::{self, Simulation};
 use crate::stage::Stage;
 use crate::watch::Watch;
+
+/// The name of the simulator's own safety check.
+pub const AUDIT: &str = "audit";
 
 const STEP_US: Micros = 50 * MILLISECOND;
 /// The load starts regardless if the cluster is not confirmed by then.
@@ -33,6 +36,8 @@ pub struct Options {
 pub struct Outcome {
     pub record: Record,
     pub summary: Summary,
+    /// Of frames that were applied after their acknowledgement: had the edge claimed too much before?
+    pub audit: Verdict,
     /// What each intake said of itself at the end, if it was running.
     pub intake_states: Vec<Option<IntakeState>>,
 }
@@ -45,7 +50,11 @@ impl Outcome {
         }
         harness.extra.insert("queue_drops".to_owned(), self.summary.queue_drops.into());
         harness.extra.insert("counters".to_owned(), serde_json::json!(self.summary.counters));
-        Report::new(plan, &self.record, harness)
+        let mut report = Report::new(plan, &self.record, harness);
+        report.checks.insert(AUDIT, self.audit.clone());
+        report.checks_failed += usize::from(self.audit.violations > 0);
+        report.safety_violations += self.audit.violations;
+        report
     }
 }
 
@@ -87,9 +96,10 @@ fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcom
 
     let intake_states = intake_states(&run.simulation, plan.world.intakes().len());
     let (costs, summary) = census.finish(&run.simulation);
+    let audit = run.simulation.audit();
     let mut record = run.simulation.finish();
     record.merge(costs);
-    Ok(Outcome { record, summary, intake_states })
+    Ok(Outcome { record, summary, audit, intake_states })
 }
 
 struct Run<'stage> {

@@ -6,10 +6,11 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
-use larkspur_lab::{MILLISECOND, Micros, Record};
+use larkspur_lab::{MILLISECOND, Micros, Record, Verdict};
 use larkspur_world::{NodeFault, ROLLBACK_MS, World, ms_to_ns};
 use rayon::iter::{IntoParallelIterator, ParallelBridge, ParallelIterator};
 
+use crate::audit;
 use crate::city::City;
 use crate::event::{Event, What};
 use crate::machine::Machine;
@@ -129,6 +130,11 @@ impl<'stage> Simulation<'stage> {
         }
         news.sort_by_key(|bulletin| bulletin.at_ns);
         news.into_iter().for_each(|bulletin| self.publishers.hear(epoch, bulletin));
+        for (intake, _) in
+            self.machines().take(stage.plan.world.intakes().len()).filter_map(|it| it.intake(end_ns))
+        {
+            stage.book.write().mark_done(intake.done(), end_ns);
+        }
         self.publishers.receipts.ask(stage, epoch.harness_us(end_ns), |intake, id| {
             let place = stage.places[intake];
             let running = self.cities[place.shard].machines[place.machine].intake(end_ns);
@@ -153,6 +159,14 @@ impl<'stage> Simulation<'stage> {
     /// In the order of the nodes.
     pub fn machines(&self) -> impl Iterator<Item = &Machine> {
         (0..self.stage.places.len()).map(|node| self.machine(node))
+    }
+
+    pub fn audit(&self) -> Verdict {
+        let mut total = Verdict::default();
+        for Verdict { examined, violations, examples } in self.cities.iter().map(|city| &city.around.audit) {
+            audit::add(&mut total, *examined, *violations, examples.iter().cloned());
+        }
+        total
     }
 
     pub fn finish(self) -> Record {

@@ -1,8 +1,12 @@
 //! What every city may read during a run, and none may change.
 
+use parking_lot::RwLock;
+
 use anyhow::{Context, Result};
 use larkspur_lab::{Micros, Object, Plan};
 use larkspur_purge::{Fingerprint, Fingerprinter, PublisherKeys, Tag, Url};
+
+use crate::audit::Book;
 
 pub struct Stage<'plan> {
     pub plan: &'plan Plan,
@@ -11,6 +15,8 @@ pub struct Stage<'plan> {
     /// For each of the readers' objects.
     pub object_keys: Vec<ObjectKeys>,
     pub publisher_keys: Vec<PublisherKeys>,
+    /// Written only between windows.
+    pub book: RwLock<Book>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,7 +54,13 @@ impl<'plan> Stage<'plan> {
         let object_keys = (plan.readers.objects.iter())
             .map(|object| keys_of(object).with_context(|| format!("cannot read {}", object.path)))
             .collect::<Result<_>>()?;
-        Ok(Self { plan, places, object_keys, publisher_keys })
+        Ok(Self {
+            plan,
+            places,
+            object_keys,
+            publisher_keys,
+            book: Book::new(plan.world.intakes().len()).into(),
+        })
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use larkspur_lab::{Meter, Read, Reply};
+use larkspur_lab::{Meter, Read, Reply, Verdict};
 use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, Refusal, Skip, SpanSet};
 use larkspur_world::{NodeFault, mix};
 
+use crate::clock::Clock;
 use crate::event::{Agenda, Event, Input, What};
 use crate::network::{Card, FIRST_PORT, Wires};
 use crate::stage::{Epoch, Stage};
@@ -19,6 +20,7 @@ pub struct Surroundings<'stage> {
     pub random: fastrand::Rng,
     pub meter: Meter,
     pub reads: Vec<Read>,
+    pub audit: Verdict,
     /// For the publishers, who hear it at the end of the window.
     pub news: Vec<Bulletin>,
 }
@@ -56,6 +58,7 @@ impl<'stage> Surroundings<'stage> {
             random: fastrand::Rng::with_seed(mix(seed, 2)),
             meter: Meter::new(plan, nodes.iter().copied()),
             reads: Vec::new(),
+            audit: Verdict::default(),
             news: Vec::new(),
         }
     }
@@ -98,6 +101,7 @@ impl<'stage> Surroundings<'stage> {
 pub struct Host<'a, 'stage> {
     pub around: &'a mut Surroundings<'stage>,
     pub card: &'a mut Card,
+    pub clock: &'a Clock,
     pub life: u32,
 }
 
