@@ -21,7 +21,7 @@ mod story;
 mod workload;
 
 pub use args::{Args, tuning};
-pub use check::{SAFETY_CHECKS, Verdict};
+pub use check::{SAFETY_CHECKS, Verdict, is_safety_check};
 pub use latency::{Histogram, Ledger, Meter, Tally};
 pub use plan::{ATTEMPT_TIMEOUT_US, MAX_ATTEMPTS, Plan};
 pub use progress::Progress;

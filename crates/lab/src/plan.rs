@@ -1,6 +1,6 @@
 //! Everything that a run will do. The same arguments give the same plan on any machine.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use larkspur_protocol::Tuning;
 use larkspur_world::{Fault, World};
 
@@ -61,6 +61,7 @@ impl Plan {
         let workload = Workload::Folder { folder: folder.clone(), until_us };
         let faults = read_faults(folder, &world)?;
         let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, args.seed)?;
+        ensure!(survey.purges > 0, "{} has no purges to send", folder.join("purges.jsonl").display());
         let load_us = args.seconds.map_or((survey.last_us / SECOND + 1) * SECOND, |_| until_us);
         let mut notes = Vec::new();
         let faults = cut_short(faults, load_us, args.seconds.is_some(), &mut notes);

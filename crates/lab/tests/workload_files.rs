@@ -77,6 +77,7 @@ fn an_error_names_the_file_the_line_and_the_cause() {
         let message = format!("{:#}", plan(PURGES.replace(good, bad), "", None).unwrap_err());
         assert!(message.contains(&format!("purges.jsonl, {expected}")), "{message}");
     }
+    assert!(plan("", "", None).unwrap_err().to_string().contains("has no purges"));
     let message = format!("{:#}", plan(PURGES, &FAULTS.replace("\"as\"", "\"mars\""), None).unwrap_err());
     assert!(message.contains("faults.jsonl, line 1: `mars` is not"), "{message}");
     assert!(format!("{:#}", plan(b"\xff\xfe{\0", "", None).unwrap_err()).contains("not in UTF-8"));

@@ -44,6 +44,11 @@ pub(crate) const CHECKS: [(&str, Check); 11] = [
     ("bounded-cost", bounded_cost::check),
 ];
 
+/// A check that a harness adds to a report counts as one.
+pub fn is_safety_check(name: &str) -> bool {
+    SAFETY_CHECKS.contains(&name) || CHECKS.iter().all(|&(known, _)| known != name)
+}
+
 pub(crate) fn check_all(evidence: &Evidence) -> BTreeMap<&'static str, Verdict> {
     CHECKS.into_iter().map(|(name, check)| (name, check(evidence))).collect()
 }

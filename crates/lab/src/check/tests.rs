@@ -49,6 +49,15 @@ fn an_intake_that_is_cut_off_must_refuse() {
 }
 
 #[test]
+fn a_route_can_exist_leg_by_leg() {
+    let outward = "fault='partition', sides=[['rest'], ['eu']], one_way=true, at_ms=10000, for_ms=10000";
+    let inward = "fault='partition', sides=[['eu'], ['rest']], one_way=true, at_ms=20000, for_ms=10000";
+    let mut story = Story::new(&[outward, inward]);
+    story.purge("frankfurt-intake", 19.98);
+    assert_eq!(story.verdict("saved"), (0, 0));
+}
+
+#[test]
 fn a_purge_acknowledged_just_before_a_power_cut_must_take_effect() {
     let mut story = Story::new(&["fault='kill', where='all', role='intake', at_ms=5100, for_ms=1000"]);
     story.purge(INTAKE, 5.0);

@@ -27,6 +27,8 @@ const CHANGE_AHEAD_US: Micros = 20 * MILLISECOND;
 const SMALL_WORLD_SERVERS: usize = 128;
 const BUSY_BYSTANDERS: usize = 4;
 const BYSTANDER_GAP_US: Micros = 250 * MILLISECOND;
+/// On each server. In a run of over ten minutes the gap grows.
+const MAX_BYSTANDER_READS: Micros = 2400;
 /// These are read only at the start and the end, so that no revalidation can hide their loss.
 const IDLE_BYSTANDERS: usize = 8;
 
@@ -188,6 +190,7 @@ impl Readers {
             let path = format!("/larkspur-lab/bystanders/{number}");
             self.objects.push(Object::new(number as u32 % publishers, path, tag, true));
         }
+        let gap_us = BYSTANDER_GAP_US.max(span.end / MAX_BYSTANDER_READS);
         for &server in &self.servers {
             let mut read =
                 |at_us, object| self.reads.push(PlannedRead { at_us, server, object, origin_delay_us: 0 });
@@ -195,7 +198,7 @@ impl Readers {
                 read(span.start + random.i64(0..SECOND), object);
                 read(span.end + random.i64(0..SWEEP_US), object);
             }
-            let times = (random.i64(0..BYSTANDER_GAP_US)..span.end).step_by(BYSTANDER_GAP_US as usize);
+            let times = (random.i64(0..gap_us)..span.end).step_by(gap_us as usize);
             times
                 .zip((first..first + BUSY_BYSTANDERS).cycle())
                 .for_each(|(at_us, object)| read(at_us, object));

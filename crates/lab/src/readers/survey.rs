@@ -9,6 +9,8 @@ use crate::{MILLISECOND, Micros, Requests, ms_to_us};
 
 /// Requests are watched this far apart, or further in a long run.
 const SPACING_US: Micros = 50 * MILLISECOND;
+/// The first few are watched however close they are, so that a small workload is watched in full.
+const MIN_SPACED: usize = 32;
 const MAX_SPACED: usize = 2000;
 /// More are watched around the moment when an intake fails or a split starts, where purges get lost.
 const RISK_SPACING_US: Micros = 20 * MILLISECOND;
@@ -56,7 +58,7 @@ impl Survey {
             let is_at_risk = at_us >= next_at_risk_us
                 && at_risk.len() < MAX_AT_RISK
                 && risks.last().is_some_and(|risk_us| risk_us - RISK_BEFORE_US <= at_us);
-            if !is_at_risk && at_us < next_spaced_us {
+            if !is_at_risk && at_us < next_spaced_us && survey.watched.len() >= MIN_SPACED {
                 continue;
             }
             let Some(key) = Key::watchable(&request, survey.random.u32(..request.purges() as u32) as usize)

@@ -2,7 +2,7 @@
 
 use super::{Phase, Quantiles, Report};
 use crate::check::CHECKS;
-use crate::{SAFETY_CHECKS, Verdict};
+use crate::{Verdict, is_safety_check};
 
 /// With commas between thousands.
 pub(super) fn count(number: u64) -> String {
@@ -133,14 +133,17 @@ impl Report {
         phases
     }
 
-    /// The safety checks first.
+    /// The safety checks first, and last any that the harness added.
     pub(super) fn checks_in_order(&self) -> impl Iterator<Item = (&'static str, &Verdict)> {
-        CHECKS.iter().map(|&(name, _)| (name, &self.checks[name]))
+        let added = self.checks.keys().copied().filter(|name| CHECKS.iter().all(|(known, _)| known != name));
+        CHECKS.iter().map(|&(name, _)| name).chain(added).map(|name| (name, &self.checks[name]))
     }
 
     pub(super) fn conclusion(&self) -> String {
         let safety_checks = |wanted: fn(&Verdict) -> bool| {
-            SAFETY_CHECKS.into_iter().filter(|name| wanted(&self.checks[name])).collect::<Vec<_>>().join(", ")
+            let found =
+                self.checks_in_order().filter(|(name, verdict)| is_safety_check(name) && wanted(verdict));
+            found.map(|(name, _)| name).collect::<Vec<_>>().join(", ")
         };
         let (failed, unjudged) =
             (safety_checks(|it| it.violations > 0), safety_checks(|it| it.examined == 0));
@@ -149,8 +152,7 @@ impl Report {
             ("", _) => format!("No safety check failed; not judged: {unjudged}."),
             _ => format!("SAFETY VIOLATED: {failed}."),
         };
-        let others =
-            self.checks_in_order().filter(|(name, it)| it.violations > 0 && !SAFETY_CHECKS.contains(name));
+        let others = self.checks_in_order().filter(|(name, it)| it.violations > 0 && !is_safety_check(name));
         let others: Vec<_> = others.map(|(name, _)| name).collect();
         if !others.is_empty() {
             text += &format!(" Other promises missed: {}.", others.join(", "));

@@ -20,6 +20,9 @@ use crate::{Args, Micros, SECOND, ms_to_us};
 /// Faults that last as long as the load go on for this much longer, so that its last purges meet them too.
 pub(crate) const DRAIN_US: Micros = 2 * SECOND;
 
+/// The record holds every request, and with more it would not fit in memory.
+const MAX_PURGES: f64 = 1e9;
+
 macro_rules! built_in {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../scenarios/", $name, ".toml")))),*] };
 }
@@ -170,6 +173,8 @@ impl Scenario {
     pub(crate) fn sources(&self, world: &World, places: &Places, args: &Args) -> Result<Vec<Source>> {
         let nominal: f64 = self.loads.iter().map(|load| load.purges_per_s).sum();
         let scale = args.rate.map_or(1.0, |rate| rate / nominal);
+        let purges = nominal * scale * args.seconds.unwrap_or(self.seconds);
+        ensure!(purges <= MAX_PURGES, "a scenario holds at most {MAX_PURGES} purges, not {purges:.0}");
         let mut sources = Vec::new();
         for load in &self.loads {
             let shares = match &load.from {
@@ -198,6 +203,7 @@ impl Scenario {
             let to_the_end = !fields.contains_key("for_ms");
             fields.entry("for_ms").or_insert(nominal_ms.into());
             let mut fault = Fault::try_from(fields).with_context(|| format!("in fault {}", number + 1))?;
+            check_range("a fault's end, in ms,", Some(fault.at_ms + fault.for_ms), 0.0, MAX_SECONDS * 1e3)?;
             let (start_ms, end_ms) = self.stretch(fault.at_ms, fault.at_ms + fault.for_ms, load_us);
             let end_ms = if to_the_end { (load_us + DRAIN_US) as f64 / 1e3 } else { end_ms };
             (fault.at_ms, fault.for_ms) = (start_ms, (end_ms - start_ms).max(0.0));

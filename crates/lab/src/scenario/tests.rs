@@ -102,6 +102,8 @@ fn mistakes_in_a_scenario_are_named() {
     for (text, expected) in [
         ("seconds = 5".to_owned(), "no [[load]]"),
         ("seconds = 5\nload = [{purges_per_s = -1}]".to_owned(), "`purges_per_s` is from"),
+        ("seconds = 9000\nload = [{purges_per_s = 1e6}]".to_owned(), "at most 1000000000 purges"),
+        (format!("{load}fault = [{{fault = 'kill', where = 'all', for_ms = 1e12}}]"), "a fault's end"),
         (format!("{load}second = 3"), "unknown field `second`"),
         (format!("{load}fault = [{{fault = 'flood'}}]"), "not `flood`"),
         (format!("{load}fault = [{{fault = 'kill', where = '@moon'}}]"), "`@moon` is not"),

@@ -93,7 +93,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 if now < fault.end_us || (fault.restarts() && node >= intakes) {
                     conditions[node].suffer(&fault.fault.kind);
                 }
-                if now < fault.end_us && fault.restarts() && node < intakes {
+                if now <= fault.end_us && fault.restarts() && node < intakes {
                     recovery[node] = Recovery::Waiting;
                 }
             }

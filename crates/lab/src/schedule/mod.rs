@@ -122,9 +122,14 @@ impl Schedule {
         &self.standing[node]
     }
 
-    /// Whether the intake has no route to a majority at any time in the span.
+    /// Whether the intake has no route to a majority in the span. If the partitions change meanwhile, a
+    /// route may exist leg by leg although there is none at any one moment, so that is not isolation.
     pub(crate) fn is_isolated(&self, intake: usize, from_us: Micros, to_us: Micros) -> bool {
-        self.isolation[intake].absences().any(|span| span.start <= from_us && to_us <= span.end)
+        let changes = |fault: &ScheduledFault| {
+            [fault.start_us, fault.end_us].iter().any(|at_us| (from_us..=to_us).contains(at_us))
+        };
+        self.isolation[intake].worst(from_us, to_us) == Standing::Absent
+            && !self.faults.iter().any(|fault| fault.is_partition() && changes(fault))
     }
 
     /// The spans for which a node's process is down, each ending in a fresh start.

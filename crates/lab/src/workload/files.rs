@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_world::{Fault, World};
 use rustc_hash::FxHashMap;
@@ -118,12 +118,17 @@ impl Iterator for PurgeFile {
 }
 
 fn parse(text: &str, id: u64, cities: &FxHashMap<String, usize>, previous_us: Micros) -> Result<Request> {
-    let line: PurgeLine = serde_json::from_str(text)?;
+    let line: PurgeLine = serde_json::from_str(text).map_err(|error| {
+        let cause = error.to_string().replace("line 1 column", "column");
+        if error.is_data() { anyhow!(cause) } else { anyhow!("{cause}; each line is one JSON object") }
+    })?;
     check_range("`at_ms`", Some(line.at_ms), 0.0, MAX_SECONDS * 1e3)?;
     let at_us = ms_to_us(line.at_ms);
     ensure!(at_us >= previous_us, "`at_ms` goes back to {}; lines are in time order", line.at_ms);
     let city = cities.get(&*line.city).or_else(|| cities.get(&line.city.trim().to_ascii_lowercase()));
-    let city = *city.with_context(|| format!("this world has no city `{}`; is --world right?", line.city))?;
+    let city = *city.with_context(|| {
+        format!("this world has no city `{}`; is --world right?", line.city.escape_debug())
+    })?;
     let number = line.publisher.trim().strip_prefix(['p', 'P']).and_then(|digits| digits.parse().ok());
     let Some(publisher) = number.filter(|&number| number < MAX_PUBLISHERS) else {
         bail!("`publisher` is from p0 to p{}, not `{}`", MAX_PUBLISHERS - 1, line.publisher);

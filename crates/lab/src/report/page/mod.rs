@@ -7,7 +7,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::summary::{count, outcome};
 use super::{Figure, Quantiles, Report};
-use crate::SAFETY_CHECKS;
+use crate::is_safety_check;
 
 impl Report {
     pub fn to_html(&self) -> String {
@@ -124,7 +124,7 @@ impl Report {
             tr { th {} th { "examined" } th { "violations" } th {} }
             @for (name, verdict) in self.checks_in_order() {
                 tr {
-                    td { (name) @if SAFETY_CHECKS.contains(&name) { span.faint { "  safety" } } }
+                    td { (name) @if is_safety_check(name) { span.faint { "  safety" } } }
                     td { (count(verdict.examined)) } td { (count(verdict.violations)) }
                     td.good[verdict.passed()].bad[verdict.violations > 0] { (outcome(verdict)) }
                 }
