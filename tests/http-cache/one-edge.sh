@@ -26,6 +26,8 @@ write_configs() {
     "$(sha256sum <"$folder/token" | cut -d' ' -f1)" >"$folder/publishers.jsonl"
   shared='city = "here"
 intakes = [{ city = "here", address = "127.0.0.1:7500" }]'
-  printf '%s\naddress = "127.0.0.1:7500"\nadmin = "127.0.0.1:7501"\n[intake]\n' "$shared" >"$folder/intake.toml"
-  printf '%s\naddress = "127.0.0.1:7400"\n[edge]\n' "$shared" >"$folder/edge.toml"
+  printf '%s\naddress = "127.0.0.1:7500"\nadmin = "127.0.0.1:7501"\n%s\n' "$shared" \
+    $'[intake]\nlisten = "127.0.0.1:7402"' >"$folder/intake.toml"
+  printf '%s\naddress = "127.0.0.1:7400"\nadmin = "127.0.0.1:7401"\n%s\n' "$shared" \
+    $'[edge]\nlisten = "127.0.0.1:8080"' >"$folder/edge.toml"
 }
