@@ -10,8 +10,8 @@ pub const MAX_FRAME_PURGES: usize = 160;
 
 /// The purges that one intake took in a millisecond or two.
 ///
-/// A frame stands for a span of its stream. That is one position, except that the empty frame which
-/// opens an epoch also covers the positions since the previous epoch's end: none was acknowledged.
+/// A frame stands for a span of its stream. That is one position, except that an empty frame can also
+/// cover positions below it of which none was acknowledged, as the one that opens an epoch does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame<Payload = Arc<[u8]>> {
     pub stream: u8,

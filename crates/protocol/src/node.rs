@@ -12,7 +12,7 @@ use crate::overlay::Overlay;
 use crate::repair::{Puller, Responder, Source};
 use crate::streams::{Arrival, FRESH, Streams};
 use crate::wire::{self, Answer, Ask, Body, Digest, Message, Nonce, Outbox, Placement, Profile, Pull};
-use crate::{Config, Counters, FrameRef, Network, NodeStatus, Role, Span, Stored, TAG_BYTES};
+use crate::{Config, Counters, FrameRef, Network, NodeStatus, Positions, Role, Span, Stored, TAG_BYTES};
 
 /// How often a node looks at its contacts, routes and deadlines. The push has timers of its own.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -180,7 +180,7 @@ impl Node {
             nonce: ask.nonce,
             digest: self.streams.digest(now),
             profile: profile.filter(|_| ask.profile.is_some()),
-            goal: ward.and(self.backlog.goal()).cloned(),
+            goal: ward.and_then(|_| self.goal_for_wards()),
             grant: ward.and_then(|ward| {
                 self.lease.sponsor(now, (from, ask.nonce.incarnation), ward, &mut self.ledger)
             }),
@@ -190,6 +190,12 @@ impl Node {
         if let Some(overlay) = overlay.filter(|_| ask.wants_peers) {
             self.outbox.send(from, &Body::Peers(overlay.list(now, &mut self.rng)), network);
         }
+    }
+
+    /// An intake names only what it can supply. An edge passes on what it was told, so that a whole
+    /// region starts to catch up at once.
+    fn goal_for_wards(&self) -> Option<Positions> {
+        if self.catch_up.has_log() { Some(self.streams.prefixes()) } else { self.backlog.goal().cloned() }
     }
 
     /// Learns the streams' clocks from a digest, and pulls what it offers if there is a `source` to pull from.
@@ -202,7 +208,7 @@ impl Node {
     ) {
         self.streams.observe_clocks(now, digest.iter().map(|stream| stream.clock));
         if let Some(source) = source {
-            let wanted = self.puller.compare(now, &self.streams, digest, self.backlog.target(), source);
+            let wanted = self.puller.compare(now, &self.streams, digest, self.backlog.first_goal(), source);
             self.pull(now, source.address, wanted, network);
         }
     }

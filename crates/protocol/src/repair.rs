@@ -58,13 +58,14 @@ impl Puller {
         }
     }
 
-    /// What to pull from a peer with this digest, of the frames above `floor` that are not on order.
+    /// What to pull from a peer with this digest, of the frames that are neither on order nor part of
+    /// a long gap below `goal`.
     pub fn compare(
         &mut self,
         now: Time,
         streams: &Streams,
         digest: &Digest,
-        floor: Option<&Positions>,
+        goal: Option<&Positions>,
         source: Source,
     ) -> Vec<(u8, Span)> {
         let mut wanted = Vec::new();
@@ -78,7 +79,9 @@ impl Puller {
             if missing.is_empty() {
                 continue;
             }
-            let mut excluded = SpanSet::through(floor.map_or(Position(0), |floor| floor[usize::from(index)]));
+            let goal = goal.map(|goal| goal[usize::from(index)]).filter(|&goal| stream.is_far_behind(goal));
+            // Its newest frame is wanted all the same: if it opens an epoch, the gap was only numbers.
+            let mut excluded = SpanSet::through(goal.unwrap_or_default().previous());
             let on_order = self.wants.iter().filter(|want| want.stream == index && want.tries > 0);
             on_order.for_each(|want| excluded.insert(want.span));
             missing = missing.into_iter().flat_map(|span| excluded.gaps(span)).collect();

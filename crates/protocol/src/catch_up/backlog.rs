@@ -4,10 +4,9 @@ use larkspur_purge::Time;
 
 use super::ChunkKey;
 use crate::streams::Streams;
-use crate::{CHUNK_FRAMES, Position, Positions, Span};
+use crate::{Position, Positions, Span};
 
-/// A gap this long, or one that has lasted this long, is too much for pull repair.
-const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
+/// A gap that has lasted this long is beyond pull repair, however small it is.
 const LASTING_GAP: Duration = Duration::from_secs(1);
 /// A goal that nobody has repeated for this long is out of reach, as in a second split.
 const GOAL_LIFETIME: Duration = Duration::from_secs(3);
@@ -31,6 +30,11 @@ impl Backlog {
         self.goal.as_ref().map(|(goal, _)| goal)
     }
 
+    /// The goal as it stood when the node fell behind. Later frames are a matter for the push and for repair.
+    pub fn first_goal(&self) -> Option<&Positions> {
+        self.unreached.as_ref().map(|(goal, _)| goal).or(self.goal())
+    }
+
     /// The goal, if chunks are being read towards it.
     pub fn target(&self) -> Option<&Positions> {
         self.catching_up_since.and(self.goal())
@@ -38,6 +42,10 @@ impl Backlog {
 
     pub fn catching_up_for(&self, now: Time) -> Option<Duration> {
         self.catching_up_since.map(|since| now - since)
+    }
+
+    pub fn unreached_for(&self, now: Time) -> Duration {
+        self.unreached.as_ref().map_or(Duration::ZERO, |(_, since)| now - *since)
     }
 
     pub fn review(&mut self, now: Time, streams: &Streams) {
@@ -49,10 +57,7 @@ impl Backlog {
         self.unreached.take_if(|(unreached, _)| streams.covers(unreached));
         let (unreached, since) = self.unreached.get_or_insert_with(|| (goal.clone(), now));
         unreached.lower_to(goal);
-        let long_gap = streams
-            .iter()
-            .zip(goal.iter())
-            .any(|((_, stream), goal)| goal.0.saturating_sub(stream.held.prefix().0) > LONG_GAP_FRAMES);
+        let long_gap = streams.iter().zip(goal.iter()).any(|((_, stream), goal)| stream.is_far_behind(*goal));
         let behind = long_gap || now - *since > LASTING_GAP;
         self.catching_up_since = behind.then(|| self.catching_up_since.unwrap_or(now));
     }

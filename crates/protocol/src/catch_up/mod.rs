@@ -82,6 +82,10 @@ impl CatchUp {
         }
     }
 
+    pub fn has_log(&self) -> bool {
+        self.has_log
+    }
+
     pub fn bytes(&self) -> usize {
         self.cache.bytes() + self.fetcher.as_ref().map_or(0, Fetcher::bytes)
     }

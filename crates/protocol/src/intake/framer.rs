@@ -9,6 +9,7 @@ use crate::{ClockReading, Frame, IntakeHost, MAX_FRAME_PURGES, Payload, Position
 
 /// About a second of the fastest load.
 const MAX_UNSAVED_PURGES: usize = 1 << 20;
+const WRITE_OFF_INTERVAL: Duration = Duration::from_secs(3);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Unsaved {
@@ -29,6 +30,8 @@ pub(super) struct Framer {
     open: Vec<u8>,
     spacing: Duration,
     last_sealed: Time,
+    /// No frame beyond this has been acknowledged.
+    saved: Position,
     unsaved: VecDeque<Unsaved>,
     unsaved_purges: usize,
 }
@@ -48,6 +51,7 @@ impl Framer {
             open: Vec::new(),
             spacing: Duration::from_micros(node.config.tuning.frame_spacing_us),
             last_sealed: now,
+            saved: opening,
             unsaved: VecDeque::new(),
             unsaved_purges: 0,
         };
@@ -117,12 +121,21 @@ impl Framer {
         if !self.open.is_empty() && self.last_sealed + self.spacing <= now {
             self.seal(now, 0, node);
         }
+        // Refused frames may outlive this log, which is their only holder in a long split. Covering them
+        // again and again with an empty frame spares the world a gap that only the last resort could close.
+        if self.unsaved.is_empty()
+            && self.saved.next() < self.next
+            && now - self.last_sealed > WRITE_OFF_INTERVAL
+        {
+            self.seal(now, self.next.0 - self.saved.next().0, node);
+        }
         if self.open.is_empty() { Time::NEVER } else { self.last_sealed + self.spacing }
     }
 
     /// Acknowledges what is saved, and refuses what has waited too long.
     pub fn settle(&mut self, now: Time, saved: Position, host: &mut impl IntakeHost) {
         let saved = if Sabotage::AcknowledgeBeforeSync.is_active() { self.next } else { saved };
+        self.saved = self.saved.max(saved);
         while let Some(request) =
             self.unsaved.pop_front_if(|request| request.id.position <= saved || request.deadline <= now)
         {

@@ -302,10 +302,13 @@ impl Intake {
         let mut goal = self.quorum.synced().clone();
         self.quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
         self.node.backlog.set_goal(now, goal);
+        // Gossip gets a moment first, since a peer may hold in memory what its log has dropped.
+        let is_stuck = self.node.backlog.unreached_for(now) > IN_TOUCH;
         for (stream, &own) in self.quorum.synced().iter().enumerate() {
             let ahead = self.quorum.in_touch(now).filter(|report| report.synced[stream] > own);
             let discarded_by_all = ahead.map(|report| report.discarded[stream]).min();
-            self.given_up[stream] = discarded_by_all.filter(|&discarded| discarded > own).unwrap_or_default();
+            self.given_up[stream] =
+                discarded_by_all.filter(|&discarded| is_stuck && discarded > own).unwrap_or_default();
         }
         self.node.review_backlog(now);
         self.choose_supplier(now);
@@ -397,9 +400,8 @@ impl Intake {
                 recovered: self.quorum.phase() == Phase::Recovered,
                 nonce: self.node.nonce(now),
                 echo: theirs.map(|(report, _)| report.nonce),
-                seat_taken: theirs.is_some_and(|(report, heard)| {
-                    now - *heard < IN_TOUCH && self.quorum.is_prompt(now, report)
-                }),
+                seat_taken: theirs
+                    .is_some_and(|(report, _)| self.quorum.answers_within(now, report, IN_TOUCH)),
                 fences: self.quorum.synced_fences().clone(),
                 synced: self.quorum.synced().clone(),
                 discarded: self.writer.discarded().clone(),

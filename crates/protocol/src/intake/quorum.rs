@@ -14,6 +14,7 @@ use crate::{Fence, PerIntake, Position, Positions};
 
 /// An intake that has not reported for this long is out of touch.
 pub(super) const IN_TOUCH: Duration = Duration::from_secs(1);
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(3);
 const MAX_EPOCH: u32 = (1 << 24) - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,9 +106,14 @@ impl Quorum {
         self.peers[usize::from(index)].latest.as_ref()
     }
 
+    /// The peers that hear this intake, and are heard by it.
     pub fn in_touch(&self, now: Time) -> impl Iterator<Item = &Report> {
         let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
-        latest.filter(move |(_, heard)| now - *heard < IN_TOUCH).map(|(report, _)| report)
+        latest
+            .filter(move |(report, heard)| {
+                now - *heard < IN_TOUCH && self.answers_within(now, report, LONGEST_ROUND_TRIP)
+            })
+            .map(|(report, _)| report)
     }
 
     fn majority(&self) -> usize {
@@ -272,13 +278,11 @@ impl Quorum {
     }
 
     /// Whether the report answers a recent ask, and so is not a late packet from a process long dead.
-    pub fn is_prompt(&self, now: Time, report: &Report) -> bool {
-        report.echo.is_some_and(|echo| echo.incarnation == self.incarnation && now - echo.sent < 2 * IN_TOUCH)
+    pub fn answers_within(&self, now: Time, report: &Report, limit: Duration) -> bool {
+        report.echo.is_some_and(|echo| echo.incarnation == self.incarnation && now - echo.sent < limit)
     }
 
-    /// Whether a majority hears this intake, and is heard by it.
     pub fn has_majority(&self, now: Time) -> bool {
-        let mutual = self.in_touch(now).filter(|report| report.recovered && self.is_prompt(now, report));
-        mutual.count() + 1 >= self.majority()
+        self.in_touch(now).filter(|report| report.recovered).count() + 1 >= self.majority()
     }
 }

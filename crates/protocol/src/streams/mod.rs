@@ -22,6 +22,8 @@ const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 /// A frame that arrives later than this is of use only to nodes that are catching up.
 pub(crate) const FRESH: Duration = Duration::from_secs(2);
 
+const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
+
 /// Past this many holes a frame that would make another is ignored, to be fetched again later.
 const MAX_HOLES: usize = 1 << 16;
 
@@ -29,6 +31,13 @@ pub(crate) struct Stream {
     pub held: SpanSet,
     pub history: History,
     pub clock: StreamClock,
+}
+
+impl Stream {
+    /// Whether the gap is better read in chunks than pulled frame by frame.
+    pub fn is_far_behind(&self, goal: Position) -> bool {
+        goal.0.saturating_sub(self.held.prefix().0) > LONG_GAP_FRAMES
+    }
 }
 
 pub(crate) struct Streams(Vec<Stream>);
@@ -84,7 +93,7 @@ impl Streams {
         stream.held.insert(span);
         stream.clock.observe(now, ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us });
         let (frame, age) = (frame.owned(), stream.clock.age(now, frame.stamp_us));
-        if age < FRESH || frame.position == stream.held.highest() {
+        if age < FRESH || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             stream.history.insert(frame.clone());
         } else {
             stream.history.raise_floor(frame.position);
