@@ -1,0 +1,19 @@
+//! A model of how intakes save, open epochs, recover and confirm. README.md says what it covers.
+
+mod bounds;
+mod invariants;
+mod lockstep;
+mod process;
+#[path = "../../protocol/src/intake/quorum.rs"]
+#[allow(dead_code, reason = "the model has no use for its timeouts")]
+mod quorum;
+mod sampler;
+mod state;
+mod stream;
+mod wire;
+
+pub use bounds::{Bounds, Disk, Rule};
+pub use invariants::*;
+use larkspur_protocol::{Fence, PerIntake, Position, Positions};
+pub use sampler::{Violation, replay, sample};
+pub use state::{Action, State};

@@ -1,0 +1,145 @@
+//! Each rule is needed: without it an invariant breaks, on a run that is safe with it.
+
+use larkspur_model::*;
+use stateright::{Checker, HasDiscoveries, Model};
+
+fn assert_breaks(invariant: &str, rule: Rule, bounds: Bounds, actions: Vec<Action>) {
+    assert!(replay(&bounds, actions.clone()).is_ok(), "the run is unsafe even with {rule:?}");
+    let broken = Bounds { without: Some(rule), ..bounds };
+    assert_eq!(replay(&broken, actions).expect_err("the run is safe").invariant, invariant);
+}
+
+fn assert_search_breaks(invariant: &'static str, rule: Rule, bounds: Bounds) -> Vec<Action> {
+    let broken = Bounds { without: Some(rule), ..bounds.clone() };
+    let checker = broken.checker().finish_when(HasDiscoveries::AnyOf([invariant].into())).spawn_bfs().join();
+    let actions = checker.assert_any_discovery(invariant).into_actions();
+    println!("without {rule:?}: {actions:?}");
+    assert!(replay(&bounds, actions.clone()).is_ok(), "the run is unsafe even with {rule:?}");
+    actions
+}
+
+fn wiping(victims: &'static [usize], seats: usize) -> Bounds {
+    Bounds { victims, disks: &[Disk::Wiped], max_epoch: 2, ..Bounds::new(seats) }
+}
+
+/// With one fault it takes five. Of three, the one that recovers must ask the frame's owner.
+#[test]
+fn without_crash_vectors_a_vote_outlives_its_disk() {
+    let actions = assert_search_breaks(IN_EVERY_MAJORITY, Rule::CrashVectors, wiping(&[1], 5));
+    assert_breaks(IN_EVERY_MAJORITY, Rule::RelayedFences, wiping(&[1], 5), actions);
+}
+
+#[test]
+fn recovering_from_any_majority_skips_an_acknowledged_frame() {
+    assert_search_breaks(NEVER_SKIPPED, Rule::RecoveryQuorum, wiping(&[0], 3));
+}
+
+#[test]
+fn without_fencing_a_replaced_machine_acknowledges_a_skipped_frame() {
+    assert_search_breaks(
+        NEVER_SKIPPED,
+        Rule::Fencing,
+        Bounds { disks: &[Disk::Replaced], ..wiping(&[0], 3) },
+    );
+}
+
+#[test]
+fn voting_before_the_sync_loses_a_frame() {
+    assert_search_breaks(NEVER_LOST, Rule::VoteAfterSync, Bounds { slow_disks: true, ..Bounds::new(3) });
+}
+
+#[test]
+fn two_claimants_to_an_epoch_reuse_a_position() {
+    assert_search_breaks(POSITIONS_UNIQUE, Rule::OneClaimant, wiping(&[0], 3));
+}
+
+#[test]
+fn counting_an_answer_before_copying_skips_an_acknowledged_frame() {
+    assert_search_breaks(NEVER_SKIPPED, Rule::CopyBeforeCounting, wiping(&[0], 3));
+}
+
+#[test]
+fn a_recovering_intake_vouches_for_too_little() {
+    assert_search_breaks(
+        CONFIRMATIONS_TRUE,
+        Rule::OnlyRecoveredVouch,
+        Bounds { confirmers: &[2], ..wiping(&[1], 3) },
+    );
+}
+
+#[test]
+fn without_nonces_a_delayed_answer_confirms_too_much() {
+    let bounds = Bounds { restarts: 0, confirmers: &[2], delayed_reports: 1, ..Bounds::new(3) };
+    assert_search_breaks(CONFIRMATIONS_TRUE, Rule::Nonces, bounds);
+}
+
+/// Enough exchanges for a process to be outbid once, claim again and be answered.
+fn talk(machine: usize, peers: &[usize], peers_sync: bool) -> Vec<Action> {
+    let mut round = vec![Action::Claim { machine }, Action::Sync { machine }];
+    for &peer in peers {
+        round.push(Action::Report { from: machine, to: peer });
+        round.extend(peers_sync.then_some(Action::Sync { machine: peer }));
+        round.push(Action::Report { from: peer, to: machine });
+    }
+    round.repeat(4)
+}
+
+const OPENING: u16 = 0b01;
+const SECOND_FRAME: u16 = 0b10;
+const THIRD_FRAME: u16 = 0b100;
+
+fn save(frame: u16, voters: &[usize]) -> Vec<Action> {
+    let vote = |&machine: &usize| {
+        [
+            Action::Receive { machine, frame },
+            Action::Sync { machine },
+            Action::Report { from: machine, to: 0 },
+        ]
+    };
+    [Action::Seal { machine: 0 }, Action::Sync { machine: 0 }]
+        .into_iter()
+        .chain(voters.iter().flat_map(vote))
+        .collect()
+}
+
+/// This run and the next are too deep for a quick search, so they are written out.
+#[test]
+fn a_claim_that_peers_have_not_synced_fences_nobody() {
+    let actions = [
+        vec![Action::Restart { machine: 0, disk: Disk::Replaced }],
+        vec![Action::Receive { machine: 3, frame: OPENING }],
+        talk(3, &[1, 2], false),
+        vec![
+            Action::Restart { machine: 1, disk: Disk::Kept },
+            Action::Restart { machine: 2, disk: Disk::Kept },
+        ],
+        talk(1, &[0, 2], true),
+        save(THIRD_FRAME, &[1]),
+    ];
+    assert_breaks(NEVER_SKIPPED, Rule::ClaimSyncedFirst, Bounds::wide(3), actions.concat());
+}
+
+/// The edge of the guarantee, on which the real code agrees. Never more than two of five disks are bad
+/// at once, but three are during seat 0's recovery, and it hears from two just while they are empty.
+#[test]
+fn bad_disks_add_up_over_one_recovery() {
+    let wipe = |machine| vec![Action::Restart { machine, disk: Disk::Wiped }];
+    let copy = |machine| {
+        vec![Action::Receive { machine, frame: OPENING }, Action::Receive { machine, frame: SECOND_FRAME }]
+    };
+    let actions = [
+        save(SECOND_FRAME, &[1, 2]),
+        wipe(0),
+        vec![Action::Receive { machine: 0, frame: OPENING }],
+        talk(0, &[3, 4], true),
+        wipe(1),
+        talk(1, &[3], true),
+        talk(0, &[3, 1], true),
+        copy(1),
+        talk(1, &[2, 3, 4], true),
+        wipe(2),
+        talk(2, &[3], true),
+        talk(0, &[2], true),
+    ];
+    assert_breaks(IN_EVERY_MAJORITY, Rule::BadDisksAddUp, Bounds::wide(5), actions.concat());
+}
