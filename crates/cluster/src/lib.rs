@@ -15,8 +15,9 @@ mod supervisor;
 mod testbed;
 mod up;
 
-pub use bench::{BenchArgs, bench};
+pub use bench::{BenchArgs, Part, Stage, bench};
 pub use demo::demo;
+pub use machine_time::now_us;
 pub use manifest::{Control, Manifest, NodeEntry, PublisherEntry};
 pub use rustix::process::Signal;
 pub use testbed::Testbed;

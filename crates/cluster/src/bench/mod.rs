@@ -26,9 +26,9 @@ use findings::Findings;
 use larkspur_lab::{Ledger, MILLISECOND, Micros, Outcome, Plan, Progress, Record, Report, SECOND};
 use larkspur_world::NodeFault;
 use machine::MachineLoad;
-use part::Part;
+pub use part::Part;
 use publishers::Publishers;
-use stage::Stage;
+pub use stage::Stage;
 use team::Team;
 use tokio::task::block_in_place;
 
@@ -54,7 +54,8 @@ pub struct BenchArgs {
     /// Emulates no delay and applies no fault of links or clocks, for when they come from outside
     #[arg(long)]
     pub real_links: bool,
-    /// Runs on several machines: each part's address, with commas between them. Its nodes use the ports that follow
+    /// Runs on several machines: each part's address, with commas between them. Its nodes use the ports that follow.
+    /// Written CITY=HOST:PORT, a part runs only that city's nodes, and one without a city runs none
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires_all = ["part", "key"])]
     pub parts: Vec<String>,
     /// This machine's place in --parts, from 0. Part 0 prints the report

@@ -35,6 +35,9 @@ impl Part {
         ensure!(number < args.parts.len(), "--part counts from 0, and --parts lists {}", args.parts.len());
         ensure!(key.len() >= LEAST_KEY_BYTES, "--key needs at least {LEAST_KEY_BYTES} characters");
         let key = RootKey::new(key.as_bytes());
+        let city =
+            |part: &String| part.split_once('=').map(|(city, _)| plan.world.find_city(city)).transpose();
+        let cities = args.parts.iter().map(city).collect::<Result<Vec<_>, _>>().context("in --parts")?;
         let parts = resolve(&args.parts).await?;
         let listener = larkspur_node::http::listen(parts[number])?;
         let probes =
@@ -48,8 +51,11 @@ impl Part {
         if number > 0 {
             clocks.settle().await?;
         }
-        let places =
-            placement::place(&plan.world, &all_cores.into_iter().map(|(_, cores)| cores).collect::<Vec<_>>());
+        let places = if cities.iter().any(Option::is_some) {
+            placement::place_by_city(&plan.world, &cities)?
+        } else {
+            placement::place(&plan.world, &all_cores.into_iter().map(|(_, cores)| cores).collect::<Vec<_>>())
+        };
         let nodes = (0..places.len()).filter(|&node| places[node] == number).collect();
         let addresses = placement::addresses(&places, &parts)?;
         Ok(Self { number, cores, team, clocks, key, addresses, nodes, ports: None })
@@ -73,6 +79,7 @@ impl Part {
 async fn resolve(names: &[String]) -> Result<Vec<SocketAddr>> {
     let mut addresses = Vec::new();
     for name in names {
+        let name = name.split_once('=').map_or(&**name, |(_, address)| address);
         let found = tokio::net::lookup_host(name.trim()).await.ok().and_then(Iterator::min);
         let address = found.with_context(|| format!("in --parts, `{name}` is not a known HOST:PORT"))?;
         ensure!(!addresses.contains(&address), "--parts lists {address} twice");

@@ -66,6 +66,19 @@ pub fn is_first_of_its_kind(world: &World, node: usize) -> bool {
     node <= world.intakes().len() || world.nodes()[node - 1].city != world.nodes()[node].city
 }
 
+/// The part of each node, given the city where each part really is. A city's intake goes on its first
+/// part, and its edges on the others in turn. A part in no city runs nothing.
+pub fn place_by_city(world: &World, cities: &[Option<usize>]) -> Result<Vec<usize>> {
+    let place = |(number, node): (usize, &larkspur_world::Node)| {
+        let city = &world.cities()[node.city];
+        let parts: Vec<usize> = (0..cities.len()).filter(|&part| cities[part] == Some(node.city)).collect();
+        let first = *parts.first().with_context(|| format!("--parts has no machine in {}", city.id))?;
+        let for_edges = &parts[usize::from(city.intake && parts.len() > 1)..];
+        Ok(if node.role == Role::Intake { first } else { for_edges[number % for_edges.len()] })
+    };
+    world.nodes().iter().enumerate().map(place).collect()
+}
+
 /// A part's nodes take the ports that follow its own, two each. Admin ports stay on loopback.
 pub fn addresses(parts: &[usize], part_addresses: &[SocketAddr]) -> Result<Vec<Addresses>> {
     let mut last = part_addresses.to_vec();
@@ -114,6 +127,15 @@ mod tests {
         assert_eq!(place(&world, &[32]), vec![0; 607]);
         let nodes = nodes_on_each(&place(&world, &[2, 8, 2]), 3);
         assert!(nodes[1] > 2 * nodes[0] && nodes[0] > 0 && nodes[2] > 0, "{nodes:?}");
+    }
+
+    #[test]
+    fn machines_that_name_a_city_run_that_city() {
+        let cities = "city,continent,lat,lon,servers,intake\nlima,sa,-12,-77,4,1\nquito,sa,0,-78,2,0\n";
+        let world = World::parse(cities, None).unwrap();
+        let parts = place_by_city(&world, &[None, Some(0), Some(0), Some(1), Some(0)]).unwrap();
+        assert_eq!(parts, [1, 4, 2, 4, 2, 3, 3]);
+        assert!(place_by_city(&world, &[Some(0)]).unwrap_err().to_string().contains("quito"));
     }
 
     #[test]
