@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::Result;
-use larkspur_lab::{Args, Plan, Report, SAFETY_CHECKS};
+use larkspur_lab::{Args, Plan, Report, is_safety_check};
 use rayon::ThreadPoolBuilder;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::Serialize;
 
-use crate::{AUDIT, Options, run};
+use crate::{Options, run};
 
 #[derive(Debug, Default, Serialize)]
 pub struct Sweep {
@@ -36,7 +36,7 @@ impl Sweep {
 
     pub fn is_safe(&self) -> bool {
         self.crashed_seeds.is_empty()
-            && self.checks.iter().all(|(name, total)| total.violations == 0 || !is_about_safety(name))
+            && self.checks.iter().all(|(name, total)| total.violations == 0 || !is_safety_check(name))
     }
 
     fn of(report: Report) -> Self {
@@ -45,7 +45,7 @@ impl Sweep {
             let (examined, violations) = (verdict.examined, verdict.violations);
             let failed_seeds = Vec::from_iter((violations > 0).then_some(report.seed));
             if violations > 0 {
-                let kind = if is_about_safety(name) { "UNSAFE" } else { "missed" };
+                let kind = if is_safety_check(name) { "UNSAFE" } else { "missed" };
                 let example = verdict.examples.first().map_or("", String::as_str);
                 eprintln!("seed {}: {kind} {name}, {violations} of {examined}: {example}", report.seed);
             }
@@ -67,10 +67,6 @@ impl Sweep {
         }
         self
     }
-}
-
-fn is_about_safety(check: &str) -> bool {
-    check == AUDIT || SAFETY_CHECKS.contains(&check)
 }
 
 /// On a thread named after the seed, so that a panic says which one it was.

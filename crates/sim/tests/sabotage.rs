@@ -48,6 +48,9 @@ fn each_broken_build_fails_a_trial_that_the_sound_build_passes() {
         Sabotage::set(Some(sabotage));
         let report = trial_for(sabotage).0.run().report;
         Sabotage::set(None);
+        if sabotage == TrustDelayedConfirmation {
+            assert!(report.checks[larkspur_sim::AUDIT].violations > 0, "the audit must bite too:\n{report}");
+        }
         if report.checks[check].violations == 0 {
             uncaught.push(format!("{check} did not catch {sabotage:?}:\n{report}"));
         }

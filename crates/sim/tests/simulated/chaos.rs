@@ -9,3 +9,14 @@ fn a_quick_set_of_seeds_is_safe() {
     assert!(sweep.is_safe(), "{sweep}");
     assert!(SAFETY_CHECKS.iter().all(|check| sweep.checks[check].examined > 0), "{sweep}");
 }
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    // Edges chased frames that their intake had only heard of, and then took the last resort.
+    let unreachable_goal = [124, 440, 474, 605, 684, 796, 801];
+    // The checker called an intake cut off, though its frames had got out between two partitions.
+    let false_alarms = [463];
+    let seeds = [&unreachable_goal[..], &false_alarms].concat();
+    let sweep = Sweep::run(&Args::scenario("chaos"), seeds.into_iter(), None).unwrap();
+    assert!(sweep.is_safe() && sweep.checks["not-hiding"].violations == 0, "{sweep}");
+}

@@ -97,6 +97,7 @@ impl Run {
     #[track_caller]
     pub fn is_safe(&self) -> &Self {
         assert!(self.report.harness.warnings.is_empty(), "{:?}", self.report.harness.warnings);
+        assert!(self.report.is_safe(), "{}", self.report);
         self.passes(&SAFETY_CHECKS)
     }
 
