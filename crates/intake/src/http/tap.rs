@@ -3,14 +3,13 @@
 //!
 //! Fastly's SDKs put URLs and tags in the target unescaped, in Latin-1 too. hyper refuses some of those
 //! bytes and cuts the target at `#`. So the tap keeps the request line and shows hyper a masked one of the
-//! same length. It never decides where a body ends: it stops after each head until hyper has said.
+//! same length. It never decides where a body ends: hyper tells it, and when it cannot follow, it stops masking.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BytesMut};
 use larkspur_purge::Time;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -22,12 +21,20 @@ enum Phase {
     Headers {
         line_is_empty: bool,
     },
-    AwaitingLength,
+    AwaitingLength {
+        bytes_passed: u64,
+    },
     Body {
         bytes_left: u64,
     },
-    /// After a chunked body, whose end only hyper knows, everything passes unchanged.
+    /// After a chunked body or a pipelined request, only hyper knows where requests start.
     Blind,
+}
+
+impl Phase {
+    fn body(bytes_left: u64) -> Self {
+        if bytes_left == 0 { Self::BetweenRequests } else { Self::Body { bytes_left } }
+    }
 }
 
 /// What the client is to blame for, if the connection stays as it is.
@@ -64,12 +71,13 @@ impl Scanner {
 
     /// hyper has parsed a head, and found a body of this length or a chunked one.
     pub fn begin(&mut self, now: Time, body_bytes: Option<u64>) -> Sighting {
-        let in_step = self.phase == Phase::AwaitingLength;
-        self.phase = match body_bytes {
-            Some(0) if in_step => Phase::BetweenRequests,
-            Some(bytes_left) if in_step => Phase::Body { bytes_left },
-            _ => Phase::Blind,
+        let bytes_left = match self.phase {
+            Phase::AwaitingLength { bytes_passed } => {
+                body_bytes.and_then(|bytes| bytes.checked_sub(bytes_passed))
+            }
+            _ => None,
         };
+        self.phase = bytes_left.map_or(Phase::Blind, Phase::body);
         let arrived = match std::mem::replace(&mut self.activity, Activity::BeingServed) {
             Activity::SendingHead { since } => since,
             _ => now,
@@ -82,8 +90,8 @@ impl Scanner {
         self.activity = Activity::Idle { since: now };
     }
 
-    /// Masks `bytes` in place, and returns how many of them hyper may see now: always at least one.
-    fn scan(&mut self, read_at: Time, bytes: &mut [u8]) -> usize {
+    /// Masks `bytes` in place.
+    fn scan(&mut self, read_at: Time, bytes: &mut [u8]) {
         let mut passed = 0;
         while let rest @ [_, ..] = &mut bytes[passed..] {
             match self.phase {
@@ -107,30 +115,32 @@ impl Scanner {
                     let line_is_empty =
                         line_is_empty && matches!(rest[..end.unwrap_or(rest.len())], [] | [b'\r']);
                     passed += end.map_or(rest.len(), |end| end + 1);
-                    if end.is_some() && line_is_empty {
-                        self.phase = Phase::AwaitingLength;
-                        break;
-                    }
-                    self.phase = Phase::Headers { line_is_empty: line_is_empty || end.is_some() };
+                    self.phase = match end {
+                        Some(_) if line_is_empty => Phase::AwaitingLength { bytes_passed: 0 },
+                        _ => Phase::Headers { line_is_empty: line_is_empty || end.is_some() },
+                    };
+                }
+                Phase::AwaitingLength { bytes_passed } => {
+                    self.phase = Phase::AwaitingLength { bytes_passed: bytes_passed + rest.len() as u64 };
+                    return;
                 }
                 Phase::Body { bytes_left } => {
                     let taken = bytes_left.min(rest.len() as u64);
-                    self.phase = match bytes_left - taken {
-                        0 => Phase::BetweenRequests,
-                        bytes_left => Phase::Body { bytes_left },
-                    };
-                    return passed + taken as usize;
+                    self.phase = Phase::body(bytes_left - taken);
+                    passed += taken as usize;
+                    // What follows was sent without waiting for the reply.
+                    if passed < bytes.len() {
+                        self.phase = Phase::Blind;
+                    }
                 }
-                Phase::AwaitingLength | Phase::Blind => {
-                    self.phase = Phase::Blind;
+                Phase::Blind => {
                     if let Activity::Idle { .. } = self.activity {
                         self.activity = Activity::SendingHead { since: read_at };
                     }
-                    return bytes.len();
+                    return;
                 }
             }
         }
-        passed
     }
 }
 
@@ -142,14 +152,11 @@ pub struct Tap<S, C> {
     stream: S,
     clock: C,
     scanner: Arc<Mutex<Scanner>>,
-    /// The part of the last read that hyper may not see yet.
-    held_back: BytesMut,
-    read_at: Time,
 }
 
 impl<S, C> Tap<S, C> {
     pub fn new(stream: S, clock: C, scanner: Arc<Mutex<Scanner>>) -> Self {
-        Self { stream, clock, scanner, held_back: BytesMut::new(), read_at: Time::ZERO }
+        Self { stream, clock, scanner }
     }
 }
 
@@ -157,18 +164,8 @@ impl<S: AsyncRead + Unpin, C: Fn() -> Time + Unpin> AsyncRead for Tap<S, C> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let tap = self.get_mut();
         let start = buf.filled().len();
-        if tap.held_back.is_empty() {
-            ready!(Pin::new(&mut tap.stream).poll_read(cx, buf))?;
-            tap.read_at = (tap.clock)();
-            let passed = tap.scanner.lock().scan(tap.read_at, &mut buf.filled_mut()[start..]);
-            tap.held_back.extend_from_slice(&buf.filled()[start + passed..]);
-            buf.set_filled(start + passed);
-        } else {
-            let room = buf.remaining().min(tap.held_back.len());
-            let passed = tap.scanner.lock().scan(tap.read_at, &mut tap.held_back[..room]);
-            buf.put_slice(&tap.held_back[..passed]);
-            tap.held_back.advance(passed);
-        }
+        ready!(Pin::new(&mut tap.stream).poll_read(cx, buf))?;
+        tap.scanner.lock().scan((tap.clock)(), &mut buf.filled_mut()[start..]);
         Poll::Ready(Ok(()))
     }
 }
@@ -197,24 +194,21 @@ mod tests {
 
     #[test]
     fn only_request_lines_are_masked_however_the_bytes_are_cut() {
-        let sent = [FIRST_HEAD, BODY, SECOND_HEAD].concat();
-        for piece_bytes in 1..=sent.len() {
+        for piece_bytes in 1..=FIRST_HEAD.len() + BODY.len() {
             let mut scanner = Scanner::new(Time::ZERO);
-            let mut seen = sent.clone();
-            let mut body_lengths = [BODY.len() as u64, 0].into_iter();
+            let mut seen = [[FIRST_HEAD, BODY].concat(), SECOND_HEAD.to_vec()];
             let mut targets = Vec::new();
-            for mut piece in seen.chunks_mut(piece_bytes) {
-                while !piece.is_empty() {
-                    let passed = scanner.scan(Time::ZERO, piece);
-                    piece = &mut piece[passed..];
-                    if scanner.phase == Phase::AwaitingLength {
-                        targets.extend(scanner.begin(Time::ZERO, body_lengths.next()).target);
+            for (request, body_bytes) in seen.iter_mut().zip([BODY.len() as u64, 0]) {
+                for piece in request.chunks_mut(piece_bytes) {
+                    scanner.scan(Time::ZERO, piece);
+                    if let Phase::AwaitingLength { .. } = scanner.phase {
+                        targets.extend(scanner.begin(Time::ZERO, Some(body_bytes)).target);
                     }
                 }
             }
             assert_eq!(targets, [&b"/purge/a.example/caf\xe9#x"[..], b"/<b>"]);
             let first_head = b"\r\nPOST /purge/a.example/caf__x HTTP/1.1\r\nX: \xe9\r\n\r\n";
-            assert_eq!(seen, [first_head, BODY, b"PURGE /_b_ HTTP/1.1\n\n"].concat());
+            assert_eq!(seen.concat(), [first_head, BODY, b"PURGE /_b_ HTTP/1.1\n\n"].concat());
         }
     }
 
@@ -227,13 +221,15 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_masked_after_a_chunked_body() {
-        let mut scanner = Scanner::new(Time::ZERO);
-        scanner.scan(Time::ZERO, &mut SECOND_HEAD.to_owned());
-        scanner.begin(Time::ZERO, None);
-        let mut rest = FIRST_HEAD.to_owned();
-        assert_eq!(scanner.scan(Time::ZERO, &mut rest), FIRST_HEAD.len());
-        assert_eq!(rest, FIRST_HEAD);
-        assert!(scanner.begin(Time::ZERO, Some(0)).target.is_none());
+    fn nothing_is_masked_after_a_chunked_body_or_a_pipelined_request() {
+        for (sent, body_bytes) in [(SECOND_HEAD.to_vec(), None), ([SECOND_HEAD, b"P"].concat(), Some(0))] {
+            let mut scanner = Scanner::new(Time::ZERO);
+            scanner.scan(Time::ZERO, &mut sent.clone());
+            assert!(scanner.begin(Time::ZERO, body_bytes).target.is_some());
+            let mut rest = FIRST_HEAD.to_owned();
+            scanner.scan(Time::ZERO, &mut rest);
+            assert_eq!(rest, FIRST_HEAD);
+            assert!(scanner.begin(Time::ZERO, Some(0)).target.is_none());
+        }
     }
 }
