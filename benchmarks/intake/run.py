@@ -44,6 +44,8 @@ THROUGHPUT = {
 FLOODS = {
     "no flood": None,
     "flood of single purges": Load(range(1), 1, 4_000),
+    "flood on 12,000 connections": Load(range(1), 1, 12_000),
+    "five floods of single purges": Load(range(5), 1, 4_000),
     "flood of 10,000-URL batches": Load(range(1), 10_000, 200),
     "ten floods of 1,000-URL batches": Load(range(10), 1_000, 1_000),
 }

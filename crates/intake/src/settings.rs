@@ -28,7 +28,7 @@ pub struct Settings {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// For a publisher with no limit of its own. It may also run one second's worth ahead.
+    /// For a publisher with no limit of its own.
     pub publisher_purges_per_s: u32,
     /// Shared fairly when publishers together want more.
     pub total_purges_per_s: u32,

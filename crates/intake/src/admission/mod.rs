@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use larkspur_node::{Clock, Publisher};
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 pub use self::pool::Lease;
 use self::pool::Pool;
@@ -18,6 +19,8 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 
 /// A client that retries the moment it is refused would otherwise spin, on our processor.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+/// For a publisher with so many connections that even the short pause would leave it spinning.
+const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Admission {
     clock: Clock,
@@ -46,11 +49,11 @@ impl Admission {
         if verdict.delay.is_zero() {
             return Ok(None);
         }
-        let Some(place) = self.park(publisher) else { return Err(verdict.into()) };
-        if verdict.admitted {
-            return Ok(Some(place));
+        match self.park(publisher) {
+            Some(place) if verdict.admitted => return Ok(Some(place)),
+            Some(_place) => sleep(REFUSAL_PAUSE).await,
+            None => sleep(LONG_REFUSAL_PAUSE).await,
         }
-        tokio::time::sleep(REFUSAL_PAUSE).await;
         Err(verdict.into())
     }
 

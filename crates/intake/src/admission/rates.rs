@@ -6,8 +6,8 @@ use std::time::Duration;
 use larkspur_purge::Time;
 use rustc_hash::FxHashMap;
 
-/// How far ahead of its rate a publisher may run before it is slowed.
-const BURST: Duration = Duration::from_secs(1);
+/// A publisher may run ahead of its rate by a second, but by no more than this: others queue behind a burst.
+const MAX_BURST_PURGES: u32 = 20_000;
 /// How often the fair share follows demand.
 const WINDOW: Duration = Duration::from_millis(100);
 
@@ -27,6 +27,14 @@ struct Account {
     purges_in_window: u64,
     limit_per_s: u32,
     slowed_in_window: bool,
+}
+
+impl Account {
+    fn delay(&self, now: Time) -> Duration {
+        let burst = Duration::from_secs(1)
+            .min(Duration::from_secs(MAX_BURST_PURGES.into()) / self.limit_per_s.max(1));
+        self.paid_until - (now + burst)
+    }
 }
 
 /// Holds an account only for publishers that have sent lately.
@@ -68,7 +76,7 @@ impl Rates {
         };
         account.limit_per_s = limit_per_s;
         let purges_per_s = limit_per_s.min(self.fair_share_per_s).max(1);
-        let delay = account.paid_until - (now + BURST);
+        let delay = account.delay(now);
         account.slowed_in_window |= !delay.is_zero();
         if delay > self.longest_delay {
             return Verdict { admitted: false, delay, purges_per_s };
@@ -85,7 +93,7 @@ impl Rates {
         let mut demands = Vec::new();
         self.accounts.retain(|_, account| {
             // What a slowed publisher sent shows only what it was allowed, not what it wants.
-            let held_back = account.slowed_in_window || account.paid_until > now + BURST;
+            let held_back = account.slowed_in_window || !account.delay(now).is_zero();
             let sent_per_s = (account.purges_in_window as f64 / elapsed_s) as u32;
             demands.push(if held_back { account.limit_per_s } else { sent_per_s.min(account.limit_per_s) });
             (account.purges_in_window, account.slowed_in_window) = (0, false);
