@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::Limits;
-use crate::admission::Admission;
+use crate::admission::{Admission, Verdict};
 use crate::failure::Failure;
 use crate::http::Body;
 use crate::id::IdKey;
@@ -58,10 +58,18 @@ impl Service {
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<(PurgeId, String), Failure> {
-        let purges = self.admit(publisher, body, translate).await?;
+        let (purges, verdict) = self.admit(publisher, body, translate).await?;
+        let pass = match &verdict.turnstile {
+            Some(turnstile) => Some(turnstile.enter().await),
+            None => None,
+        };
         let (count, began) = (purges.len(), self.clock.now());
         let (outcome, settled) = oneshot::channel();
         self.protocol.try_send(Command::Submit { purges, outcome }).map_err(|_| Refusal::Overloaded)?;
+        if let Some(_pass) = pass {
+            // The lap runs behind the purge, and ends before it can have been saved.
+            self.protocol.call(|_, _| ()).await;
+        }
         let id = settled.await.map_err(|_| Failure::ShuttingDown)??;
         self.metrics.count_saved(count, self.clock.now() - began);
         Ok((id, self.ids.issue(&publisher.id, id)))
@@ -72,21 +80,21 @@ impl Service {
         publisher: &Publisher,
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
-    ) -> Result<Vec<Purge>, Failure> {
+    ) -> Result<(Vec<Purge>, Verdict), Failure> {
         let to_reserve = body.bytes_to_reserve()?;
         let _place = self.admission.screen(publisher).await?;
-        let (purges, delay) = {
+        let (purges, verdict) = {
             let _memory =
                 to_reserve.map(|bytes| self.admission.reserve_body(publisher, bytes)).transpose()?;
             let bytes = body.read().await?;
             let order = translate(&bytes);
             let cost = order.as_ref().map_or(1, Order::size).max(bytes.len() / BODY_BYTES_PER_PURGE);
-            let delay = self.admission.charge(publisher, cost)?;
+            let verdict = self.admission.charge(publisher, cost)?;
             let keys = self.fingerprinter.publisher(&publisher.id);
-            (order?.purges(publisher, &self.publishers.current(), keys).await?, delay)
+            (order?.purges(publisher, &self.publishers.current(), keys).await?, verdict)
         };
-        self.hold_back(delay).await?;
-        Ok(purges)
+        self.hold_back(verdict.delay).await?;
+        Ok((purges, verdict))
     }
 
     /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
@@ -96,7 +104,7 @@ impl Service {
             .verify(&publisher.id, text)
             .ok_or(Failure::NotFound("this publisher has no such purge"))?;
         let _place = self.admission.screen(publisher).await?;
-        self.hold_back(self.admission.charge(publisher, 1)?).await?;
+        self.hold_back(self.admission.charge(publisher, 1)?.delay).await?;
         Ok(id)
     }
 

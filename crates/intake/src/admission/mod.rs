@@ -2,6 +2,7 @@
 
 mod pool;
 mod rates;
+mod turnstile;
 
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use tokio::time::sleep;
 
 pub use self::pool::Lease;
 use self::pool::Pool;
-use self::rates::{Rates, Verdict};
+use self::rates::Rates;
+pub use self::rates::Verdict;
+use self::turnstile::Turnstile;
 use crate::Limits;
 use crate::failure::Failure;
 
@@ -57,10 +60,9 @@ impl Admission {
         Err(verdict.into())
     }
 
-    /// How long the request must be held back.
-    pub fn charge(&self, publisher: &Publisher, purges: usize) -> Result<Duration, Failure> {
+    pub fn charge(&self, publisher: &Publisher, purges: usize) -> Result<Verdict, Failure> {
         let verdict = self.verdict(publisher, purges);
-        if verdict.admitted { Ok(verdict.delay) } else { Err(verdict.into()) }
+        if verdict.admitted { Ok(verdict) } else { Err(verdict.into()) }
     }
 
     pub fn park<'a>(&'a self, publisher: &'a Publisher) -> Option<Lease<'a>> {

@@ -6,18 +6,24 @@ use std::time::Duration;
 use larkspur_purge::Time;
 use rustc_hash::FxHashMap;
 
+use super::Turnstile;
+
 /// A publisher may run ahead of its rate by a second, but by no more than this: others queue behind a burst.
 const MAX_BURST_PURGES: u32 = 20_000;
 /// How often the fair share follows demand.
 const WINDOW: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A publisher that sends more requests than this in a window counts as busy.
+const QUIET_REQUESTS: u32 = 32;
+
 pub struct Verdict {
     /// A request that is not admitted is not charged.
     pub admitted: bool,
     /// How long to hold it back. A request sent this much later, with none in between, would pass at once.
     pub delay: Duration,
     pub purges_per_s: u32,
+    /// Present while the publisher is busy.
+    pub turnstile: Option<Turnstile>,
 }
 
 #[derive(Default)]
@@ -27,6 +33,8 @@ struct Account {
     purges_in_window: u64,
     limit_per_s: u32,
     slowed_in_window: bool,
+    requests_in_window: u32,
+    turnstile: Option<Turnstile>,
 }
 
 impl Account {
@@ -79,13 +87,17 @@ impl Rates {
         let delay = account.delay(now);
         account.slowed_in_window |= !delay.is_zero();
         if delay > self.longest_delay {
-            return Verdict { admitted: false, delay, purges_per_s };
+            return Verdict { admitted: false, delay, purges_per_s, turnstile: None };
         }
         let cost = Duration::from_nanos(purges as u64 * 1_000_000_000 / u64::from(purges_per_s));
         account.paid_until = account.paid_until.max(now) + cost;
         account.purges_in_window += purges as u64;
         self.purges_in_window += purges as u64;
-        Verdict { admitted: true, delay, purges_per_s }
+        account.requests_in_window += u32::from(purges > 0);
+        if account.requests_in_window > QUIET_REQUESTS {
+            account.turnstile.get_or_insert_default();
+        }
+        Verdict { admitted: true, delay, purges_per_s, turnstile: account.turnstile.clone() }
     }
 
     fn reshare(&mut self, now: Time) {
@@ -97,7 +109,10 @@ impl Rates {
             let sent_per_s = (account.purges_in_window as f64 / elapsed_s) as u32;
             demands.push(if held_back { account.limit_per_s } else { sent_per_s.min(account.limit_per_s) });
             (account.purges_in_window, account.slowed_in_window) = (0, false);
-            account.paid_until > now
+            if std::mem::take(&mut account.requests_in_window) <= QUIET_REQUESTS {
+                account.turnstile.take_if(|turnstile| !turnstile.is_in_use());
+            }
+            account.paid_until > now || account.turnstile.is_some()
         });
         self.fair_share_per_s = water_level(self.capacity_per_s, &mut demands);
         (self.window_began, self.purges_in_window) = (now, 0);
