@@ -1,7 +1,7 @@
 //! Which part runs which node. Every part works it out for itself, from the world and each part's cores.
 //!
 //! Most datagrams stay inside a city, and one that crosses machines costs several that do not. So a city
-//! is split only when it does not fit on the emptiest machine.
+//! is split only when it does not fit on the emptiest machine, and the room that is left then goes to those.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -11,12 +11,12 @@ use larkspur_world::{Role, World};
 use crate::blueprint::Addresses;
 
 /// Costs in CPU, where an edge that only receives costs 1.
-const INTAKE_COST: f64 = 30.0;
-const HEAD_COST: f64 = 6.0;
+const INTAKE_COST: f64 = 50.0;
+const HEAD_COST: f64 = 20.0;
 /// What feeding each server adds to its city's head.
 const HEAD_COST_PER_SERVER: f64 = 0.05;
-/// A machine takes this much more than its share, if that keeps a city whole.
-const SLACK: f64 = 1.1;
+/// A machine takes up to this many times its share, if that keeps a city whole.
+const SLACK: f64 = 1.7;
 /// With this many parts for each intake, part 0 only keeps time and each intake has a part to itself.
 const ROOMY_PARTS_PER_INTAKE: usize = 2;
 
@@ -46,16 +46,25 @@ pub fn place(world: &World, cores: &[usize]) -> Vec<usize> {
         *part = emptiest(&room);
         room[*part] -= INTAKE_COST;
     }
+    let mut too_large = Vec::new();
     for edges in &cities {
+        let (part, cost) = (emptiest(&room), head_cost(edges) + edges.len() as f64);
+        if cost <= room[part] + cores[part] as f64 * cost_per_core * (SLACK - 1.0) {
+            edges.iter().for_each(|&edge| parts[edge] = part);
+            room[part] -= cost;
+        } else {
+            too_large.push(edges);
+        }
+    }
+    for edges in too_large {
         let (mut left, mut overhead) = (&edges[..], head_cost(edges));
         while !left.is_empty() {
             let part = emptiest(&room);
-            let free = room[part] - overhead;
-            let spare = cores[part] as f64 * cost_per_core * (SLACK - 1.0);
-            let count = if left.len() as f64 <= free + spare { left.len() } else { (free as usize).max(1) };
+            let cost = left.len() as f64 + overhead;
+            let even_share = cost / (cost / room[part].max(1.0)).ceil();
+            let count = ((even_share - overhead).ceil() as usize).clamp(1, left.len());
             left.split_off(..count).into_iter().flatten().for_each(|&edge| parts[edge] = part);
-            room[part] = free - count as f64;
-            overhead = 0.0;
+            room[part] -= std::mem::take(&mut overhead) + count as f64;
         }
     }
     parts
@@ -115,9 +124,9 @@ mod tests {
             let nodes = nodes_on_each(&parts, count);
             assert_eq!(nodes[..8], [0, 1, 1, 1, 1, 1, 1, 1]);
             assert_eq!(nodes.iter().sum::<usize>(), 4007);
-            assert!(nodes.iter().all(|&nodes| nodes <= 4000 * 13 / 10 / (count - 8) + 1), "{nodes:?}");
+            assert!(nodes.iter().all(|&nodes| nodes <= 2 * 6000 / (count - 8)), "{nodes:?}");
             let pieces: HashSet<_> = world.nodes().iter().map(|node| node.city).zip(parts).skip(7).collect();
-            assert!(pieces.len() <= count + 90, "{} pieces on {count} machines", pieces.len());
+            assert!(pieces.len() <= count + 180, "{} pieces on {count} machines", pieces.len());
         }
     }
 
