@@ -66,7 +66,9 @@ def start(cores: list[int], *command: str | Path) -> int:
 
 
 def wait_for(port: int, path: str) -> None:
-    subprocess.run(["bash", "-c", f"source tests/http-cache/one-edge.sh; wait_for 127.0.0.1:{port}{path}"], check=True)
+    subprocess.run(
+        ["bash", "-c", f"source tests/http-cache/one-edge.sh; wait_for 127.0.0.1:{port}{path}"], check=True
+    )
 
 
 def start_larkspur(binary: Path, work: Path, cores: list[int], other_cores: list[int]) -> Cache:
@@ -84,7 +86,7 @@ def start_larkspur(binary: Path, work: Path, cores: list[int], other_cores: list
 
 
 def start_varnish(work: Path, cores: list[int]) -> Cache:
-    options = "-F -j none -a 127.0.0.1:8081 -s malloc,1g -p thread_pool_min=500".split()
+    options = ["-F", "-j", "none", "-a", "127.0.0.1:8081", "-s", "malloc,1g", "-p", "thread_pool_min=500"]
     pid = start(cores, "varnishd", *options, "-n", work / "varnish", "-f", HERE.resolve() / "xkey.vcl")
     wait_for(8081, "/pages/0")
     worker = int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
@@ -106,7 +108,9 @@ def warm(cache: Cache, pages: int, body: bytes) -> None:
 def purge(cache: Cache, batch: int, pages: int, seconds: int) -> int:
     """Sends purges on a fixed schedule, and returns how many were acknowledged in that time."""
     tags = (
-        f"other-{number}" if number % PURGES_PER_CACHED_PAGE else f"page-{number // PURGES_PER_CACHED_PAGE % pages}"
+        f"other-{number}"
+        if number % PURGES_PER_CACHED_PAGE
+        else f"page-{number // PURGES_PER_CACHED_PAGE % pages}"
         for number in itertools.count()
     )
     per_tick = PURGES_PER_S // TICKS_PER_S // batch
@@ -120,7 +124,9 @@ def purge(cache: Cache, batch: int, pages: int, seconds: int) -> int:
         for connection in connections:
             connection.sendall(cache.purge_request(list(itertools.islice(tags, batch))).encode())
         time.sleep(max(0, began + tick / TICKS_PER_S - time.monotonic()))
-        acknowledged += batch * sum(key.data.recv(1 << 20).count(b"HTTP/1.1 200") for key, _ in selector.select(0))
+        acknowledged += batch * sum(
+            key.data.recv(1 << 20).count(b"HTTP/1.1 200") for key, _ in selector.select(0)
+        )
         if time.monotonic() > began + seconds:
             break
     for connection in connections:
@@ -130,7 +136,9 @@ def purge(cache: Cache, batch: int, pages: int, seconds: int) -> int:
 
 def measure(cache: Cache, batch: int, args: argparse.Namespace, reader_cores: list[int]) -> float:
     purged: list[int] = []
-    purger = threading.Thread(target=lambda: purged.append(purge(cache, batch, args.pages, args.seconds) if batch else 0))
+    purger = threading.Thread(
+        target=lambda: purged.append(purge(cache, batch, args.pages, args.seconds) if batch else 0)
+    )
     cpu, fetches = cache.cpu_seconds(), FETCHES.value
     purger.start()
     wrk = f"taskset --cpu-list {','.join(map(str, reader_cores))} wrk -t{len(reader_cores)} -c256 -d{args.seconds}"
@@ -158,13 +166,19 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="for each cache and load")
     parser.add_argument("--pages", type=int, default=10_000, help="all cached, and read at random")
     parser.add_argument("--bytes", type=int, default=1024, help="in each page")
-    parser.add_argument("--batches", type=int, nargs="+", default=[0, 100, 1], help="tags in a request; 0 is no purges")
+    parser.add_argument(
+        "--batches", type=int, nargs="+", default=[0, 100, 1], help="tags in a request; 0 is no purges"
+    )
     args = parser.parse_args()
 
     available = sorted(os.sched_getaffinity(0), reverse=True)
     if len(available) < 3 * args.cores + 2:
         parser.error(f"--cores {args.cores} needs a machine with {3 * args.cores + 2} cores")
-    cores, readers, others = available[: args.cores], available[args.cores : 3 * args.cores], available[3 * args.cores :]
+    cores, readers, others = (
+        available[: args.cores],
+        available[args.cores : 3 * args.cores],
+        available[3 * args.cores :],
+    )
     os.sched_setaffinity(0, others)
     body = b"x" * args.bytes
     multiprocessing.get_context("fork").Process(target=serve_origin, args=[body], daemon=True).start()
