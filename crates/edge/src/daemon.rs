@@ -4,26 +4,27 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use larkspur_gate::Gate;
-use larkspur_node::{Admin, Config, Machine, Node, Outbox, Report, TlsFiles, Trace, http};
+use larkspur_node::{Admin, Config, Machine, Node, Outbox, Report, TlsFiles, Trace};
 use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip};
 use larkspur_purge::{Fingerprinter, Time};
 
-use crate::{Proxy, Settings};
+use crate::{Proxy, Settings, workers};
 
 /// Runs an edge until SIGINT or SIGTERM.
 pub fn run(config: &Config<Settings>) -> Result<()> {
-    config.runtime()?.block_on(serve(config))
+    workers::runtime()?.block_on(serve(config))
 }
 
 async fn serve(config: &Config<Settings>) -> Result<()> {
     let settings = &config.role;
     let mut node = Node::start(config)?;
     let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
-    let mut listeners = vec![(http::listen(settings.listen).context("for `listen`")?, tls)];
+    let workers = workers::start(config.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
+    let mut ports = vec![(workers::listen(settings.listen, &workers).context("for `listen`")?, tls)];
     if let Some(address) = settings.plain_listen {
-        listeners.push((http::listen(address).context("for `plain_listen`")?, None));
+        ports.push((workers::listen(address, &workers).context("for `plain_listen`")?, None));
     }
 
     let gate = Gate::new();
@@ -37,8 +38,17 @@ async fn serve(config: &Config<Settings>) -> Result<()> {
     let protocol =
         node.run(machine, Admin { details: Box::new(move || reported.status()), ..Admin::default() })?;
 
-    let serve = |(listener, tls)| Arc::clone(&proxy).serve(listener, tls, node.shutdown.clone());
-    join_all(listeners.into_iter().map(serve)).await;
+    let mut serving = Vec::new();
+    for (listeners, tls) in ports {
+        for (worker, listener) in listeners {
+            serving.push(worker.spawn(Arc::clone(&proxy).serve(
+                listener,
+                tls.clone(),
+                node.shutdown.clone(),
+            )));
+        }
+    }
+    try_join_all(serving).await?;
     // Only now may receipts stop waiting for this edge: until here it could still serve a copy.
     protocol.stop().await;
     Ok(())

@@ -16,6 +16,7 @@ mod reply;
 mod rules;
 mod settings;
 mod slots;
+mod workers;
 
 pub use daemon::run;
 pub use proxy::Proxy;

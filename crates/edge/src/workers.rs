@@ -1,0 +1,57 @@
+//! One runtime and one listening socket for each HTTP thread, so that a connection stays on one core.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use larkspur_node::http;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+const BACKLOG: u32 = 4096;
+
+pub fn runtime() -> Result<Runtime> {
+    Ok(Builder::new_current_thread().enable_all().build()?)
+}
+
+/// The caller's runtime is the first. The others last as long as the process, because a fetch begun on
+/// one may feed readers on any.
+pub fn start(threads: usize) -> Result<Vec<Handle>> {
+    let mut workers = vec![Handle::current()];
+    for _ in 1..threads {
+        let runtime = runtime()?;
+        workers.push(runtime.handle().clone());
+        std::thread::Builder::new()
+            .name("http".into())
+            .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    }
+    Ok(workers)
+}
+
+/// A listener on each worker. The kernel shares connections out among them.
+pub fn listen(address: SocketAddr, workers: &[Handle]) -> Result<Vec<(Handle, TcpListener)>> {
+    // A shared port would silently take half the readers of an edge that is already there. This one fails.
+    let address = http::listen(address)?.local_addr()?;
+    let share = |worker: &Handle| {
+        let _entered = worker.enter();
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseport(true)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok((worker.clone(), socket.listen(BACKLOG)?))
+    };
+    workers.iter().map(share).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn workers_share_a_port_with_each_other_and_with_nobody_else() {
+        let workers = start(3).unwrap();
+        let listeners = listen(([127, 0, 0, 1], 0).into(), &workers).unwrap();
+        let address = listeners[0].1.local_addr().unwrap();
+        assert!(listeners.iter().all(|(_, listener)| listener.local_addr().unwrap() == address));
+        assert!(listen(address, &workers).is_err());
+    }
+}
