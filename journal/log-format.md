@@ -47,7 +47,7 @@ disk cap. Opening checks every record, which takes 0.4 to 0.9 s for 1.2 GB. That
 
 The salt was first to go in a segment header, where one bad sector would have cost 16 MiB. It is in the file's name.
 
-## Two traps
+## Traps
 
 **A failed sync.** The next process reads the commit from the page cache, syncs with success, and votes for frames that
 are not on disk. Recovery writes the last commit again. The in-memory disk behaves as Linux does here, and three crash
@@ -57,6 +57,11 @@ tests fail without that write.
 intake that died may have left frame 11 with its peers and frame 10 nowhere. An hour later they would all claim both,
 and every edge would flush its cache for a frame that never existed. So frames above a gap are copied forward, up to
 1 MiB at a time, and `discarded` stops at the gap.
+
+**Corruption with nobody to repair it.** Leaving damaged frames out is right when peers have them. A lone intake took the
+hole for its unacknowledged tail, and opened its next epoch over it. In the simulator, with a region cut off meanwhile,
+`never-lost` failed in 6 seeds of 6. Now a lone intake's log calls the stream discarded, and edges flush: no stale read in
+the same seeds, at the price of `no-over-purge`.
 
 Retention was going to compare frame stamps with the stream clocks. A clock of the log's own, which adds up running time,
 needs nothing from the protocol and works for a stream whose intake is dead.

@@ -90,6 +90,13 @@ pub fn recover(storage: &dyn Storage, options: &Options) -> Result<Recovered, Er
         segment.began = segment.began.min(recovered.uptime);
     }
     let Stored { marks, held } = &mut recovered.stored;
+    if options.intakes == 1 && recovered.damage.is_corruption() {
+        // No peer has what was lost, and the next epoch would pass over it as never acknowledged. Calling
+        // the whole stream discarded makes every edge invalidate its cache instead.
+        let epoch = marks.fences[0].epoch.max(held[0].highest().epoch());
+        let epoch_end = Position::new(epoch.saturating_add(1), 0).previous();
+        marks.discarded[0] = marks.discarded[0].max(epoch_end);
+    }
     for (held, &through) in held.iter_mut().zip(marks.discarded.iter()) {
         held.insert(Span { after: Position(0), through });
     }

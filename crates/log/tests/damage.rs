@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use larkspur_log::{Damage, Log, MemoryDisk, Options, Storage};
-use larkspur_protocol::{Batch, Frame};
+use larkspur_protocol::{Batch, Frame, Position};
 use proptest::prelude::*;
 
 /// Frames 1 to 9 of stream 0, in three commits.
@@ -55,6 +55,19 @@ fn a_hole_before_the_last_commit_is_corruption_and_a_new_copy_mends_it() {
     log.commit(at(0), &batch(0, [5])).unwrap();
     assert_eq!(read(&log, 0, span(0, 256)), Vec::from_iter(1..=9));
     assert_eq!(open(&disk, options()).1.held[0].prefix().0, 9);
+}
+
+#[test]
+fn a_lone_intake_reports_its_stream_as_gone_after_corruption_but_not_after_a_tear() {
+    let (options, first) = (Options::new(0, 1, 1), Position::new(3, 0).0);
+    for (damaged, discarded) in [(first, Position::new(4, 0).previous()), (first + 1, Position(0))] {
+        let disk = MemoryDisk::default();
+        let (mut log, _) = open(&disk, options);
+        log.commit(at(0), &batch(0, [first])).unwrap();
+        log.commit(at(0), &batch(0, [first + 1])).unwrap();
+        damage_frame(&disk, &disk.list().unwrap()[0], &frame(0, damaged));
+        assert_eq!(open(&disk, options).1.marks.discarded[0], discarded);
+    }
 }
 
 #[test]
