@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_lab::Micros;
 use larkspur_log::{Log, Options};
 use larkspur_protocol::{
     Batch, Config, Edge, EdgeHost, FrameRef, Intake, IntakeHost, Network, NodeStatus, PurgeId, Read, Refusal,
@@ -22,8 +23,15 @@ pub enum Process {
 
 pub struct EdgeProcess {
     core: Edge,
-    /// Only on the servers that have readers.
+    server: Server,
+}
+
+/// What surrounds the protocol in an edge.
+struct Server {
+    /// Only where there are readers.
     cache: Option<Cache>,
+    /// A new edge may skip ahead several times. The last time before it is confirmed is its start.
+    skipped_us: Option<Micros>,
 }
 
 pub struct IntakeProcess {
@@ -35,7 +43,10 @@ pub struct IntakeProcess {
 
 impl Process {
     pub fn edge(config: Config, now: Time, cache: Option<Cache>) -> Self {
-        Self::Edge(Box::new(EdgeProcess { core: Edge::new(config, now), cache }))
+        Self::Edge(Box::new(EdgeProcess {
+            core: Edge::new(config, now),
+            server: Server { cache, skipped_us: None },
+        }))
     }
 
     pub fn intake(
@@ -66,7 +77,7 @@ impl Process {
     #[inline]
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
         match self {
-            Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, cache: edge.cache.as_mut() }),
+            Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, server: &mut edge.server }),
             Self::Intake(intake) => intake.with_host(now, disk, host, |core, host| core.poll(now, host)),
         }
     }
@@ -75,7 +86,8 @@ impl Process {
     pub fn stop(self, now: Time, graceful: bool, host: &mut Host) {
         match self {
             Self::Edge(edge) => {
-                edge.cache
+                edge.server
+                    .cache
                     .iter()
                     .flat_map(Cache::open_reads)
                     .for_each(|read| host.around.end_read(read, None));
@@ -98,9 +110,9 @@ impl Process {
 impl EdgeProcess {
     #[inline]
     fn handle(&mut self, now: Time, input: Input, host: &mut Host) {
-        match (input, &mut self.cache) {
-            (Input::Message(message), cache) => {
-                self.core.handle_message(now, &message, &mut CacheHost { host, cache: cache.as_mut() });
+        match (input, &mut self.server.cache) {
+            (Input::Message(message), _) => {
+                self.core.handle_message(now, &message, &mut CacheHost { host, server: &mut self.server });
             }
             (Input::Read(read), Some(cache)) => cache.read(now, read, host),
             (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
@@ -148,7 +160,7 @@ impl IntakeProcess {
 
 struct CacheHost<'a, 'host, 'stage> {
     host: &'a mut Host<'host, 'stage>,
-    cache: Option<&'a mut Cache>,
+    server: &'a mut Server,
 }
 
 impl Network for CacheHost<'_, '_, '_> {
@@ -160,22 +172,27 @@ impl Network for CacheHost<'_, '_, '_> {
 impl EdgeHost for CacheHost<'_, '_, '_> {
     #[inline]
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
-        if let Some(cache) = &mut self.cache {
+        if let Some(cache) = &mut self.server.cache {
             cache.apply(&frame, issued_by, self.host);
         }
         self.host.around.applied(self.host.card.node, &frame);
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
-        if let Some(cache) = &mut self.cache {
+        if let Some(cache) = &mut self.server.cache {
             cache.invalidate_all(self.host);
         }
-        self.host.around.skipped(self.host.card.node, cause);
+        if cause == Skip::FreshStart {
+            self.server.skipped_us = Some(self.host.around.epoch.harness_us(self.host.around.now_ns));
+        }
     }
 
     fn confirm(&mut self, as_of: Time) {
-        if let Some(cache) = &mut self.cache {
+        if let Some(cache) = &mut self.server.cache {
             cache.confirm(as_of, self.host);
+        }
+        if let Some(skipped_us) = self.server.skipped_us.take() {
+            self.host.around.meter.fresh_start(self.host.card.node, skipped_us);
         }
     }
 }

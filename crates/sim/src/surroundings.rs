@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_lab::{Meter, Read, Reply, Verdict};
-use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, Refusal, Skip, SpanSet};
+use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, Refusal, SpanSet};
 use larkspur_world::{NodeFault, mix};
 
 use crate::clock::Clock;
@@ -77,12 +77,6 @@ impl<'stage> Surroundings<'stage> {
     pub fn applied(&mut self, server: usize, frame: &FrameRef) {
         if !frame.payload.0.is_empty() {
             self.meter.applied(server, frame.stream, frame.position.0, self.epoch.harness_us(self.now_ns));
-        }
-    }
-
-    pub fn skipped(&mut self, server: usize, cause: Skip) {
-        if cause == Skip::FreshStart {
-            self.meter.fresh_start(server, self.epoch.harness_us(self.now_ns));
         }
     }
 

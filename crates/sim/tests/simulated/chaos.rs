@@ -15,8 +15,12 @@ fn seeds_that_once_failed_pass() {
     // Edges chased frames that their intake had only heard of, and then took the last resort.
     let unreachable_goal = [124, 440, 474, 605, 684, 796, 801];
     // The checker called an intake cut off, though its frames had got out between two partitions.
-    let false_alarms = [463];
+    // And the simulator took a new edge's first skip, not its last, for its start.
+    let false_alarms = [463, 1331];
     let seeds = [&unreachable_goal[..], &false_alarms].concat();
     let sweep = Sweep::run(&Args::scenario("chaos"), seeds.into_iter(), None).unwrap();
-    assert!(sweep.is_safe() && sweep.checks["not-hiding"].violations == 0, "{sweep}");
+    assert!(
+        sweep.is_safe() && ["not-hiding", "catch-up"].iter().all(|check| sweep.checks[check].violations == 0),
+        "{sweep}"
+    );
 }
