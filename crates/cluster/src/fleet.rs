@@ -25,6 +25,9 @@ const STALL_TIME: Duration = Duration::from_secs(90);
 /// Each datagram costs time for each fault of links that is held.
 const MAX_EMULATED_FAULTS: usize = 10_000;
 
+/// What a node takes under load, with room for the rest of the machine.
+const NODE_BYTES: u64 = 20 << 20;
+
 pub struct Fleet {
     pub blueprint: Blueprint,
     orders: BTreeMap<usize, mpsc::UnboundedSender<Order>>,
@@ -43,6 +46,7 @@ pub fn unsupported(fault: &Fault) -> Option<String> {
 impl Fleet {
     /// Writes the nodes' files, and starts none of them yet.
     pub fn new(blueprint: Blueprint) -> Result<Arc<Self>> {
+        check_memory(blueprint.local.len())?;
         raise_open_file_limit()?;
         blueprint.write()?;
         let (publisher, states) = watch::channel(vec![State::Starting; blueprint.local.len()]);
@@ -158,6 +162,16 @@ impl Fleet {
             orders.closed().await;
         }
     }
+}
+
+fn check_memory(nodes: usize) -> Result<()> {
+    let system = rustix::system::sysinfo();
+    let most = system.totalram as u64 * u64::from(system.mem_unit) / NODE_BYTES;
+    ensure!(
+        nodes as u64 <= most,
+        "this machine has memory for about {most} nodes, not {nodes}: lower --servers"
+    );
+    Ok(())
 }
 
 async fn strike(targets: Vec<mpsc::UnboundedSender<Order>>, fault: NodeFault, from: Time, until: Time) {

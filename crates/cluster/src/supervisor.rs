@@ -129,6 +129,8 @@ impl Supervisor {
         let log = OpenOptions::new().create(true).append(true).open(&self.files.log)?;
         let mut command = Command::new(&self.program);
         command.arg(if self.role == Role::Intake { "intake" } else { "edge" });
+        // Huge pages would make an idle edge four times as large, and a machine holds hundreds.
+        command.env("MIMALLOC_ALLOW_THP", if self.role == Role::Intake { "1" } else { "0" });
         command.arg("--config").arg(&self.files.config);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child =

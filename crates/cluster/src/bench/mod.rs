@@ -42,6 +42,7 @@ use crate::up::{claim_folder, serve_on_loopback};
 const LEAD_US: Micros = 3 * SECOND;
 /// Traces reach their files this soon.
 const TRACE_FLUSH_US: Micros = 300 * MILLISECOND;
+const SERVERS_PER_CORE: usize = 6;
 const MAX_INTAKE_THREADS: usize = 4;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -67,7 +68,7 @@ pub struct BenchArgs {
 }
 
 pub async fn bench(args: BenchArgs) -> Result<ExitCode> {
-    let plan = Plan::new(&args.lab)?;
+    let (plan, notes) = plan_to_fit(&args)?;
     let stop_requested = process::stop_requested()?;
     let temporary = tempfile::Builder::new().prefix("larkspur-bench-").tempdir()?;
     let dir = args.dir.as_deref().unwrap_or(temporary.path());
@@ -75,7 +76,7 @@ pub async fn bench(args: BenchArgs) -> Result<ExitCode> {
     let (folder, _lock) = claim_folder(dir)?;
     let mut started = None;
     let outcome = tokio::select! {
-        outcome = run(&args, plan, folder, &mut started) => outcome,
+        outcome = run(&args, (plan, notes), folder, &mut started) => outcome,
         () = stop_requested => Err(anyhow::anyhow!("stopped by a signal")),
     };
     if let Some(fleet) = started {
@@ -84,9 +85,21 @@ pub async fn bench(args: BenchArgs) -> Result<ExitCode> {
     outcome
 }
 
+/// Unless told how many servers to run, a machine on its own runs as many as it can carry.
+fn plan_to_fit(args: &BenchArgs) -> Result<(Plan, Vec<String>)> {
+    let (plan, most) =
+        (Plan::new(&args.lab)?, SERVERS_PER_CORE * std::thread::available_parallelism()?.get());
+    if args.lab.servers.is_some() || !args.parts.is_empty() || plan.world.servers() <= most {
+        return Ok((plan, Vec::new()));
+    }
+    let note =
+        format!("The world is scaled to {most} servers to fit this machine. --servers sets another size.");
+    Ok((Plan::new(&larkspur_lab::Args { servers: Some(most), ..args.lab.clone() })?, vec![note]))
+}
+
 async fn run(
     args: &BenchArgs,
-    plan: Plan,
+    (plan, mut notes): (Plan, Vec<String>),
     folder: PathBuf,
     started: &mut Option<Arc<Fleet>>,
 ) -> Result<ExitCode> {
@@ -117,9 +130,9 @@ async fn run(
         team.barrier().await?;
     }
     stage.set_zero(team.spread(Some(now_us() + LEAD_US - plan.start_us)).await?);
-    let notes = schedule_faults(&stage, fleet)?;
+    notes.extend(schedule_faults(&stage, fleet)?);
 
-    let (record, mut findings) = perform(&stage, fleet, number == 0).await?;
+    let (record, mut findings) = perform(&stage, fleet, &mut team).await?;
     findings.machines.iter_mut().for_each(|machine| (machine.part, machine.cores) = (number, cores));
     // No node stops before every part has finished, and the counting then has the machines to itself.
     team.barrier().await?;
@@ -150,24 +163,33 @@ fn schedule_faults(stage: &Stage, fleet: &Fleet) -> Result<Vec<String>> {
     Ok(notes)
 }
 
+/// Part 0 shows how far all have come. A part that is lost ends the run here, and not minutes later.
+async fn follow_progress(stage: &Stage, publishers: &Publishers, team: &mut Team) -> Result<()> {
+    let mut progress = None;
+    for at_us in (stage.plan.start_us..stage.plan.end_us).step_by(SECOND as usize) {
+        stage.sleep_until(at_us).await;
+        let ours = publishers.purges_acknowledged.load(Ordering::Relaxed);
+        if let Some(all) = team.gather(ours, |all, theirs| *all += theirs).await? {
+            progress.get_or_insert_with(|| Progress::new(&stage.plan)).update(at_us, all);
+        }
+    }
+    stage.sleep_until(stage.plan.end_us + TRACE_FLUSH_US).await;
+    Ok(())
+}
+
 /// Runs this part's publishers and readers to the plan's end, and gives their notes on the plan's time.
-async fn perform(stage: &Arc<Stage>, fleet: &Arc<Fleet>, shows_progress: bool) -> Result<(Record, Findings)> {
+async fn perform(stage: &Arc<Stage>, fleet: &Arc<Fleet>, team: &mut Team) -> Result<(Record, Findings)> {
     let publishers = Publishers::new(Arc::clone(stage), &fleet.blueprint);
-    let (load, reads, census, machine, ()) = tokio::try_join!(
-        tokio::spawn(Arc::clone(&publishers).run()),
-        tokio::spawn(readers::run(Arc::clone(stage), Arc::clone(fleet))),
-        async { Ok(census::run(stage, &fleet.blueprint).await) },
-        tokio::spawn(machine::watch(Arc::clone(stage))),
-        async {
-            let mut progress = shows_progress.then(|| Progress::new(&stage.plan));
-            while stage.now_us() < stage.plan.end_us + TRACE_FLUSH_US {
-                let acknowledged = publishers.purges_acknowledged.load(Ordering::Relaxed);
-                progress.iter_mut().for_each(|progress| progress.update(stage.now_us(), acknowledged));
-                stage.sleep_until(stage.now_us() + 200 * MILLISECOND).await;
-            }
-            Ok(())
-        },
-    )?;
+    let actors = async {
+        anyhow::Ok(tokio::try_join!(
+            tokio::spawn(Arc::clone(&publishers).run()),
+            tokio::spawn(readers::run(Arc::clone(stage), Arc::clone(fleet))),
+            async { Ok(census::run(stage, &fleet.blueprint).await) },
+            tokio::spawn(machine::watch(Arc::clone(stage))),
+        )?)
+    };
+    let ((load, reads, census, machine), ()) =
+        tokio::try_join!(actors, follow_progress(stage, &publishers, team))?;
     let (load, errors_us) = (load?, stage.clocks.offsets().errors_us());
     let machine = MachineLoad {
         nodes: fleet.blueprint.local.len(),
