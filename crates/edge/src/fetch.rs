@@ -157,7 +157,8 @@ impl Job {
     }
 
     fn judge(&self, reply: &Reply) -> Result<(Storable, Variant, Vec<Fingerprint>), Unstored> {
-        let storable = freshness::storable(reply.status, &reply.headers, self.read.authorised);
+        let storable =
+            freshness::storable(reply.status, &reply.headers, self.read.authorised, self.proxy.default_ttl_s);
         let (storable, variant) =
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
         if reply.length.is_some_and(|length| length > self.proxy.budget.max_object_bytes as u64) {

@@ -31,6 +31,7 @@ pub struct Proxy {
     pub(crate) flights: Flights,
     pub(crate) origins: Origins,
     pub(crate) metrics: Metrics,
+    pub(crate) default_ttl_s: u64,
     publishers: LivePublishers,
     fingerprinter: Fingerprinter,
 }
@@ -58,6 +59,7 @@ impl Proxy {
             flights: Flights::default(),
             origins: Origins::new(settings, clock.clone())?,
             metrics: Metrics::default(),
+            default_ttl_s: settings.default_ttl_s,
             gate,
             clock,
             publishers,

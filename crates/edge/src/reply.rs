@@ -155,7 +155,11 @@ pub fn tailor(mut response: Response, method: &Method, request: &HeaderMap) -> R
         *response.status_mut() = StatusCode::NOT_MODIFIED;
         *response.body_mut() = Body::EMPTY;
     } else if method == Method::HEAD {
-        *response.body_mut() = Body::EMPTY;
+        if let Body::Whole(body) = std::mem::replace(response.body_mut(), Body::EMPTY)
+            && !body.is_empty()
+        {
+            response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+        }
     } else if let Some(range) = request.get(RANGE)
         && response.status() == StatusCode::OK
         && conditional::range_applies(request, response.headers())

@@ -15,6 +15,8 @@ pub struct Settings {
     pub plain_listen: Option<SocketAddr>,
     /// For copies, their index and bodies still arriving. One object may take a sixteenth.
     pub memory_mib: usize,
+    /// The least lifetime of a reply that states none.
+    pub default_ttl_s: u64,
     /// How long an origin may take over its headers, and then over each part of its body.
     pub origin_timeout_ms: u64,
     /// Origin requests at once, of which one publisher gets half at most. Further misses get 503.
@@ -30,6 +32,7 @@ impl Default for Settings {
             listen: (Ipv4Addr::LOCALHOST, 8080).into(),
             plain_listen: None,
             memory_mib: 1024,
+            default_ttl_s: 0,
             origin_timeout_ms: 30_000,
             max_fetches: 10_000,
             origin_ca: None,

@@ -49,7 +49,12 @@ impl Freshness {
 }
 
 /// `None` if a shared cache must not store the reply, or could never use it. The reply has a `Date`.
-pub fn storable(status: StatusCode, reply: &HeaderMap, authorised: bool) -> Option<Storable> {
+pub fn storable(
+    status: StatusCode,
+    reply: &HeaderMap,
+    authorised: bool,
+    default_ttl_s: u64,
+) -> Option<Storable> {
     let said = Directives::of(reply);
     // These answer one reader's own conditions or range.
     let is_whole = !matches!(status.as_u16(), ..200 | 206 | 304 | 412 | 416);
@@ -59,7 +64,7 @@ pub fn storable(status: StatusCode, reply: &HeaderMap, authorised: bool) -> Opti
     if !is_whole || !is_understood || !is_for_everyone || said.no_store || said.private || sets_cookie {
         return None;
     }
-    let lifetime = lifetime(status, reply, &said)?;
+    let lifetime = lifetime(status, reply, &said, default_ttl_s)?;
     let allow_stale = !(said.no_cache || said.must_revalidate || said.proxy_revalidate);
     let freshness = Freshness {
         initial_age: initial_age(reply),
@@ -73,7 +78,7 @@ pub fn storable(status: StatusCode, reply: &HeaderMap, authorised: bool) -> Opti
     has_a_use.then_some(Storable { freshness, unshared_fields: said.unshared_fields })
 }
 
-fn lifetime(status: StatusCode, reply: &HeaderMap, said: &Directives) -> Option<u64> {
+fn lifetime(status: StatusCode, reply: &HeaderMap, said: &Directives, default_ttl_s: u64) -> Option<u64> {
     if let Some(seconds) = said.s_maxage.or(said.max_age) {
         return Some(seconds);
     }
@@ -87,7 +92,8 @@ fn lifetime(status: StatusCode, reply: &HeaderMap, said: &Directives) -> Option<
     }
     let may_guess = said.public
         || matches!(status.as_u16(), 200 | 203 | 204 | 300 | 301 | 308 | 404 | 405 | 410 | 414 | 501);
-    may_guess.then(|| (between(LAST_MODIFIED, DATE).unwrap_or(0) / 10).min(MAX_HEURISTIC_S))
+    may_guess
+        .then(|| (between(LAST_MODIFIED, DATE).unwrap_or(0) / 10).min(MAX_HEURISTIC_S).max(default_ttl_s))
 }
 
 /// Of several ages the first counts, and a malformed one makes the reply stale.

@@ -28,6 +28,7 @@ async fn readers_get_the_start_of_a_body_before_its_end_exists() {
         assert_eq!(Got::read(reader).await.body, " end");
     }
     assert_eq!(rig.hit("/").await.body, "start end");
+    assert_eq!(rig.send("HEAD", "/", "").await.unwrap().header("content-length"), "9");
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! HTTP's rules where they meet purges or keep readers apart. `tests/http-cache` covers the rest.
 
+use larkspur_edge::Settings;
+
 use crate::rig::{FRESH, Rig, tag};
 
 #[tokio::test]
@@ -78,5 +80,15 @@ async fn a_readers_validators_are_judged_against_the_version_after_the_purge() {
     for request in ["If-None-Match: \"1\"", resume] {
         rig.purge(tag("t"), false);
         assert_eq!(rig.miss_as(request, "/", &FRESH.replace("\"1\"", "\"2\""), "new").await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn the_default_lifetime_is_only_for_replies_that_state_none() {
+    let rig = Rig::with(Settings { default_ttl_s: 3600, ..Settings::default() }).await;
+    rig.miss("/silent", "", "page").await;
+    rig.hit("/silent").await;
+    for headers in ["Cache-Control: max-age=0", "Cache-Control: no-cache", "Expires: 0", ""] {
+        rig.miss("/stated", headers, "page").await;
     }
 }
