@@ -1,6 +1,6 @@
-//! One shard of the simulation. Within a window it needs nothing from any other city.
+//! One shard of the simulation. Up to its horizon it needs nothing from any other city.
 
-use crate::event::{Event, Input, What};
+use crate::event::{Author, Event, Input, What};
 use crate::machine::Machine;
 use crate::stage::Stage;
 use crate::surroundings::Surroundings;
@@ -11,10 +11,11 @@ const BOOT_SPREAD_NS: u64 = 200_000_000;
 pub struct City<'stage> {
     pub machines: Vec<Machine>,
     pub around: Surroundings<'stage>,
-    /// Events from outside, taken in at the start of the next window.
+    /// Events from outside, taken in when it next runs.
     pub inbox: Vec<Event>,
     /// Planned reads that are not yet on the agenda, the last first.
     pub unread: Vec<u32>,
+    readers: Author,
 }
 
 impl<'stage> City<'stage> {
@@ -23,9 +24,9 @@ impl<'stage> City<'stage> {
         for &node in nodes {
             machines.push(Machine::new(node, &mut around));
             let at_ns = around.random.u64(..BOOT_SPREAD_NS);
-            around.agenda.add(Event { at_ns, node: node as u32, what: What::Boot });
+            around.agenda.plan(at_ns, node, What::Boot);
         }
-        Self { machines, around, inbox: Vec::new(), unread: Vec::new() }
+        Self { machines, around, inbox: Vec::new(), unread: Vec::new(), readers: Author::READERS }
     }
 
     pub fn run_until(&mut self, end_ns: u64) {
@@ -38,15 +39,11 @@ impl<'stage> City<'stage> {
             if at_ns >= end_ns {
                 break;
             }
-            around.agenda.add(Event {
-                at_ns,
-                node: planned.server as u32,
-                what: What::Input(Input::Read(read)),
-            });
+            around.agenda.add(self.readers.event(at_ns, planned.server, What::Input(Input::Read(read))));
             self.unread.pop();
         }
-        while let Some(Event { at_ns, node, what }) = around.agenda.take_before(end_ns) {
-            assert!(at_ns >= around.now_ns, "an event is late, so the window is longer than the lookahead");
+        while let Some(Event { at_ns, node, what, .. }) = around.agenda.take_before(end_ns) {
+            assert!(at_ns >= around.now_ns, "an event is late, so a city has run past its horizon");
             around.now_ns = at_ns;
             self.machines[places[node as usize].machine].handle(what, around);
         }

@@ -15,6 +15,7 @@ mod network;
 mod process;
 mod publishers;
 mod receipts;
+mod round;
 mod run;
 mod simulation;
 mod stage;

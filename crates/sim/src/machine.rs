@@ -7,7 +7,7 @@ use larkspur_world::{NodeFault, Role};
 use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::event::{Event, Input, What};
+use crate::event::{Input, What};
 use crate::network::{Card, address};
 use crate::process::Process;
 use crate::surroundings::{Host, News, Surroundings};
@@ -129,7 +129,7 @@ impl Machine {
     }
 
     fn schedule(&self, at_ns: u64, what: What, around: &mut Surroundings) {
-        around.agenda.add(Event { at_ns, node: self.card.node as u32, what });
+        around.agenda.plan(at_ns, self.card.node, what);
     }
 
     fn start(&mut self, around: &mut Surroundings) {

@@ -12,6 +12,8 @@ use crate::event::{Agenda, Event, What};
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// A machine that replaces another has the next port, which to the protocol is a new address.
 pub const FIRST_PORT: u16 = 7000;
+/// Cities nearer than this are treated as this far apart, or they could not run apart at all.
+pub const LEAST_DELAY_NS: u64 = 100_000;
 /// A shorter wait at the receiver is not worth an event. The sender has charged for the sending time.
 const NEGLIGIBLE_WAIT_NS: u64 = 25_000;
 
@@ -91,7 +93,7 @@ pub struct Wires {
     random: fastrand::Rng,
     outward: Queue,
     inward: Queue,
-    /// Datagrams for other cities, handed over at the end of each window.
+    /// Datagrams for other cities, handed over whenever this one stops.
     pub departures: Vec<Event>,
 }
 
@@ -138,8 +140,15 @@ impl Wires {
                 continue;
             };
             let what = What::Arrival { port: address.port(), from_another_city, message: message.clone() };
-            let event = Event { at_ns: sent_ns + transit_ns, node: node as u32, what };
-            if from_another_city { self.departures.push(event) } else { agenda.add(event) }
+            if from_another_city {
+                self.departures.push(agenda.author.event(
+                    sent_ns + transit_ns.max(LEAST_DELAY_NS),
+                    node,
+                    what,
+                ));
+            } else {
+                agenda.plan(sent_ns + transit_ns, node, what);
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! The publishers: an open-loop load with retries. They act between windows, outside every city.
+//! The publishers: an open-loop load with retries. They act between rounds, outside every city.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
@@ -8,7 +8,7 @@ use larkspur_lab::{ATTEMPT_TIMEOUT_US, Attempt, Ledger, MAX_ATTEMPTS, Micros, Ou
 use larkspur_protocol::{Position, PurgeId, Span, SpanSet};
 use larkspur_purge::{Purge, Tag, Url};
 
-use crate::event::{Event, Input, What};
+use crate::event::{Input, What};
 use crate::receipts::Receipts;
 use crate::stage::{Epoch, Stage};
 use crate::surroundings::{Bulletin, News};
@@ -58,19 +58,17 @@ impl<'stage> Publishers<'stage> {
         })
     }
 
-    /// Sends all that is due in the coming window.
+    /// Sends all that is due in the coming round.
     pub fn send(
         &mut self,
         epoch: Epoch,
-        window_ns: std::ops::Range<u64>,
-        events: &mut Vec<Event>,
+        round_ns: std::ops::Range<u64>,
+        mut post: impl FnMut(u64, usize, What),
     ) -> Result<()> {
-        let (start_us, end_us) = (epoch.harness_us(window_ns.start), epoch.harness_us(window_ns.end));
+        let (start_us, end_us) = (epoch.harness_us(round_ns.start), epoch.harness_us(round_ns.end));
         self.time_out(start_us);
-        // A retry may have been decided a part of a window too late to arrive on time.
         let mut post = |arrived_us, intake, input| {
-            let at_ns = epoch.true_ns(arrived_us).max(window_ns.start);
-            events.push(Event { at_ns, node: intake as u32, what: What::Input(input) });
+            post(epoch.true_ns(arrived_us).max(round_ns.start), intake, What::Input(input));
         };
         while let Some(request) =
             self.requests.next_if(|next| !next.as_ref().is_ok_and(|it| it.at_us > end_us))
@@ -94,6 +92,7 @@ impl<'stage> Publishers<'stage> {
     ) {
         let (plan, city) = (self.stage.plan, errand.request.city);
         let intake = plan.intakes_by_distance(city)[errand.attempts_made];
+        // A retry may have been decided a part of a round too late to arrive on time.
         let arrived_us = (sent_us + one_way_us(self.stage, city, intake)).max(now_us);
         let purges = self.fingerprint(&errand.request);
         let flight = Flight { errand, intake, sent_us, arrived_us };

@@ -1,37 +1,39 @@
-//! Moves all the cities through time together.
-//!
-//! No datagram crosses between cities in less than the lookahead, so within a window of that length
-//! each city runs alone. Windows do not depend on the threads, and neither does anything else.
+//! Moves all the cities through time in rounds. Between rounds, the publishers act.
 
 use std::cmp::Reverse;
 
 use anyhow::Result;
 use larkspur_lab::{MILLISECOND, Micros, Record, Verdict};
 use larkspur_world::{NodeFault, ROLLBACK_MS, World, ms_to_ns};
-use rayon::iter::{IntoParallelIterator, ParallelBridge, ParallelIterator};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::audit;
 use crate::city::City;
-use crate::event::{Event, What};
+use crate::event::{Author, Event, What};
 use crate::machine::Machine;
 use crate::publishers::Publishers;
+use crate::round::{Neighbours, Round};
 use crate::stage::{Epoch, Stage};
 use crate::surroundings::Surroundings;
 
-/// Cities nearer than this are treated as this far apart, or a run would crawl.
-const LEAST_LOOKAHEAD_NS: u64 = 100_000;
-/// Publishers hear from the intakes only between windows.
-const MOST_LOOKAHEAD_NS: u64 = 5_000_000;
+/// Publishers hear from the intakes only between rounds, which makes retries and receipts up to this late.
+const ROUND_NS: u64 = 5_000_000;
+/// A world with many servers needs many threads, and each round's end makes them wait for each other.
+const LONG_ROUND_NS: u64 = 25_000_000;
+const MANY_SERVERS: usize = 500;
 
 pub struct Simulation<'stage> {
     stage: &'stage Stage<'stage>,
     cities: Vec<City<'stage>>,
     publishers: Publishers<'stage>,
-    lookahead_ns: u64,
+    neighbours: Neighbours,
+    round_ns: u64,
     is_parallel: bool,
     pub epoch: Epoch,
     pub now_ns: u64,
-    in_transit: Vec<Event>,
+    /// For each city.
+    inboxes: Vec<Vec<Event>>,
+    publishers_author: Author,
 }
 
 /// The nodes of each city that has any. The busiest come first, so that no thread starts one last.
@@ -46,19 +48,18 @@ pub fn shards(world: &World) -> Vec<Vec<usize>> {
 impl<'stage> Simulation<'stage> {
     pub fn new(stage: &'stage Stage, shards: &[Vec<usize>], is_parallel: bool) -> Result<Self> {
         let world = &stage.plan.world;
-        let cities = || shards.iter().map(|nodes| world.nodes()[nodes[0]].city);
-        let delays_ns = cities()
-            .flat_map(|from| cities().filter(move |&to| to != from).map(move |to| world.one_way_ms(from, to)))
-            .map(|ms| (ms * 1e6) as u64);
+        let round_ns = if world.servers() < MANY_SERVERS { ROUND_NS } else { LONG_ROUND_NS };
         Ok(Self {
             stage,
             cities: shards.iter().map(|nodes| City::new(Surroundings::new(stage, nodes), nodes)).collect(),
             publishers: Publishers::new(stage)?,
-            lookahead_ns: delays_ns.fold(MOST_LOOKAHEAD_NS, u64::min).max(LEAST_LOOKAHEAD_NS),
+            neighbours: Neighbours::new(world, shards, round_ns),
+            round_ns,
             is_parallel,
             epoch: Epoch::UNDECIDED,
             now_ns: 0,
-            in_transit: Vec::new(),
+            inboxes: shards.iter().map(|_| Vec::new()).collect(),
+            publishers_author: Author::PUBLISHERS,
         })
     }
 
@@ -72,11 +73,14 @@ impl<'stage> Simulation<'stage> {
         for (read, planned) in stage.plan.readers.reads.iter().enumerate().rev() {
             self.cities[stage.places[planned.server].shard].unread.push(read as u32);
         }
+        let mut author = Author::SCHEDULE;
         for (fault, scheduled) in (0..).zip(&stage.plan.schedule.faults) {
             let Some(action) = scheduled.action() else { continue };
             let start_ns = epoch.true_ns(scheduled.start_us);
             for &node in &scheduled.victims {
-                let mut add = |at_ns, what| self.in_transit.push(Event { at_ns, node: node as u32, what });
+                let mut add = |at_ns, what| {
+                    self.inboxes[stage.places[node].shard].push(author.event(at_ns, node, what))
+                };
                 if action == NodeFault::Rollback {
                     // Before the load, one copy of a disk is as good as another.
                     add(
@@ -96,36 +100,35 @@ impl<'stage> Simulation<'stage> {
         let links = self.stage.plan.schedule.links.during(since_load(self.now_ns)..since_load(end_ns));
         self.cities.iter_mut().for_each(|city| city.around.wires.links = links.clone());
         while self.now_ns < end_ns {
-            self.run_window(end_ns.min(self.now_ns + self.lookahead_ns), end_ns)?;
+            self.run_round(end_ns.min(self.now_ns + self.round_ns), end_ns)?;
         }
         Ok(())
     }
 
-    fn run_window(&mut self, end_ns: u64, step_end_ns: u64) -> Result<()> {
+    fn run_round(&mut self, end_ns: u64, step_end_ns: u64) -> Result<()> {
         let (stage, epoch, start_ns) = (self.stage, self.epoch, self.now_ns);
-        self.publishers.send(epoch, start_ns..end_ns, &mut self.in_transit)?;
-        for mut event in self.in_transit.drain(..) {
-            event.at_ns = event.at_ns.max(start_ns);
-            self.cities[stage.places[event.node as usize].shard].inbox.push(event);
-        }
+        self.publishers.send(epoch, start_ns..end_ns, |at_ns, intake, what| {
+            self.inboxes[stage.places[intake].shard].push(self.publishers_author.event(at_ns, intake, what));
+        })?;
 
         let (ledger, known_until_us) = (&self.publishers.ledger, epoch.harness_us(start_ns) - MILLISECOND);
-        let run = |city: &mut City| {
-            city.run_until(end_ns);
+        let settle = |city: &mut City| {
             if end_ns == step_end_ns {
                 city.around.meter.settle(ledger, known_until_us);
             }
         };
+        let cities = self.cities.iter_mut().zip(&mut self.inboxes);
+        let round = Round::new(stage, &self.neighbours, cities, start_ns..end_ns, settle);
         if self.is_parallel {
-            self.cities.iter_mut().par_bridge().for_each(run);
+            round.run_in_parallel()
         } else {
-            self.cities.iter_mut().for_each(run);
+            round.run_on_this_thread()
         }
+        drop(round);
         self.now_ns = end_ns;
 
         let mut news = Vec::new();
         for City { around, .. } in &mut self.cities {
-            self.in_transit.append(&mut around.wires.departures);
             news.append(&mut around.news);
         }
         news.sort_by_key(|bulletin| bulletin.at_ns);

@@ -15,7 +15,7 @@ pub struct Stage<'plan> {
     /// For each of the readers' objects.
     pub object_keys: Vec<ObjectKeys>,
     pub publisher_keys: Vec<PublisherKeys>,
-    /// Written only between windows.
+    /// Written only between rounds.
     pub book: RwLock<Book>,
 }
 

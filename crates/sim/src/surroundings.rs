@@ -7,7 +7,7 @@ use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, Refusal, SpanSet};
 use larkspur_world::{NodeFault, mix};
 
 use crate::clock::Clock;
-use crate::event::{Agenda, Event, Input, What};
+use crate::event::{Agenda, Author, Input, What};
 use crate::network::{Card, FIRST_PORT, Wires};
 use crate::stage::{Epoch, Stage};
 
@@ -21,7 +21,7 @@ pub struct Surroundings<'stage> {
     pub meter: Meter,
     pub reads: Vec<Read>,
     pub audit: Verdict,
-    /// For the publishers, who hear it at the end of the window.
+    /// For the publishers, who hear it at the end of the round.
     pub news: Vec<Bulletin>,
 }
 
@@ -53,7 +53,7 @@ impl<'stage> Surroundings<'stage> {
             stage,
             epoch: Epoch::UNDECIDED,
             now_ns: 0,
-            agenda: Agenda::default(),
+            agenda: Agenda::new(Author::city(city)),
             wires: Wires::new(city, plan.world.nodes().len(), plan.schedule.links.during(0..0), mix(seed, 1)),
             random: fastrand::Rng::with_seed(mix(seed, 2)),
             meter: Meter::new(plan, nodes.iter().copied()),
@@ -107,11 +107,7 @@ impl Host<'_, '_> {
     /// Hands this process an input later, if it is still alive then.
     pub fn complete(&mut self, after_ns: u64, input: Input) {
         let what = What::Completion { life: self.life, input };
-        self.around.agenda.add(Event {
-            at_ns: self.around.now_ns + after_ns,
-            node: self.card.node as u32,
-            what,
-        });
+        self.around.agenda.plan(self.around.now_ns + after_ns, self.card.node, what);
     }
 }
 

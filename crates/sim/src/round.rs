@@ -1,0 +1,130 @@
+//! Lets each city run as far ahead as the others allow.
+//!
+//! Nothing that another city does can arrive sooner than the delay between the two. So a city may run up
+//! to its horizon: the earliest that anything not yet simulated could reach it. Only near neighbours hold
+//! each other up, and a thread that loses its core stops one region and not the world.
+
+use larkspur_world::World;
+use parking_lot::Mutex;
+use rayon::ScopeFifo;
+
+use crate::city::City;
+use crate::event::Event;
+use crate::network::LEAST_DELAY_NS;
+use crate::stage::Stage;
+
+/// For each shard, the others that are near enough to matter within a round, and how near.
+pub struct Neighbours {
+    delays_ns: Vec<Vec<(usize, u64)>>,
+    /// The hindmost city can always run this far, so no city need be woken for less.
+    stride_ns: u64,
+}
+
+impl Neighbours {
+    pub fn new(world: &World, shards: &[Vec<usize>], round_ns: u64) -> Self {
+        let city = |shard: usize| world.nodes()[shards[shard][0]].city;
+        // The shorter direction, so that those who wait for a city are also its neighbours.
+        let delay_ns = |a, b| {
+            let ms = world.one_way_ms(city(a), city(b)).min(world.one_way_ms(city(b), city(a)));
+            ((ms * 1e6) as u64).max(LEAST_DELAY_NS)
+        };
+        let near = |shard| {
+            let others = (0..shards.len()).filter(move |&other| other != shard);
+            others.map(|other| (other, delay_ns(other, shard))).filter(|&(_, ns)| ns < round_ns).collect()
+        };
+        let delays_ns: Vec<Vec<_>> = (0..shards.len()).map(near).collect();
+        let stride_ns = delays_ns.iter().flatten().map(|&(_, ns)| ns).fold(round_ns, u64::min);
+        Self { delays_ns, stride_ns }
+    }
+}
+
+/// Brings every city to the same end.
+pub struct Round<'a, 'stage, Finish> {
+    stage: &'a Stage<'stage>,
+    neighbours: &'a Neighbours,
+    end_ns: u64,
+    /// Called for each city when it gets there.
+    finish: Finish,
+    slots: Mutex<Vec<Slot<'a, 'stage>>>,
+}
+
+struct Slot<'a, 'stage> {
+    /// Absent while it runs, and once it has finished.
+    city: Option<&'a mut City<'stage>>,
+    reached_ns: u64,
+    inbox: &'a mut Vec<Event>,
+}
+
+impl<'a, 'stage, Finish: Fn(&mut City) + Sync> Round<'a, 'stage, Finish> {
+    pub fn new(
+        stage: &'a Stage<'stage>,
+        neighbours: &'a Neighbours,
+        cities: impl Iterator<Item = (&'a mut City<'stage>, &'a mut Vec<Event>)>,
+        span_ns: std::ops::Range<u64>,
+        finish: Finish,
+    ) -> Self {
+        let slots = cities.map(|(city, inbox)| Slot { city: Some(city), reached_ns: span_ns.start, inbox });
+        Self { stage, neighbours, end_ns: span_ns.end, finish, slots: Mutex::new(slots.collect()) }
+    }
+
+    pub fn run_in_parallel(&self) {
+        rayon::scope_fifo(|scope| {
+            self.take_ready(0..self.neighbours.delays_ns.len())
+                .into_iter()
+                .for_each(|it| self.spawn(scope, it))
+        });
+    }
+
+    pub fn run_on_this_thread(&self) {
+        let mut ready = self.take_ready(0..self.neighbours.delays_ns.len());
+        while let Some((shard, city)) = ready.pop() {
+            ready.extend(self.advance(shard, city));
+        }
+    }
+
+    fn spawn<'scope>(&'scope self, scope: &ScopeFifo<'scope>, (shard, city): (usize, &'a mut City<'stage>)) {
+        scope.spawn_fifo(move |scope| {
+            self.advance(shard, city).into_iter().for_each(|next| self.spawn(scope, next))
+        });
+    }
+
+    /// Runs a city to its horizon, and returns those that this has set free.
+    fn advance(&self, shard: usize, city: &'a mut City<'stage>) -> Vec<(usize, &'a mut City<'stage>)> {
+        let horizon_ns = {
+            let slots = &mut *self.slots.lock();
+            std::mem::swap(slots[shard].inbox, &mut city.inbox);
+            self.horizon_ns(slots, shard)
+        };
+        city.run_until(horizon_ns);
+        if horizon_ns == self.end_ns {
+            (self.finish)(city);
+        }
+        let mut slots = self.slots.lock();
+        for event in city.around.wires.departures.drain(..) {
+            slots[self.stage.places[event.node as usize].shard].inbox.push(event);
+        }
+        (slots[shard].reached_ns, slots[shard].city) =
+            (horizon_ns, (horizon_ns < self.end_ns).then_some(city));
+        drop(slots);
+        self.take_ready(
+            [shard].into_iter().chain(self.neighbours.delays_ns[shard].iter().map(|&(near, _)| near)),
+        )
+    }
+
+    fn take_ready(&self, shards: impl Iterator<Item = usize>) -> Vec<(usize, &'a mut City<'stage>)> {
+        let slots = &mut *self.slots.lock();
+        let take = |shard: usize| {
+            slots[shard].city.as_ref()?;
+            let wanted_ns = self.end_ns.min(slots[shard].reached_ns + self.neighbours.stride_ns);
+            let is_ready = self.horizon_ns(slots, shard) >= wanted_ns;
+            Some((shard, slots[shard].city.take_if(|_| is_ready)?))
+        };
+        shards.filter_map(take).collect()
+    }
+
+    fn horizon_ns(&self, slots: &[Slot], shard: usize) -> u64 {
+        let arrivals_ns =
+            self.neighbours.delays_ns[shard].iter().map(|&(near, ns)| slots[near].reached_ns + ns);
+        arrivals_ns.fold(self.end_ns, u64::min)
+    }
+}
