@@ -175,7 +175,8 @@ impl Supervisor {
     fn last_words(&self) -> String {
         let log = std::fs::read(&self.files.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
-        let lines: Vec<&str> = log.lines().filter(|line| !line.trim().is_empty()).collect();
+        let is_news = |line: &&str| !line.trim().is_empty() && !line.contains(r#""level":"INFO""#);
+        let lines: Vec<&str> = log.lines().filter(is_news).collect();
         format!("{} ends: {}", self.files.log.display(), lines[lines.len().saturating_sub(3)..].join(" | "))
     }
 }
