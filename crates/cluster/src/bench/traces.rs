@@ -1,7 +1,7 @@
 //! Counts the edges' traces of applied frames against the ledger of acknowledged purges.
 
 use anyhow::{Context, Result};
-use larkspur_lab::{Ledger, Meter, Micros, Plan, Tally};
+use larkspur_lab::{Ledger, Meter, Micros, Plan, SECOND, Tally};
 use larkspur_node::lab::{TraceEvent, TraceRecord, read_trace};
 use larkspur_protocol::Skip;
 
@@ -21,7 +21,7 @@ pub fn tally(
     let count = |edges: &[usize]| {
         let mut meter = Meter::new(plan, edges.iter().copied());
         for &edge in edges {
-            let path = blueprint.files(edge).trace;
+            let (path, mut fresh_starts_us) = (blueprint.files(edge).trace, Vec::new());
             for record in read_trace(&path).with_context(|| format!("cannot read {}", path.display()))? {
                 let TraceRecord { at, event } = record?;
                 match (event, to_plan(to_us(at))) {
@@ -29,9 +29,13 @@ pub fn tally(
                     (TraceEvent::Applied { stream, position }, at_us) => {
                         meter.applied(edge, stream, position.0, at_us)
                     }
-                    (TraceEvent::Skipped(Skip::FreshStart), at_us) => meter.fresh_start(edge, at_us),
+                    (TraceEvent::Skipped(Skip::FreshStart), at_us) => fresh_starts_us.push(at_us),
                     (TraceEvent::Skipped(_), _) => {}
                 }
+            }
+            // A new process skips ahead again and again until it is first confirmed. Its last skip counts.
+            for skips_us in fresh_starts_us.chunk_by(|earlier, later| later - earlier < SECOND) {
+                meter.fresh_start(edge, skips_us[skips_us.len() - 1]);
             }
             meter.settle(ledger, Micros::MAX);
         }
