@@ -10,7 +10,8 @@ const passed = test => results[test.id] === true
 
 for (const kind of ['required', 'optimal', 'check']) {
   const ofKind = tests.filter(test => (test.kind ?? 'required') === kind)
-  ofKind.filter(test => !passed(test)).forEach(test => console.log(kind, test.id))
+  // A check has no right answer, and some turn on how long a pause really took.
+  ofKind.filter(test => kind !== 'check' && !passed(test)).forEach(test => console.log(kind, test.id))
   console.error(`${kind}: ${ofKind.filter(passed).length} of ${ofKind.length}`)
 }
 console.error(`in all: ${tests.filter(passed).length} of ${tests.length}`)
