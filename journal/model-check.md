@@ -41,4 +41,4 @@ These were found by reading the code, because the model has no time and stays wi
 - A recovering intake gave up frames as soon as one peer had discarded them, though others still had them.
 - A corrupt disk counts as a lost one. If every disk of three has a little damage, each in another place, an owner can take
   its own hole for the unacknowledged tail before the others have mended theirs. The simulator then showed stale reads in
-  4 seeds of 12.
+  4 seeds of 12. With the owner waiting until the others' copies of its stream stop growing, it showed none in 24.
