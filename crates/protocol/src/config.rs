@@ -85,8 +85,8 @@ impl Default for Tuning {
             repair_grace_us: 3000,
             gossip_ms: 100,
             repair_mbit_s: 100,
-            catch_up_mbit_s: 600,
-            catch_up_root_mbit_s: 180,
+            catch_up_mbit_s: 750,
+            catch_up_root_mbit_s: 200,
         }
     }
 }

@@ -180,7 +180,7 @@ impl Node {
             nonce: ask.nonce,
             digest: self.streams.digest(now),
             profile: profile.filter(|_| ask.profile.is_some()),
-            goal: ward.and_then(|_| self.goal_for_wards()),
+            goal: ward.and_then(|_| self.goal_for_wards(now)),
             grant: ward.and_then(|ward| {
                 self.lease.sponsor(now, (from, ask.nonce.incarnation), ward, &mut self.ledger)
             }),
@@ -192,10 +192,15 @@ impl Node {
         }
     }
 
-    /// An intake names only what it can supply. An edge passes on what it was told, so that a whole
-    /// region starts to catch up at once.
-    fn goal_for_wards(&self) -> Option<Positions> {
-        if self.catch_up.has_log() { Some(self.streams.prefixes()) } else { self.backlog.goal().cloned() }
+    /// An edge that chases a goal for too long takes the last resort. So an intake names only what it
+    /// holds, and only while that leads to a confirmation. An edge passes on what it was told, so that a
+    /// whole region starts to catch up at once.
+    fn goal_for_wards(&self, now: Time) -> Option<Positions> {
+        if self.catch_up.has_log() {
+            self.lease.fresh_depth(now).map(|_| self.streams.prefixes())
+        } else {
+            self.backlog.goal().cloned()
+        }
     }
 
     /// Learns the streams' clocks from a digest, and pulls what it offers if there is a `source` to pull from.

@@ -18,7 +18,12 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(round_trip: Duration) -> Self {
-        Self { pieces: INITIAL_PIECES, least_round_trip: Duration::MAX, round_trip, last_shrunk: None }
+        Self {
+            pieces: (INITIAL_PIECES * (1 + round_trip.as_millis() as usize / 20)).min(MAX_PIECES / 4),
+            least_round_trip: Duration::MAX,
+            round_trip,
+            last_shrunk: None,
+        }
     }
 
     pub fn pieces(&self) -> usize {

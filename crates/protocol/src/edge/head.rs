@@ -44,7 +44,7 @@ impl Head {
     }
 
     pub fn profile(&self, now: Time, node: &Node) -> Profile {
-        self.overlay.profile(Office::Head(self.rank), node.lease.fresh_depth(now))
+        self.overlay.profile(Office::Head(self.rank), node.lease.fresh_depth(now), None)
     }
 
     pub fn place(&mut self, now: Time, from: SocketAddr, ask: &Ask, node: &mut Node) -> Option<Placement> {

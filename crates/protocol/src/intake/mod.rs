@@ -19,7 +19,7 @@ use crate::lease::Confirmation;
 use crate::node::{LONG_HISTORY, Node, TICK};
 use crate::overlay::Overlay;
 use crate::repair::Source;
-use crate::wire::{self, Ask, Body, MAX_TRANSIT_CITIES, Message, Office, Profile, Report};
+use crate::wire::{self, Ask, Body, LogStanding, MAX_TRANSIT_CITIES, Message, Office, Profile, Report};
 use crate::{
     Config, Frame, IntakeHost, IntakeState, IntakeStatus, Network, PeerStatus, Position, Positions, PurgeId,
     Read, Receipt, Refusal, Role, Stored,
@@ -38,6 +38,8 @@ const SHARE_ROWS_INTERVAL: Duration = Duration::from_millis(200);
 const ROWS_IN_A_MESSAGE: usize = 6;
 /// A supplier that completes no chunk for this long is passed over.
 const STALLED: Duration = Duration::from_secs(2);
+const LOG_SETTLES_AFTER: Duration = Duration::from_secs(20);
+const MENDING_LULL: Duration = Duration::from_secs(2);
 const MAX_DAMAGED_CHUNKS: usize = 1024;
 
 /// Which intake a process is.
@@ -71,6 +73,9 @@ pub struct Intake {
     /// Chunks that the log could not supply, to be written again when a peer has.
     damaged: Vec<ChunkKey>,
     stalls: usize,
+    /// A sum of everyone's prefixes of this intake's stream, and until when it may yet rise.
+    mending: (u64, Time),
+    log_settles: Time,
     outbid_for: Duration,
     /// With nothing on record, an intake listens first: edges may remember a network whose disks are all lost.
     first_epoch_from: Time,
@@ -100,6 +105,8 @@ impl Intake {
             has_majority: false,
             damaged: Vec::new(),
             stalls: 0,
+            mending: (u64::MAX, now),
+            log_settles: now,
             outbid_for: Duration::ZERO,
             first_epoch_from: now + IN_TOUCH / 2,
             next_tick: now,
@@ -149,7 +156,9 @@ impl Intake {
         let office =
             Office::Intake { index: self.index, epoch: if is_recovered { self.quorum.epoch() } else { 0 } };
         let depth = self.node.lease.fresh_depth(now).filter(|_| is_recovered);
-        (self.quorum.phase() != Phase::Outbid).then(|| self.overlay.profile(office, depth))
+        let log = if now < self.log_settles { LogStanding::JustComplete } else { LogStanding::Settled };
+        (self.quorum.phase() != Phase::Outbid)
+            .then(|| self.overlay.profile(office, depth, depth.and(Some(log))))
     }
 
     fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {
@@ -250,7 +259,7 @@ impl Intake {
             }
             Phase::Recovered => {}
         }
-        if (self.quorum.epoch() > 1 || now >= self.first_epoch_from) && self.quorum.try_recover() {
+        if self.may_recover(now) && self.quorum.try_recover() {
             self.framer = Some(Framer::open(now, self.index, self.quorum.epoch(), &mut self.node));
             self.receipts.recovered(now, self.quorum.epoch());
         }
@@ -267,6 +276,26 @@ impl Intake {
         self.use_disk(now, host);
         self.send_reports(now, host);
         seal_due.min(node_due).min(self.reporter.due()).min(self.next_tick)
+    }
+
+    fn may_recover(&mut self, now: Time) -> bool {
+        if self.quorum.phase() != Phase::Recovering {
+            return false;
+        }
+        // Damage in different places on many disks shortens every prefix. The new epoch would skip what
+        // lies beyond, so while a gap shows, it waits as long as the intakes are still mending each other.
+        let own = &self.node.streams.get(self.index).held;
+        if own.highest() > own.prefix() {
+            let theirs = self.quorum.in_touch(now).map(|report| report.synced[usize::from(self.index)].0);
+            let reached = theirs.fold(own.prefix().0, u64::wrapping_add);
+            if std::mem::replace(&mut self.mending.0, reached) != reached {
+                self.mending.1 = now + MENDING_LULL;
+            }
+            if now < self.mending.1 {
+                return false;
+            }
+        }
+        self.quorum.epoch() > 1 || now >= self.first_epoch_from
     }
 
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {
@@ -311,6 +340,9 @@ impl Intake {
                 discarded_by_all.filter(|&discarded| is_stuck && discarded > own).unwrap_or_default();
         }
         self.node.review_backlog(now);
+        if self.node.backlog.target().is_some() {
+            self.log_settles = now + LOG_SETTLES_AFTER;
+        }
         self.choose_supplier(now);
         self.mend_log();
 
@@ -367,7 +399,11 @@ impl Intake {
             .filter_map(|report| {
                 let (source, profile) = self.overlay.reach(now, self.overlay.intake_address(report.index))?;
                 let has_it = lacking.is_none_or(|stream| report.synced[stream] > own[stream]);
-                has_it.then_some(((profile.depth.is_none(), source.round_trip), source))
+                let own_route = profile.routes[usize::from(report.index)].iter();
+                has_it.then_some((
+                    (wire::supply_cost_us(own_route).unwrap_or(u32::MAX), source.round_trip),
+                    source,
+                ))
             })
             .collect();
         candidates.sort_by_key(|&(rank, _)| rank);

@@ -11,7 +11,9 @@ use larkspur_purge::Time;
 
 use crate::contact::{Cadence, Contact};
 use crate::repair::Source;
-use crate::wire::{CityId, NEIGHBOURS, Office, Profile, Rank, Route, StreamMask};
+use crate::wire::{
+    CityId, LogStanding, NEIGHBOURS, Office, Profile, Rank, Route, StreamMask, supply_cost_us,
+};
 use crate::{Config, MAX_INTAKES, PerIntake, Tuning};
 use routes::{Candidate, Choice};
 
@@ -27,7 +29,7 @@ const DESIGNATION: Duration = Duration::from_secs(2);
 const INTAKE_TRANSIT_US: u32 = 5000;
 const WIDE_RETRY: Duration = Duration::from_millis(40);
 const SPONSOR: Cadence = Cadence { interval: Duration::from_millis(60), retry: WIDE_RETRY };
-const INTAKE: Cadence = Cadence { interval: Duration::from_millis(250), retry: Duration::from_millis(80) };
+const INTAKE: Cadence = Cadence { interval: Duration::from_millis(200), retry: Duration::from_millis(80) };
 const ANYONE: Cadence = Cadence { interval: Duration::from_secs(2), retry: Duration::from_millis(200) };
 
 struct Peer {
@@ -228,10 +230,11 @@ impl Overlay {
     /// Taking near ones makes a tree in which nobody feeds many.
     pub fn supplier(&self, now: Time, present: Option<SocketAddr>) -> Option<Source> {
         let routes = self.choices.iter().filter_map(|choice| choice.route.as_ref());
-        let own_us = routes.filter(|route| route.source_current).map(|route| route.cost_us).min()?;
+        let own_us = supply_cost_us(routes)?;
         let nearer = self.live(now).filter_map(|(contact, profile)| {
-            let their_us = profile.supply_cost_us().filter(|&cost_us| cost_us < own_us)?;
-            let score_us = contact.round_trip().as_micros() + u128::from(their_us / 2);
+            let their_us =
+                supply_cost_us(profile.routes.iter().flatten()).filter(|&cost_us| cost_us < own_us)?;
+            let score_us = contact.round_trip().as_micros() + u128::from(their_us / 4);
             Some((if Some(contact.address) == present { score_us * 7 / 8 } else { score_us }, contact))
         });
         nearer.min_by_key(|&(score_us, _)| score_us).map(|(_, contact)| contact.source())
@@ -245,12 +248,10 @@ impl Overlay {
         self.reach(now, *address).map(|(source, _)| source)
     }
 
-    pub fn profile(&self, office: Office, depth: Option<u8>) -> Profile {
+    pub fn profile(&self, office: Office, depth: Option<u8>, log: Option<LogStanding>) -> Profile {
         let routes = (0..).zip(&self.choices).map(|(stream, choice)| match self.own_stream {
             None => choice.route.clone(),
-            Some(own) if own == stream => {
-                Some(Route { cost_us: 0, transit: ArrayVec::new(), source_current: depth.is_some() })
-            }
+            Some(own) if own == stream => Some(Route { cost_us: 0, transit: ArrayVec::new(), log }),
             Some(_) => {
                 let route = choice.route.clone()?;
                 Some(Route { cost_us: route.cost_us.saturating_add(INTAKE_TRANSIT_US), ..route })

@@ -73,8 +73,24 @@ pub(crate) struct Rank {
 pub(crate) struct Route {
     pub cost_us: u32,
     pub transit: ArrayVec<[u8; 2], MAX_TRANSIT_CITIES>,
-    /// Whether the intake at its start has a fresh confirmation, and so a complete log.
-    pub source_current: bool,
+    /// Present if the intake at its start has a fresh confirmation, and so a complete log.
+    pub log: Option<LogStanding>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum LogStanding {
+    Settled,
+    /// It has only just caught up. Those around it are still reading, and moving to it would scatter them.
+    JustComplete,
+}
+
+/// How far these routes' holder is from the best intake with a complete log.
+pub(crate) fn supply_cost_us<'a>(routes: impl Iterator<Item = &'a Route>) -> Option<u32> {
+    let cost_us = |route: &Route| match route.log? {
+        LogStanding::Settled => Some(route.cost_us),
+        LogStanding::JustComplete => Some(route.cost_us.saturating_add(250_000)),
+    };
+    routes.filter_map(cost_us).min()
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -148,10 +164,5 @@ impl Profile {
             Office::Intake { index, .. } => Some(index),
             Office::Head(_) => None,
         }
-    }
-
-    /// How far it is from the nearest intake with a complete log.
-    pub fn supply_cost_us(&self) -> Option<u32> {
-        self.routes.iter().flatten().filter(|route| route.source_current).map(|route| route.cost_us).min()
     }
 }
