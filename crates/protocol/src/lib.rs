@@ -22,6 +22,7 @@ mod seal;
 mod span;
 mod status;
 mod streams;
+mod trial;
 mod wire;
 
 pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};

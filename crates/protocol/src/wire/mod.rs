@@ -26,6 +26,7 @@ pub(crate) enum Body {
     /// Frames follow.
     Repair,
     Pull(Pull),
+    Coded(crate::trial::Code),
     Ask(Box<Ask>),
     Answer(Box<Answer>),
     /// A new edge looks for its city's head.
