@@ -33,7 +33,6 @@ pub struct Config {
 pub struct Tuning {
     /// Without the push, gossip alone delivers everything, more slowly.
     pub push: bool,
-    pub trial: crate::trial::Trial,
     /// Whether the push may pass through other cities.
     pub routed: bool,
     /// How many cities feed each stream to a city. A second hides loss and death, and doubles wide-area traffic.
@@ -72,7 +71,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             push: true,
-            trial: crate::trial::Trial::None,
             routed: true,
             parents: 2,
             sparse_frames_per_s: 150,

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use crate::trial::{Coding, Encoder, Trial};
 use crate::wire::{Body, Outbox, StreamMask};
 use crate::{Frame, Network, Tuning};
 
@@ -26,7 +25,6 @@ pub(crate) struct Pace {
     copies: u8,
     /// Copies in all when no newer frame follows, whose arrival would reveal a loss.
     tail_copies: u8,
-    trial: Trial,
 }
 
 impl Pace {
@@ -49,7 +47,6 @@ impl Pace {
             repeat_after: Duration::from_micros(tuning.repeat_after_us.max(spacing_us)),
             sure_copies: sure_copies.clamp(1, tuning.copies.max(1)),
             copies: tuning.copies,
-            trial: tuning.trial,
             tail_copies: tuning.tail_copies.min(10),
         }
     }
@@ -65,7 +62,6 @@ struct Group {
     queue: VecDeque<(Frame, u8)>,
     last_sent: Time,
     due: Time,
-    encoder: Encoder,
 }
 
 pub(crate) struct Feed {
@@ -113,14 +109,10 @@ impl Feed {
         });
     }
 
-    pub fn push(&mut self, now: Time, frame: &Frame) {
+    pub fn push(&mut self, frame: &Frame) {
         for group in self.groups.iter_mut().filter(|group| group.streams >> frame.stream & 1 == 1) {
             group.queue.push_back((frame.clone(), 0));
             group.due = group.last_sent + group.pace.spacing;
-            if group.pace.trial == Trial::FixedTick {
-                group.due =
-                    Time::from_nanos(now.as_nanos().next_multiple_of(group.pace.spacing.as_nanos() as u64));
-            }
             self.due = self.due.min(group.due);
         }
     }
@@ -142,16 +134,7 @@ impl Feed {
 impl Group {
     fn new(streams: StreamMask, pace: Pace) -> Self {
         let (addresses, expiries, queue) = Default::default();
-        Self {
-            streams,
-            pace,
-            addresses,
-            expiries,
-            queue,
-            last_sent: Time::ZERO,
-            due: Time::NEVER,
-            encoder: Encoder::default(),
-        }
+        Self { streams, pace, addresses, expiries, queue, last_sent: Time::ZERO, due: Time::NEVER }
     }
 
     fn remove(&mut self, index: usize) {
@@ -161,21 +144,11 @@ impl Group {
 
     fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) {
         let newest_sends = self.queue.back().map_or(0, |&(_, sends)| sends);
-        let is_coded = matches!(self.pace.trial, Trial::Parity2 | Trial::Parity4);
-        if is_coded && newest_sends > 0 {
-            self.encoder.flush(&self.addresses, network);
-            self.due = Time::NEVER;
-            return;
-        }
         if newest_sends == 0 {
             while self.queue.pop_front_if(|(_, sends)| *sends >= self.pace.copies.max(1)).is_some() {}
         }
         if !self.addresses.is_empty() {
-            let body = if is_coded { Body::Coded([0; 5]) } else { Body::Push };
-            let header_bytes = outbox.encode(&body, &[]).len();
-            let mut network =
-                Coding { trial: self.pace.trial, header_bytes, encoder: &mut self.encoder, network };
-            let mut packer = outbox.pack(&self.addresses, &body, &mut network);
+            let mut packer = outbox.pack(&self.addresses, &Body::Push, network);
             let sure = self.queue.partition_point(|&(_, sends)| sends >= self.pace.sure_copies);
             self.queue.range(sure..).for_each(|(frame, _)| packer.add(frame));
             for (frame, _) in self.queue.range(..sure).rev() {

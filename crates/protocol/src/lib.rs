@@ -22,7 +22,6 @@ mod seal;
 mod span;
 mod status;
 mod streams;
-mod trial;
 mod wire;
 
 pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};

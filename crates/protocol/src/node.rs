@@ -38,7 +38,6 @@ pub(crate) struct Node {
     /// Whether so few frames come that another parent costs little.
     pub sparse: bool,
     feed: Feed,
-    decoder: crate::trial::Decoder,
     puller: Puller,
     responder: Responder,
     largest_digest_bytes: usize,
@@ -62,7 +61,6 @@ impl Node {
             supplier: None,
             sparse: false,
             feed: Feed::new(),
-            decoder: Default::default(),
             puller: Puller::new(&config.tuning),
             responder: Responder::new(&config.tuning),
             largest_digest_bytes: 0,
@@ -95,10 +93,6 @@ impl Node {
                 for arrival in &self.arrivals[first..] {
                     self.puller.notice_push(now, arrival.frame.stream, arrival.overtook);
                 }
-            }
-            Body::Coded(code) => {
-                let tail = &self.decoder.decode(from, code, tail);
-                self.handle_transfer(now, Message { from, body: Body::Push, tail }, network);
             }
             Body::Repair => self.counters.frames_repaired += self.accept_all(now, tail),
             Body::Pull(pull) => {
@@ -144,7 +138,7 @@ impl Node {
         };
         self.counters.purges_received += frame.purges().len() as u64;
         if arrival.age < FRESH {
-            self.feed.push(now, &arrival.frame);
+            self.feed.push(&arrival.frame);
         }
         self.arrivals.push(arrival);
         true

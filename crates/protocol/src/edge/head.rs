@@ -82,9 +82,6 @@ impl Head {
         node.counters.route_changes += self.overlay.revise(now, &node.config.tuning, node.sparse);
         node.supplier = self.overlay.supplier(now, node.supplier.map(|supplier| supplier.address));
         sponsors.choose(now, self.overlay.sponsor(now, sponsors.present()));
-        if node.config.tuning.trial == crate::trial::Trial::HeadsReadLogs {
-            node.supplier = sponsors.present().and_then(|sponsor| Some(self.overlay.reach(now, sponsor)?.0));
-        }
         let profile = self.profile(now, node);
         for turn in self.overlay.turns(now, &node.config.tuning, sponsors.present()) {
             let ward = sponsors.report_for(now, turn.address, node);

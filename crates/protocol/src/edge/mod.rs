@@ -13,7 +13,6 @@ use larkspur_purge::sabotage::Sabotage;
 
 use crate::node::{LONG_HISTORY, Node, SHORT_HISTORY, TICK};
 use crate::repair::Source;
-use crate::trial::Trial;
 use crate::wire::{Answer, Ask, Body, CityId, Message, Placement};
 use crate::{Config, EdgeHost, Network, NodeStatus, Positions, Role, Skip};
 use head::Head;
@@ -200,13 +199,7 @@ impl Edge {
             self.next_tick = now + TICK;
             self.tick(now, host);
         }
-        let flat =
-            (self.node.config.tuning.trial == Trial::FlatRepair).then(|| self.node.config.intakes.clone());
         let repair_source = |stream, tries| match &self.place {
-            _ if flat.is_some() => Some(Source {
-                address: flat.as_ref()?[usize::from(stream)],
-                round_trip: Duration::from_millis(60),
-            }),
             Place::Head(head) => head.overlay.repair_source(now, stream, tries),
             Place::Member(member) => member.repair_source(tries),
             Place::Joining { .. } => None,
@@ -238,7 +231,6 @@ impl Edge {
             Place::Member(member) => member.is_deputy(self.node.config.address),
             _ => true,
         };
-        let keeps_long = keeps_long || self.node.config.tuning.trial == Trial::AllKeepMinute;
         self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
     }
 

@@ -80,11 +80,6 @@ impl Framer {
         if self.unsaved_purges + purges.len() > MAX_UNSAVED_PURGES {
             return Err(Refusal::Overloaded);
         }
-        if self.open.is_empty() && node.config.tuning.trial == crate::trial::Trial::FixedTick {
-            self.last_sealed =
-                Time::from_nanos(now.as_nanos().next_multiple_of(self.spacing.as_nanos() as u64))
-                    - self.spacing;
-        }
         let (first, index) = (self.next, self.open.len() / Purge::BYTES);
         let mut last = first;
         for purge in purges {

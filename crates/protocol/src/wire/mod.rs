@@ -26,7 +26,6 @@ pub(crate) enum Body {
     /// Frames follow.
     Repair,
     Pull(Pull),
-    Coded(crate::trial::Code),
     Ask(Box<Ask>),
     Answer(Box<Answer>),
     /// A new edge looks for its city's head.
