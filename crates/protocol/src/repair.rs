@@ -17,6 +17,7 @@ const MAX_SPANS_IN_A_PULL: usize = 48;
 const FRAMES_FROM_EACH_END: u64 = 128;
 /// After that, only a digest that offers the frame starts another try.
 const MAX_TRIES: u8 = 5;
+const NEXT_SOURCE_AFTER: Duration = Duration::from_millis(12);
 const STALE_REQUEST: Duration = Duration::from_secs(1);
 const MAX_REPLY_BYTES: usize = 128 << 10;
 const PUSH_FLOWING: Duration = Duration::from_millis(30);
@@ -134,7 +135,14 @@ impl Puller {
             let room = MAX_SPANS_IN_A_PULL - wanted.len();
             wanted.extend(held.gaps(want.span).take(room).map(|gap| (want.stream, gap)));
             want.tries += 1;
-            want.due = now + self.patience(source, want.tries);
+            // A far source is not waited for while nearer ones are untried.
+            let is_last = want.tries == MAX_TRIES;
+            want.due = now
+                + self.patience(source, want.tries).min(if is_last {
+                    STALE_REQUEST
+                } else {
+                    NEXT_SOURCE_AFTER * u32::from(want.tries)
+                });
             true
         });
         self.due = wants.iter().map(|want| want.due).min().unwrap_or(Time::NEVER);

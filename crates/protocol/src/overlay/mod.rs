@@ -269,7 +269,6 @@ impl Overlay {
 
         let candidates: Vec<_> = self
             .live(now)
-            .filter(|(_, profile)| tuning.routed || profile.intake().is_some())
             .map(|(contact, profile)| {
                 let one_way_us = u32::try_from(contact.round_trip().as_micros() / 2).unwrap_or(u32::MAX);
                 Candidate { address: contact.address, profile, one_way_us }
