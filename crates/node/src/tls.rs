@@ -1,5 +1,6 @@
 //! TLS towards readers and publishers, and towards origins.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,65 +28,103 @@ pub struct TlsFiles {
     /// The chain, with the server's own certificate first.
     pub certificate: PathBuf,
     pub key: PathBuf,
+    /// A folder of further certificates, chosen by the name that the client asks for. `www.a.example.pem`,
+    /// or else `_.a.example.pem`, holds both a chain and its key.
+    pub hosts: Option<PathBuf>,
 }
 
 impl TlsFiles {
     pub fn resolve(&mut self, folder: &Path) {
-        self.certificate = folder.join(&self.certificate);
-        self.key = folder.join(&self.key);
+        for path in [&mut self.certificate, &mut self.key].into_iter().chain(&mut self.hosts) {
+            *path = folder.join(&path);
+        }
     }
 
-    /// It takes up a renewed certificate without a restart, which would cost an edge its cache.
+    /// It takes up new and renewed certificates without a restart, which would cost an edge its cache.
     pub fn acceptor(&self) -> Result<TlsAcceptor> {
-        let watches = [&self.certificate, &self.key].map(|path| Watch::new(path));
-        let state = RenewingState { watches, current: self.load()?, next_look: Time::ZERO };
+        let mut default = Identity::new(&self.certificate, &self.key);
+        default.load()?;
+        if let Some(folder) = &self.hosts {
+            folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
+        }
+        let identities =
+            Identities { default: default.into(), folder: self.hosts.clone(), hosts: Mutex::default() };
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_cert_resolver(Arc::new(Renewing { files: self.clone(), state: Mutex::new(state) }));
+            .with_cert_resolver(Arc::new(identities));
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         Ok(Arc::new(config).into())
     }
+}
 
-    fn load(&self) -> Result<Arc<CertifiedKey>> {
+/// A certificate and its key, which follow their files.
+#[derive(Debug)]
+struct Identity {
+    certificate: Watch,
+    key: Watch,
+    loaded: Option<Arc<CertifiedKey>>,
+    /// Until a load succeeds, since a failure may be passing.
+    behind: bool,
+    next_look: Time,
+}
+
+impl Identity {
+    fn new(certificate: &Path, key: &Path) -> Self {
+        let (certificate, key) = (Watch::new(certificate), Watch::new(key));
+        Self { certificate, key, loaded: None, behind: true, next_look: Time::ZERO }
+    }
+
+    fn load(&mut self) -> Result<()> {
+        let (certificate, key) = (&self.certificate.path, &self.key.path);
         // The parser's own message can quote a line of the key.
-        let key = PrivateKeyDer::from_pem_slice(read_text(&self.key)?.as_bytes())
+        let secret = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
             .ok()
-            .with_context(|| format!("{} holds no unencrypted PEM private key", self.key.display()))?;
-        CertifiedKey::from_der(certificates(&self.certificate)?, key, &provider())
-            .map(Arc::new)
-            .with_context(|| format!("cannot use {} with {}", self.certificate.display(), self.key.display()))
+            .with_context(|| format!("{} holds no unencrypted PEM private key", key.display()))?;
+        let loaded = CertifiedKey::from_der(certificates(certificate)?, secret, &provider())
+            .with_context(|| format!("cannot use {} with {}", certificate.display(), key.display()))?;
+        (self.loaded, self.behind) = (Some(Arc::new(loaded)), false);
+        Ok(())
+    }
+
+    /// The last good one.
+    fn current(&mut self) -> Option<Arc<CertifiedKey>> {
+        let now = boot_time();
+        if now >= self.next_look {
+            self.next_look = now + RENEWAL_INTERVAL;
+            self.behind |= self.certificate.changed() | self.key.changed();
+            if self.behind
+                && let Err(error) = self.load()
+            {
+                tracing::error!(error = format!("{error:#}"), "cannot load a certificate");
+            }
+        }
+        self.loaded.clone()
     }
 }
 
 #[derive(Debug)]
-struct Renewing {
-    files: TlsFiles,
-    state: Mutex<RenewingState>,
+struct Identities {
+    default: Mutex<Identity>,
+    folder: Option<PathBuf>,
+    /// Loaded at first use. Only files have entries, so clients cannot grow it by making up names.
+    hosts: Mutex<HashMap<PathBuf, Identity>>,
 }
 
-#[derive(Debug)]
-struct RenewingState {
-    watches: [Watch; 2],
-    current: Arc<CertifiedKey>,
-    next_look: Time,
+impl Identities {
+    /// rustls has checked that `name` is a DNS name, so it has no slash, and put it in lower case.
+    fn for_host(&self, name: &str) -> Option<Arc<CertifiedKey>> {
+        let (folder, name) = (self.folder.as_ref()?, name.trim_end_matches('.'));
+        let wildcard = name.split_once('.').map(|(_, parent)| format!("_.{parent}.pem"));
+        let files = [format!("{name}.pem")].into_iter().chain(wildcard);
+        let path = files.map(|file| folder.join(file)).find(|path| path.is_file())?;
+        self.hosts.lock().entry(path).or_insert_with_key(|path| Identity::new(path, path)).current()
+    }
 }
 
-impl ResolvesServerCert for Renewing {
-    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let (mut state, now) = (self.state.lock(), boot_time());
-        if now >= state.next_look {
-            state.next_look = now + RENEWAL_INTERVAL;
-            if state.watches.each_mut().map(Watch::changed).contains(&true) {
-                match self.files.load() {
-                    Ok(renewed) => state.current = renewed,
-                    Err(error) => {
-                        tracing::error!(error = format!("{error:#}"), "keeping the old certificate")
-                    }
-                }
-            }
-        }
-        Some(Arc::clone(&state.current))
+impl ResolvesServerCert for Identities {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        hello.server_name().and_then(|name| self.for_host(name)).or_else(|| self.default.lock().current())
     }
 }
 
@@ -109,9 +148,10 @@ fn provider() -> Arc<rustls::crypto::CryptoProvider> {
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let chain: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(read_text(path)?.as_bytes())
+        .collect::<Result<_, _>>()
+        .ok()
+        .with_context(|| format!("{} is not valid PEM", path.display()))?;
     ensure!(!chain.is_empty(), "{} holds no PEM certificate", path.display());
     Ok(chain)
 }

@@ -79,7 +79,7 @@ async fn tls_works_on_both_sides_and_an_untrusted_origin_is_refused() {
         let issued = rcgen::generate_simple_self_signed(["p0.example".into(), "127.0.0.1".into()]).unwrap();
         let path = folder.path().join(name);
         std::fs::write(&path, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
-        TlsFiles { certificate: path.clone(), key: path }
+        TlsFiles { certificate: path.clone(), key: path, hosts: None }
     });
     let origin_ca = Some(trusted.certificate.clone());
     let client =

@@ -1,4 +1,6 @@
+use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
+use tokio_rustls::client::TlsStream;
 
 use crate::fixture::{PATIENCE, free_address};
 
@@ -48,6 +51,15 @@ async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: &str
 
 async fn ask(server: &Server, request: &'static str) -> JoinHandle<String> {
     tokio::spawn(exchange(TcpStream::connect(server.address).await.unwrap(), request))
+}
+
+async fn connect_tls(
+    server: &Server,
+    name: &'static str,
+    trusted: Option<&Path>,
+) -> io::Result<TlsStream<TcpStream>> {
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(tls::client_config(trusted).unwrap()));
+    connector.connect(name.try_into().unwrap(), TcpStream::connect(server.address).await?).await
 }
 
 const GET: &str = "GET / HTTP/1.0\r\n\r\n";
@@ -89,7 +101,11 @@ async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
 #[tokio::test]
 async fn tls_serves_a_client_that_trusts_the_certificate_and_follows_a_renewal() {
     let folder = tempfile::tempdir().unwrap();
-    let files = TlsFiles { certificate: folder.path().join("chain.pem"), key: folder.path().join("key.pem") };
+    let files = TlsFiles {
+        certificate: folder.path().join("chain.pem"),
+        key: folder.path().join("key.pem"),
+        hosts: None,
+    };
     let [issued, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["a.example".into()]).unwrap());
     std::fs::write(&files.certificate, issued.cert.pem()).unwrap();
     std::fs::write(&files.key, other.signing_key.serialize_pem()).unwrap();
@@ -97,12 +113,7 @@ async fn tls_serves_a_client_that_trusts_the_certificate_and_follows_a_renewal()
     std::fs::write(&files.key, issued.signing_key.serialize_pem()).unwrap();
     let server = serve(Some(files.acceptor().unwrap()), Limits::default());
 
-    let connect = async |trusted| {
-        let connector = tokio_rustls::TlsConnector::from(Arc::new(tls::client_config(trusted).unwrap()));
-        connector
-            .connect("a.example".try_into().unwrap(), TcpStream::connect(server.address).await.unwrap())
-            .await
-    };
+    let connect = |trusted| connect_tls(&server, "a.example", trusted);
     assert!(connect(None).await.is_err());
     assert!(exchange(connect(Some(&files.certificate)).await.unwrap(), GET).await.ends_with("hello"));
 
@@ -114,4 +125,31 @@ async fn tls_serves_a_client_that_trusts_the_certificate_and_follows_a_renewal()
         }
     };
     timeout(PATIENCE, renewed).await.expect("the old certificate is still served");
+}
+
+#[tokio::test]
+async fn each_host_gets_its_own_certificate_even_one_added_later() {
+    let folder = tempfile::tempdir().unwrap();
+    let issue = |name: &str| {
+        let issued = rcgen::generate_simple_self_signed([name.into()]).unwrap();
+        let path = folder.path().join(format!("{}.pem", name.replace('*', "_")));
+        std::fs::write(&path, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
+        path
+    };
+    let default = issue("*.other.example");
+    let moved = folder.path().join("default");
+    std::fs::rename(default, &moved).unwrap();
+    let files =
+        TlsFiles { certificate: moved.clone(), key: moved.clone(), hosts: Some(folder.path().into()) };
+    let server = serve(Some(files.acceptor().unwrap()), Limits::default());
+    let (exact, wildcard) = (issue("www.a.example"), issue("*.a.example"));
+    std::fs::write(folder.path().join("broken.other.example.pem"), "not a key").unwrap();
+    for (name, trusted) in [
+        ("WWW.a.example", &exact),
+        ("shop.a.example", &wildcard),
+        ("unlisted.other.example", &moved),
+        ("broken.other.example", &moved),
+    ] {
+        assert!(connect_tls(&server, name, Some(trusted)).await.is_ok(), "{name}");
+    }
 }

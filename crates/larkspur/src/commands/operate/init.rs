@@ -82,7 +82,11 @@ impl Args {
     /// Each file's name and text, all checked before any is written.
     fn configs(&self) -> Result<Vec<(String, String)>> {
         let world = World::built_in();
-        let tls = self.tls.then(|| TlsFiles { certificate: "certificate.pem".into(), key: "key.pem".into() });
+        let tls = self.tls.then(|| TlsFiles {
+            certificate: "certificate.pem".into(),
+            key: "key.pem".into(),
+            hosts: None,
+        });
         let mut configs = Vec::new();
         for place in &self.intakes {
             let name = format!("intake-{}", place.city);
