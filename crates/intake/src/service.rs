@@ -109,14 +109,19 @@ impl Service {
     }
 
     /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.
-    pub async fn receipt(&self, publisher: &Publisher, id: PurgeId, wait: Option<Duration>) -> Receipt {
+    /// `None` if the protocol thread is too busy to be asked.
+    pub async fn receipt(
+        &self,
+        publisher: &Publisher,
+        id: PurgeId,
+        wait: Option<Duration>,
+    ) -> Option<Receipt> {
         if let Some(wait) = wait
             && let Some(_place) = self.admission.park(publisher)
         {
             _ = timeout(wait, self.shutdown.run_until_cancelled(self.waiters.done(id))).await;
         }
-        let receipt = self.protocol.call(move |machine, now| machine.intake.receipt(now, id)).await;
-        receipt.unwrap_or(Receipt { done: false, applied: 0, barred: 0, pending: 0, lagging: Vec::new() })
+        self.protocol.call(move |machine, now| machine.intake.receipt(now, id)).await
     }
 
     async fn hold_back(&self, delay: Duration) -> Result<(), Failure> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
-use larkspur_protocol::{MAX_REQUEST_PURGES, Receipt};
+use larkspur_protocol::{MAX_REQUEST_PURGES, Receipt, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -63,13 +63,16 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         if wait.is_none() {
             return Ok(json_reply(StatusCode::OK, &Saved { id: text }));
         }
-        Ok(progress(text, Box::pin(service.receipt(&publisher, id, wait)).await, wait))
+        // The purge is saved, so even with no receipt the reply must give its ID.
+        let unknown = Receipt { done: false, applied: 0, barred: 0, pending: 0, lagging: Vec::new() };
+        Ok(progress(text, Box::pin(service.receipt(&publisher, id, wait)).await.unwrap_or(unknown), wait))
     } else if let Some(text) = path.strip_prefix(b"/v1/purges/") {
         require_method(head, "GET")?;
         let publisher = service.authenticate(bearer_token(head), BEARER_HEADER)?;
         let (text, wait) = (String::from_utf8_lossy(text), parse_wait(query)?);
         let id = Box::pin(service.look_up(&publisher, &text)).await?;
-        Ok(progress(text.into(), Box::pin(service.receipt(&publisher, id, wait)).await, wait))
+        let receipt = Box::pin(service.receipt(&publisher, id, wait)).await.ok_or(Refusal::Overloaded)?;
+        Ok(progress(text.into(), receipt, wait))
     } else if path == b"/v1/openapi.json" {
         require_method(head, "GET")?;
         Ok(json_reply(StatusCode::OK, &()).map(|_| OPENAPI.into()))

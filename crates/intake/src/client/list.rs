@@ -49,18 +49,22 @@ pub fn read(path: &Path, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
     } else {
         (path.display().to_string(), files::read_text(path)?)
     };
-    parse(&text, kind, keys).with_context(|| format!("nothing was purged: in {name}"))
+    parse(&text, path.extension().is_some_and(|end| end.eq_ignore_ascii_case("csv")), kind, keys)
+        .with_context(|| format!("nothing was purged: in {name}"))
 }
 
-fn parse(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
-    for (number, line) in (1..).zip(text.lines()) {
+fn parse(text: &str, is_csv: bool, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
+    for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
         let line = line.trim_start_matches('\u{feff}').trim();
         // A tag may itself begin with `#`.
         if line.is_empty() || line.starts_with(if kind == Kind::Tag { "# " } else { "#" }) {
             continue;
         }
         // The other columns of a table would pass as part of the key, which would then match nothing.
-        let has_columns = line.contains('\t') || line.ends_with([',', ';']) || line.contains(" http");
+        let has_columns = line.contains('\t')
+            || line.ends_with([',', ';'])
+            || line.contains(" http")
+            || is_csv && line.contains([',', ';']);
         ensure!(
             !has_columns && !line.starts_with('"'),
             "line {number}: put one key on each line, with no quotes or other columns"
@@ -95,7 +99,7 @@ mod tests {
 
     fn parsed(text: &str) -> Result<Vec<Key>> {
         let mut keys = Vec::new();
-        parse(text, Kind::Url, &mut keys).map(|()| keys)
+        parse(text, true, Kind::Url, &mut keys).map(|()| keys)
     }
 
     #[test]
@@ -108,7 +112,7 @@ mod tests {
     #[test]
     fn a_bad_line_is_named() {
         for line in
-            ["/no-host", "https://a.example/x\t200", "https://a.example/x;;", "\"https://a.example/x\""]
+            ["/no-host", "https://a.example/x\t200", "https://a.example/x,200", "\"https://a.example/x\""]
         {
             let error = parsed(&format!("https://a.example/\n\n{line}\n")).unwrap_err();
             assert!(error.to_string().starts_with("line 3"), "{error:#}");

@@ -3,6 +3,7 @@
 mod list;
 mod sender;
 
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -96,7 +97,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 "only the first {saved} of {total} keys were saved; it is safe to send all again"
             )),
         })?;
-        println!("saved {id}: {size} {}", if size == 1 { "key" } else { "keys" });
+        // A closed pipe must not stop the rest of the list.
+        _ = writeln!(stdout(), "saved {id}: {size} {}", if size == 1 { "key" } else { "keys" });
         saved += size;
         ids.push(id);
     }
@@ -112,7 +114,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         } else {
             format!("; behind: {}", progress.lagging.join(", "))
         };
-        println!("{} {id}: {counts}{lagging}", if progress.done { "done" } else { "not done" });
+        _ = writeln!(stdout(), "{} {id}: {counts}{lagging}", if progress.done { "done" } else { "not done" });
         all_done &= progress.done;
     }
     Ok(if all_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })

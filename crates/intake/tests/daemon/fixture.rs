@@ -22,8 +22,8 @@ pub struct Fixture {
     pub config: Config<Settings>,
     fingerprinter: Fingerprinter,
     daemon: Option<Daemon>,
-    runtime: Runtime,
-    _folder: TempDir,
+    pub runtime: Runtime,
+    pub folder: TempDir,
 }
 
 impl Fixture {
@@ -32,13 +32,13 @@ impl Fixture {
     }
 
     pub fn with_limits(limits: Limits) -> Self {
-        let fixture = Self::launch(limits, 1);
+        let fixture = Self::launch(Settings { limits, ..Settings::default() }, 1, false);
         eventually("the intake is ready", || fixture.admin("/readyz").status == 200);
         fixture
     }
 
-    /// Starts the first of `intakes`. The others never run.
-    pub fn launch(limits: Limits, intakes: u16) -> Self {
+    /// Starts only the first of `intakes`.
+    pub fn launch(settings: Settings, intakes: u16, trust_disks: bool) -> Self {
         static NEXT: AtomicU8 = AtomicU8::new(1);
         // A loopback address of its own spares each test a race for ports.
         let [.., high, low] = std::process::id().to_be_bytes();
@@ -46,7 +46,7 @@ impl Fixture {
         let entries =
             (0..intakes).map(|n| IntakeEntry { city: format!("city-{n}"), address: (ip, 6400 + n).into() });
         let folder = tempfile::tempdir().unwrap();
-        let settings = Settings { limits, ..Settings::new((ip, 0).into(), "unused") };
+        let settings = Settings { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..settings };
         let mut config = Config::new((ip, 6400).into(), "city-0", entries.collect(), settings);
         (config.admin, config.threads) = ((ip, 6401).into(), Some(2));
         (config.secrets, config.publishers) =
@@ -66,7 +66,7 @@ impl Fixture {
         secrets.write(&config.secrets).unwrap();
 
         let (runtime, disk) = (config.runtime().unwrap(), MemoryDisk::default());
-        let daemon = runtime.block_on(async { Daemon::start(&config, disk.clone(), false) }).unwrap();
+        let daemon = runtime.block_on(async { Daemon::start(&config, disk.clone(), trust_disks) }).unwrap();
         let fingerprinter = Fingerprinter::new(secrets.fingerprint_key.0);
         let address = daemon.address;
         Self {
@@ -78,7 +78,7 @@ impl Fixture {
             fingerprinter,
             daemon: Some(daemon),
             runtime,
-            _folder: folder,
+            folder,
         }
     }
 

@@ -1,20 +1,60 @@
 use std::path::Path;
 
-use larkspur_intake::{Limits, Settings};
+use clap::{Args, FromArgMatches};
+use larkspur_intake::{Daemon, Limits, Settings, client};
 use larkspur_log::MemoryDisk;
-use larkspur_node::{Config, Publishers};
+use larkspur_node::{Config, Publishers, TlsFiles};
 use serde_json::json;
 
-use crate::fixture::{Fixture, eventually, tags};
+use crate::fixture::{Fixture, eventually, hard, tags};
 use crate::wire::request;
 
 #[test]
 fn an_intake_without_its_peers_refuses_and_says_why() {
-    let intake = Fixture::launch(Limits::default(), 3);
+    let intake = Fixture::launch(Settings::default(), 3, false);
     let refusal = intake.purge(0, json!({"all": true})).expect(503, "recovering");
     assert_eq!(refusal.headers["retry-after"], "1");
     intake.admin("/readyz").expect(503, "too few intakes");
     intake.admin("/healthz").expect(200, "");
+}
+
+#[test]
+fn with_the_override_two_of_three_accept_but_one_alone_does_not() {
+    let first = Fixture::launch(Settings::default(), 3, true);
+    first.purge(0, json!({"all": true})).expect(503, "recovering");
+    let mut config = first.config.clone();
+    (config.address, config.city) = (config.intakes[1].address, config.intakes[1].city.clone());
+    config.admin.set_port(0);
+    let disk = MemoryDisk::default();
+    let second = first.runtime.block_on(async { Daemon::start(&config, disk.clone(), true) }).unwrap();
+    eventually("a purge is saved", || first.purge(0, json!({"all": true})).status == 200);
+    disk.set_syncs_fail(true);
+    first.purge(0, json!({"all": true})).expect(503, "majority");
+    second.shutdown.cancel();
+    first.runtime.block_on(second.stopped()).unwrap();
+}
+
+#[test]
+fn the_purge_command_speaks_tls_only_to_an_intake_that_it_trusts() {
+    let folder = tempfile::tempdir().unwrap();
+    let [certificate, key] = ["certificate", "key"].map(|name| folder.path().join(name));
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    std::fs::write(&certificate, made.cert.pem()).unwrap();
+    std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+    let tls = Some(TlsFiles { certificate: certificate.clone(), key });
+    let intake = Fixture::launch(Settings { tls, ..Settings::default() }, 1, false);
+    let token = intake.folder.path().join("token");
+    std::fs::write(&token, &intake.tokens[0]).unwrap();
+    let purge = |option: String| {
+        let (url, token) = (format!("https://{}", intake.address), token.to_str().unwrap());
+        let line = ["purge", "--all", "--intake", &url, "--token-file", token, &option];
+        let matches = client::Args::augment_args(clap::Command::new("purge")).get_matches_from(line);
+        client::run(client::Args::from_arg_matches(&matches).unwrap())
+    };
+    purge(format!("--ca={}", certificate.display())).unwrap();
+    let error = purge("--timeout=1".into()).unwrap_err().to_string();
+    assert!(error.contains("certificate"), "{error}");
+    assert_eq!(intake.saved(), hard([intake.keys(0).everything()]));
 }
 
 #[test]

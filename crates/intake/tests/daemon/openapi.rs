@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_intake::Limits;
+use larkspur_intake::{Limits, Settings};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, tags};
@@ -59,7 +59,7 @@ fn every_reply_is_as_the_document_says() {
         intake.wire().send(&whole[..whole.len() - 1]).reply(),
         intake.purge(0, json!({"tags": tags(most_keys + 1)})),
         intake.purge(2, json!({"all": true})),
-        Fixture::launch(Limits::default(), 3).purge(0, json!({"all": true})),
+        Fixture::launch(Settings::default(), 3, false).purge(0, json!({"all": true})),
     ] {
         check(&document, POST, &reply);
         statuses.insert(reply.status.to_string());
