@@ -18,15 +18,14 @@ use larkspur_lab::{Attempt, Harness, Ledger, Meter, Micros, Outcome, Plan, Recor
 use serde_json::{Map, Value, json};
 use server::{Member, Server, Topology};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{interval, sleep, timeout};
 
 /// Messages flow for this long before the load, so that TCP has measured every path.
 const WARM_UP_US: Micros = 5 * SECOND;
-const WARM_UP_GAP: Duration = Duration::from_millis(1);
 const CONNECTING_TIME: Duration = Duration::from_secs(120);
 
 /// The fields of the report that mean something without a cache.
-const FIELDS: [&str; 12] = [
+const FIELDS: [&str; 13] = [
     "scenario",
     "seed",
     "seconds",
@@ -39,6 +38,7 @@ const FIELDS: [&str; 12] = [
     "floor_ms",
     "worst_server_ms",
     "cities",
+    "timeline",
 ];
 
 #[derive(Parser)]
@@ -125,12 +125,11 @@ async fn main() -> Result<()> {
 /// Core NATS saves nothing, so a message counts from the moment that it is written to the local server.
 async fn publish(stage: Arc<Stage>, mut client: Client, intake: usize) -> Result<Vec<Attempt>> {
     let (plan, stream) = (&stage.plan, intake as u8);
-    while stage.now_us() < 0 {
-        client.publish(Message { stream, position: 0 }).await?;
-        sleep(WARM_UP_GAP).await;
-    }
+    let own_requests = || plan.requests(|city| plan.intakes_by_distance(city)[0] == intake);
+    let mean_gap_us = plan.load_us / own_requests()?.count().max(1) as Micros;
+    keep_warm(&stage, &mut client, stream, mean_gap_us, 0).await?;
     let mut attempts = Vec::new();
-    for (request, position) in plan.requests(|city| plan.intakes_by_distance(city)[0] == intake)?.zip(1..) {
+    for (request, position) in own_requests()?.zip(1..) {
         let request = request?;
         ensure!(request.purges() == 1, "a message is one purge: use a scenario without batches");
         stage.sleep_until(request.at_us).await;
@@ -140,11 +139,24 @@ async fn publish(stage: Arc<Stage>, mut client: Client, intake: usize) -> Result
         attempts.push(Attempt::new(&request, intake, arrived_us, arrived_us, outcome));
     }
     // A last message that is lost would otherwise wait for TCP's timer, as none would under a steady load.
-    while stage.now_us() < plan.end_us {
-        client.publish(Message { stream, position: 0 }).await?;
-        sleep(WARM_UP_GAP).await;
-    }
+    keep_warm(&stage, &mut client, stream, mean_gap_us, plan.end_us).await?;
     Ok(attempts)
+}
+
+/// Sends messages that are not measured, at the load's own rate.
+async fn keep_warm(
+    stage: &Stage,
+    client: &mut Client,
+    stream: u8,
+    gap_us: Micros,
+    until_us: Micros,
+) -> Result<()> {
+    let mut ticks = interval(Duration::from_micros(gap_us.max(1) as u64));
+    while stage.now_us() < until_us {
+        client.publish(Message { stream, position: 0 }).await?;
+        ticks.tick().await;
+    }
+    Ok(())
 }
 
 /// Says once that it has heard every publisher, and notes when each message arrives.
