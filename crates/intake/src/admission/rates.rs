@@ -195,6 +195,15 @@ mod tests {
     }
 
     #[test]
+    fn only_a_busy_publisher_has_a_turnstile() {
+        let mut rates = rates();
+        let mut has_one = |ms, publisher| rates.charge(at_ms(ms), publisher, 50_000, 1).turnstile.is_some();
+        assert!((0..QUIET_REQUESTS).all(|_| !has_one(0, "busy")));
+        assert!(has_one(0, "busy") && has_one(100, "busy") && !has_one(100, "other"));
+        assert!(!has_one(200, "busy"));
+    }
+
+    #[test]
     fn quiet_publishers_are_forgotten_and_the_share_recovers() {
         let mut rates = rates();
         for publisher in 0..1_000 {

@@ -1,8 +1,11 @@
+use larkspur_intake::{ARRIVAL_HEADER, Daemon};
+use larkspur_log::MemoryDisk;
+use larkspur_node::{LabConfig, boot_time};
 use larkspur_purge::{Host, Prefix, Purge};
 use serde_json::json;
 
 use crate::fixture::{Fixture, hard, tags};
-use crate::wire::request;
+use crate::wire::{Wire, request};
 
 #[test]
 fn every_kind_of_key_is_on_disk_when_the_reply_comes() {
@@ -21,6 +24,24 @@ fn every_kind_of_key_is_on_disk_when_the_reply_comes() {
     ];
     assert_eq!(intake.saved(), wanted.map(|fingerprint| Purge::new(fingerprint, true)));
     assert_eq!(intake.metric("purges_saved_total"), 5);
+}
+
+#[test]
+fn the_arrival_time_is_reported_only_in_the_lab() {
+    let plain = Fixture::start();
+    assert!(!plain.purge(0, json!({"all": true})).headers.contains_key(ARRIVAL_HEADER));
+    let mut config = plain.config.clone();
+    config.address.set_port(6500);
+    config.admin.set_port(0);
+    config.intakes[0].address = config.address;
+    config.lab =
+        Some(LabConfig { map: None, faults: plain.folder.path().join("none"), trace: None, seed: 0 });
+    let lab = plain.runtime.block_on(async { Daemon::start(&config, MemoryDisk::default(), false) }).unwrap();
+    let before = boot_time().as_nanos();
+    let reply = Wire::open(lab.address).send(request("GET /", &[], "")).reply();
+    assert!((before..boot_time().as_nanos()).contains(&reply.headers[ARRIVAL_HEADER].parse().unwrap()));
+    lab.shutdown.cancel();
+    plain.runtime.block_on(lab.stopped()).unwrap();
 }
 
 #[test]
