@@ -41,7 +41,7 @@ fn the_purge_command_speaks_tls_only_to_an_intake_that_it_trusts() {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     std::fs::write(&certificate, made.cert.pem()).unwrap();
     std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
-    let tls = Some(TlsFiles { certificate: certificate.clone(), key });
+    let tls = Some(TlsFiles { certificate: certificate.clone(), key, hosts: Default::default() });
     let intake = Fixture::launch(Settings { tls, ..Settings::default() }, 1, false);
     let token = intake.folder.path().join("token");
     std::fs::write(&token, &intake.tokens[0]).unwrap();
