@@ -1,22 +1,25 @@
 //! A quick set of chaos seeds. `larkspur sim chaos --seed S` replays any of them.
 
 use larkspur_lab::{Args, SAFETY_CHECKS};
-use larkspur_sim::Sweep;
+use larkspur_sim::{AUDIT, Sweep};
 
 #[test]
 fn a_quick_set_of_seeds_is_safe() {
-    let sweep = Sweep::run(&Args::scenario("chaos"), 0..24, None).unwrap();
-    assert!(sweep.is_safe(), "{sweep}");
-    assert!(SAFETY_CHECKS.iter().all(|check| sweep.checks[check].examined > 0), "{sweep}");
+    for scenario in ["chaos", "tests/simulated/intakes-under-fire.toml"] {
+        let sweep = Sweep::run(&Args::scenario(scenario), 0..16, None).unwrap();
+        assert!(sweep.is_safe(), "{scenario}: {sweep}");
+        let mut checks = SAFETY_CHECKS.iter().chain([&AUDIT]);
+        assert!(checks.all(|check| sweep.checks[check].examined > 0), "{scenario}: {sweep}");
+    }
 }
 
 #[test]
 fn seeds_that_once_failed_pass() {
     // Edges chased frames that their intake had only heard of, and then took the last resort.
-    let unreachable_goal = [124, 440, 474, 605, 684, 796, 801];
+    let unreachable_goal = [124, 440, 474, 605, 684, 796, 801, 2517];
     // The checker called an intake cut off, though its frames had got out between two partitions.
     // And the simulator took a new edge's first skip, not its last, for its start.
-    let false_alarms = [463, 1331];
+    let false_alarms = [463, 1331, 1494, 1767, 1793];
     let seeds = [&unreachable_goal[..], &false_alarms].concat();
     let sweep = Sweep::run(&Args::scenario("chaos"), seeds.into_iter(), None).unwrap();
     assert!(

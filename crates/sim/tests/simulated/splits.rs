@@ -66,6 +66,15 @@ fn very_late_packets_confirm_nothing() {
 }
 
 #[test]
+fn a_link_too_slow_for_confirmations_costs_no_copies() {
+    let trial = Trial::lasting(70).args(|args| args.servers = Some(24));
+    let trial = trial.fault("delay", 2.0..62.0, "where = 'sa', ms = 4000, jitter_ms = 10");
+    let trial = trial.fault("delay", 2.0..62.0, "where = 'af', ms = 1500, jitter_ms = 3000");
+    let trial = trial.fault("delay", 2.0..62.0, "where = 'oc', ms = 7000");
+    trial.fault("loss", 2.0..62.0, "where = 'as', percent = 70").run().recovers();
+}
+
+#[test]
 fn packets_from_before_a_wipe_arrive_after_it() {
     let trial = Trial::lasting(30).fault("delay", 2.0..4.0, "where = 'london', ms = 1500, jitter_ms = 15000");
     let run = trial.intakes("wipe", 4.0..4.5, &["london"]).intakes("kill", 8.0..9.0, &["frankfurt"]).run();
