@@ -61,7 +61,7 @@ pub struct Tuning {
     pub gossip_ms: u64,
     /// What a node may send in repairs. One asker gets a quarter of it.
     pub repair_mbit_s: u32,
-    /// What a node may send to those catching up. Keep it well below the link's rate.
+    /// What a node may send to those catching up, less what the push takes. Keep it below the link's rate.
     pub catch_up_mbit_s: u32,
     /// What an intake may send to each of them.
     pub catch_up_root_mbit_s: u32,
@@ -85,7 +85,7 @@ impl Default for Tuning {
             repair_grace_us: 3000,
             gossip_ms: 100,
             repair_mbit_s: 100,
-            catch_up_mbit_s: 750,
+            catch_up_mbit_s: 850,
             catch_up_root_mbit_s: 200,
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkspur_purge::Time;
 
 use crate::wire::{Body, Outbox, StreamMask};
-use crate::{Frame, Network, Tuning};
+use crate::{Frame, Network, Position, Tuning};
 
 const SUBSCRIPTION: Duration = Duration::from_millis(1500);
 const MAX_SUBSCRIBERS: usize = 1024;
@@ -60,6 +60,8 @@ struct Group {
     expiries: Vec<Time>,
     /// Oldest first, each with the number of sends since it was queued.
     queue: VecDeque<(Frame, u8)>,
+    /// The newest frame queued of each stream, in the order that datagrams will name them.
+    newest: VecDeque<(u8, Position)>,
     last_sent: Time,
     due: Time,
 }
@@ -112,29 +114,39 @@ impl Feed {
     pub fn push(&mut self, frame: &Frame) {
         for group in self.groups.iter_mut().filter(|group| group.streams >> frame.stream & 1 == 1) {
             group.queue.push_back((frame.clone(), 0));
+            match group.newest.iter_mut().find(|(stream, _)| *stream == frame.stream) {
+                Some((_, newest)) => *newest = frame.position.max(*newest),
+                None => group.newest.push_back((frame.stream, frame.position)),
+            }
             group.due = group.last_sent + group.pace.spacing;
             self.due = self.due.min(group.due);
         }
     }
 
-    pub fn poll(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> Time {
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    /// Returns how many bytes it sent.
+    pub fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {
+        let mut bytes = 0;
         if self.due <= now {
             self.due = Time::NEVER;
             for group in &mut self.groups {
                 if group.due <= now {
-                    group.send(now, outbox, network);
+                    bytes += group.send(now, outbox, network);
                 }
                 self.due = self.due.min(group.due);
             }
         }
-        self.due
+        bytes
     }
 }
 
 impl Group {
     fn new(streams: StreamMask, pace: Pace) -> Self {
-        let (addresses, expiries, queue) = Default::default();
-        Self { streams, pace, addresses, expiries, queue, last_sent: Time::ZERO, due: Time::NEVER }
+        let (addresses, expiries, queue, newest) = Default::default();
+        Self { streams, pace, addresses, expiries, queue, newest, last_sent: Time::ZERO, due: Time::NEVER }
     }
 
     fn remove(&mut self, index: usize) {
@@ -142,19 +154,21 @@ impl Group {
         self.expiries.swap_remove(index);
     }
 
-    fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) {
+    fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {
+        let mut bytes = 0;
         let newest_sends = self.queue.back().map_or(0, |&(_, sends)| sends);
         if newest_sends == 0 {
             while self.queue.pop_front_if(|(_, sends)| *sends >= self.pace.copies.max(1)).is_some() {}
         }
-        if !self.addresses.is_empty() {
-            let mut packer = outbox.pack(&self.addresses, &Body::Push, network);
+        if let Some(&(stream, newest)) = self.newest.front().filter(|_| !self.addresses.is_empty()) {
+            self.newest.rotate_left(1);
+            let mut packer = outbox.pack(&self.addresses, &Body::Push { stream, newest }, network);
             let sure = self.queue.partition_point(|&(_, sends)| sends >= self.pace.sure_copies);
             self.queue.range(sure..).for_each(|(frame, _)| packer.add(frame));
             for (frame, _) in self.queue.range(..sure).rev() {
                 packer.offer(frame);
             }
-            packer.finish();
+            bytes = packer.finish() * self.addresses.len();
         }
         self.queue.iter_mut().for_each(|(_, sends)| *sends = sends.saturating_add(1));
         self.last_sent = now;
@@ -164,5 +178,6 @@ impl Group {
             self.queue.clear();
             Time::NEVER
         };
+        bytes
     }
 }

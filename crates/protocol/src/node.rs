@@ -87,12 +87,17 @@ impl Node {
         network: &mut impl Network,
     ) {
         match body {
-            Body::Push => {
+            Body::Push { stream, newest } => {
                 let first = self.arrivals.len();
                 self.counters.frames_pushed += self.accept_all(now, tail);
                 for arrival in &self.arrivals[first..] {
                     self.puller.notice_push(now, arrival.frame.stream, arrival.overtook);
                 }
+                self.puller.notice_gap(
+                    now,
+                    stream,
+                    Span { after: self.streams.get(stream).held.highest(), through: newest },
+                );
             }
             Body::Repair => self.counters.frames_repaired += self.accept_all(now, tail),
             Body::Pull(pull) => {
@@ -273,7 +278,7 @@ impl Node {
         repair_source: impl Fn(u8, u8) -> Option<Source>,
         network: &mut impl Network,
     ) -> Time {
-        let push_due = self.feed.poll(now, &mut self.outbox, network);
+        let pushed_bytes = self.feed.send(now, &mut self.outbox, network);
         if self.puller.due() <= now {
             for (source, wanted) in self.puller.take_due(now, &self.streams, repair_source) {
                 self.pull(now, source, wanted, network);
@@ -287,8 +292,8 @@ impl Node {
             &mut self.outbox,
             network,
         );
-        let send_due = self.catch_up.send(now, &mut self.outbox, &mut self.counters, network);
-        push_due.min(self.puller.due()).min(fetch_due).min(send_due)
+        let send_due = self.catch_up.send(now, pushed_bytes, &mut self.outbox, &mut self.counters, network);
+        self.feed.due().min(self.puller.due()).min(fetch_due).min(send_due)
     }
 
     pub fn status(&self, now: Time, role: Role, parents: Vec<SocketAddr>) -> NodeStatus {

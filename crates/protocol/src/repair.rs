@@ -18,6 +18,8 @@ const FRAMES_FROM_EACH_END: u64 = 128;
 /// After that, only a digest that offers the frame starts another try.
 const MAX_TRIES: u8 = 5;
 const NEXT_SOURCE_AFTER: Duration = Duration::from_millis(12);
+/// Pulled although chunks will bring them too: they may have been issued since the heal, or open an epoch.
+const NEWEST_OF_A_LONG_GAP: u64 = 512;
 const STALE_REQUEST: Duration = Duration::from_secs(1);
 const MAX_REPLY_BYTES: usize = 128 << 10;
 const PUSH_FLOWING: Duration = Duration::from_millis(30);
@@ -54,6 +56,10 @@ impl Puller {
     /// A pushed frame has arrived, and has overtaken `span`, which is mostly empty.
     pub fn notice_push(&mut self, now: Time, stream: u8, span: Span) {
         self.last_pushed[usize::from(stream)] = now;
+        self.notice_gap(now, stream, span);
+    }
+
+    pub fn notice_gap(&mut self, now: Time, stream: u8, span: Span) {
         if (1..=2 * FRAMES_FROM_EACH_END).contains(&span.len()) {
             self.want(Want { stream, span, tries: 0, due: now + self.grace });
         }
@@ -81,8 +87,8 @@ impl Puller {
                 continue;
             }
             let goal = goal.map(|goal| goal[usize::from(index)]).filter(|&goal| stream.is_far_behind(goal));
-            // Its newest frame is wanted all the same: if it opens an epoch, the gap was only numbers.
-            let mut excluded = SpanSet::through(goal.unwrap_or_default().previous());
+            let chunked = goal.map_or(0, |goal| goal.0.saturating_sub(NEWEST_OF_A_LONG_GAP));
+            let mut excluded = SpanSet::through(Position(chunked));
             let on_order = self.wants.iter().filter(|want| want.stream == index && want.tries > 0);
             on_order.for_each(|want| excluded.insert(want.span));
             missing = missing.into_iter().flat_map(|span| excluded.gaps(span)).collect();

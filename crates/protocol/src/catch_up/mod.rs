@@ -251,10 +251,12 @@ impl CatchUp {
     pub fn send(
         &mut self,
         now: Time,
+        pushed_bytes: usize,
         outbox: &mut Outbox,
         counters: &mut Counters,
         network: &mut impl Network,
     ) -> Time {
+        self.sender.make_way(now, pushed_bytes);
         if self.sender.due() <= now {
             counters.catch_up_bytes_sent += self.sender.send(now, outbox, network) as u64;
         }

@@ -72,6 +72,13 @@ impl Sender {
         }
     }
 
+    /// The push shares the link, and comes first. It can slow catch-up, but not stop it.
+    pub fn make_way(&mut self, now: Time, pushed_bytes: usize) {
+        if !self.readers.is_empty() && self.total.is_ready(now + BURST) {
+            self.total.spend(now, pushed_bytes);
+        }
+    }
+
     pub fn due(&self) -> Time {
         self.due
     }

@@ -141,7 +141,7 @@ impl Intake {
             Body::Forward { intake, hops_left } => {
                 self.node.forward(now, &self.overlay, (intake, hops_left), tail, host)
             }
-            Body::Push | Body::Repair | Body::ChunkPiece { .. } if self.writer.is_full() => {}
+            Body::Push { .. } | Body::Repair | Body::ChunkPiece { .. } if self.writer.is_full() => {}
             body => self.node.handle_transfer(now, Message { from, body, tail }, host),
         }
     }

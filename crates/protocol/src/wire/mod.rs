@@ -21,8 +21,12 @@ const VERSION: u8 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Frames follow.
-    Push,
+    /// Frames follow. It names the newest frame sent so far of one stream after another, so that the loss
+    /// of a quiet stream's last frame shows without waiting for gossip.
+    Push {
+        stream: u8,
+        newest: Position,
+    },
     /// Frames follow.
     Repair,
     Pull(Pull),
@@ -160,7 +164,9 @@ impl Body {
                 ];
                 exists(report.index) && lengths == [intakes; 6]
             }
-            Self::Forward { intake: stream, .. } | Self::ChunkGone { stream, .. } => exists(*stream),
+            Self::Push { stream, .. }
+            | Self::Forward { intake: stream, .. }
+            | Self::ChunkGone { stream, .. } => exists(*stream),
             Self::ChunkRequest(request) => exists(request.key.stream),
             Self::ChunkPiece { chunk, .. } => exists(chunk.key.stream),
             _ => true,
