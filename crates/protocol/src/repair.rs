@@ -16,7 +16,7 @@ const MAX_SPANS_IN_A_PULL: usize = 48;
 /// For each stream, from each end: the newest serve latency and the oldest advance the prefix.
 const FRAMES_FROM_EACH_END: u64 = 128;
 /// After that, only a digest that offers the frame starts another try.
-const MAX_TRIES: u8 = 5;
+const MAX_TRIES: u8 = 8;
 const NEXT_SOURCE_AFTER: Duration = Duration::from_millis(12);
 /// Pulled although chunks will bring them too: they may have been issued since the heal, or open an epoch.
 const NEWEST_OF_A_LONG_GAP: u64 = 512;
@@ -109,7 +109,7 @@ impl Puller {
     }
 
     fn patience(&self, source: Source, tries: u8) -> Duration {
-        source.round_trip * 5 / 4 + self.grace * (1 << tries) / 2
+        source.round_trip * 5 / 4 + self.grace * (u32::from(tries) + 1) / 2
     }
 
     pub fn due(&self) -> Time {
