@@ -92,6 +92,7 @@ fn retries_count_from_the_first_send_only() {
     assert_eq!((latency.latency_ms.p50.0, latency.from_first_send_ms.p50.0), (40.0, 91.0));
     assert_eq!(latency.to_last_server_ms.p50.0, 80.0);
     assert_eq!(latency.cities[0].city, "frankfurt");
+    assert!((latency.worst_server_over_floor_ms.p95.0 - 40.0).abs() < 0.2, "Washington's own servers");
 }
 
 #[test]

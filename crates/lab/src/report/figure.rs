@@ -54,6 +54,10 @@ impl Quantiles {
         Self { p50, p95, p99_9 }
     }
 
+    pub(super) fn over(self, floor: Self) -> Self {
+        Self::new([self.p50.0 - floor.p50.0, self.p95.0 - floor.p95.0, self.p99_9.0 - floor.p99_9.0])
+    }
+
     /// Each quantile at its worst, which need not be in the same histogram.
     pub(super) fn worst(all: impl IntoIterator<Item = Self>) -> Self {
         let worse = |a: Self, b: Self| {

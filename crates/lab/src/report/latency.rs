@@ -35,6 +35,8 @@ pub struct Latency {
     /// Of the servers' own figures, while the speed promise held for them.
     pub worst_server_ms: Quantiles,
     pub worst_server_floor_ms: Quantiles,
+    /// The most by which any server's own figure exceeds its own floor.
+    pub worst_server_over_floor_ms: Quantiles,
     /// The slowest p95 first.
     pub cities: Vec<CityLatency>,
     pub continents: BTreeMap<Continent, Quantiles>,
@@ -86,6 +88,9 @@ impl Latency {
             worst_10s_ms: Quantiles::worst((0..=seconds.saturating_sub(WINDOW_S)).map(window)),
             worst_server_ms: Quantiles::worst(tally.servers.values().map(|server| (&server.fair).into())),
             worst_server_floor_ms: Quantiles::worst(cities.iter().map(|city| city.floor_ms)),
+            worst_server_over_floor_ms: Quantiles::worst(tally.servers.iter().map(|(&node, server)| {
+                Quantiles::from(&server.fair).over(floors.by_city[plan.world.nodes()[node].city])
+            })),
             continents: continents.map(|(continent, latency)| (continent, (&latency).into())).collect(),
             distribution: distribution(&pooled, &floors.distribution),
             cities,

@@ -112,7 +112,7 @@ pub(super) fn timeline(plan: &Plan, record: &Record, offered: &[(Micros, u32)]) 
         steps[step].offered_per_s += f64::from(purges) / step_s as f64;
     }
     for attempt in record.attempts.iter().filter(|attempt| attempt.saved().is_some()) {
-        if let Some(step) = place(attempt.due_us) {
+        if let Some(step) = place(attempt.ended_us) {
             steps[step].acknowledged_per_s += f64::from(attempt.purges) / step_s as f64;
         }
     }

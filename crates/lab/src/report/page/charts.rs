@@ -14,10 +14,14 @@ const PANEL_HEIGHT: f64 = 170.0;
 pub(super) fn distribution(report: &Report) -> Markup {
     let points = &report.latency.distribution;
     let nines = |share: f64| -(1.0 - share).log10();
-    // The scale fits the promised quantiles, and a longer tail runs along its top.
+    // The scale fits the promised quantiles, and a longer tail leaves through its top.
     let promised = points.iter().filter(|point| point.share <= 0.999);
     let values = promised.map(|point| 1.2 * point.latency_ms.0).chain([1.1 * PROMISE_MS]);
     let plot = Plot { x: Scale::across(4.0), y: Scale::for_latency(values, (300.0, 26.0)) };
+    let shown = points
+        .iter()
+        .position(|point| point.latency_ms.0 > plot.y.most)
+        .map_or(points.len(), |first| first + 1);
     let promise_y = plot.y.place(PROMISE_MS);
     html! {
         (legend(&[("measured", "measured"), ("floor", "physical floor")]))
@@ -29,7 +33,7 @@ pub(super) fn distribution(report: &Report) -> Markup {
             line.limit x1=(LEFT) x2=(plot.x.place(nines(0.95))) y1=(promise_y) y2=(promise_y) {}
             text x=(LEFT + 6.0) y=(promise_y - 6.0) { "promised: 95% within " (PROMISE_MS) " ms" }
             (plot.line("floor", points.iter().map(|point| (nines(point.share), point.floor_ms.0))))
-            (plot.line("measured", points.iter().map(|point| (nines(point.share), point.latency_ms.0))))
+            (plot.line("measured", points[..shown].iter().map(|point| (nines(point.share), point.latency_ms.0))))
         }
     }
 }
@@ -151,7 +155,8 @@ fn label(fault: &Fault) -> String {
             let share = victims.percent.map_or("all".to_owned(), |percent| format!("{percent}%"));
             let role = victims.role.map_or("node".to_owned(), |role| format!("{role:?}").to_lowercase());
             let how_many = victims.count.map_or(share, |count| count.to_string());
-            format!("{}: {how_many} of the {role}s in {}", fault.name(), victims.place)
+            let place = if victims.place == "all" { "the world" } else { &victims.place };
+            format!("{}: {how_many} of the {role}s in {place}", fault.name())
         }
     }
 }
