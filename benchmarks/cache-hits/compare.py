@@ -9,7 +9,6 @@ import selectors
 import socket
 import statistics
 import subprocess
-import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -20,9 +19,13 @@ from pathlib import Path
 HERE = Path(__file__).parent
 PURGES_PER_S = 40_000
 TICKS_PER_S = 100
+# One Python process cannot send 40,000 requests a second.
+PURGERS = 4
 # A server gets the whole network's purges, and holds few of the pages that they name.
 PURGES_PER_CACHED_PAGE = 1_000
-FETCHES = multiprocessing.Value("q", 0)
+FORK = multiprocessing.get_context("fork")
+FETCHES = FORK.Value("q", 0)
+ACKNOWLEDGED = FORK.Value("q", 0)
 
 
 @dataclass
@@ -105,15 +108,15 @@ def warm(cache: Cache, pages: int, body: bytes) -> None:
             raise SystemExit(f"{cache.name} returned a wrong body for page {page}")
 
 
-def purge(cache: Cache, batch: int, pages: int, seconds: int) -> int:
-    """Sends purges on a fixed schedule, and returns how many were acknowledged in that time."""
+def purge(cache: Cache, batch: int, pages: int, seconds: int, share: int) -> None:
+    """Sends one share of the purges on a fixed schedule, and counts those acknowledged in that time."""
     tags = (
         f"other-{number}"
         if number % PURGES_PER_CACHED_PAGE
         else f"page-{number // PURGES_PER_CACHED_PAGE % pages}"
-        for number in itertools.count()
+        for number in itertools.count(share, PURGERS)
     )
-    per_tick = PURGES_PER_S // TICKS_PER_S // batch
+    per_tick = PURGES_PER_S // TICKS_PER_S // PURGERS // batch
     selector = selectors.DefaultSelector()
     connections = [socket.create_connection(("127.0.0.1", cache.purge_port)) for _ in range(per_tick)]
     for connection in connections:
@@ -131,26 +134,29 @@ def purge(cache: Cache, batch: int, pages: int, seconds: int) -> int:
             break
     for connection in connections:
         connection.close()
-    return acknowledged
+    with ACKNOWLEDGED.get_lock():
+        ACKNOWLEDGED.value += acknowledged
 
 
 def measure(cache: Cache, batch: int, args: argparse.Namespace, reader_cores: list[int]) -> float:
-    purged: list[int] = []
-    purger = threading.Thread(
-        target=lambda: purged.append(purge(cache, batch, args.pages, args.seconds) if batch else 0)
-    )
+    ACKNOWLEDGED.value = 0
+    shares = range(PURGERS if batch else 0)
+    purgers = [FORK.Process(target=purge, args=[cache, batch, args.pages, args.seconds, n]) for n in shares]
     cpu, fetches = cache.cpu_seconds(), FETCHES.value
-    purger.start()
+    for purger in purgers:
+        purger.start()
     wrk = f"taskset --cpu-list {','.join(map(str, reader_cores))} wrk -t{len(reader_cores)} -c256 -d{args.seconds}"
     target = ["-s", str(HERE / "pages.lua"), f"http://127.0.0.1:{cache.port}", "--", str(args.pages)]
     output = subprocess.run(wrk.split() + target, check=True, capture_output=True, text=True).stdout
-    purger.join()
+    for purger in purgers:
+        purger.join()
     cpu, fetches = cache.cpu_seconds() - cpu, FETCHES.value - fetches
     reads, micros, p99_micros, failed = map(int, output.splitlines()[-1].split())
+    purges_per_s = ACKNOWLEDGED.value // args.seconds
     hits_per_s = (reads - fetches - failed) / micros * 1e6
     print(
         f"  {cache.name:8} {hits_per_s:8,.0f} hits/s, p99 {p99_micros / 1000:5.1f} ms, {cpu / reads * 1e6:4.1f} µs of CPU"
-        f" each, {cpu / micros * 1e6:.1f} cores busy; {purged[0] // args.seconds:,} purges/s, {fetches} misses,"
+        f" each, {cpu / micros * 1e6:.1f} cores busy; {purges_per_s:,} purges/s, {fetches} misses,"
         f" {failed} failed; load {os.getloadavg()[0]:.0f}",
         flush=True,
     )
@@ -167,13 +173,18 @@ def main() -> None:
     parser.add_argument("--pages", type=int, default=10_000, help="all cached, and read at random")
     parser.add_argument("--bytes", type=int, default=1024, help="in each page")
     parser.add_argument(
-        "--batches", type=int, nargs="+", default=[0, 100, 1], help="tags in a request; 0 is no purges"
+        "--batches",
+        type=int,
+        choices=[0, 1, 10, 100],
+        nargs="+",
+        default=[0, 100, 1],
+        help="tags in a request; 0 is no purges",
     )
     args = parser.parse_args()
 
     available = sorted(os.sched_getaffinity(0), reverse=True)
-    if len(available) < 3 * args.cores + 2:
-        parser.error(f"--cores {args.cores} needs a machine with {3 * args.cores + 2} cores")
+    if len(available) < 3 * args.cores + 2 * PURGERS:
+        parser.error(f"--cores {args.cores} needs a machine with {3 * args.cores + 2 * PURGERS} cores")
     cores, readers, others = (
         available[: args.cores],
         available[args.cores : 3 * args.cores],
@@ -181,7 +192,7 @@ def main() -> None:
     )
     os.sched_setaffinity(0, others)
     body = b"x" * args.bytes
-    multiprocessing.get_context("fork").Process(target=serve_origin, args=[body], daemon=True).start()
+    FORK.Process(target=serve_origin, args=[body], daemon=True).start()
     caches = [start_larkspur(args.larkspur, args.work, cores, others), start_varnish(args.work, cores)]
     for cache in caches:
         warm(cache, args.pages, body)

@@ -261,7 +261,6 @@ async fn receive(proxy: &Proxy, read: &Read, Arriving { object, fill, mut source
 }
 
 /// Received values point into the connection's read buffer, which a stored copy must not keep alive.
-/// In one block of their own they also cost a hit fewer trips to memory.
 fn detached(headers: &HeaderMap, except: &[HeaderName]) -> HeaderMap {
     let kept = || headers.iter().filter(|(name, _)| !except.contains(name));
     let mut block = Bytes::from(kept().map(|(_, value)| value.as_bytes()).collect::<Vec<_>>().concat());
