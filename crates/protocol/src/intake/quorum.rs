@@ -151,9 +151,6 @@ impl Quorum {
     pub fn hear(&mut self, now: Time, report: &Report) -> bool {
         self.merge_fences(now, &report.fences);
         let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
-        if report.seat_taken && echo.is_none() {
-            self.seat_taken_until = self.seat_taken_until.max(now + IN_TOUCH / 4);
-        }
         let index = usize::from(report.index);
         if index == self.own || !self.holds_seat(report) {
             return false;
@@ -168,6 +165,9 @@ impl Quorum {
             _ => {}
         }
         peer.latest = Some((report.clone(), now));
+        if report.seat_taken && echo.is_none() {
+            self.seat_taken_until = self.seat_taken_until.max(now + IN_TOUCH / 4);
+        }
         if let Some(echo) = echo.filter(|_| is_fenced_for_me) {
             let answer =
                 Answer { asked: echo.sent, recovered: report.recovered, synced: report.synced.clone() };
