@@ -145,7 +145,8 @@ impl Edge {
             Place::Joining { .. } => {}
         }
         if let Some(goal) = answer.goal.filter(|_| self.sponsors.present() == Some(from)) {
-            self.node.backlog.set_goal(now, goal);
+            // Dated like a grant, so that a late answer starts no chase that could only end in the last resort.
+            self.node.backlog.set_goal(answer.nonce.sent, goal);
         }
         if let Some(grant) = answer.grant {
             if !self.has_started(now) {
