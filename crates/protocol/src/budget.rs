@@ -2,18 +2,18 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-/// A rate limit in bytes. It may be overdrawn by one spend, which later ones wait for.
+/// A rate limit, mostly on bytes. It may be overdrawn by one spend, which later ones wait for.
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
-    bytes_per_s: u64,
+    per_s: u64,
     burst: Duration,
     /// When all that was spent will have been paid for.
     paid_at: Time,
 }
 
 impl Budget {
-    pub fn new(bytes_per_s: u64, burst: Duration) -> Self {
-        Self { bytes_per_s: bytes_per_s.max(1), burst, paid_at: Time::ZERO }
+    pub fn new(per_s: u64, burst: Duration) -> Self {
+        Self { per_s: per_s.max(1), burst, paid_at: Time::ZERO }
     }
 
     pub fn ready_at(&self) -> Time {
@@ -28,8 +28,8 @@ impl Budget {
         self.paid_at <= now
     }
 
-    pub fn spend(&mut self, now: Time, bytes: usize) {
+    pub fn spend(&mut self, now: Time, amount: usize) {
         self.paid_at =
-            self.paid_at.max(now) + Duration::from_nanos(bytes as u64 * 1_000_000_000 / self.bytes_per_s);
+            self.paid_at.max(now) + Duration::from_nanos(amount as u64 * 1_000_000_000 / self.per_s);
     }
 }

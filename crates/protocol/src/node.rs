@@ -12,13 +12,16 @@ use crate::overlay::Overlay;
 use crate::repair::{Puller, Responder, Source};
 use crate::streams::{Arrival, FRESH, Streams};
 use crate::wire::{self, Answer, Ask, Body, Digest, Message, Nonce, Outbox, Placement, Profile, Pull};
-use crate::{Config, Counters, FrameRef, Network, NodeStatus, Positions, Role, Span, Stored, TAG_BYTES};
+use crate::{
+    Config, Counters, FrameRef, Network, NodeStatus, Position, Positions, Role, Span, Stored, TAG_BYTES,
+};
 
 /// How often a node looks at its contacts, routes and deadlines. The push has timers of its own.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
 /// A few nodes in each city keep the long history, and the rest read through them.
 pub(crate) const LONG_HISTORY: Duration = Duration::from_secs(60);
 pub(crate) const SHORT_HISTORY: Duration = Duration::from_secs(3);
+const NEWER_FRAMES: u64 = 32;
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
 
 pub(crate) struct Node {
@@ -221,6 +224,14 @@ impl Node {
             let wanted = self.puller.compare(now, &self.streams, digest, self.backlog.first_goal(), source);
             self.pull(now, source.address, wanted, network);
         }
+    }
+
+    /// Asks for whatever a peer has beyond the newest frames held.
+    pub fn pull_newer(&mut self, now: Time, from: SocketAddr, network: &mut impl Network) {
+        let beyond =
+            |after: Position| Span { after, through: Position(after.0.saturating_add(NEWER_FRAMES)) };
+        let wanted = self.streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));
+        self.pull(now, from, wanted.collect(), network);
     }
 
     fn pull(&mut self, now: Time, from: SocketAddr, wanted: Vec<(u8, Span)>, network: &mut impl Network) {

@@ -85,6 +85,12 @@ impl Member {
         )
     }
 
+    /// Whom to ask while the parent is silent.
+    pub fn stand_in(&self, tries: u32) -> Option<SocketAddr> {
+        let view = self.view.as_ref()?;
+        Some(*view.parents.get(1).filter(|_| tries.is_multiple_of(2)).unwrap_or(&view.gossip_peer))
+    }
+
     pub fn excuse_silence(&mut self) {
         self.head.excuse();
     }

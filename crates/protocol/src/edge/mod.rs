@@ -3,6 +3,7 @@
 mod head;
 mod member;
 mod roster;
+mod silence;
 mod sponsors;
 
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use crate::wire::{Answer, Ask, Body, CityId, Message, Placement};
 use crate::{Config, EdgeHost, Network, NodeStatus, Positions, Role, Skip};
 use head::Head;
 use member::{Change, Member};
+use silence::Silence;
 use sponsors::Sponsors;
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(400);
@@ -35,6 +37,7 @@ pub struct Edge {
     node: Node,
     place: Place,
     sponsors: Sponsors,
+    silence: Silence,
     next_tick: Time,
 }
 
@@ -43,6 +46,7 @@ impl Edge {
         let mut node = Node::new(config, None, now);
         let next_tick = now + TICK.mul_f32(node.rng.f32());
         Self {
+            silence: Silence::new(&node.config.tuning),
             node,
             place: Place::Joining { next_try: now, acquaintances: Vec::new() },
             sponsors: Sponsors::default(),
@@ -54,6 +58,10 @@ impl Edge {
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         let node = &mut self.node;
+        // When traffic is sparse, silence is usual, and a second parent covers the first.
+        if matches!((&body, &self.place), (Body::Push { .. }, Place::Member(_))) && !node.sparse {
+            self.silence.hear_push(now);
+        }
         match (body, &mut self.place) {
             (Body::Ask(ask), _) => self.handle_ask(now, from, *ask, host),
             (Body::Answer(answer), _) => self.handle_answer(now, from, *answer, host),
@@ -200,12 +208,18 @@ impl Edge {
             self.next_tick = now + TICK;
             self.tick(now, host);
         }
+        if let Some(alarms) = self.silence.take_alarm(now)
+            && let Place::Member(member) = &self.place
+            && let Some(stand_in) = member.stand_in(alarms)
+        {
+            self.node.pull_newer(now, stand_in, host);
+        }
         let repair_source = |stream, tries| match &self.place {
             Place::Head(head) => head.overlay.repair_source(now, stream, tries),
             Place::Member(member) => member.repair_source(tries),
             Place::Joining { .. } => None,
         };
-        self.node.poll(now, repair_source, host).min(self.next_tick)
+        self.node.poll(now, repair_source, host).min(self.next_tick).min(self.silence.due())
     }
 
     fn excuse_silence(&mut self, now: Time) {
