@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::{Figure, Quantiles};
 use crate::latency::Zone;
+use crate::readers::SWEEP_US;
 use crate::{Micros, Plan, Record, SECOND, Served};
 
 #[derive(Clone, Debug, Serialize)]
@@ -93,7 +94,8 @@ pub struct Step {
 
 /// Steps are a second long, or longer in a run of over ten minutes.
 pub(super) fn timeline(plan: &Plan, record: &Record, offered: &[(Micros, u32)]) -> Vec<Step> {
-    let seconds = (plan.end_us / SECOND - 1).max(1) as usize;
+    // It ends before the last sweep, whose reads include copies that a restart has long since lost.
+    let seconds = ((plan.end_us - SWEEP_US) / SECOND - 1).max(1) as usize;
     let step_s = seconds.div_ceil(600);
     let mut steps: Vec<Step> = ((0..seconds).step_by(step_s))
         .map(|at_s| Step {
