@@ -20,6 +20,7 @@ pub struct Findings {
     pub machines: Vec<MachineLoad>,
     pub roles: Roles,
     pub load_lateness: Histogram,
+    pub read_wait: Histogram,
     /// Nodes that ended unasked.
     pub failures: Vec<String>,
 }
@@ -29,6 +30,7 @@ impl Findings {
         self.machines.extend(other.machines);
         self.roles.merge(other.roles);
         self.load_lateness.merge(&other.load_lateness);
+        self.read_wait.merge(&other.read_wait);
         self.failures.extend(other.failures);
     }
 
@@ -43,6 +45,10 @@ impl Findings {
             ("machine_is_the_limit", json!(!limits.is_empty())),
             ("machine_load", json!(self.machines)),
             ("load_lateness_p99_ms", json!(self.load_lateness.quantile_ms(0.99))),
+            (
+                "intake_read_wait_ms",
+                json!({"p50": self.read_wait.quantile_ms(0.5), "p95": self.read_wait.quantile_ms(0.95)}),
+            ),
             ("roles", json!(roles)),
             ("failed_nodes", json!(self.failures.len())),
         ];

@@ -214,6 +214,7 @@ async fn perform(stage: &Arc<Stage>, fleet: &Arc<Fleet>, team: &mut Team) -> Res
         machines: vec![machine],
         roles: census.roles,
         load_lateness: load.lateness,
+        read_wait: load.read_wait,
         failures: fleet.failures(),
     };
     Ok((record, findings))

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use hyper_util::client::legacy;
+use larkspur_intake::ARRIVAL_HEADER;
 use larkspur_lab::{ATTEMPT_TIMEOUT_US, Attempt, Histogram, MAX_ATTEMPTS, Micros, Outcome, Receipt, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub struct Notes {
     pub receipts: Vec<Receipt>,
     /// How long after its time each attempt was handed to the HTTP client.
     pub lateness: Histogram,
+    /// How long after that an intake on this machine read its first byte.
+    pub read_wait: Histogram,
 }
 
 pub struct Publishers {
@@ -141,6 +144,11 @@ impl Publishers {
                 (ended_us.max(sent_us + ATTEMPT_TIMEOUT_US), Outcome::TimedOut, None)
             }
             Ok(reply) => {
+                let read_ns =
+                    client::header(&reply, ARRIVAL_HEADER).and_then(|text| text.parse::<i64>().ok());
+                if let Some(read_ns) = read_ns.filter(|_| self.is_ours[intake]) {
+                    self.notes.lock().read_wait.add((read_ns / 1000 - arrived_us).max(0), 1);
+                }
                 let answer =
                     serde_json::from_slice::<Answer>(reply.body()).ok().filter(|_| reply.status() == 200);
                 match answer.and_then(|Answer { id, .. }| Some((larkspur_intake::parse_id(&id)?.into(), id)))
