@@ -74,7 +74,7 @@ impl Default for Tuning {
             routed: true,
             parents: 2,
             sparse_frames_per_s: 150,
-            fan_out: 16,
+            fan_out: 8,
             frame_spacing_us: 2000,
             wide_spacing_us: 2000,
             city_spacing_us: 2000,
