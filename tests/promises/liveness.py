@@ -1,0 +1,116 @@
+"""Late answers. A busy machine can cause these, so read them beside its stalls and load."""
+
+import math
+from collections import Counter
+
+from history import Finding, Floors, History
+from record import Phase, Status
+from safety import STALENESS_BOUND_S
+
+CATCH_UP_S = 30
+DATAGRAM_BYTES = 1400
+PURGE_STATE_BYTES = 64 << 20
+
+
+def allowing(share: float, finding: Finding) -> Finding:
+    """For promises that allow a share of misses."""
+    finding.note = f"{len(finding.violations)} missed, and {share:.1%} may"
+    if len(finding.violations) <= share * finding.examined:
+        finding.violations = []
+    return finding
+
+
+def accepts(history: History) -> Finding:
+    finding = Finding()
+    for purge in history.purges.values():
+        # A wait hides the time of the acknowledgement, and the publisher of large batches is over its rate.
+        if purge.waited or purge.expected_refusal or purge.filler > 1000:
+            continue
+        if history.reach.unsplit.throughout(purge.intake, purge.sent, purge.sent + 1):
+            finding.judge(purge.acknowledged and purge.end - purge.sent <= 1, purge)
+    return allowing(0.001, finding)
+
+
+def applied_within(history: History, seconds: float, share_late: float) -> Finding:
+    """Reads that start that long after a purge was sent. Each edge is judged on its own."""
+    floors = Floors(history, ((purge.sent, purge) for purge in history.acknowledged))
+    connected = history.reach.connected
+    examined: Counter[str] = Counter()
+    late: Counter[str] = Counter()
+    for read in history.answered:
+        if read.purpose == f"after {seconds} s" and (step := floors.binding(read)):
+            sent, version, purge = step
+            if all(connected.throughout(node, sent, sent + 1) for node in (read.edge, purge.intake)):
+                examined[read.edge] += 1
+                late[read.edge] += read.version < version
+    misses = [
+        f"{edge}: {late[edge]} of {count} late"
+        for edge, count in examined.items()
+        if late[edge] > share_late * count
+    ]
+    return Finding(examined.total(), misses, f"{late.total()} late in all")
+
+
+def fast_95_percent(history: History) -> Finding:
+    return applied_within(history, 0.15, 0.05)
+
+
+def fast_99_9_percent(history: History) -> Finding:
+    return applied_within(history, 1, 0.001)
+
+
+def recoveries(history: History, edge: str) -> list[tuple[float, float, float]]:
+    """Each time that the edge lost its majority: when, when it had it back, and when it gave hits again."""
+    return [
+        # Before the bound, a hit may rest on a confirmation from before the fault.
+        (start, end, history.first_hit(edge, max(end, start + STALENESS_BOUND_S)))
+        for start, end in history.reach.connected.absences(edge)
+    ]
+
+
+def catch_up(history: History) -> Finding:
+    finding, slowest_s = Finding(), 0.0
+    for edge in history.reach.edges:
+        for start, healed, hit in recoveries(history, edge):
+            # A fault that comes first leaves this one unjudged.
+            if hit - healed <= CATCH_UP_S or history.reach.connected.throughout(
+                edge, healed, healed + CATCH_UP_S
+            ):
+                finding.judge(
+                    hit - healed <= CATCH_UP_S, f"{edge} was back at {healed:.1f} and hit at {hit:.1f}"
+                )
+                slowest_s = max(slowest_s, hit - healed if healed - start > STALENESS_BOUND_S else 0)
+    for phase in history.all(Phase):
+        finding.judge(not phase.unready, phase)
+    finding.note = f"the slowest took {slowest_s:.1f} s"
+    return finding
+
+
+def not_hiding(history: History) -> Finding:
+    finding = Finding()
+    away = {edge: recoveries(history, edge) for edge in history.reach.edges}
+    for read in history.reads:
+        if not history.pages[read.url].bystander:
+            continue
+        if any(
+            start <= read.end and read.start <= min(hit, end + CATCH_UP_S)
+            for start, end, hit in away[read.edge]
+        ):
+            continue
+        last = next(history.reads_before(read), None)
+        if last and not history.restarted(read.edge, last.start, read.end):
+            finding.judge(read.hit, read)
+    return allowing(0.001, finding)
+
+
+def bounded_cost(history: History) -> Finding:
+    finding, most_bytes = Finding(), -math.inf
+    for status in history.all(Status):
+        small = status.digest_bytes <= DATAGRAM_BYTES and status.state_bytes <= PURGE_STATE_BYTES
+        finding.judge(small and not status.last_resorts, status)
+        most_bytes = max(most_bytes, status.state_bytes)
+    finding.note = f"at most {most_bytes / 2**20:.1f} MiB of purge state"
+    return finding
+
+
+CHECKS = [accepts, fast_95_percent, fast_99_9_percent, not_hiding, catch_up, bounded_cost]

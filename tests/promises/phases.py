@@ -1,0 +1,180 @@
+"""What goes wrong, one phase after another. Each begins with every node ready."""
+
+import asyncio
+import signal
+from typing import Any
+
+from faults import Faults
+from record import Fault
+from workload import BULK, GREEDY, Workload
+
+# Longer than a confirmation lasts, so that reads meet the 10 s bound while the fault is in force.
+PAST_THE_BOUND_S = 13
+CONTINENTS_WITHOUT_INTAKES = ["sa", "oc", "af"]
+
+
+class Phases:
+    def __init__(self, faults: Faults, workload: Workload) -> None:
+        self.faults, self.workload, self.clients = faults, workload, workload.clients
+        self.random = workload.random
+
+    def some_intakes(self, count: int) -> list[str]:
+        return self.random.sample(self.clients.intakes, count)
+
+    def some_heads(self, count: int) -> list[str]:
+        heads = sorted(self.clients.heads)
+        return self.random.sample(heads, min(count, len(heads)))
+
+    async def split(self, *sides: list[str], seconds: float = PAST_THE_BOUND_S, **fields: Any) -> None:
+        await self.faults.apply("partition", seconds, sides=sides, **fields)
+
+    async def lose(self, percent: int, seconds: float) -> None:
+        await self.faults.apply("loss", seconds, where="all", percent=percent)
+
+    async def lossy(self) -> None:
+        greedy = self.workload.flood(self.clients.any_intake(), GREEDY, 100_000, 4)
+        await asyncio.gather(self.lose(10, 12), greedy)
+
+    async def pause_heads(self) -> None:
+        members = [edge for edge in self.clients.edges if edge not in self.clients.heads]
+        victims = self.some_heads(3) + members[-1:] + self.some_intakes(self.random.choice([1, 3]))
+        await self.faults.pause(victims, PAST_THE_BOUND_S + 1)
+
+    async def kill_heads(self) -> None:
+        heads, intakes = self.some_heads(4), self.some_intakes(3)
+        async with self.faults.signalled(signal.SIGKILL, heads + intakes):
+            await self.lose(10, 11)
+        cities = sorted({self.faults.city_of[head] for head in heads})
+        await asyncio.gather(
+            self.faults.restart_edges(cities, 0.3), self.faults.on_intakes("kill", intakes, 0.3)
+        )
+
+    async def pause_all_intakes(self) -> None:
+        await self.faults.pause(self.clients.intakes, PAST_THE_BOUND_S)
+
+    async def bad_disks(self) -> None:
+        steps = [("wipe", 1), ("rollback", 1), ("wipe", 3), ("rollback", 3), ("corrupt", 3), ("kill", 7)]
+        for kind, count in [*steps, ("replace", 1), ("leave", 1)]:
+            await self.faults.on_intakes(kind, self.some_intakes(count), self.random.uniform(0.2, 1))
+            await self.clients.settle()
+
+    async def blackout(self, bad_disks: int = 3) -> None:
+        """Every process that heard of some purges dies. The edges that missed them must learn from disks."""
+        witnesses = self.faults.nodes_in(CONTINENTS_WITHOUT_INTAKES)
+        others = [name for name in self.faults.city_of if name not in witnesses]
+        split = self.clients.spawn(self.split(CONTINENTS_WITHOUT_INTAKES, ["rest"], seconds=9))
+        await asyncio.sleep(5)
+        async with self.faults.signalled(signal.SIGKILL, others):
+            await asyncio.sleep(0.5)
+        intakes = self.some_intakes(len(self.clients.intakes))
+        cities = sorted({self.faults.city_of[name] for name in others if name in self.clients.edges})
+        await asyncio.gather(
+            self.faults.on_intakes(self.random.choice(["wipe", "rollback"]), intakes[:bad_disks], 1),
+            self.faults.on_intakes("kill", intakes[bad_disks:], 1),
+            self.faults.restart_edges(cities, 1),
+            split,
+        )
+        await asyncio.sleep(5)
+
+    async def split_with_origin_down(self) -> None:
+        """Two intake cities are cut off together, with slow and stepped clocks among their edges."""
+        side = self.random.choice(["eu", "as"])
+        clocks = {"where": side, "role": "edge", "count": 2}
+        await asyncio.gather(
+            self.split([side], ["rest"], seconds=16),
+            self.faults.apply("clock_rate", 16, ppm=-500, **clocks),
+            self.faults.apply("clock_step", 14, ms=-3_600_000, **clocks),
+            self.take_origin_down(after_s=11, seconds=2.5),
+        )
+
+    async def take_origin_down(self, after_s: float, seconds: float) -> None:
+        await asyncio.sleep(after_s)
+        start, self.workload.origin.down = self.workload.now(), True
+        await asyncio.sleep(seconds)
+        end, self.workload.origin.down = self.workload.now(), False
+        self.clients.recorder.add(Fault("origin_down", start, start, end, end))
+
+    async def one_way_splits(self) -> None:
+        mute, deaf = self.random.sample(["eu", "as"], 2)
+        await self.split([mute, "sa"], ["rest"], one_way=True)
+        await self.clients.settle()
+        await self.split(["rest"], [deaf, "oc"], one_way=True)
+
+    async def three_way_split(self) -> None:
+        await self.split(["eu"], ["as"], ["rest"])
+
+    async def partial_split(self) -> None:
+        """The third continent bridges the other two, and South America reaches no intake's city directly."""
+        first, second = self.random.sample(["na", "eu", "as"], 2)
+        await asyncio.gather(self.split([first], [second]), self.split(["sa"], ["na", "eu", "as"]))
+
+    async def flapping_split(self) -> None:
+        deadline = self.workload.now() + 10
+        while self.workload.now() < deadline:
+            side = self.random.sample(self.faults.cities(["all"]), self.random.randint(2, 5))
+            await self.split(side, ["rest"], seconds=self.random.uniform(0.3, 2))
+
+    async def late_packets(self) -> None:
+        await asyncio.gather(
+            self.faults.apply("delay", 9, where=self.random.choice(["eu", "as"]), ms=2000, jitter_ms=4000),
+            self.faults.apply("delay", 4, where="oc", ms=11_000, jitter_ms=500),
+            self.faults.apply("loss", 12, where="sa", percent=60, burst_ms=200),
+            self.faults.apply("clock_step", 6, where="all", role="intake", count=3, ms=86_400_000),
+            self.faults.apply("clock_rate", 12, where="all", role="intake", count=3, ppm=500),
+            self.faults.on_intakes("wipe", self.some_intakes(1), 3),
+        )
+
+    async def edges_come_and_go(self) -> None:
+        """A replaced edge joins at a new address, while receipts are being given."""
+        loss = self.clients.spawn(self.lose(10, 10))
+        while not loss.done():
+            kind = self.random.choice(["kill", "leave", "replace", "wipe", "rollback"])
+            await self.faults.apply(kind, self.random.uniform(0.1, 0.8), where="all", role="edge", count=1)
+
+    async def edges_bounce(self) -> None:
+        """An edge is back before its city can notice that it died. Often it was the head."""
+        cities = [self.faults.city_of[edge] for edge in self.clients.edges]
+        shared = sorted({city for city in cities if cities.count(city) > 1})
+        for city in self.random.sample(shared, len(shared)):
+            await self.faults.apply("kill", self.random.uniform(0.01, 0.1), where=city, role="edge", count=1)
+            await asyncio.sleep(1.5)
+
+    async def long_split(self) -> None:
+        """It outlasts the 60 s history at 40,000 purges a second, and heals at 10% loss under that load."""
+        intake = next(name for name in self.clients.intakes if name in self.faults.nodes_in(["na"]))
+        flood = self.clients.spawn(self.workload.flood(intake, BULK, 40_000, 78))
+        await self.split(["eu"], ["rest"], seconds=70)
+        await asyncio.gather(self.lose(10, 8), flood)
+
+    async def lose_every_disk(self) -> None:
+        """Beyond the guarantees, with the documented remedy: restart every edge."""
+        async with self.faults.signalled(signal.SIGKILL, list(self.faults.city_of)):
+            await asyncio.sleep(0.5)
+        cities = sorted({self.faults.city_of[edge] for edge in self.clients.edges})
+        await asyncio.gather(
+            self.faults.on_intakes(self.random.choice(["wipe", "rollback"]), self.clients.intakes, 0.5),
+            self.faults.restart_edges(cities, 0.5),
+        )
+
+    async def control(self) -> None:
+        """Beyond the guarantees, without the remedy. Purges are really lost, and the checker should say so."""
+        await self.blackout(bad_disks=len(self.clients.intakes))
+
+
+QUICK = ["pause_heads", "split_with_origin_down", "blackout", "edges_come_and_go"]
+SHUFFLED = [
+    *QUICK,
+    "lossy",
+    "kill_heads",
+    "pause_all_intakes",
+    "bad_disks",
+    "one_way_splits",
+    "three_way_split",
+    "partial_split",
+    "flapping_split",
+    "late_packets",
+    "edges_bounce",
+    "long_split",
+]
+LAST = "lose_every_disk"
+ALL = [*SHUFFLED, LAST, "control"]

@@ -1,0 +1,97 @@
+"""Who could reach a majority of intakes, judged from the faults alone and never from what nodes say."""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any
+
+from record import Fault
+
+RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss")
+# The time that docs/lab.md gives a process to start, and an intake to recover.
+RESTART_S = 3
+# The loss up to which speed is promised.
+FAIR_LOSS_PERCENT = 10
+
+
+class Timeline:
+    """A set of nodes that depends on the faults in force."""
+
+    def __init__(self, spans: list[tuple[float, float, Fault]], members: Callable[[list[Fault]], set[str]]):
+        self.times = sorted({float("-inf"), *(time for start, end, _ in spans for time in (start, end))})
+        self.sets = [
+            members([fault for start, end, fault in spans if start <= at < end]) for at in self.times
+        ]
+
+    def throughout(self, node: str, start: float, end: float) -> bool:
+        first, last = bisect.bisect_right(self.times, start) - 1, bisect.bisect_right(self.times, end)
+        return all(node in members for members in self.sets[first:last])
+
+    def absences(self, node: str) -> list[tuple[float, float]]:
+        changes = zip(self.times[1:], itertools.pairwise(self.sets), strict=True)
+        times = [at for at, (before, after) in changes if (node in before) != (node in after)]
+        return list(zip(times[::2], times[1::2], strict=True))
+
+
+class Reach:
+    def __init__(self, nodes: list[dict[str, Any]], faults: list[Fault]) -> None:
+        self.city_of = {node["name"]: node["city"] for node in nodes}
+        self.intakes = {node["name"] for node in nodes if node["role"] == "intake"}
+        self.edges = sorted(set(self.city_of) - self.intakes)
+        self.restarts: dict[str, list[Fault]] = defaultdict(list)
+        for fault in faults:
+            for node in fault.nodes if fault.kind in RESTARTS else []:
+                self.restarts[node].append(fault)
+        surely = [(fault.start, fault.end, fault) for fault in faults]
+        maybe = [
+            (fault.earliest, fault.latest + RESTART_S * (fault.kind in RESTARTS), fault) for fault in faults
+        ]
+        self.cut_off = Timeline(surely, self.surely_cut_off)
+        self.connected = Timeline(maybe, self.surely_connected)
+        self.unsplit = Timeline(maybe, self.connected_without_split)
+
+    def surely_cut_off(self, faults: list[Fault]) -> set[str]:
+        # A node that is asked to leave goes on working for a while.
+        stopped = [fault for fault in faults if fault.kind in (*RESTARTS, "pause") and fault.kind != "leave"]
+        absent = {node for fault in stopped for node in fault.nodes}
+        return set(self.city_of) - self.with_majority(absent, self.cuts(faults))
+
+    def surely_connected(self, faults: list[Fault]) -> set[str]:
+        grave = [
+            fault
+            for fault in faults
+            if fault.kind in (*RESTARTS, "pause") or fault.loss_percent > FAIR_LOSS_PERCENT or fault.delay_s
+        ]
+        cuts = self.cuts(faults)
+        return self.with_majority(
+            {node for fault in grave for node in fault.nodes}, cuts | {(b, a) for a, b in cuts}
+        )
+
+    def connected_without_split(self, faults: list[Fault]) -> set[str]:
+        return set() if self.cuts(faults) else self.surely_connected(faults)
+
+    @staticmethod
+    def cuts(faults: list[Fault]) -> set[tuple[str, str]]:
+        """Pairs of cities of which the first cannot send to the second."""
+        cuts: set[tuple[str, str]] = set()
+        for fault in faults:
+            pairs = itertools.combinations if fault.one_way else itertools.permutations
+            for senders, receivers in pairs(fault.sides, 2):
+                cuts.update(itertools.product(senders, receivers))
+        return cuts
+
+    def with_majority(self, absent: set[str], cuts: set[tuple[str, str]]) -> set[str]:
+        """The nodes that have a path to a majority of intakes, and a path back."""
+        present = {node: city for node, city in self.city_of.items() if node not in absent}
+        cities = set(present.values())
+        paths = set(itertools.product(cities, cities)) - cuts
+        for via, source, target in itertools.product(cities, repeat=3):
+            if (source, via) in paths and (via, target) in paths:
+                paths.add((source, target))
+        seats = [present[intake] for intake in self.intakes - absent]
+        return {
+            node
+            for node, city in present.items()
+            if 2 * sum({(city, seat), (seat, city)} <= paths for seat in seats) > len(self.intakes)
+        }

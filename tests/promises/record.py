@@ -1,0 +1,169 @@
+"""The record: what clients sent and got, one JSON object a line. Times are seconds on the harness's clock."""
+
+import json
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+NO_REPLY = 0
+
+
+@dataclass
+class Run:
+    seed: int
+    unix_time_at_zero: float
+    nodes: list[dict[str, Any]]
+
+
+@dataclass
+class Page:
+    url: str  # Host and path, without a scheme. A page begins at version 1.
+    tags: list[str]
+    bystander: bool = False
+
+
+@dataclass
+class Change:
+    url: str
+    version: int
+    at: float
+
+
+@dataclass
+class Fetch:
+    """A request that the origin answered. Its number is stamped on the reply, on a 304 too."""
+
+    number: int
+    url: str
+    version: int
+    read: int
+    asked: float  # When that read started, so the edge began the fetch between `asked` and `arrived`.
+    arrived: float
+    conditional: bool
+
+
+@dataclass
+class Read:
+    number: int
+    edge: str
+    url: str
+    purpose: str
+    start: float
+    end: float
+    status: int
+    cache_status: str = ""
+    body: str = ""
+    fetch: int = 0
+
+    @property
+    def version(self) -> int:
+        digits = self.body.rpartition(" ")[2]
+        return int(digits) if digits.isdigit() else 0
+
+    @property
+    def hit(self) -> bool:
+        return self.status == 200 and "; hit" in self.cache_status
+
+
+@dataclass
+class Purge:
+    """One attempt. `request` leaves out the `filler` tags, which no page carries."""
+
+    number: int
+    intake: str
+    host: str
+    request: dict[str, Any]
+    sent: float
+    end: float
+    status: int
+    filler: int = 0
+    waited: bool = False
+    expected_refusal: int = 0
+
+    @property
+    def acknowledged(self) -> bool:
+        return self.status in (200, 202)
+
+
+@dataclass
+class Receipt:
+    purge: int
+    intake: str
+    at: float
+    status: int
+    body: dict[str, Any]
+
+
+@dataclass
+class Fault:
+    """It may have been in force from `earliest` to `latest`, and surely was from `start` to `end`."""
+
+    kind: str
+    earliest: float
+    start: float
+    end: float
+    latest: float
+    nodes: list[str] = field(default_factory=list)
+    sides: list[list[str]] = field(default_factory=list)
+    one_way: bool = False
+    loss_percent: float = 0
+    delay_s: float = 0
+
+
+@dataclass
+class Status:
+    """What a node says of itself. No safety check uses it."""
+
+    node: str
+    at: float
+    state_bytes: int
+    digest_bytes: int
+    last_resorts: int
+
+
+@dataclass
+class Stall:
+    """The harness's own timer ran late, so the machine was busy."""
+
+    at: float
+    late_s: float
+
+
+@dataclass
+class Phase:
+    name: str
+    start: float
+    end: float
+    load_average: float
+    unready: list[str]
+
+
+Event = Run | Page | Change | Fetch | Read | Purge | Receipt | Fault | Status | Stall | Phase
+KINDS = {kind.__name__: kind for kind in Event.__args__}
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("w")
+        self.zero = time.monotonic()
+        self.unix_time_at_zero = time.time()
+        self.numbers_issued = 0
+
+    def now(self) -> float:
+        return time.monotonic() - self.zero
+
+    def number(self) -> int:
+        self.numbers_issued += 1
+        return self.numbers_issued
+
+    def add(self, event: Event) -> None:
+        self.file.write(json.dumps({"event": type(event).__name__, **vars(event)}) + "\n")
+
+
+def load(path: Path) -> Iterator[Event]:
+    with path.open() as lines:
+        for line in lines:
+            fields = json.loads(line)
+            yield KINDS[fields.pop("event")](**fields)

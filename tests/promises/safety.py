@@ -1,0 +1,185 @@
+"""Wrong answers. A slow machine cannot cause any of these: every time is taken in the system's favour."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+
+from history import Finding, Floors, History
+from reach import RESTARTS
+from record import NO_REPLY, Purge, Read, Receipt
+
+STALENESS_BOUND_S = 10
+# One second for the wire and receive queues, and the one more that catch-up is allowed.
+DOUBT_S = 2
+DOUBT_PER_S_OF_LATENESS = 0.002
+
+
+def judge_floors(history: History, floors: Floors, reads: Iterable[Read]) -> Finding:
+    finding, exposed = Finding(), 0
+    for read in reads:
+        if step := floors.binding(read):
+            deadline, version, purge = step
+            finding.judge(
+                read.version >= version, f"version {version} was due at {deadline:.3f}", purge, read
+            )
+            last = next(history.reads_before(read), read)
+            exposed += last.version < version and not history.restarted(read.edge, last.start, read.end)
+    finding.note = f"{exposed} at an edge whose last answer was the old version"
+    return finding
+
+
+def floors_at_the_bound(history: History, purges: Iterable[Purge]) -> Floors:
+    return Floors(history, ((purge.end + STALENESS_BOUND_S, purge) for purge in purges))
+
+
+def bounded_staleness(history: History) -> Finding:
+    return judge_floors(history, floors_at_the_bound(history, history.acknowledged), history.answered)
+
+
+def never_lost(history: History) -> Finding:
+    sweeps = [read for read in history.answered if read.purpose == "sweep"]
+    return judge_floors(history, floors_at_the_bound(history, history.acknowledged), sweeps)
+
+
+def saved(history: History) -> Finding:
+    """Purges acknowledged just before an intake died, as read afterwards."""
+    deaths = [fault.start for intake in history.reach.intakes for fault in history.reach.restarts[intake]]
+    purges = [purge for purge in history.acknowledged if any(0 <= at - purge.sent <= 5 for at in deaths)]
+    return judge_floors(history, floors_at_the_bound(history, purges), history.answered)
+
+
+def cut_off_intake_refuses(history: History) -> Finding:
+    finding = Finding()
+    for purge in history.purges.values():
+        if purge.status != NO_REPLY and history.reach.cut_off.throughout(purge.intake, purge.sent, purge.end):
+            finding.judge(not purge.acknowledged, purge)
+    return finding
+
+
+def receipt(history: History) -> Finding:
+    done = ((each.at, history.purges[each.purge]) for each in history.done_receipts())
+    return judge_floors(history, Floors(history, done), history.answered)
+
+
+def unsure_never_serves(history: History) -> Finding:
+    """An edge that is unconfirmed, by the faults or by its own word, gives only what it fetched since the read came."""
+    finding, refusals = Finding(), 0
+    for read in history.reads:
+        cut_off = history.reach.cut_off.throughout(read.edge, read.start - STALENESS_BOUND_S, read.start)
+        if read.status == NO_REPLY or not (cut_off or "unconfirmed" in read.cache_status):
+            continue
+        fetch = history.fetches.get(read.fetch)
+        refusals += read.status != 200
+        finding.judge(read.status != 200 or bool(fetch and fetch.arrived >= read.start), read, fetch)
+    finding.note = f"{refusals} refused"
+    return finding
+
+
+def no_going_back(history: History) -> Finding:
+    """An edge that calls a copy purged has applied a purge. Later reads there must respect it on every page."""
+    finding = Finding()
+    witnesses: dict[tuple[str, str], list[tuple[Read, int]]] = defaultdict(list)
+    for read in history.answered:
+        if "purged" not in read.cache_status:
+            continue
+        witnesses[read.edge, read.url].append((read, read.version))
+        if purge := only_explanation(history, read):
+            for url in history.matched[purge.number] - {read.url}:
+                witnesses[read.edge, url].append((read, history.version_at(url, purge.sent)))
+    for place, pending in witnesses.items():
+        pending.reverse()
+        witness, version = None, 0
+        for read in sorted(history.reads_of[place], key=lambda read: read.start):
+            while pending and pending[-1][0].end < read.start:
+                witness, version = max((witness, version), pending.pop(), key=lambda pair: pair[1])
+            if witness:
+                finding.judge(read.version >= version, f"version {version} was due after", witness, read)
+    return finding
+
+
+def only_explanation(history: History, read: Read) -> Purge | None:
+    """The purge that the edge must have applied, if the page had only one, by one key."""
+    purges, last = history.purges_of[read.url], next(history.reads_before(read), None)
+    if len(purges) != 1 or "urls" in purges[0].request or not last:
+        return None
+    return None if history.restarted(read.edge, last.start, read.end) else purges[0]
+
+
+def no_over_purge(history: History) -> Finding:
+    """A confirmed edge goes back to the origin for a copy only if a matching purge came after its fetch."""
+    finding, outlived = Finding(), 0
+    for read in history.answered:
+        if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
+            continue
+        held = next(
+            (each for each in history.reads_before(read) if each.hit or "stored" in each.cache_status), None
+        )
+        fetch = held and history.fetches.get(held.fetch)
+        if not held or not fetch or history.restarted(read.edge, fetch.asked, read.end):
+            continue
+        purges = history.purges_of[read.url]
+        outlived += read.hit and "unconfirmed" in held.cache_status and bool(purges)
+        excused = read.hit or any(
+            purge.sent <= read.end and fetch.asked <= issued_by(history, purge, read)
+            for purge in reversed(purges)
+        )
+        finding.judge(excused, "no purge explains this fetch", read, f"which replaced {fetch}", *purges[-2:])
+    finding.note = f"{outlived} hits on a purged page that was fetched while the edge was unconfirmed"
+    return finding
+
+
+def issued_by(history: History, purge: Purge, read: Read) -> float:
+    """The latest time that an edge may take for the purge's, with the doubt that the promise allows."""
+    if purge.status == NO_REPLY:
+        return math.inf
+    doubt_s = DOUBT_S + DOUBT_PER_S_OF_LATENESS * (read.end - purge.sent)
+    outage_s, restarted = 0.0, set()
+    for fault in history.faults:
+        if fault.earliest <= read.end and fault.latest >= purge.sent:
+            # A paused node's datagrams wait in its receive queue.
+            doubt_s += fault.latest - fault.earliest if fault.kind == "pause" else fault.delay_s
+            if fault.kind in RESTARTS and (intakes := history.reach.intakes & set(fault.nodes)):
+                restarted |= intakes
+                outage_s = max(outage_s, history.first_hit(read.edge, fault.latest) - fault.earliest)
+    return purge.end + doubt_s + (outage_s if restarted == history.reach.intakes else 0)
+
+
+def right_page(history: History) -> Finding:
+    """The body is the page that was asked for, as the origin gave it, and Cache-Status tells the truth."""
+    finding = Finding()
+    fetching_reads = {fetch.read for fetch in history.fetches.values()}
+    for read in history.answered:
+        fetch = history.fetches.get(read.fetch)
+        genuine = bool(fetch and fetch.url == read.url and read.body == f"{fetch.url} {fetch.version}")
+        fetched = read.number in fetching_reads
+        truthful = not fetched if read.hit else fetched or "collapsed" in read.cache_status
+        finding.judge(genuine and truthful, read, fetch)
+    return finding
+
+
+def right_reply(history: History) -> Finding:
+    """Bad requests are refused, good ones are not called bad, and a receipt agrees with itself."""
+    finding = Finding()
+    for purge in history.purges.values():
+        allowed = (purge.expected_refusal,) if purge.expected_refusal else (200, 202)
+        finding.judge(purge.status in (*allowed, NO_REPLY, 429, 503), purge)
+    for each in history.all(Receipt):
+        done = each.status == 200 and each.body["done"]
+        finding.judge(each.status in (200, 202, NO_REPLY, 429, 503), each)
+        if done:
+            finding.judge(each.body["servers"]["pending"] == 0, each)
+    return finding
+
+
+CHECKS = [
+    saved,
+    cut_off_intake_refuses,
+    never_lost,
+    bounded_staleness,
+    receipt,
+    unsure_never_serves,
+    no_going_back,
+    no_over_purge,
+    right_page,
+    right_reply,
+]
