@@ -49,8 +49,9 @@ def check_healthy(page: Page) -> None:
 def check_layout(page: Page) -> None:
     left, top = {}, {}
     for city in ("chicago", "london", "tokyo", "sydney"):
-        marker = page.locator("#map circle", has_text=city)
-        left[city], top[city] = (marker.evaluate(f"dot => dot.getBoundingClientRect().{axis}") for axis in "xy")
+        marker = page.locator("#map circle", has_text=city).bounding_box()
+        assert marker
+        left[city], top[city] = marker["x"], marker["y"]
     assert left["chicago"] < left["london"] < left["tokyo"] and top["tokyo"] < top["sydney"]
     page.get_by_role("button", name="City").click()
     expect(page.locator("tbody th")).to_have_text(["chicago", "london", "sydney", "tokyo"])
