@@ -50,7 +50,9 @@ def main() -> int:
     history = History(itertools.chain.from_iterable(map(record.load, args.records)))
     describe(history)
     safe = report(history, safety.CHECKS, "WRONG", args.show)
-    timely = args.safety_only or report(history, liveness.CHECKS, "LATE", args.show)
+    timely = report(
+        history, [liveness.recovers_unaided] if args.safety_only else liveness.CHECKS, "LATE", args.show
+    )
     return 1 if not safe else 0 if timely else 3
 
 

@@ -80,9 +80,15 @@ def catch_up(history: History) -> Finding:
                     hit - healed <= CATCH_UP_S, f"{edge} was back at {healed:.1f} and hit at {hit:.1f}"
                 )
                 slowest_s = max(slowest_s, hit - healed if healed - start > STALENESS_BOUND_S else 0)
+    finding.note = f"the slowest took {slowest_s:.1f} s"
+    return finding
+
+
+def recovers_unaided(history: History) -> Finding:
+    """Every node is ready again after each phase. The harness waits 90 s, so this holds on a busy machine too."""
+    finding = Finding()
     for phase in history.all(Phase):
         finding.judge(not phase.unready, phase)
-    finding.note = f"the slowest took {slowest_s:.1f} s"
     return finding
 
 
@@ -113,4 +119,4 @@ def bounded_cost(history: History) -> Finding:
     return finding
 
 
-CHECKS = [accepts, fast_95_percent, fast_99_9_percent, not_hiding, catch_up, bounded_cost]
+CHECKS = [accepts, fast_95_percent, fast_99_9_percent, not_hiding, catch_up, recovers_unaided, bounded_cost]

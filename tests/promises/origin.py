@@ -52,7 +52,7 @@ class Origin:
             float(request["x-asked"]),
             request.get("if-none-match"),
         )
-        self.recorder.add(Fetch(number, url, version, read, asked, self.recorder.now(), bool(validator)))
+        self.recorder.add(Fetch(number, url, version, read, asked, self.recorder.now()))
         if self.delay_s[url]:
             await asyncio.sleep(self.delay_s[url])
         headers = {"ETag": f'"{version}"', "Cache-Control": CACHE_CONTROL, "X-Fetch": str(number)}

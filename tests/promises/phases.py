@@ -6,7 +6,7 @@ from typing import Any
 
 from faults import Faults
 from record import Fault
-from workload import BULK, GREEDY, Workload
+from workload import BULK, GREEDY, Story, Workload
 
 # Longer than a confirmation lasts, so that reads meet the 10 s bound while the fault is in force.
 PAST_THE_BOUND_S = 13
@@ -139,12 +139,42 @@ class Phases:
             await self.faults.apply("kill", self.random.uniform(0.01, 0.1), where=city, role="edge", count=1)
             await asyncio.sleep(1.5)
 
+    async def mixed(self) -> None:
+        """Faults overlap at random. Only three intakes ever lose their disks, as the guarantees require."""
+        deadline, unlucky = self.workload.now() + 16, self.some_intakes(3)
+
+        async def break_links() -> None:
+            side = self.random.sample(self.faults.cities(["all"]), self.random.randint(1, 6))
+            sides = self.random.sample([side, ["rest"]], 2)
+            await self.split(*sides, seconds=self.random.uniform(1, 8), one_way=self.random.random() < 0.4)
+
+        async def break_intakes() -> None:
+            kind = self.random.choice(["kill", "wipe", "rollback", "corrupt", "pause"])
+            victims = self.random.sample(unlucky, self.random.randint(1, 3))
+            await self.faults.on_intakes(kind, victims, self.random.uniform(0.1, 2))
+            await asyncio.sleep(self.random.uniform(0, 1))
+
+        async def break_edges() -> None:
+            kind = self.random.choice(["kill", "pause", "pause"])
+            await self.faults.apply(kind, self.random.uniform(0.1, 3), where="all", role="edge", count=2)
+
+        async def keep_on(breaking: Story) -> None:
+            while self.workload.now() < deadline:
+                await breaking()
+
+        await asyncio.gather(self.lose(10, 16), *map(keep_on, [break_links, break_intakes, break_edges]))
+
     async def long_split(self) -> None:
         """It outlasts the 60 s history at 40,000 purges a second, and heals at 10% loss under that load."""
         intake = next(name for name in self.clients.intakes if name in self.faults.nodes_in(["na"]))
         flood = self.clients.spawn(self.workload.flood(intake, BULK, 40_000, 78))
         await self.split(["eu"], ["rest"], seconds=70)
-        await asyncio.gather(self.lose(10, 8), flood)
+        await asyncio.gather(self.lose(10, 8), flood, self.disturb_catch_up())
+
+    async def disturb_catch_up(self) -> None:
+        await asyncio.sleep(0.3)
+        await self.split(["eu"], ["rest"], seconds=1)
+        await self.faults.on_intakes("kill", self.some_intakes(1), 1)
 
     async def lose_every_disk(self) -> None:
         """Beyond the guarantees, with the documented remedy: restart every edge."""
@@ -174,6 +204,7 @@ SHUFFLED = [
     "flapping_split",
     "late_packets",
     "edges_bounce",
+    "mixed",
     "long_split",
 ]
 LAST = "lose_every_disk"

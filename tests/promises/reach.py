@@ -44,12 +44,21 @@ class Reach:
             for node in fault.nodes if fault.kind in RESTARTS else []:
                 self.restarts[node].append(fault)
         surely = [(fault.start, fault.end, fault) for fault in faults]
-        maybe = [
-            (fault.earliest, fault.latest + RESTART_S * (fault.kind in RESTARTS), fault) for fault in faults
-        ]
+        maybe = [(fault.earliest, self.over_at(fault, faults), fault) for fault in faults]
         self.cut_off = Timeline(surely, self.surely_cut_off)
         self.connected = Timeline(maybe, self.surely_connected)
         self.unsplit = Timeline(maybe, self.connected_without_split)
+
+    def over_at(self, fault: Fault, faults: list[Fault]) -> float:
+        """A restarted intake cannot be counted on to recover while a split lasts."""
+        if fault.kind not in RESTARTS:
+            return fault.latest
+        at = fault.latest + RESTART_S
+        if self.intakes & set(fault.nodes):
+            for split in sorted((each for each in faults if each.sides), key=lambda each: each.earliest):
+                if split.earliest < at and split.latest > fault.latest:
+                    at = max(at, split.latest + RESTART_S)
+        return at
 
     def surely_cut_off(self, faults: list[Fault]) -> set[str]:
         # A node that is asked to leave goes on working for a while.

@@ -41,7 +41,6 @@ class Fetch:
     read: int
     asked: float  # When that read started, so the edge began the fetch between `asked` and `arrived`.
     arrived: float
-    conditional: bool
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""Wrong answers. A slow machine cannot cause any of these: every time is taken in the system's favour."""
+"""Wrong answers. Every time is taken in the system's favour, so a slow harness raises no alarm."""
 
 import math
 from collections import defaultdict

@@ -7,7 +7,7 @@ from typing import Any
 import liveness
 import safety
 from history import History
-from record import Change, Event, Fault, Fetch, Page, Purge, Read, Receipt, Run, Status
+from record import Change, Event, Fault, Fetch, Page, Phase, Purge, Read, Receipt, Run, Status
 
 NODES = [{"name": city, "city": city, "role": "intake"} for city in "abc"] + [
     {"name": "near", "city": "a", "role": "edge"},
@@ -28,6 +28,7 @@ class Story:
                 3, "a", "site", {"urls": [f"https://{LOGO}", "/"]}, 29, 29.1, 400, expected_refusal=400
             ),
             "receipt": Receipt(1, "b", 10.5, 200, DONE),
+            "phase": Phase("all", 0, 62, 1, []),
             "status": Status("near", 5, 1000, 200, 0),
         }
         self.events: list[Event] = [
@@ -53,7 +54,7 @@ class Story:
     def read(self, name: str, edge: str, url: str, at: float, outcome: str, purpose: str = "") -> None:
         number = len(self.events) + len(self.named)
         if outcome != "hit":
-            self.held[edge, url] = Fetch(number, url, 1 + (at > 9.9 and url != LOGO), number, at, at, False)
+            self.held[edge, url] = Fetch(number, url, 1 + (at > 9.9 and url != LOGO), number, at, at)
             self.events.append(self.held[edge, url])
         fetch = self.held[edge, url]
         body = f"{url} {fetch.version}"
@@ -103,6 +104,7 @@ DOCTORED = [
     (liveness.fast_99_9_percent, Story().serve_first_copy("after receipt")),
     (liveness.not_hiding, Story().doctor("bystander", cache_status="x; fwd=stale; detail=unconfirmed")),
     (liveness.catch_up, Story().doctor("healed", start=91, end=91.01)),
+    (liveness.recovers_unaided, Story().doctor("phase", unready=["far"])),
     (liveness.bounded_cost, Story().doctor("status", last_resorts=1)),
 ]
 

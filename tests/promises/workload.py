@@ -152,6 +152,7 @@ class Workload:
         urls, request = self.new_pages(1, ["tags", "tags", "urls"], delay_s=self.random.uniform(1, 3))
         self.clients.spawn(self.read_everywhere(urls, "warm", 40))
         await asyncio.sleep(0.2)
+        self.origin.delay_s[urls[0]] = 0
         await self.purge_until_done(urls, request)
         await self.read_everywhere(urls * 2, "overtaken")
 
