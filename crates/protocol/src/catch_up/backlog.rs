@@ -7,7 +7,7 @@ use crate::streams::Streams;
 use crate::{Position, Positions, Span};
 
 /// A gap that has lasted this long is beyond pull repair, however small it is.
-const LASTING_GAP: Duration = Duration::from_secs(1);
+const LASTING_GAP: Duration = Duration::from_millis(300);
 /// A goal that nobody has repeated for this long is out of reach, as in a second split.
 const GOAL_LIFETIME: Duration = Duration::from_secs(3);
 

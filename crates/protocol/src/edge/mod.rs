@@ -24,6 +24,7 @@ use sponsors::Sponsors;
 const JOIN_INTERVAL: Duration = Duration::from_millis(400);
 /// The promise is 30 s from the heal, which is a little before catch-up starts.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(25);
+const START_FOR_MEMBERS: Duration = Duration::from_millis(800);
 /// A tick this late means that the process was frozen or starved.
 const FROZEN: Duration = Duration::from_millis(100);
 
@@ -38,6 +39,8 @@ pub struct Edge {
     place: Place,
     sponsors: Sponsors,
     silence: Silence,
+    /// When it learned where the streams stand. Before that it pulls nothing.
+    started: Option<Time>,
     next_tick: Time,
 }
 
@@ -50,6 +53,7 @@ impl Edge {
             node,
             place: Place::Joining { next_try: now, acquaintances: Vec::new() },
             sponsors: Sponsors::default(),
+            started: None,
             next_tick,
         }
     }
@@ -157,8 +161,8 @@ impl Edge {
             self.node.backlog.set_goal(answer.nonce.sent, goal);
         }
         if let Some(grant) = answer.grant {
-            if !self.has_started(now) {
-                self.skip_to(&grant.positions, Skip::FreshStart, host);
+            if self.node.lease.age(now).is_none() {
+                self.start_from(now, grant.positions.clone(), host);
             }
             self.node.lease.receive(now, answer.nonce.sent, grant);
         }
@@ -166,15 +170,24 @@ impl Edge {
         self.node.read_digest(now, &answer.digest, source, host);
     }
 
-    /// Until its first confirmation an edge has served nothing from cache, and so needs no history.
-    fn has_started(&self, now: Time) -> bool {
-        self.node.lease.age(now).is_some()
+    /// Until its first confirmation an edge has served nothing from cache, and so needs no history. But a
+    /// head that is back before its members missed it first tries to get what they lack.
+    fn start_from(&mut self, now: Time, mut positions: Positions, host: &mut impl EdgeHost) {
+        let started = *self.started.get_or_insert(now);
+        if let Place::Head(head) = &self.place
+            && now - started < START_FOR_MEMBERS
+        {
+            head.roster.lower_to_applied(&mut positions);
+        }
+        if !self.node.streams.covers(&positions) {
+            self.skip_to(&positions, Skip::FreshStart, host);
+        }
     }
 
     /// Only heads pull from other cities, so that a frame crosses the wide area once.
     fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
         match &self.place {
-            _ if !self.has_started(now) => None,
+            _ if self.started.is_none() => None,
             Place::Head(head) if is_far => head.overlay.reach(now, address).map(|(source, _)| source),
             Place::Head(_) => Some(Source { address, round_trip: Duration::from_millis(1) }),
             Place::Member(member) if !is_far => Some(member.source(address)),
@@ -189,8 +202,9 @@ impl Edge {
     }
 
     fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
-        let flush =
-            Sabotage::FlushOnHeal.is_active() && self.has_started(now) && !self.node.lease.is_valid(now);
+        let flush = Sabotage::FlushOnHeal.is_active()
+            && self.node.lease.age(now).is_some()
+            && !self.node.lease.is_valid(now);
         if let Some(as_of) = self.node.lease.adopt(&self.node.streams) {
             if flush {
                 host.invalidate_all(Skip::FreshStart);
@@ -234,7 +248,7 @@ impl Edge {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if self.has_started(now) {
+        if self.started.is_some() {
             self.node.review_backlog(now);
             self.consider_last_resort(now, host);
         }

@@ -119,13 +119,22 @@ impl Roster {
         place.map_or(self.head, |place| self.entries[place].address)
     }
 
+    fn confirmed(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| entry.report.confirmed)
+    }
+
+    /// Lowers `positions` to what every confirmed member has applied.
+    pub fn lower_to_applied(&self, positions: &mut Positions) {
+        self.confirmed()
+            .filter_map(|entry| entry.progress.as_ref())
+            .for_each(|progress| positions.lower_to(progress));
+    }
+
     /// Adds the members to a row that describes the head alone, over the time since the last row.
     pub fn add_to(&mut self, now: Time, row: &mut CityRow, elapsed: Duration) {
         row.live += self.entries.len() as u32;
-        for entry in self.entries.iter().filter(|entry| entry.report.confirmed) {
-            row.confirmed += 1;
-            entry.progress.iter().for_each(|progress| row.applied.lower_to(progress));
-        }
+        row.confirmed += self.confirmed().count() as u32;
+        self.lower_to_applied(&mut row.applied);
         row.barred =
             self.missing.values().filter(|&&last_heard| now - last_heard > STALENESS_BOUND).count() as u32;
         row.silent = self.missing.len() as u32 - row.barred;
