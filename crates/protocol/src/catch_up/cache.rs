@@ -7,7 +7,7 @@ use larkspur_purge::Time;
 use super::chunk::{Chunk, ChunkKey};
 use crate::Position;
 
-const KEPT_FOR: Duration = Duration::from_secs(5);
+const KEPT_FOR: Duration = Duration::from_secs(15);
 
 /// Chunks that have just passed through, for the nodes behind this one. The oldest goes first.
 #[derive(Default)]

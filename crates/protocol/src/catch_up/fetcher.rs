@@ -14,6 +14,7 @@ const MAX_OPEN_CHUNKS: usize = 512;
 const MAX_OPEN_BYTES: usize = 8 << 20;
 /// Once the source is still fetching this much, asking for more would only be polling.
 const MAX_PENDING_BYTES: usize = 768 << 10;
+const LATELY: Duration = Duration::from_millis(400);
 const LEAST_RETRY: Duration = Duration::from_millis(8);
 
 /// A chunk that this node or one behind it needs.
@@ -54,6 +55,8 @@ pub(super) struct Fetcher {
     /// The size of the last chunk, as a guess at the next.
     typical_bytes: usize,
     last_heard: Time,
+    /// When the latest chunks were completed.
+    completed: VecDeque<Time>,
 }
 
 impl Fetcher {
@@ -66,6 +69,7 @@ impl Fetcher {
             next_order: 0,
             typical_bytes: REQUEST_PIECES * PIECE_BYTES,
             last_heard: now,
+            completed: VecDeque::new(),
         }
     }
 
@@ -124,6 +128,7 @@ impl Fetcher {
         if assembly.received.len() < id.pieces() {
             return None;
         }
+        self.completed.push_back(now);
         Chunk::assembled(id, self.open.remove(&id.key)?.bytes)
     }
 
@@ -167,6 +172,8 @@ impl Fetcher {
         }
         self.end_orders(lost);
 
+        while self.completed.pop_front_if(|completed| now - *completed > LATELY).is_some() {}
+        let pace = u16::try_from(self.completed.len()).unwrap_or(u16::MAX);
         let mut room = self.window.pieces().saturating_sub(self.on_order());
         let typical_pieces = self.typical_bytes.div_ceil(PIECE_BYTES).min(REQUEST_PIECES);
         let (mut open_bytes, mut pending) = (0, 0);
@@ -180,7 +187,7 @@ impl Fetcher {
                 let (id, Need { goal, hops }) = (self.next_order, assembly.need);
                 outbox.send(
                     self.source.address,
-                    &Body::ChunkRequest(ChunkRequest { id, key, goal, pieces, hops }),
+                    &Body::ChunkRequest(ChunkRequest { id, key, goal, pieces, pace, hops }),
                     network,
                 );
                 self.orders.push_back(Order { id, key, pieces, expected, sent: now, begun: false });

@@ -30,6 +30,7 @@ const CACHE_BYTES: usize = 20 << 20;
 /// For a node that nobody has asked lately.
 const IDLE_CACHE_BYTES: usize = 2 << 20;
 const READ_AHEAD_BYTES: usize = 6 << 20;
+const LEAST_READ_AHEAD_CHUNKS: usize = 4;
 const MAX_DEMANDS: usize = 4096;
 const DEMAND_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_HOPS: u8 = 48;
@@ -107,7 +108,7 @@ impl CatchUp {
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) {
-        let ChunkRequest { id, key, goal, pieces, hops } = request;
+        let ChunkRequest { id, key, goal, pieces, pace, hops } = request;
         let gone = self.gone[usize::from(key.stream)];
         self.shared_until = now + 3 * DEMAND_LIFETIME;
         if self.cache.get(key, goal).is_none() {
@@ -125,7 +126,16 @@ impl CatchUp {
                 self.demand(now, key, need, streams);
             }
             if pieces.below(1) == Pieces::first(1) {
-                self.read_ahead(now, key, need, chunk.as_ref().map(|chunk| chunk.bytes.len()), streams);
+                // Read far ahead of slow readers, chunks would leave the cache before they were asked for.
+                let most = chunk.as_ref().map_or(usize::MAX, |chunk| READ_AHEAD_BYTES / chunk.bytes.len());
+                let chunks = (LEAST_READ_AHEAD_CHUNKS + usize::from(pace)).min(most).min(256);
+                self.read_ahead(
+                    now,
+                    key,
+                    need,
+                    if chunk.is_some() { chunks } else { chunks.min(32) },
+                    streams,
+                );
             }
         }
         match chunk {
@@ -134,16 +144,9 @@ impl CatchUp {
         }
     }
 
-    fn read_ahead(
-        &mut self,
-        now: Time,
-        mut key: ChunkKey,
-        need: Need,
-        chunk_bytes: Option<usize>,
-        streams: &Streams,
-    ) {
+    fn read_ahead(&mut self, now: Time, mut key: ChunkKey, need: Need, chunks: usize, streams: &Streams) {
         let history_floor = streams.get(key.stream).history.floor();
-        for _ in 0..chunk_bytes.map_or(16, |bytes| (READ_AHEAD_BYTES / bytes).min(256)) {
+        for _ in 0..chunks {
             key = key.next();
             let span = key.span(need.goal);
             if span.is_empty() || (span.after >= history_floor && streams.get(key.stream).held.contains(span))

@@ -43,6 +43,20 @@ impl Head {
         }
     }
 
+    /// The former head and the other deputies may be heads too, and count as missing until they turn up.
+    pub fn succeed(now: Time, node: &Node, former: SocketAddr, view: &CityView) -> Self {
+        let city =
+            view.deputies.iter().copied().filter(|&deputy| deputy != node.config.address).chain([former]);
+        let mut head = Self::new(
+            now,
+            node,
+            view.term.saturating_add(1),
+            city.clone().chain(view.neighbours.iter().copied()),
+        );
+        city.for_each(|address| head.roster.miss(address, now));
+        head
+    }
+
     pub fn profile(&self, now: Time, node: &Node) -> Profile {
         self.overlay.profile(Office::Head(self.rank), node.lease.fresh_depth(now), None)
     }

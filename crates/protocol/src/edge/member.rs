@@ -26,8 +26,8 @@ const GIVE_UP_ALONE: Duration = Duration::from_secs(3);
 const PARENT: Cadence = Cadence { interval: Duration::from_millis(300), retry: Duration::from_millis(40) };
 
 pub(super) enum Change {
-    /// Become head for this term, starting from these acquaintances.
-    Succeed(u32, Vec<SocketAddr>),
+    /// Become head after this one, whose last view this is.
+    Succeed(SocketAddr, Box<CityView>),
     /// Nobody in the line of succession answers, so join afresh, through these too.
     Rejoin(Vec<SocketAddr>),
 }
@@ -202,12 +202,9 @@ impl Member {
 
     fn turn_to_next_deputy(&mut self, own: SocketAddr) -> Option<Change> {
         let Some(view) = &self.view else { return Some(Change::Rejoin(Vec::new())) };
-        let acquaintances = view.neighbours.iter().chain(&view.deputies).copied().chain([self.last_head]);
         match view.deputies.get(self.deputies_tried) {
-            None => Some(Change::Rejoin(acquaintances.collect())),
-            Some(&deputy) if deputy == own => {
-                Some(Change::Succeed(view.term.saturating_add(1), acquaintances.collect()))
-            }
+            None => Some(Change::Rejoin([&view.neighbours[..], &view.deputies].concat())),
+            Some(&deputy) if deputy == own => Some(Change::Succeed(self.last_head, view.clone())),
             Some(&deputy) => {
                 self.head = Contact::new(deputy);
                 self.deputies_tried += 1;

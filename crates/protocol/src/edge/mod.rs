@@ -271,8 +271,8 @@ impl Edge {
                 Some(Place::Member(Box::new(head.tick(now, node, &mut self.sponsors, network)?)))
             }
             Place::Member(member) => Some(match member.tick(now, node, &mut self.sponsors, network)? {
-                Change::Succeed(term, acquaintances) => {
-                    Place::Head(Box::new(Head::new(now, node, term, acquaintances)))
+                Change::Succeed(former, view) => {
+                    Place::Head(Box::new(Head::succeed(now, node, former, &view)))
                 }
                 Change::Rejoin(acquaintances) => Place::Joining { next_try: now, acquaintances },
             }),

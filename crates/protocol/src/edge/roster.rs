@@ -75,11 +75,15 @@ impl Roster {
             self.entries.iter().find(|entry| now - entry.last_heard > SILENT_AFTER)
         {
             self.remove(address);
-            if self.missing.len() < MAX_MEMBERS {
-                self.missing.insert(address, last_heard);
-            }
+            self.miss(address, last_heard);
         }
         self.missing.retain(|_, last_heard| now - *last_heard < FORGET_AFTER);
+    }
+
+    pub fn miss(&mut self, address: SocketAddr, last_heard: Time) {
+        if self.missing.len() < MAX_MEMBERS {
+            self.missing.insert(address, last_heard);
+        }
     }
 
     pub fn excuse_silence(&mut self, now: Time) {

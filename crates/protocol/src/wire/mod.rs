@@ -87,6 +87,8 @@ pub(crate) struct ChunkRequest {
     /// How far the asker means to read this stream.
     pub goal: Position,
     pub pieces: Pieces,
+    /// How many chunks it has completed lately, and so will soon ask for.
+    pub pace: u16,
     /// How many caches the demand has passed through, so that it cannot circle for ever.
     pub hops: u8,
 }
