@@ -54,7 +54,8 @@ impl Part {
         let places = if cities.iter().any(Option::is_some) {
             placement::place_by_city(&plan.world, &cities)?
         } else {
-            placement::place(&plan.world, &all_cores.into_iter().map(|(_, cores)| cores).collect::<Vec<_>>())
+            let cores: Vec<usize> = all_cores.into_iter().map(|(_, cores)| cores).collect();
+            placement::place(&plan.world, &cores, |edge| placement::will_catch_up(plan, edge))
         };
         let nodes = (0..places.len()).filter(|&node| places[node] == number).collect();
         let addresses = placement::addresses(&places, &parts)?;

@@ -6,6 +6,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result};
+use larkspur_lab::{Micros, Plan, SECOND};
 use larkspur_world::{Role, World};
 
 use crate::blueprint::Addresses;
@@ -13,6 +14,8 @@ use crate::blueprint::Addresses;
 /// Costs in CPU, where an edge that only receives costs 1.
 const INTAKE_COST: f64 = 50.0;
 const HEAD_COST: f64 = 20.0;
+const CATCHING_UP_COST: f64 = 3.0;
+const LONG_SPLIT_US: Micros = 120 * SECOND;
 /// What feeding each server adds to its city's head.
 const HEAD_COST_PER_SERVER: f64 = 0.05;
 /// A machine takes up to this many times its share, if that keeps a city whole.
@@ -20,8 +23,17 @@ const SLACK: f64 = 1.7;
 /// With this many parts for each intake, part 0 only keeps time and each intake has a part to itself.
 const ROOMY_PARTS_PER_INTAKE: usize = 2;
 
+/// Whether the plan leaves this edge with minutes of purges to catch up.
+pub fn will_catch_up(plan: &Plan, edge: usize) -> bool {
+    let intakes = plan.world.intakes().len();
+    plan.schedule.faults.iter().filter(|fault| fault.end_us - fault.start_us >= LONG_SPLIT_US).any(|fault| {
+        let is_cut = |&intake: &usize| plan.schedule.links.is_cut(intake, edge, fault.fault.start_ns());
+        2 * (0..intakes).filter(is_cut).count() > intakes
+    })
+}
+
 /// The part of each node.
-pub fn place(world: &World, cores: &[usize]) -> Vec<usize> {
+pub fn place(world: &World, cores: &[usize], will_catch_up: impl Fn(usize) -> bool) -> Vec<usize> {
     let intakes = world.intakes().len();
     let reserved = if cores.len() > ROOMY_PARTS_PER_INTAKE * intakes { 1 + intakes } else { 0 };
     let mut cities = vec![Vec::new(); world.cities().len()];
@@ -29,13 +41,13 @@ pub fn place(world: &World, cores: &[usize]) -> Vec<usize> {
         cities[node.city].push(number);
     }
     cities.retain(|edges| !edges.is_empty());
-    cities.sort_by_key(|edges| std::cmp::Reverse(edges.len()));
 
     let head_cost = |edges: &Vec<usize>| HEAD_COST + HEAD_COST_PER_SERVER * edges.len() as f64;
+    let edge_cost = |edges: &Vec<usize>| if will_catch_up(edges[0]) { CATCHING_UP_COST } else { 1.0 };
+    let city_cost = |edges: &Vec<usize>| head_cost(edges) + edge_cost(edges) * edges.len() as f64;
+    cities.sort_by(|a, b| city_cost(b).total_cmp(&city_cost(a)));
     let shared_intakes = if reserved == 0 { intakes } else { 0 };
-    let total_cost = world.servers() as f64
-        + cities.iter().map(head_cost).sum::<f64>()
-        + shared_intakes as f64 * INTAKE_COST;
+    let total_cost = cities.iter().map(city_cost).sum::<f64>() + shared_intakes as f64 * INTAKE_COST;
     let cost_per_core = total_cost / cores[reserved..].iter().sum::<usize>() as f64;
     let mut room: Vec<f64> = cores.iter().map(|&cores| cores as f64 * cost_per_core).collect();
     let emptiest =
@@ -48,7 +60,7 @@ pub fn place(world: &World, cores: &[usize]) -> Vec<usize> {
     }
     let mut too_large = Vec::new();
     for edges in &cities {
-        let (part, cost) = (emptiest(&room), head_cost(edges) + edges.len() as f64);
+        let (part, cost) = (emptiest(&room), city_cost(edges));
         if cost <= room[part] + cores[part] as f64 * cost_per_core * (SLACK - 1.0) {
             edges.iter().for_each(|&edge| parts[edge] = part);
             room[part] -= cost;
@@ -60,11 +72,11 @@ pub fn place(world: &World, cores: &[usize]) -> Vec<usize> {
         let (mut left, mut overhead) = (&edges[..], head_cost(edges));
         while !left.is_empty() {
             let part = emptiest(&room);
-            let cost = left.len() as f64 + overhead;
+            let cost = left.len() as f64 * edge_cost(edges) + overhead;
             let even_share = cost / (cost / room[part].max(1.0)).ceil();
-            let count = ((even_share - overhead).ceil() as usize).clamp(1, left.len());
+            let count = (((even_share - overhead) / edge_cost(edges)).ceil() as usize).clamp(1, left.len());
             left.split_off(..count).into_iter().flatten().for_each(|&edge| parts[edge] = part);
-            room[part] -= std::mem::take(&mut overhead) + count as f64;
+            room[part] -= std::mem::take(&mut overhead) + count as f64 * edge_cost(edges);
         }
     }
     parts
@@ -120,7 +132,7 @@ mod tests {
     fn machines_get_even_shares_and_cities_are_seldom_split() {
         let world = World::open(None, Some(4000)).unwrap();
         for count in [100, 250, 1000] {
-            let parts = place(&world, &vec![2; count]);
+            let parts = place(&world, &vec![2; count], |_| false);
             let nodes = nodes_on_each(&parts, count);
             assert_eq!(nodes[..8], [0, 1, 1, 1, 1, 1, 1, 1]);
             assert_eq!(nodes.iter().sum::<usize>(), 4007);
@@ -133,8 +145,8 @@ mod tests {
     #[test]
     fn a_few_machines_share_everything_by_their_cores() {
         let world = World::open(None, Some(600)).unwrap();
-        assert_eq!(place(&world, &[32]), vec![0; 607]);
-        let nodes = nodes_on_each(&place(&world, &[2, 8, 2]), 3);
+        assert_eq!(place(&world, &[32], |_| false), vec![0; 607]);
+        let nodes = nodes_on_each(&place(&world, &[2, 8, 2], |_| false), 3);
         assert!(nodes[1] > 2 * nodes[0] && nodes[0] > 0 && nodes[2] > 0, "{nodes:?}");
     }
 
@@ -145,6 +157,17 @@ mod tests {
         let parts = place_by_city(&world, &[None, Some(0), Some(0), Some(1), Some(0)]).unwrap();
         assert_eq!(parts, [1, 4, 2, 4, 2, 3, 3]);
         assert!(place_by_city(&world, &[Some(0)]).unwrap_err().to_string().contains("quito"));
+    }
+
+    #[test]
+    fn edges_that_will_catch_up_get_more_room() {
+        let args = larkspur_lab::Args { rate: Some(10.0), ..larkspur_lab::Args::scenario("long-split") };
+        let plan = Plan::new(&args).unwrap();
+        let parts = place(&plan.world, &[4; 240], |edge| will_catch_up(&plan, edge));
+        let nodes = nodes_on_each(&parts, 240);
+        let most =
+            |place| plan.world.select(place).unwrap().iter().map(|&node| nodes[parts[node]]).max().unwrap();
+        assert!(2 * most("eu") <= most("na"), "{nodes:?}");
     }
 
     #[test]
