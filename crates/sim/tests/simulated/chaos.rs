@@ -27,3 +27,9 @@ fn seeds_that_once_failed_pass() {
         "{sweep}"
     );
 }
+
+/// Its edges forget every route to the intake and revalidate until the partition ends, which is safe.
+#[test]
+fn a_city_that_has_lost_its_way_serves_nothing_stale() {
+    assert!(Sweep::run(&Args::scenario("chaos"), 3459..3460, Some(1)).unwrap().is_safe());
+}
