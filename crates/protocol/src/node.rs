@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use larkspur_purge::Time;
 
 use crate::catch_up::{Backlog, CatchUp};
@@ -11,7 +12,9 @@ use crate::lease::{Lease, Ledger};
 use crate::overlay::Overlay;
 use crate::repair::{Puller, Responder, Source};
 use crate::streams::{Arrival, FRESH, Streams};
-use crate::wire::{self, Answer, Ask, Body, Digest, Message, Nonce, Outbox, Placement, Profile, Pull};
+use crate::wire::{
+    self, Answer, Ask, Body, Digest, Message, NEIGHBOURS, Nonce, Outbox, Placement, Profile, Pull,
+};
 use crate::{
     Config, Counters, FrameRef, Network, NodeStatus, Position, Positions, Role, Span, Stored, TAG_BYTES,
 };
@@ -38,6 +41,8 @@ pub(crate) struct Node {
     pub arrivals: Vec<Arrival>,
     /// Where chunks come from.
     pub supplier: Option<Source>,
+    /// The nearest other cities, which an edge remembers through every change of head.
+    pub neighbours: ArrayVec<SocketAddr, NEIGHBOURS>,
     /// Whether so few frames come that another parent costs little.
     pub sparse: bool,
     feed: Feed,
@@ -62,6 +67,7 @@ impl Node {
             counters: Counters::default(),
             arrivals: Vec::new(),
             supplier: None,
+            neighbours: ArrayVec::new(),
             sparse: false,
             feed: Feed::new(),
             puller: Puller::new(&config.tuning),

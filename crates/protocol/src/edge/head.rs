@@ -34,6 +34,7 @@ impl Head {
         acquaintances: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
         let mut overlay = Overlay::new(now, &node.config, None);
+        overlay.inherit_neighbours(now, &node.neighbours);
         acquaintances.into_iter().for_each(|address| overlay.learn(now, address));
         Self {
             rank: Rank { term, incarnation: node.config.incarnation },
@@ -47,12 +48,7 @@ impl Head {
     pub fn succeed(now: Time, node: &Node, former: SocketAddr, view: &CityView) -> Self {
         let city =
             view.deputies.iter().copied().filter(|&deputy| deputy != node.config.address).chain([former]);
-        let mut head = Self::new(
-            now,
-            node,
-            view.term.saturating_add(1),
-            city.clone().chain(view.neighbours.iter().copied()),
-        );
+        let mut head = Self::new(now, node, view.term.saturating_add(1), city.clone());
         city.for_each(|address| head.roster.miss(address, now));
         head
     }
@@ -94,6 +90,7 @@ impl Head {
         }
 
         node.counters.route_changes += self.overlay.revise(now, &node.config.tuning, node.sparse);
+        node.neighbours.clone_from(self.overlay.neighbours());
         node.supplier = self.overlay.supplier(now, node.supplier.map(|supplier| supplier.address));
         sponsors.choose(now, self.overlay.sponsor(now, sponsors.present()));
         let profile = self.profile(now, node);

@@ -95,7 +95,7 @@ impl Member {
         self.head.excuse();
     }
 
-    pub fn hear(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, own: SocketAddr) {
+    pub fn hear(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, node: &mut Node) {
         let asked = answer.nonce.sent;
         self.parents
             .iter_mut()
@@ -108,9 +108,10 @@ impl Member {
             _ if from != self.head.address => {}
             Some(Placement::View(view)) => {
                 self.head.answered(now, asked);
+                node.neighbours.clone_from(&view.neighbours);
                 (self.view, self.deputies_tried, self.last_head) = (Some(view), 0, from);
             }
-            Some(Placement::Redirect(head)) if head != own => {
+            Some(Placement::Redirect(head)) if head != node.config.address => {
                 self.head = Contact::new(head);
                 self.deputies_tried = 0;
             }
@@ -203,7 +204,7 @@ impl Member {
     fn turn_to_next_deputy(&mut self, own: SocketAddr) -> Option<Change> {
         let Some(view) = &self.view else { return Some(Change::Rejoin(Vec::new())) };
         match view.deputies.get(self.deputies_tried) {
-            None => Some(Change::Rejoin([&view.neighbours[..], &view.deputies].concat())),
+            None => Some(Change::Rejoin(view.deputies.to_vec())),
             Some(&deputy) if deputy == own => Some(Change::Succeed(self.last_head, view.clone())),
             Some(&deputy) => {
                 self.head = Contact::new(deputy);

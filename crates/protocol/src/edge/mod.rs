@@ -153,7 +153,7 @@ impl Edge {
         let is_far = answer.profile.is_some();
         match &mut self.place {
             Place::Head(head) => head.overlay.hear(now, from, answer.profile.take(), Some(answer.nonce.sent)),
-            Place::Member(member) => member.hear(now, from, &mut answer, self.node.config.address),
+            Place::Member(member) => member.hear(now, from, &mut answer, &mut self.node),
             Place::Joining { .. } => {}
         }
         if let Some(goal) = answer.goal.filter(|_| self.sponsors.present() == Some(from)) {
@@ -279,7 +279,8 @@ impl Edge {
             Place::Joining { next_try, acquaintances } => {
                 if *next_try <= now {
                     *next_try = now + JOIN_INTERVAL;
-                    let to = [&node.config.intakes[..], &node.config.seeds, acquaintances].concat();
+                    let to = [&node.config.intakes[..], &node.config.seeds, &node.neighbours, acquaintances]
+                        .concat();
                     network.send(&to, node.outbox.encode(&Body::Join(CityId::of(&node.config.city)), &[]));
                 }
                 None

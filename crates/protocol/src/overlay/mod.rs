@@ -176,6 +176,11 @@ impl Overlay {
         &self.neighbours
     }
 
+    pub fn inherit_neighbours(&mut self, now: Time, neighbours: &ArrayVec<SocketAddr, NEIGHBOURS>) {
+        neighbours.iter().for_each(|&address| self.learn(now, address));
+        self.neighbours.clone_from(neighbours);
+    }
+
     pub fn parents(&self, stream: u8) -> &[SocketAddr] {
         &self.choices[usize::from(stream)].parents
     }
@@ -263,7 +268,9 @@ impl Overlay {
     /// Chooses parents and neighbours afresh, and returns how many streams changed their first parent.
     pub fn revise(&mut self, now: Time, tuning: &Tuning, sparse: bool) -> u64 {
         let is_pinned = |address: &SocketAddr| {
-            self.intakes.iter().any(|(intake, _)| intake == address) || self.seeds.contains(address)
+            self.intakes.iter().any(|(intake, _)| intake == address)
+                || self.seeds.contains(address)
+                || self.neighbours.contains(address)
         };
         self.peers.retain(|address, peer| now - peer.profile_heard < FORGET_AFTER || is_pinned(address));
 
@@ -300,9 +307,10 @@ impl Overlay {
             nearest.truncate(NEIGHBOURS);
         }
         nearest.sort_unstable();
-        if !nearest.is_empty() {
-            self.neighbours = nearest.into_iter().map(|(_, address)| address).collect();
-        }
+        // Silent neighbours keep any spare places, or a city that was long cut off would know nobody.
+        let live: Vec<_> = nearest.into_iter().map(|(_, address)| address).collect();
+        let silent = self.neighbours.iter().filter(|address| !live.contains(address));
+        self.neighbours = live.iter().chain(silent).copied().take(NEIGHBOURS).collect();
 
         let changes =
             choices.iter().zip(&self.choices).filter(|(new, old)| new.parents.first() != old.parents.first());
