@@ -82,5 +82,6 @@ After those fixes, `sim chaos --seeds 0..5000` had no safety failure, in about 1
 
 - One seed, 3459, misses `not-hiding` and `catch-up`. Fifteen seconds of 90% loss make a city's edges forget every node that they
   knew. A partition then cuts their direct path to the only intake, and they revalidate for 47 s although a detour exists.
+  That has since been mended too, and the seed is a test.
 - 12 seeds miss `accepts` and 208 miss `fast`. The three `accepts` misses that were studied came just after a fault had ended, such as
   a slow sync still in progress. The `fast` misses were not studied one by one.

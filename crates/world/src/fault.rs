@@ -178,7 +178,8 @@ impl TryFrom<Map<String, Value>> for Fault {
             for_ms: f64,
         }
         fn part<T: DeserializeOwned>(fields: &Map<String, Value>, name: &str) -> Result<T> {
-            T::deserialize(fields).map_err(|error| Error(format!("in a `{name}` fault: {error}")))
+            serde_path_to_error::deserialize(fields)
+                .map_err(|error| Error(format!("in a `{name}` fault: {error}")))
         }
 
         fields.retain(|_, value| !value.is_null());

@@ -9,6 +9,7 @@ use crate::world::Map;
 use crate::{City, Continent, Error, Result, World};
 
 pub(crate) const MAX_SERVERS: usize = 1_000_000;
+const COLUMNS: &str = "city,continent,lat,lon,servers,intake";
 const MAX_CITIES: usize = 1000;
 const MAX_CITY_ID_BYTES: usize = 48;
 const MAX_ROUND_TRIP_MS: f64 = 10_000.0;
@@ -107,6 +108,9 @@ fn parse_table(text: &str) -> Result<(csv::StringRecord, Vec<(u64, csv::StringRe
 
 fn parse_cities(text: &str) -> Result<Vec<City>> {
     let (header, rows) = parse_table(text)?;
+    if let Some(column) = COLUMNS.split(',').find(|&column| !header.iter().any(|name| name == column)) {
+        return Err(Error(format!("the first row has no column `{column}`: it must name {COLUMNS}")));
+    }
     let mut cities: Vec<City> = Vec::new();
     for (line, row) in rows {
         let city = parse_city(&header, &row).map_err(within(format!("line {line}")))?;
@@ -152,7 +156,9 @@ fn parse_city(header: &csv::StringRecord, cells: &csv::StringRecord) -> Result<C
 
 fn parse_round_trips(text: &str, cities: &[City]) -> Result<Vec<Vec<f64>>> {
     let (header, rows) = parse_table(text)?;
-    let missing = |what: &str, city: &City| Error(format!("there is no {what} for `{}`", city.id));
+    let missing = |what: &str, city: &City| {
+        Error(format!("there is no {what} for `{}`: the first row and column name the cities", city.id))
+    };
     let columns: Vec<usize> = (cities.iter())
         .map(|city| header.iter().position(|id| id == city.id).ok_or_else(|| missing("column", city)))
         .collect::<Result<_>>()?;

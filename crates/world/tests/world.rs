@@ -68,6 +68,7 @@ fn a_broken_world_names_the_cause() {
     assert!(error(&CITIES.replace("b,B", "a,B"), None).contains("`a` is listed twice"));
     assert!(error(&CITIES.replace("b,B", "../b,B"), None).contains("letters, digits"));
     assert!(error(&CITIES.replace("6,1", "6,0"), None).contains("at least one city with an intake"));
+    assert!(error(&format!("Our cities,,,,,,\n{CITIES}"), None).contains("first row has no column `city`"));
     assert!(error(&CITIES.replace(',', ";"), None).contains("commas"));
     assert!(error(CITIES, Some(&ROUND_TRIPS.replace("\nc,", "\nd,"))).contains("no row for `c`"));
     assert!(error(CITIES, Some(&ROUND_TRIPS.replace("40", "NaN"))).contains("not a round trip"));
@@ -103,6 +104,7 @@ fn a_broken_fault_names_the_cause() {
         (r#""loss", "where": "atlantis", "percent": 1"#, "`atlantis` is not"),
         (r#""partition", "sides": [["eu"]]"#, "from 2 to 100 sides"),
         (r#""clock_rate", "where": "eu", "ppm": 501"#, "`ppm` is from -500 to 500"),
+        (r#""kill", "where": "eu", "count": 1.5"#, "count: invalid type"),
         (r#""kill", "where": "eu", "role": "relay""#, "unknown variant `relay`"),
     ] {
         let fault = format!(r#"{{"for_ms": 5, "fault": {fields}}}"#).parse::<Fault>();

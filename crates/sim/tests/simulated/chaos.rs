@@ -20,16 +20,12 @@ fn seeds_that_once_failed_pass() {
     // The checker called an intake cut off, though its frames had got out between two partitions.
     // And the simulator took a new edge's first skip, not its last, for its start.
     let false_alarms = [463, 1331, 1494, 1767, 1793];
-    let seeds = [&unreachable_goal[..], &false_alarms].concat();
+    // Heavy loss made a city forget every route but the direct one, which a partition then cut.
+    let forgotten_routes = [3459];
+    let seeds = [&unreachable_goal[..], &false_alarms, &forgotten_routes].concat();
     let sweep = Sweep::run(&Args::scenario("chaos"), seeds.into_iter(), None).unwrap();
     assert!(
         sweep.is_safe() && ["not-hiding", "catch-up"].iter().all(|check| sweep.checks[check].violations == 0),
         "{sweep}"
     );
-}
-
-/// Its edges forget every route to the intake and revalidate until the partition ends, which is safe.
-#[test]
-fn a_city_that_has_lost_its_way_serves_nothing_stale() {
-    assert!(Sweep::run(&Args::scenario("chaos"), 3459..3460, Some(1)).unwrap().is_safe());
 }
