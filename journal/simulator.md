@@ -27,7 +27,8 @@ Two ways to keep the cities in step were built:
 | Horizons | 14, 15, 26, 24 | 86, 71, 68, 76 |
 
 With horizons, the whole `long-split` (375 simulated seconds) took 783 s and 40 GiB under the same conditions, and 1,023 s on
-12 threads. No run had the machine to itself.
+12 threads. Ten seconds of `lossy`, with the 35 s of settling that the checks need, took 90 s at a load average of 80 to 107, for
+259 s of user and 164 s of system CPU. No run had the machine to itself, so the aim of 20 s on 32 idle cores is not shown.
 
 The price is that publishers hear of refusals and receipts up to 25 ms late. The receipt's p95 rose from 678 to 685 ms, and
 the latency figures did not move. Worlds under 500 servers, which include all of `chaos`, meet every 5 ms.
