@@ -57,6 +57,7 @@ class Clients:
         read = Read(number, edge, url, purpose, reply.start, reply.end, reply.status)
         read.cache_status = reply.headers.get("cache-status", "")
         read.body, read.fetch = reply.body.decode("latin-1"), int(reply.headers.get("x-fetch", 0))
+        read.body_fetch = int(reply.headers.get("x-body-fetch", 0))
         self.recorder.add(read)
 
     def any_intake(self) -> str:

@@ -60,5 +60,5 @@ class Origin:
             # With no tags, which the edge must then keep from its copy.
             return message("HTTP/1.1 304 Not Modified", headers, b"")
         body = f"{url} {version}".encode()
-        headers |= self.tag_headers[url] | {"Content-Length": str(len(body))}
+        headers |= self.tag_headers[url] | {"X-Body-Fetch": str(number), "Content-Length": str(len(body))}
         return message("HTTP/1.1 200 OK", headers, body)

@@ -55,6 +55,7 @@ class Read:
     cache_status: str = ""
     body: str = ""
     fetch: int = 0
+    body_fetch: int = 0  # Differs from `fetch` once a 304 has renewed the copy.
 
     @property
     def version(self) -> int:
