@@ -284,6 +284,17 @@ fn digests_and_memory_are_bounded() {
 }
 
 #[test]
+fn the_json_report_sets_apart_the_checks_that_examined_nothing() {
+    let mut story = Story::new(&[]);
+    story.purge(INTAKE, 1.0);
+    story.apply("all", 1.1);
+    let report = story.report().to_json();
+    let is_named = |check: &str| report["checks_not_judged"].as_array().unwrap().contains(&check.into());
+    assert!(report["checks"]["fast"]["examined"].as_u64() > Some(0) && !is_named("fast"));
+    assert!(report["checks"].get("catch-up").is_none() && is_named("catch-up"));
+}
+
+#[test]
 fn loss_in_one_region_must_not_slow_another() {
     for (elsewhere_s, violations) in [(0.1, 0), (0.11, 1)] {
         let mut story = Story::new(&["fault='loss', where='eu', percent=30, at_ms=10000"]);

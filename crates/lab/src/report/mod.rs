@@ -19,7 +19,8 @@ use goals::GoalResult;
 use larkspur_world::Fault;
 use latency::Latency;
 use phases::{Phase, Slice, Step};
-use serde::Serialize;
+use serde::ser::SerializeMap;
+use serde::{Serialize, Serializer};
 use serde_json::{Map, Value};
 
 use crate::check::{Evidence, bystander_hit_ratio, bystanders_kept_ratio, check_all};
@@ -67,6 +68,7 @@ pub struct Report {
     pub catch_up_s: Figure,
     pub bystander_hit_ratio: Figure,
     pub bystanders_kept_ratio: Figure,
+    #[serde(flatten, serialize_with = "judged_and_not")]
     pub checks: BTreeMap<&'static str, Verdict>,
     pub checks_failed: usize,
     pub safety_violations: u64,
@@ -155,6 +157,16 @@ impl Report {
         }
         Ok(if self.is_safe() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+/// `checks` has those that the run could judge. The others are only named, so that none looks like a pass.
+fn judged_and_not<S: Serializer>(checks: &BTreeMap<&str, Verdict>, serializer: S) -> Result<S::Ok, S::Error> {
+    let (judged, others): (BTreeMap<&str, _>, _) =
+        checks.iter().map(|(&name, verdict)| (name, verdict)).partition(|(_, verdict)| verdict.examined > 0);
+    let mut fields = serializer.serialize_map(None)?;
+    fields.serialize_entry("checks", &judged)?;
+    fields.serialize_entry("checks_not_judged", &Vec::from_iter(others.keys()))?;
+    fields.end()
 }
 
 /// The due time and size of each request that was sent at all.
