@@ -79,10 +79,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for path in &args.file {
         list::read(path, args.kind, &mut keys)?;
     }
-    ensure!(
-        args.all || !keys.is_empty(),
-        "there is nothing to purge: give URLs, --tag, --prefix, --host, --all or a list"
-    );
+    let cause = if args.file.is_empty() {
+        "give URLs, --tag, --prefix, --host, --all or a list"
+    } else {
+        "the list is empty"
+    };
+    ensure!(args.all || !keys.is_empty(), "there is nothing to purge: {cause}");
 
     let patience = Duration::from_secs(args.timeout.into());
     let client = reqwest::blocking::Client::builder()

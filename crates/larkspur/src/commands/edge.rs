@@ -5,7 +5,7 @@ use larkspur_node::Config;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Runs one edge: a caching reverse proxy that obeys purges
+    /// Run one edge: a caching reverse proxy that obeys purges
     Edge {
         /// The edge's TOML file, as `larkspur init` writes it
         #[arg(long, value_name = "FILE")]

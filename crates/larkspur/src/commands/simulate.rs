@@ -9,9 +9,9 @@ use larkspur_world::{Placement, World};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Runs a scenario in the simulator, and checks every promise. Exits with 1 if a safety check fails
+    /// Run a scenario in the simulator, and check every promise. Exits 1 if a safety check fails
     Sim(Box<SimArgs>),
-    /// Shows the least latency that a placement of intakes allows, and the cities it leaves too far away
+    /// Show the least latency that a placement of intakes allows, and the cities it leaves too far away
     Floor(FloorArgs),
 }
 

@@ -114,6 +114,7 @@ impl Publishers {
         if line.is_empty() {
             return Ok(());
         }
+        ensure!(!line.contains("}\r{"), "lines end in a bare carriage return; use LF or CRLF");
         self.insert(serde_json::from_str(line).map_err(|error| {
             let message = error.to_string().replace(" at line 1 column ", " at column ");
             anyhow!("{message} (each line is one publisher, as a JSON object)")

@@ -27,6 +27,7 @@ fn each_mistake_is_named_with_its_line() {
         (other.replace("a.example", "A.example"), "a.example already belongs to a"),
         (other.replace("a.example", "*.example"), "not a host name"),
         (other.replace("a.example", "https://b.example"), "not a host name"),
+        (format!("{other}\r{other}"), "bare carriage return"),
         (other.replace("hosts", "host"), "unknown field `host`"),
         (other.replace("origin.example", "origin.example/path"), "with no path"),
         (other.replace('}', r#", "purges_per_s": 0}"#), "above zero"),
