@@ -1,15 +1,16 @@
 //! The operator's guide, followed on loopback: no emulator, and only the commands that it names.
 
+mod common;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Output};
-use std::time::{Duration, Instant};
 
+use common::{LARKSPUR, client, eventually};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(90);
 const CITIES: [&str; 3] = ["london", "tokyo", "chicago"];
 const NODES: [&str; 4] = ["intake-london", "intake-tokyo", "intake-chicago", "edge-lima-1"];
 
@@ -51,7 +52,7 @@ impl Site {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        let mut command = Command::new(LARKSPUR);
         command.args(line.split(' ')).current_dir(self.path());
         command.env("LARKSPUR_LOG", "error").env_remove("LARKSPUR_PUBLISHERS");
         command
@@ -90,7 +91,7 @@ impl Site {
 
     #[track_caller]
     fn await_status(&self, machine: usize, wanted: impl Fn(&Value) -> bool) {
-        eventually(|| {
+        eventually("the node has the status wanted", || {
             let output = self.run(&format!("status --json {}", self.admin(machine)));
             serde_json::from_slice(&output.stdout).is_ok_and(|status| wanted(&status))
         });
@@ -111,19 +112,6 @@ impl Site {
     fn edit(&self, name: &str, from: &str, to: &str) {
         let path = self.path().join(name);
         fs::write(&path, fs::read_to_string(&path).unwrap().replace(from, to)).unwrap();
-    }
-}
-
-fn client() -> reqwest::blocking::Client {
-    reqwest::blocking::Client::builder().no_proxy().build().unwrap()
-}
-
-#[track_caller]
-fn eventually(condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !condition() {
-        assert!(Instant::now() < deadline, "it never happened");
-        std::thread::sleep(Duration::from_millis(100));
     }
 }
 
@@ -167,7 +155,7 @@ fn tokens_and_the_packet_key_change_without_a_restart() {
     let site = Site::init(2);
     let _daemons = site.start_all();
     let token = site.add_publisher();
-    eventually(|| site.purge(0, &token) == 200);
+    eventually("the token is taken", || site.purge(0, &token) == 200);
     for _step in 0..3 {
         let advice = site.ok("rotate-key");
         for machine in 0..4 {
@@ -182,7 +170,7 @@ fn tokens_and_the_packet_key_change_without_a_restart() {
     let second = site.ok("token add news");
     let first_id = site.ok("token list").lines().nth(1).unwrap()[..12].to_owned();
     site.ok(&format!("token revoke {first_id}"));
-    eventually(|| site.purge(0, &token) == 401);
+    eventually("the token is refused", || site.purge(0, &token) == 401);
     assert_eq!(site.purge(0, &second), 200);
 }
 
@@ -198,7 +186,9 @@ fn an_intake_is_replaced_by_an_empty_machine_at_a_new_address() {
     daemons.push(site.start("intake-london"));
     site.await_status(4, |status| status["ready"] == true);
     assert_eq!(site.purge(4, &token), 200);
-    eventually(|| site.ok(&format!("status {}", site.admin(1))).contains(&format!("{}:7400", site.ip(4))));
+    eventually("the new address is known", || {
+        site.ok(&format!("status {}", site.admin(1))).contains(&format!("{}:7400", site.ip(4)))
+    });
 }
 
 #[test]

@@ -1,25 +1,17 @@
 //! The main job, on real processes: a purge over HTTP reaches every edge, and touches nothing else.
 
+mod common;
+
 use std::path::Path;
 use std::process::Command;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
 
+use common::{LARKSPUR, client, eventually};
 use larkspur_cluster::{Manifest, NodeEntry, Signal, Testbed};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
 
-const LARKSPUR: &str = env!("CARGO_BIN_EXE_larkspur");
 const LOSS: &str = r#"{"fault": "loss", "where": "all", "percent": 10, "for_ms": 600000}"#;
 const SMALL: &[&str] = &["--servers", "6", "--intakes", "london,tokyo,chicago"];
-
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(90);
-    while !holds() {
-        assert!(Instant::now() < deadline, "never happened: {what}");
-        sleep(Duration::from_millis(20));
-    }
-}
 
 struct Site {
     cluster: Manifest,
@@ -28,7 +20,7 @@ struct Site {
 
 impl Site {
     fn new(testbed: &Testbed) -> Self {
-        Self { cluster: testbed.manifest().unwrap(), client: Client::builder().no_proxy().build().unwrap() }
+        Self { cluster: testbed.manifest().unwrap(), client: client() }
     }
 
     /// The page's text, and its `Cache-Status`.
@@ -125,7 +117,7 @@ fn faults_are_undone_and_the_manifest_follows() {
 }
 
 #[test]
-fn mistakes_get_a_reason_and_leave_the_cluster_running() {
+fn mistakes_get_a_reason_and_stop_nothing() {
     let testbed = Testbed::start(LARKSPUR, SMALL).unwrap();
     for (fault, reason) in [
         ("loss", "JSON object"),

@@ -1,11 +1,12 @@
 use std::io::Write;
 use std::process::{Command, Stdio};
 
-use crate::site::{PROGRAM, Site, page};
+use crate::common::LARKSPUR;
+use crate::site::{Site, page};
 
 /// Runs `larkspur purge`, and gives its exit status and all that it printed.
 fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32, String) {
-    let mut child = Command::new(PROGRAM)
+    let mut child = Command::new(LARKSPUR)
         .arg("purge")
         .args(arguments)
         .env_clear()
@@ -38,6 +39,7 @@ fn the_command_takes_arguments_and_lists_and_fails_over() {
     site.check(&[], &[page("/0")], || {
         expect(purge(&intakes, token, &["--file", "-"], &format!("{list}/oops\n")), 2, "line 10002");
         expect(purge(&intakes, token, &["p0.example/0", "p1.example/0"], ""), 2, "not one of p0's");
+        expect(purge(&intakes, token, &["--file", "-"], "\r\n"), 2, "the list is empty");
         expect(purge(&intakes, "wrong", &["--all"], ""), 2, "token is wrong");
         expect(purge(&intakes, "", &["--all"], ""), 2, "LARKSPUR_TOKEN");
         expect(purge(&intakes, token, &["--wait", "p0.example/unrelated"], ""), 0, "done");

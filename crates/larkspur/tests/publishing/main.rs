@@ -1,6 +1,8 @@
 //! What a publisher sees of a real cluster: which purges match, receipts, and `larkspur purge`.
 
 mod command;
+#[path = "../common/mod.rs"]
+mod common;
 mod matching;
 mod receipts;
 mod site;

@@ -7,7 +7,7 @@ use larkspur_cluster::{Manifest, Testbed};
 use reqwest::blocking::{Client, RequestBuilder};
 use serde_json::{Value, json};
 
-pub const PROGRAM: &str = env!("CARGO_BIN_EXE_larkspur");
+use crate::common::{LARKSPUR, client};
 
 /// A cluster whose origin gives every page the same version. A reader's `X-Reply-NAME` headers come back
 /// from the origin as `NAME`, so a test can choose a page's tags.
@@ -42,9 +42,8 @@ impl Site {
         let (url, served) = (format!("http://{}", origin.local_addr().unwrap()), Arc::clone(&version));
         std::thread::spawn(move || origin.incoming().flatten().for_each(|stream| answer(&stream, &served)));
         let options = ["--servers", "6", "--intakes", "london,frankfurt,chicago", "--origin", &url];
-        let testbed = Testbed::start(PROGRAM, &options).unwrap();
-        let client = Client::builder().no_proxy().timeout(None).build().unwrap();
-        Self { manifest: testbed.manifest().unwrap(), testbed, client, version }
+        let testbed = Testbed::start(LARKSPUR, &options).unwrap();
+        Self { manifest: testbed.manifest().unwrap(), testbed, client: client(), version }
     }
 
     pub fn intake(&self, index: usize) -> &str {
