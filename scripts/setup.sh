@@ -1,6 +1,11 @@
 # Sourced by the other scripts, from the repository's root. Each function installs only what is missing.
 # shellcheck shell=bash
 
+# Checks run side by side, so their installations wait for each other.
+in_turn() {
+  { flock 9 && "$@"; } 9<scripts/setup.sh
+}
+
 # Installs Debian packages.
 need_packages() {
   local package missing=() as_root=()
@@ -14,8 +19,8 @@ need_packages() {
   ((${#missing[@]})) || return 0
   ((EUID == 0)) || as_root=(sudo)
   echo "Installing ${missing[*]}" >&2
-  "${as_root[@]}" apt-get update -qq
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+  in_turn "${as_root[@]}" apt-get update -qq
+  in_turn "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}" >/dev/null
 }
 
@@ -38,12 +43,14 @@ need_rust() {
 
 # Puts the Python tools on the PATH, in an environment under target/.
 need_python_tools() {
-  local environment=$PWD/target/python
   python3 -c 'import ensurepip' 2>/dev/null || need_packages python3-venv
-  if ! cmp --silent scripts/requirements.txt "$environment/requirements.txt"; then
-    python3 -m venv --clear "$environment"
-    "$environment/bin/pip" install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
-    cp scripts/requirements.txt "$environment"
-  fi
-  PATH=$environment/bin:$PATH
+  in_turn install_python_tools "$PWD/target/python"
+  PATH=$PWD/target/python/bin:$PATH
+}
+
+install_python_tools() {
+  cmp --silent scripts/requirements.txt "$1/requirements.txt" && return
+  python3 -m venv --clear "$1"
+  "$1/bin/pip" install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
+  cp scripts/requirements.txt "$1"
 }
