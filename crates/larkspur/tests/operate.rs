@@ -55,6 +55,8 @@ impl Site {
         let mut command = Command::new(LARKSPUR);
         command.args(line.split(' ')).current_dir(self.path());
         command.env("LARKSPUR_LOG", "error").env_remove("LARKSPUR_PUBLISHERS");
+        // As on a minimal machine, which has no certificate authorities.
+        command.env("SSL_CERT_FILE", "/dev/null").env_remove("SSL_CERT_DIR");
         command
     }
 

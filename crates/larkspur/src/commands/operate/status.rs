@@ -43,7 +43,9 @@ pub fn run(Args { mut admins, dir, json }: Args) -> Result<ExitCode> {
 }
 
 fn ask_first(admins: &[String]) -> Result<(String, Status)> {
-    let client = reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE).build()?;
+    // Admin ports have no TLS, and a minimal machine has no authorities to load.
+    let client =
+        reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy().timeout(PATIENCE).build()?;
     let mut failures = Vec::new();
     for admin in admins {
         let admin = format!("http://{}", admin.trim_start_matches("http://").trim_end_matches('/'));
