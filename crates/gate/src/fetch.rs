@@ -15,7 +15,7 @@ pub struct Fetch {
 
 impl Fetch {
     pub(crate) fn new(gate: Gate, began: Time, fetch_number: u64, marks: Box<[Arc<Mark>]>) -> Self {
-        Self { stamp: Stamp { gate, began, fetch_number, marks, void: false } }
+        Self { stamp: Stamp { gate, began, body_began: began, fetch_number, marks, void: false } }
     }
 
     pub fn began(&self) -> Time {
@@ -35,10 +35,12 @@ impl Fetch {
             let was_in_flight = state.end_fetch(began, fetch_number);
             pages.filter(|_| was_in_flight)
         };
-        let mut stamp = Stamp { gate: gate.clone(), began, fetch_number, marks, void: false };
+        let body_began = renewed.map_or(began, |old| old.body_began);
+        let mut stamp = Stamp { gate: gate.clone(), began, body_began, fetch_number, marks, void: false };
         if Sabotage::IgnoreFetchInFlight.is_active() {
             let purged = stamp.marks.iter().map(|mark| mark.hard_before().max(mark.soft_before()));
             stamp.began = purged.fold(began, Time::max);
+            stamp.body_began = stamp.began;
             return stamp;
         }
         // A 304 may drop the very tag that was purged, and must not bring a dead body back.

@@ -28,6 +28,9 @@ pub enum Doubt {
 pub struct Stamp {
     pub(crate) gate: Gate,
     pub(crate) began: Time,
+    /// When the request that brought the body began, which a 304 does not change. Hard purges go by
+    /// it, so that a validator which missed a change cannot save a copy from one that arrives late.
+    pub(crate) body_began: Time,
     pub(crate) fetch_number: u64,
     /// In order of key.
     pub(crate) marks: Box<[Arc<Mark>]>,
@@ -78,7 +81,7 @@ impl Stamp {
         }
         let mut verdict = Verdict::Serve;
         for mark in &self.marks {
-            if self.began < mark.hard_before() {
+            if self.body_began < mark.hard_before() {
                 return Verdict::Refetch;
             }
             if self.began < mark.soft_before() {

@@ -116,3 +116,17 @@ fn a_purge_that_races_with_a_reply_is_never_missed() {
     });
     assert_eq!(missed, 0);
 }
+
+#[test]
+fn a_304_answers_a_late_soft_purge_but_not_a_late_hard_one() {
+    let gate = confirmed_gate();
+    let mut stamp = gate.begin_fetch(at(2), [URL]).finish([TAG], None);
+    for began in [at(4), at(5)] {
+        stamp = gate.begin_fetch(began, [URL]).finish([TAG], Some(&stamp));
+    }
+    gate.apply([Purge::new(TAG, false)], at(1));
+    gate.apply([Purge::new(TAG, true)], at(3));
+    assert_eq!(stamp.check(at(6)), Verdict::Serve);
+    gate.apply([Purge::new(TAG, false)], at(3));
+    assert_eq!(stamp.check(at(6)), Verdict::Refetch);
+}

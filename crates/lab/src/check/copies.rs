@@ -12,6 +12,8 @@ pub(super) struct Reread<'a> {
     pub read: &'a Read,
     /// The fetch of the copy that it held began no earlier than this.
     pub fetched_us: Micros,
+    /// The same for its body, which a 304 leaves as it was. A hard purge goes by this.
+    pub body_fetched_us: Micros,
 }
 
 impl Reread<'_> {
@@ -22,6 +24,8 @@ impl Reread<'_> {
 
 struct Slot {
     fetched_us: Option<Micros>,
+    /// The newest version served, and when the fetch of that body began.
+    body: Option<(u32, Micros)>,
     busy_until_us: Micros,
 }
 
@@ -34,8 +38,11 @@ pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read]) -> Vec<Reread<'a>> {
         let blanks = blanks(plan, server, &reads);
         let mut slots: FxHashMap<usize, Slot> = FxHashMap::default();
         for read in reads {
-            let slot =
-                slots.entry(read.object).or_insert(Slot { fetched_us: None, busy_until_us: Micros::MIN });
+            let slot = slots.entry(read.object).or_insert(Slot {
+                fetched_us: None,
+                body: None,
+                busy_until_us: Micros::MIN,
+            });
             let is_alone = slot.busy_until_us < read.started_us;
             slot.busy_until_us = slot.busy_until_us.max(read.ended_us);
             let survives = |&fetched_us: &Micros| {
@@ -43,10 +50,16 @@ pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read]) -> Vec<Reread<'a>> {
             };
             slot.fetched_us = slot.fetched_us.filter(survives);
             if let Some(fetched_us) = slot.fetched_us.filter(|_| is_alone) {
-                found.push(Reread { read, fetched_us });
+                let body_fetched_us = slot.body.map_or(fetched_us, |(_, body_us)| body_us.min(fetched_us));
+                found.push(Reread { read, fetched_us, body_fetched_us });
             }
             let Some(reply) = read.reply else { continue };
             let began_us = read.started_us.min(reply.stamp_us - TO_ORIGIN_US);
+            let is_new_body =
+                |(version, _)| version < reply.version || is_alone && reply.served == Served::Fetched;
+            if slot.body.is_none_or(is_new_body) {
+                slot.body = Some((reply.version, began_us));
+            }
             slot.fetched_us = match slot.fetched_us {
                 Some(earlier_us) if reply.served == Served::Hit => Some(earlier_us),
                 // Of fetches that overlap, either may be the one that is kept.

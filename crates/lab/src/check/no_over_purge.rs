@@ -73,7 +73,7 @@ fn may_be_purged(evidence: &Evidence, reread: &Reread, latest_us: &[Micros]) -> 
         || latest_us[..sent].last().is_some_and(|&issued_us| {
             let doubt_us =
                 evidence.plan.schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, reread.read.ended_us);
-            issued_us + doubt_us + error_us >= reread.fetched_us
+            issued_us + doubt_us + error_us >= reread.body_fetched_us
         })
 }
 

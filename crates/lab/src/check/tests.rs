@@ -166,6 +166,19 @@ fn a_late_purge_spares_a_copy_fetched_after_it_but_not_one_in_doubt() {
 }
 
 #[test]
+fn a_late_purge_may_remove_a_body_that_was_only_revalidated_after_it() {
+    for (fetched_s, expected) in [(19.0, (1, 1)), (20.001, (0, 0))] {
+        let mut story = Story::new(&[SPLIT]);
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, fetched_s);
+        // The first of these finds a newer version, and the second the same one.
+        story.read(FAR, PAGE, 40.0, crate::Served::Unconfirmed, 40.0);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge"), expected, "fetched at {fetched_s}");
+    }
+}
+
+#[test]
 fn the_outage_of_every_intake_adds_to_the_doubt() {
     for (victims, violations) in [("all", 0), ("chicago", 1)] {
         let kill = format!("fault='kill', where='{victims}', role='intake', at_ms=21000, for_ms=20000");
