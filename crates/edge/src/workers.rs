@@ -4,10 +4,8 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use larkspur_node::http;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
-
-const BACKLOG: u32 = 4096;
 
 pub fn runtime() -> Result<Runtime> {
     Ok(Builder::new_current_thread().enable_all().build()?)
@@ -27,17 +25,13 @@ pub fn start(threads: usize) -> Result<Vec<Handle>> {
     Ok(workers)
 }
 
-/// A listener on each worker. The kernel shares connections out among them.
+/// A listener on each worker.
 pub fn listen(address: SocketAddr, workers: &[Handle]) -> Result<Vec<(Handle, TcpListener)>> {
     // A shared port would silently take half the readers of an edge that is already there. This one fails.
     let address = http::listen(address)?.local_addr()?;
     let share = |worker: &Handle| {
         let _entered = worker.enter();
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseport(true)?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        Ok((worker.clone(), socket.listen(BACKLOG)?))
+        Ok((worker.clone(), http::listen_shared(address)?))
     };
     workers.iter().map(share).collect()
 }

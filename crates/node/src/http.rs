@@ -64,9 +64,19 @@ pub struct Connection {
 }
 
 pub fn listen(address: SocketAddr) -> Result<TcpListener> {
+    bind(address, false)
+}
+
+/// One of several listeners on a port. The kernel shares connections out among them.
+pub fn listen_shared(address: SocketAddr) -> Result<TcpListener> {
+    bind(address, true)
+}
+
+fn bind(address: SocketAddr, is_shared: bool) -> Result<TcpListener> {
     let listen = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        socket.set_reuseport(is_shared)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
@@ -85,11 +95,27 @@ pub async fn serve<H, F, B>(
     F: Future<Output = Response<B>> + Send + 'static,
     B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
 {
-    accept(listener, tls, limits, shutdown, move |Connection { stream, peer, closing }| {
+    accept(listener, tls, limits, shutdown, move |Connection { mut stream, peer, closing }| {
         let handler = handler.clone();
-        serve_connection(stream, limits, closing, move |request| handler(request, peer))
+        async move {
+            // HTTP/1.0 takes an orderly close for the end of a body. So a reply that is cut short, even
+            // by the death of the process, ends in a reset.
+            reset_on_close(&stream, true);
+            let ended = serve_connection(&mut stream, limits, closing, move |request| handler(request, peer));
+            if !ended.await.is_err_and(|error| error.is_user()) {
+                reset_on_close(&stream, false);
+            }
+        }
     })
     .await;
+}
+
+fn reset_on_close(stream: &Stream, reset: bool) {
+    let socket = match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_ref().0,
+    };
+    let _ = SockRef::from(socket).set_linger(reset.then_some(Duration::ZERO));
 }
 
 /// Runs `run` in a task for each connection. When it returns, every such task has ended.
@@ -145,7 +171,13 @@ async fn open(socket: TcpStream, tls: Option<TlsAcceptor>, limits: &Limits) -> O
 }
 
 /// Speaks HTTP/1.1 on one connection. Once `closing` fires, it ends after the request in progress.
-pub async fn serve_connection<S, H, F, B>(stream: S, limits: Limits, closing: CancellationToken, handler: H)
+/// An error is a reply's broken body or the client's doing, and hyper has answered those that it could.
+pub async fn serve_connection<S, H, F, B>(
+    stream: S,
+    limits: Limits,
+    closing: CancellationToken,
+    handler: H,
+) -> hyper::Result<()>
 where
     S: AsyncRead + AsyncWrite + Unpin,
     H: Fn(Request<Incoming>) -> F,
@@ -163,13 +195,12 @@ where
             .max_buf_size(limits.max_head_bytes)
             .serve_connection(TokioIo::new(stream), service)
     );
-    // A connection's errors are its client's doing, and hyper has answered those that it could.
     tokio::select! {
         biased;
-        _ = connection.as_mut() => {}
+        ended = connection.as_mut() => ended,
         () = closing.cancelled() => {
             connection.as_mut().graceful_shutdown();
-            let _ = connection.await;
+            connection.await
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use http_body_util::BodyExt;
 use larkspur_edge::Settings;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::rig::{FRESH, Got, Rig, until};
 
@@ -43,6 +45,25 @@ async fn a_broken_body_breaks_the_reply_and_is_not_kept() {
         drop(origin);
         assert!(reader.await.unwrap().is_err());
         rig.miss("/", FRESH, "whole").await;
+    }
+}
+
+/// HTTP/1.0 has no chunks, so an orderly close would mean that the body is whole.
+#[tokio::test]
+async fn a_broken_body_resets_the_connection_of_an_http_1_0_reader() {
+    for is_whole in [false, true] {
+        let rig = Rig::new().await;
+        let mut reader = TcpStream::connect(rig.edge).await.unwrap();
+        reader.write_all(b"GET / HTTP/1.0\r\nHost: p0.example\r\n\r\n").await.unwrap();
+        let mut origin = rig.asked().await;
+        origin.start(200, CHUNKED).await;
+        origin.chunk("start").await;
+        reader.readable().await.unwrap();
+        if is_whole {
+            origin.chunk("").await;
+        }
+        drop(origin);
+        assert_eq!(reader.read_to_end(&mut Vec::new()).await.is_ok(), is_whole);
     }
 }
 
