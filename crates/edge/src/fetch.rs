@@ -131,10 +131,7 @@ impl Job {
             if origin_status != StatusCode::NOT_MODIFIED {
                 return Ok(Answer { reply, origin_status, renewed_body: None });
             }
-            if conditional::is_about(&reply.headers, &held.headers) {
-                let mut updated = held.headers.clone();
-                updated.extend(held.hidden.clone());
-                conditional::update(&mut updated, reply.headers);
+            if let Some(updated) = self.renewed_headers(held, reply.headers) {
                 reply =
                     Reply { status: held.status, headers: updated, length: Some(body.len() as u64), ..reply };
                 return Ok(Answer { reply, origin_status, renewed_body: Some(body.clone()) });
@@ -142,6 +139,22 @@ impl Job {
         }
         let reply = self.get(headers).await?;
         Ok(Answer { origin_status: reply.status, reply, renewed_body: None })
+    }
+
+    /// `None` if only a whole reply will do. Origins often answer 304 before the code that adds tags or
+    /// `Vary` has run, and believing it would hide the copy from purges, or show it to other readers.
+    fn renewed_headers(&self, held: &Object, not_modified: HeaderMap) -> Option<HeaderMap> {
+        if !conditional::is_about(&not_modified, &held.headers) {
+            return None;
+        }
+        let mut updated = held.headers.clone();
+        updated.extend(held.hidden.clone());
+        conditional::update(&mut updated, not_modified);
+        let tags_of = |headers| tags::fingerprints(headers, &self.read.publisher);
+        let (old_tags, new_tags) = (tags_of(&held.hidden)?, tags_of(&updated)?);
+        let keeps_tags = old_tags.iter().all(|tag| new_tags.binary_search(tag).is_ok());
+        let keeps_readers = Variant::of(&updated, &self.read.headers)?.lies_within(&held.variant);
+        (keeps_tags && keeps_readers).then_some(updated)
     }
 
     async fn get(&self, headers: HeaderMap) -> Result<Reply, Failure> {

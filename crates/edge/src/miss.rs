@@ -9,6 +9,7 @@ use http::header::CACHE_CONTROL;
 use larkspur_gate::{Delivery, Doubt, Reader, Verdict};
 use larkspur_purge::Time;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -104,20 +105,17 @@ impl Miss {
         let now = proxy.clock.now();
         let resource = proxy.store.get(&read.key).unwrap_or_default();
         self.held = resource.select(&read.headers).cloned();
-        if let Some(response) = self.held_if(Object::is_hit, now, reply::HIT) {
-            proxy.metrics.hits.inc();
+        if let Some(response) = self.unchecked(Object::is_hit, now, reply::HIT, &proxy.metrics.hits) {
             return Step::Answer(response);
         }
         let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
         let key = (Arc::clone(&read.key), self.variant.clone().or_else(expected).unwrap_or_default());
 
-        if let Some(response) =
-            self.held_if(Object::serves_while_revalidating, now, reply::HIT_WHILE_REVALIDATING)
-        {
+        let (cache_status, count) = (reply::HIT_WHILE_REVALIDATING, &proxy.metrics.stale);
+        if let Some(response) = self.unchecked(Object::serves_while_revalidating, now, cache_status, count) {
             if !flights.contains_key(&key) {
                 flights.insert(key.clone(), self.begin(now, Some(key), false).0);
             }
-            proxy.metrics.stale.inc();
             return Step::Answer(response);
         }
         if fields::list(&read.headers, &CACHE_CONTROL)
@@ -180,14 +178,33 @@ impl Miss {
         (flight, own)
     }
 
-    fn held_if(
+    /// Answers from the held copy. For a reader who has waited on the origin, that is no hit.
+    fn unchecked(
         &self,
         allowed: fn(&Object, Time) -> bool,
         now: Time,
         cache_status: &'static str,
+        count: &Counter,
+    ) -> Option<Response> {
+        if self.reason.is_some() {
+            return Some(self.collapsed(self.held_if(allowed, now, None)?, None));
+        }
+        self.held_if(allowed, now, Some(cache_status)).inspect(|_| _ = count.inc())
+    }
+
+    fn collapsed(&self, response: Response, origin_status: Option<StatusCode>) -> Response {
+        self.proxy.metrics.collapsed.inc();
+        Forward { collapsed: true, ..self.forward(origin_status) }.label(response)
+    }
+
+    fn held_if(
+        &self,
+        allowed: fn(&Object, Time) -> bool,
+        now: Time,
+        cache_status: Option<&'static str>,
     ) -> Option<Response> {
         let object = self.held.as_deref().filter(|object| allowed(object, now))?;
-        reply::from_object(object, &self.read.method, &self.read.headers, now, Some(cache_status))
+        reply::from_object(object, &self.read.method, &self.read.headers, now, cache_status)
     }
 
     fn forward(&self, origin_status: Option<StatusCode>) -> Forward {
@@ -216,10 +233,7 @@ impl Miss {
                 if self.accepts(object) {
                     let Read { method, headers, .. } = &*self.read;
                     let response = reply::from_object(object, method, headers, self.proxy.clock.now(), None)?;
-                    self.proxy.metrics.collapsed.inc();
-                    return Some(
-                        Forward { collapsed: true, ..self.forward(Some(origin_status)) }.label(response),
-                    );
+                    return Some(self.collapsed(response, Some(origin_status)));
                 }
             }
             Outcome::Shared { .. } | Outcome::Unshared { .. } => self.waits_left = 0,
@@ -233,7 +247,7 @@ impl Miss {
 
     fn fail(&self, failure: Failure) -> Response {
         if let Some(response) =
-            self.held_if(Object::serves_on_error, self.proxy.clock.now(), reply::STALE_IF_ERROR)
+            self.held_if(Object::serves_on_error, self.proxy.clock.now(), Some(reply::STALE_IF_ERROR))
         {
             self.proxy.metrics.stale.inc();
             return response;

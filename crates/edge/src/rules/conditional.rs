@@ -47,13 +47,19 @@ pub fn range_applies(request: &HeaderMap, reply: &HeaderMap) -> bool {
 
 /// Whether a 304 is about the stored version. Otherwise its headers must not be put on the stored body.
 pub fn is_about(not_modified: &HeaderMap, stored: &HeaderMap) -> bool {
-    let tags = not_modified.get(ETAG).zip(stored.get(ETAG));
-    tags.is_none_or(|(new, old)| opaque(new.as_bytes()) == opaque(old.as_bytes()))
+    match (not_modified.get(ETAG), stored.get(ETAG)) {
+        (Some(new), old) => old.is_some_and(|old| opaque(new.as_bytes()) == opaque(old.as_bytes())),
+        (None, Some(_)) => true,
+        // Origins also say 304 to a date later than their page's, as after a rollback.
+        (None, None) => fields::date(not_modified, LAST_MODIFIED)
+            .is_none_or(|modified| Some(modified) == fields::date(stored, LAST_MODIFIED)),
+    }
 }
 
 /// Brings stored headers up to date from a 304, except for those that describe the stored bytes.
 pub fn update(stored: &mut HeaderMap, mut not_modified: HeaderMap) {
-    for name in [CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, HeaderName::from_static("content-md5")] {
+    let digest = HeaderName::from_static("content-md5");
+    for name in [CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, ETAG, digest] {
         not_modified.remove(name);
     }
     stored.remove(AGE);

@@ -16,10 +16,11 @@ pub static SURROGATE_KEY: HeaderName = HeaderName::from_static("surrogate-key");
 pub static X_FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 pub static X_FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
 pub static X_FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
+pub static XKEY: HeaderName = HeaderName::from_static("xkey");
 
 /// What an origin says to the edge alone.
-pub static HIDDEN_FROM_READERS: [&HeaderName; 4] =
-    [&SURROGATE_KEY, &CACHE_TAG, &CACHE_GROUPS, &SURROGATE_CONTROL];
+pub static HIDDEN_FROM_READERS: [&HeaderName; 5] =
+    [&SURROGATE_KEY, &CACHE_TAG, &CACHE_GROUPS, &XKEY, &SURROGATE_CONTROL];
 
 /// The members of a comma-separated list, over all its lines. A comma inside quotes separates nothing.
 pub fn list<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<Item = &'a [u8]> + use<'a> {

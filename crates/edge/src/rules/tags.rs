@@ -3,12 +3,12 @@
 use http::HeaderMap;
 use larkspur_purge::{Fingerprint, PublisherKeys, Tag};
 
-use super::fields::{self, CACHE_GROUPS, CACHE_TAG, SURROGATE_KEY};
+use super::fields::{self, CACHE_GROUPS, CACHE_TAG, SURROGATE_KEY, XKEY};
 
 /// Every hit reads one word of memory for each tag. A reply with more is not cached.
 pub const MAX_TAGS: usize = 16_384;
 
-/// The fingerprint of every tag, or `None` if there are too many.
+/// The fingerprint of every tag in order, or `None` if there are too many.
 ///
 /// Origins mix up spaces and commas, so `Cache-Tag: a b` can be purged as `a b`, as `a` and as `b`.
 pub fn fingerprints(reply: &HeaderMap, keys: &PublisherKeys) -> Option<Vec<Fingerprint>> {
@@ -19,7 +19,10 @@ pub fn fingerprints(reply: &HeaderMap, keys: &PublisherKeys) -> Option<Vec<Finge
         let words = tag.split(is_separator).filter(|word| word.len() < tag.len());
         found.extend(words.chain([tag]).filter_map(|tag| Tag::parse(tag).ok()).map(|tag| keys.tag(&tag)));
     };
-    lines(&SURROGATE_KEY).flat_map(|line| line.split(u8::is_ascii_whitespace)).for_each(&mut add);
+    lines(&SURROGATE_KEY)
+        .chain(lines(&XKEY))
+        .flat_map(|line| line.split(u8::is_ascii_whitespace))
+        .for_each(&mut add);
     lines(&CACHE_TAG).flat_map(|line| line.split(|&byte| byte == b',')).for_each(&mut add);
     for member in fields::list(reply, &CACHE_GROUPS) {
         group_names(member).iter().for_each(|name| add(name));

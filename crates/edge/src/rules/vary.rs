@@ -26,6 +26,11 @@ impl Variant {
         self.0.iter().all(|(name, selected)| value(request, name) == *selected)
     }
 
+    /// Whether every request that selects this variant selects `other` too.
+    pub fn lies_within(&self, other: &Self) -> bool {
+        other.0.iter().all(|selector| self.0.contains(selector))
+    }
+
     /// The variant that `request` will get, if the origin goes on varying on the same headers.
     pub fn expected_for(&self, request: &HeaderMap) -> Self {
         Self(self.0.iter().map(|(name, _)| (name.clone(), value(request, name))).collect())

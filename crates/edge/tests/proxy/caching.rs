@@ -41,17 +41,6 @@ async fn a_cookie_marked_private_goes_to_the_first_reader_alone() {
 }
 
 #[tokio::test]
-async fn a_304_for_another_version_is_not_put_on_the_stored_body() {
-    let rig = Rig::new().await;
-    rig.miss("/", FRESH, "old").await;
-    rig.purge(tag("t"), true);
-    let reader = rig.get("/");
-    rig.asked().await.reply(304, "ETag: \"2\"", "").await;
-    rig.asked().await.reply(200, "ETag: \"2\"", "new").await;
-    assert_eq!(reader.await.unwrap().body, "new");
-}
-
-#[tokio::test]
 async fn a_date_of_change_validates_only_if_it_is_older_than_the_reply() {
     let rig = Rig::new().await;
     for (second, is_used) in [(4, true), (5, false)] {

@@ -51,7 +51,9 @@ async fn a_reader_after_a_url_purge_does_not_wait_for_the_old_fetch() {
     rig.purge(url("p0.example/"), false);
     rig.miss("/", FRESH, "new").await;
     slow.reply(200, FRESH, "old").await;
-    assert_eq!(early.await.unwrap().body, "new");
+    let early = early.await.unwrap();
+    assert_eq!(early.body, "new");
+    assert_eq!(early.header("cache-status"), "larkspur; fwd=uri-miss; collapsed");
     assert_eq!(rig.hit("/").await.body, "new");
 }
 
@@ -76,7 +78,7 @@ async fn a_purge_during_a_revalidation_beats_the_304() {
     let reader = rig.get("/");
     let asked = rig.asked().await;
     rig.purge(tag("t"), false);
-    asked.reply(304, "Surrogate-Key: other", "").await;
+    asked.reply(304, "", "").await;
     let again = rig.asked().await;
     assert!(!again.head.contains("if-none-match"));
     again.reply(200, FRESH, "new").await;

@@ -6,5 +6,6 @@ mod in_flight;
 mod matching;
 mod races;
 mod requests;
+mod revalidation;
 mod rig;
 mod unconfirmed;

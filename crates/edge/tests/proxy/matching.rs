@@ -109,27 +109,19 @@ async fn a_reply_whose_tags_cannot_all_be_indexed_is_not_cached_and_is_counted()
 }
 
 #[tokio::test]
-async fn a_304_replaces_only_the_tag_headers_that_it_carries() {
-    let rig = Rig::new().await;
-    for remaining in ["new", "kept"] {
-        rig.miss("/", &format!("{FRESH}\nCache-Tag: kept"), "page").await;
-        rig.purge(tag("t"), true);
-        let reader = rig.get("/");
-        let asked = rig.asked().await;
-        assert!(asked.head.contains("if-none-match: \"1\""));
-        asked.reply(304, "Surrogate-Key: new", "").await;
-        assert_eq!(reader.await.unwrap().body, "page");
-        rig.purge(tag("t"), false);
-        assert_eq!(rig.hit("/").await.body, "page");
-        rig.purge(tag(remaining), false);
-    }
-    rig.miss("/", FRESH, "page").await;
-}
-
-#[tokio::test]
 async fn a_host_that_changes_hands_starts_with_no_copies() {
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "first owner").await;
     rig.publishers.replace(publishers(&format!("http://{}", rig.origin.local_addr().unwrap()), ["p2", "p1"]));
     rig.miss("/", FRESH, "second owner").await;
+}
+
+#[tokio::test]
+async fn tags_written_for_varnish_can_be_purged_and_stay_hidden() {
+    let rig = Rig::new().await;
+    for name in ["a", "b", "c"] {
+        assert_eq!(rig.miss("/", &format!("{FRESH}\nxkey: a b,c"), "page").await.header("xkey"), "");
+        rig.purge(tag(name), false);
+    }
+    rig.miss("/", FRESH, "page").await;
 }

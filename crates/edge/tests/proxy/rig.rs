@@ -110,8 +110,11 @@ impl Rig {
     }
 
     pub async fn miss_as(&self, request: &str, target: &str, headers: &str, body: &str) -> Got {
-        let reader = self.send("GET", target, request);
-        self.asked().await.reply(200, headers, body).await;
+        let mut reader = self.send("GET", target, request);
+        tokio::select! {
+            asked = self.asked() => asked.reply(200, headers, body).await,
+            got = &mut reader => panic!("{target} did not reach the origin: {:?}", got.unwrap().headers),
+        }
         let got = reader.await.unwrap();
         assert!(got.body == body, "{target} got {} {:?}", got.status, got.headers);
         got
