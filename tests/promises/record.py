@@ -86,6 +86,10 @@ class Purge:
     def acknowledged(self) -> bool:
         return self.status in (200, 202)
 
+    @property
+    def soft(self) -> bool:
+        return self.request.get("soft", False)
+
 
 @dataclass
 class Receipt:

@@ -119,12 +119,30 @@ def no_over_purge(history: History) -> Finding:
             continue
         purges = history.purges_of[read.url]
         outlived += read.hit and "unconfirmed" in held.cache_status and bool(purges)
+        # A 304 answers a soft purge. A hard one is about the body, whatever has renewed it since.
+        body_fetch = history.fetches[held.body_fetch]
         excused = read.hit or any(
-            purge.sent <= read.end and fetch.asked <= issued_by(history, purge, read)
+            purge.sent <= read.end
+            and (fetch if purge.soft else body_fetch).asked <= issued_by(history, purge, read)
             for purge in reversed(purges)
         )
         finding.judge(excused, "no purge explains this fetch", read, f"which replaced {fetch}", *purges[-2:])
     finding.note = f"{outlived} hits on a purged page that was fetched while the edge was unconfirmed"
+    return finding
+
+
+def hard_purge_drops_body(history: History) -> Finding:
+    """Past the bound, no hit has a body from before a hard purge, even if the origin has since said 304."""
+    finding = Finding()
+    for read in history.answered:
+        due = (
+            purge
+            for purge in reversed(history.purges_of[read.url])
+            if purge.end + STALENESS_BOUND_S < read.start and purge.acknowledged and not purge.soft
+        )
+        if read.hit and (purge := next(due, None)):
+            body_fetch = history.fetches[read.body_fetch]
+            finding.judge(body_fetch.arrived >= purge.sent, read, body_fetch, purge)
     return finding
 
 
@@ -180,6 +198,7 @@ CHECKS = [
     unsure_never_serves,
     no_going_back,
     no_over_purge,
+    hard_purge_drops_body,
     right_page,
     right_reply,
 ]

@@ -59,7 +59,7 @@ class Story:
         fetch = self.held[edge, url]
         body = f"{url} {fetch.version}"
         self.named[name] = Read(
-            number, edge, url, purpose, at, at + 0.01, 200, f"x; {outcome}", body, fetch.number
+            number, edge, url, purpose, at, at + 0.01, 200, f"x; {outcome}", body, fetch.number, fetch.number
         )
 
     def doctor(self, name: str, **changes: Any) -> "Story":
@@ -72,7 +72,9 @@ class Story:
         self.events = [
             event for event in self.events if not isinstance(event, Fetch) or event.read != read.number
         ]
-        return self.doctor(name, cache_status="x; hit", body=warm.body, fetch=warm.fetch)
+        return self.doctor(
+            name, cache_status="x; hit", body=warm.body, fetch=warm.fetch, body_fetch=warm.fetch
+        )
 
     def refetch(self, name: str) -> "Story":
         read = self.named[name]
@@ -95,6 +97,7 @@ DOCTORED = [
     (safety.no_over_purge, Story().refetch("newer copy")),
     (safety.no_over_purge, Story().refetch("bystander")),
     (safety.no_over_purge, Story().refetch("healed")),
+    (safety.hard_purge_drops_body, Story().serve_first_copy("newer copy")),
     (safety.right_page, Story().doctor("bystander", body=f"{ONE} 1")),
     (safety.right_page, Story().doctor("sweep", cache_status="x; hit")),
     (safety.right_reply, Story().doctor("bad", status=200)),

@@ -51,6 +51,7 @@ class Workload:
             (self.purge_hot_page, 6),
             (self.read_after_receipt, 2),
             (self.read_at_the_bound, 2),
+            (self.purge_unchanged_page, 1),
             (self.leave_unread, 2),
             (self.overtake_a_fetch, 0.7),
             (self.read_a_pair, 1),
@@ -142,6 +143,14 @@ class Workload:
         purge, _ = await self.change_and_purge(urls, request)
         await self.clients.sleep_until(purge.end + 10)
         await self.read_everywhere(urls, "bound")
+
+    async def purge_unchanged_page(self) -> None:
+        """A cut-off edge gets a 304 for it before the purge arrives."""
+        urls, request = await self.warm_pages()
+        purge, _ = await self.clients.purge(urls[0].partition("/")[0], request)
+        self.unswept.append((purge.end, urls[0]))
+        await self.clients.sleep_until(purge.end + 8)
+        await self.read_everywhere(urls, "unchanged")
 
     async def leave_unread(self) -> None:
         """Only the sweep reads it: a read on an unconfirmed edge would replace the old copy, and hide a loss."""
