@@ -36,9 +36,10 @@ class Cache:
     purge_request: Callable[[list[str]], str]
     pids: list[int]
 
-    def cpu_seconds(self) -> float:
-        stats = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in self.pids]
-        return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+def cpu_seconds(pids: list[int]) -> float:
+    stats = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
+    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
 def serve_origin(body: bytes) -> None:
@@ -142,7 +143,7 @@ def measure(cache: Cache, batch: int, args: argparse.Namespace, reader_cores: li
     ACKNOWLEDGED.value = 0
     shares = range(PURGERS if batch else 0)
     purgers = [FORK.Process(target=purge, args=[cache, batch, args.pages, args.seconds, n]) for n in shares]
-    cpu, fetches = cache.cpu_seconds(), FETCHES.value
+    cpu, fetches = cpu_seconds(cache.pids), FETCHES.value
     for purger in purgers:
         purger.start()
     wrk = f"taskset --cpu-list {','.join(map(str, reader_cores))} wrk -t{len(reader_cores)} -c256 -d{args.seconds}"
@@ -150,7 +151,7 @@ def measure(cache: Cache, batch: int, args: argparse.Namespace, reader_cores: li
     output = subprocess.run(wrk.split() + target, check=True, capture_output=True, text=True).stdout
     for purger in purgers:
         purger.join()
-    cpu, fetches = cache.cpu_seconds() - cpu, FETCHES.value - fetches
+    cpu, fetches = cpu_seconds(cache.pids) - cpu, FETCHES.value - fetches
     reads, micros, p99_micros, failed = map(int, output.splitlines()[-1].split())
     purges_per_s = ACKNOWLEDGED.value // args.seconds
     hits_per_s = (reads - fetches - failed) / micros * 1e6

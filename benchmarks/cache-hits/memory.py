@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from compare import FORK, HERE, serve_origin, start, wait_for
+from compare import FORK, HERE, cpu_seconds, serve_origin, start, wait_for
 
 STALLED_READERS = 200
 
@@ -18,10 +18,11 @@ def mebibytes(pid: int, field: str) -> int:
     return int(status[field].split()[0]) >> 10
 
 
-def read_fast(seconds: int) -> str:
+def read_fast(edge: int, seconds: int) -> str:
     wrk = f"wrk -t2 -c32 -d{seconds} -s {HERE / 'misses.lua'} http://127.0.0.1:8080"
     output = subprocess.run(wrk.split(), check=True, capture_output=True, text=True).stdout
-    return f"{float(output.split('Requests/sec:')[1].split()[0]):,.0f} misses/s"
+    misses = int(output.split(" requests in ")[0].split()[-1])
+    return f"{misses // seconds:,} misses/s, {cpu_seconds([edge]) / misses * 1000:.2f} ms of CPU each"
 
 
 def stall() -> str:
@@ -40,7 +41,7 @@ def measure(args: argparse.Namespace, body_bytes: int, stalled: bool) -> None:
     edge = start(cores, args.larkspur, "edge", "--config", args.work / "edge.toml")
     wait_for(7401, "/readyz")
     idle = mebibytes(edge, "VmRSS")
-    load = stall() if stalled else read_fast(args.seconds)
+    load = stall() if stalled else read_fast(edge, args.seconds)
     print(
         f"{body_bytes:>9,} bytes, {load}: {idle} MiB idle, {mebibytes(edge, 'VmHWM')} at the peak;"
         f" load {os.getloadavg()[0]:.0f}",

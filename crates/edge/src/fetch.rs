@@ -13,7 +13,7 @@ use tokio::sync::{SetOnce, oneshot};
 
 use crate::Proxy;
 use crate::body::{Body, Chunks};
-use crate::cache::{Fill, Filled, Object};
+use crate::cache::{Content, Fill, Filled, Object};
 use crate::metrics::Unstored;
 use crate::miss::FlightKey;
 use crate::origin::{Failure, Reply};
@@ -76,7 +76,7 @@ pub struct Job {
 struct Answer {
     reply: Reply,
     origin_status: StatusCode,
-    renewed_body: Option<Bytes>,
+    renewed_body: Option<Content>,
 }
 
 /// A body that has yet to be read into its object.
@@ -132,8 +132,12 @@ impl Job {
                 return Ok(Answer { reply, origin_status, renewed_body: None });
             }
             if let Some(updated) = self.renewed_headers(held, reply.headers) {
-                reply =
-                    Reply { status: held.status, headers: updated, length: Some(body.len() as u64), ..reply };
+                reply = Reply {
+                    status: held.status,
+                    headers: updated,
+                    length: Some(body.bytes.len() as u64),
+                    ..reply
+                };
                 return Ok(Answer { reply, origin_status, renewed_body: Some(body.clone()) });
             }
         }
@@ -196,7 +200,7 @@ impl Job {
         if let Some(length) = reply.length.filter(|_| reply.status != StatusCode::NO_CONTENT) {
             reply.headers.insert(CONTENT_LENGTH, length.into());
         }
-        let fill = renewed_body.is_none().then(|| Fill::new(&proxy.budget));
+        let fill = renewed_body.is_none().then(|| Fill::new(&proxy.budget, reply.length));
         let object = Arc::new(Object {
             stamp,
             freshness: storable.freshness,
@@ -249,7 +253,7 @@ impl Job {
         }
         let Answer { mut reply, origin_status, renewed_body } = answer;
         fields::take_hidden(&mut reply.headers);
-        let body = renewed_body.map_or(Body::Stream(reply.body), Body::Whole);
+        let body = renewed_body.map_or(Body::Stream(reply.body), |body| Body::Whole(body.bytes));
         (Outcome::Unshared { origin_status }, Some(self.for_leader(reply.status, reply.headers, body)))
     }
 

@@ -4,6 +4,7 @@
 
 mod body;
 mod cache;
+mod connector;
 mod daemon;
 mod fetch;
 mod metrics;

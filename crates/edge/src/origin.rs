@@ -12,7 +12,6 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{Builder, Client};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use larkspur_node::{Clock, tls};
@@ -20,6 +19,7 @@ use tokio::time::timeout;
 
 use crate::Settings;
 use crate::body::{Body, Chunks};
+use crate::connector::{Connector, connector};
 use crate::read::Read;
 use crate::rules::fields::{self, HIDDEN_FROM_READERS};
 use crate::slots::{Slot, Slots};
@@ -48,9 +48,9 @@ pub struct Reply {
 }
 
 pub struct Origins {
-    plain: Client<HttpConnector, Body>,
+    plain: Client<Connector, Body>,
     /// Made when first needed, since loading the system's authorities takes time and memory.
-    secure: OnceLock<Client<HttpsConnector<HttpConnector>, Body>>,
+    secure: OnceLock<Client<HttpsConnector<Connector>, Body>>,
     slots: Slots,
     timeout: Duration,
     clock: Clock,
@@ -147,13 +147,6 @@ fn with_timeout(chunks: Chunks, limit: Duration, slot: Slot) -> Chunks {
     stream::try_unfold((chunks, slot), next).boxed()
 }
 
-fn connector() -> HttpConnector {
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
-    connector.enforce_http(false);
-    connector
-}
-
 fn client_builder() -> Builder {
     let mut builder = Client::builder(TokioExecutor::new());
     builder
@@ -164,7 +157,7 @@ fn client_builder() -> Builder {
     builder
 }
 
-fn secure_client(extra_ca: Option<&std::path::Path>) -> Result<Client<HttpsConnector<HttpConnector>, Body>> {
+fn secure_client(extra_ca: Option<&std::path::Path>) -> Result<Client<HttpsConnector<Connector>, Body>> {
     let builder = HttpsConnectorBuilder::new().with_tls_config(tls::client_config(extra_ca)?);
     Ok(client_builder().build(builder.https_only().enable_http1().wrap_connector(connector())))
 }

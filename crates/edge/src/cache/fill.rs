@@ -2,51 +2,37 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::sync::{mpsc, watch};
 
+use super::budget::{Budget, Content, Partial};
 use crate::body::{Body, Chunks};
 
-const CHUNK_OVERHEAD_BYTES: usize = 64;
-
-/// The memory that all arriving bodies may take.
-pub struct Budget {
-    free_bytes: AtomicUsize,
-    pub max_object_bytes: usize,
-}
-
-impl Budget {
-    pub fn new(bytes: usize, max_object_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { free_bytes: AtomicUsize::new(bytes), max_object_bytes })
-    }
-}
+/// A reader copies this much at a time from a body that is still growing.
+const MAX_PIECE_BYTES: usize = 64 << 10;
 
 pub struct Fill {
     progress: watch::Sender<Progress>,
-    budget: Arc<Budget>,
-    charged_bytes: AtomicUsize,
+    length: Option<usize>,
 }
 
-#[derive(Default)]
 struct Progress {
-    chunks: Vec<Bytes>,
+    partial: Partial,
     end: Option<End>,
     /// One for each reader, for what follows an overflow.
     tails: Vec<mpsc::Sender<Option<Bytes>>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
 enum End {
-    Complete,
+    Complete(Bytes),
     Broken,
     Overflowed,
 }
 
 pub enum Filled {
-    Complete(Bytes),
+    Complete(Content),
     /// The origin failed, or nobody wanted the rest.
     Broken,
     /// There is no room for this chunk. Give it to [`Fill::relay`].
@@ -54,61 +40,37 @@ pub enum Filled {
 }
 
 impl Fill {
-    pub fn new(budget: &Arc<Budget>) -> Arc<Self> {
-        let (progress, budget) = (watch::Sender::default(), Arc::clone(budget));
-        Arc::new(Self { progress, budget, charged_bytes: AtomicUsize::new(0) })
+    pub fn new(budget: &Arc<Budget>, length: Option<u64>) -> Arc<Self> {
+        let progress = Progress { partial: Partial::new(budget), end: None, tails: Vec::new() };
+        let length = length.and_then(|length| length.try_into().ok());
+        Arc::new(Self { progress: watch::Sender::new(progress), length })
     }
 
     /// Collects the body for as long as the cache wants it or any reader holds this fill.
     pub async fn collect(self: &Arc<Self>, source: &mut Chunks, is_wanted: impl Fn() -> bool) -> Filled {
-        let mut length = 0;
-        let (end, filled) = loop {
-            match source.next().await {
-                None => break (End::Complete, Filled::Complete(self.join_chunks())),
-                Some(Ok(chunk)) if is_wanted() || Arc::strong_count(self) > 1 => {
-                    length += chunk.len();
-                    if length > self.budget.max_object_bytes
-                        || !self.charge(chunk.len() + CHUNK_OVERHEAD_BYTES)
-                    {
-                        break (End::Overflowed, Filled::Overflowed(chunk));
+        loop {
+            let next = source.next().await;
+            let mut filled = None;
+            self.progress.send_modify(|progress| {
+                let (end, outcome) = match next {
+                    None => {
+                        let content = progress.partial.finish();
+                        (End::Complete(content.bytes.clone()), Filled::Complete(content))
                     }
-                    // The chunk as received would keep a whole read buffer alive.
-                    let chunk = Bytes::copy_from_slice(&chunk);
-                    self.progress.send_modify(|progress| progress.chunks.push(chunk));
-                }
-                Some(_) => break (End::Broken, Filled::Broken),
+                    Some(Ok(chunk)) if is_wanted() || Arc::strong_count(self) > 1 => {
+                        if progress.partial.push(&chunk, self.length) {
+                            return;
+                        }
+                        (End::Overflowed, Filled::Overflowed(chunk))
+                    }
+                    Some(_) => (End::Broken, Filled::Broken),
+                };
+                (progress.end, filled) = (Some(end), Some(outcome));
+            });
+            if let Some(filled) = filled {
+                return filled;
             }
-        };
-        self.progress.send_modify(|progress| progress.end = Some(end));
-        filled
-    }
-
-    /// Readers go on in the joined body, which the store counts, so slow ones hold none of the budget.
-    fn join_chunks(&self) -> Bytes {
-        let whole = Bytes::from(self.progress.borrow().chunks.concat());
-        let mut rest = whole.clone();
-        self.progress.send_modify(|progress| {
-            progress.chunks.iter_mut().for_each(|chunk| *chunk = rest.split_to(chunk.len()));
-        });
-        self.refund();
-        whole
-    }
-
-    fn charge(&self, bytes: usize) -> bool {
-        // A few large downloads must not take the room that every small page needs.
-        let Budget { free_bytes, max_object_bytes } = &*self.budget;
-        let is_large = self.charged_bytes.load(Ordering::Relaxed) + bytes > max_object_bytes / 16;
-        let reserve = if is_large { *max_object_bytes } else { 0 };
-        let take = |free: usize| free.checked_sub(bytes).filter(|&left| left >= reserve);
-        let fits = free_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok();
-        if fits {
-            self.charged_bytes.fetch_add(bytes, Ordering::Relaxed);
         }
-        fits
-    }
-
-    fn refund(&self) {
-        self.budget.free_bytes.fetch_add(self.charged_bytes.swap(0, Ordering::Relaxed), Ordering::Relaxed);
     }
 
     /// Passes the rest to the present readers without keeping it, at the pace of the slowest.
@@ -134,7 +96,7 @@ impl Fill {
         let (sender, tail) = mpsc::channel(1);
         let mut is_open = false;
         self.progress.send_if_modified(|progress| {
-            is_open = progress.end.is_none_or(|end| end == End::Complete);
+            is_open = matches!(progress.end, None | Some(End::Complete(_)));
             if progress.end.is_none() {
                 if progress.tails.len() == progress.tails.capacity() {
                     progress.tails.retain(|tail| !tail.is_closed());
@@ -143,39 +105,37 @@ impl Fill {
             }
             false
         });
-        let cursor = Cursor { shared: Some((self.progress.subscribe(), self)), next_chunk: 0, tail };
+        let cursor = Cursor { shared: Some((self.progress.subscribe(), self)), sent_bytes: 0, tail };
         is_open.then(|| Body::stream(stream::try_unfold(cursor, Cursor::advance)))
-    }
-}
-
-impl Drop for Fill {
-    fn drop(&mut self) {
-        self.refund();
     }
 }
 
 struct Cursor {
     /// Let go after an overflow, so that a long download does not hold the budget.
     shared: Option<(watch::Receiver<Progress>, Arc<Fill>)>,
-    next_chunk: usize,
+    sent_bytes: usize,
     tail: mpsc::Receiver<Option<Bytes>>,
 }
 
 impl Cursor {
     async fn advance(mut self) -> io::Result<Option<(Bytes, Self)>> {
         let broken = || io::Error::other("the origin did not finish the body");
-        let index = self.next_chunk;
-        self.next_chunk += 1;
         if let Some((progress, _)) = &mut self.shared {
-            let ready =
-                progress.wait_for(|progress| index < progress.chunks.len() || progress.end.is_some()).await;
-            let found = ready.map(|progress| (progress.chunks.get(index).cloned(), progress.end));
-            match found.map_err(|_| broken())? {
-                (Some(chunk), _) => return Ok(Some((chunk, self))),
-                (None, Some(End::Complete)) => return Ok(None),
-                (None, Some(End::Overflowed)) => self.shared = None,
-                (None, _) => return Err(broken()),
+            let sent = self.sent_bytes;
+            let ready = progress.wait_for(|it| sent < it.partial.bytes().len() || it.end.is_some()).await;
+            let piece = ready.map_err(|_| broken()).and_then(|progress| {
+                match (progress.partial.bytes().get(sent..).unwrap_or_default(), &progress.end) {
+                    (_, Some(End::Complete(whole))) => Ok(Some(whole.slice(sent..))),
+                    ([], Some(End::Overflowed)) => Ok(None),
+                    ([], _) => Err(broken()),
+                    (rest, _) => Ok(Some(Bytes::copy_from_slice(&rest[..rest.len().min(MAX_PIECE_BYTES)]))),
+                }
+            })?;
+            if let Some(piece) = piece {
+                self.sent_bytes += piece.len();
+                return Ok((!piece.is_empty()).then_some((piece, self)));
             }
+            self.shared = None;
         }
         Ok(self.tail.recv().await.ok_or_else(broken)?.map(|chunk| (chunk, self)))
     }

@@ -1,12 +1,11 @@
 use std::sync::{OnceLock, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::{HeaderMap, StatusCode};
 use larkspur_gate::{Stamp, Verdict};
 use larkspur_purge::Time;
 
-use super::Fill;
+use super::{Content, Fill};
 use crate::body::Body;
 use crate::rules::freshness::Freshness;
 use crate::rules::vary::Variant;
@@ -25,14 +24,14 @@ pub struct Object {
     /// The tags and other headers that readers do not get. A 304 need not repeat them.
     pub hidden: HeaderMap,
     /// Set once all of it has arrived.
-    pub body: OnceLock<Bytes>,
+    pub body: OnceLock<Content>,
     pub fill: Weak<Fill>,
 }
 
 impl Object {
     /// `None` if the body broke off or outgrew the cache.
     pub fn open(&self) -> Option<Body> {
-        let whole = || self.body.get().cloned().map(Body::Whole);
+        let whole = || self.body.get().map(|body| Body::Whole(body.bytes.clone()));
         // The fill may end between the first two looks.
         whole().or_else(|| self.fill.upgrade()?.open()).or_else(whole)
     }
@@ -59,6 +58,6 @@ impl Object {
             + headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len()).sum::<usize>()
             + self.stamp.bytes()
             + self.variant.bytes()
-            + self.body.get().map_or(0, Bytes::len)
+            + self.body.get().map_or(0, |body| body.bytes.len())
     }
 }
