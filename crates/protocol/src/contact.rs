@@ -44,8 +44,13 @@ impl Contact {
         self.round_trip
     }
 
+    /// How much longer than the least the slowest recent round trip took. It shows a busy machine.
+    pub fn jitter(&self) -> Duration {
+        self.samples.iter().map(|&(_, sample)| sample - self.round_trip).max().unwrap_or_default()
+    }
+
     pub fn source(&self) -> Source {
-        Source { address: self.address, round_trip: self.round_trip }
+        Source { address: self.address, round_trip: self.round_trip + self.jitter() }
     }
 
     pub fn last_answered(&self) -> Option<Time> {

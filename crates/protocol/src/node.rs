@@ -108,7 +108,11 @@ impl Node {
                     Span { after: self.streams.get(stream).held.highest(), through: newest },
                 );
             }
-            Body::Repair => self.counters.frames_repaired += self.accept_all(now, tail),
+            Body::Repair => {
+                let repaired = self.accept_all(now, tail);
+                self.counters.frames_repaired += repaired;
+                self.puller.notice_waste(now, if repaired == 0 { tail.len() } else { 0 });
+            }
             Body::Pull(pull) => {
                 self.responder.answer(
                     now,
@@ -237,7 +241,10 @@ impl Node {
         let beyond =
             |after: Position| Span { after, through: Position(after.0.saturating_add(NEWER_FRAMES)) };
         let wanted = self.streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));
-        self.pull(now, from, wanted.collect(), network);
+        let wanted = wanted.collect();
+        if !self.puller.is_wary(now) {
+            self.pull(now, from, wanted, network);
+        }
     }
 
     fn pull(&mut self, now: Time, from: SocketAddr, wanted: Vec<(u8, Span)>, network: &mut impl Network) {

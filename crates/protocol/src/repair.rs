@@ -23,6 +23,11 @@ const NEWEST_OF_A_LONG_GAP: u64 = 512;
 const STALE_REQUEST: Duration = Duration::from_secs(1);
 const MAX_REPLY_BYTES: usize = 128 << 10;
 const PUSH_FLOWING: Duration = Duration::from_millis(30);
+/// Repairs that arrive as duplicates mean that nodes are slow, and not that frames are lost. Asking more
+/// would only slow them further, so beyond this rate every wait is stretched.
+const WASTE_BYTES_PER_S: u64 = 48 << 10;
+const WARY_STRETCH: u32 = 10;
+const WARY_FOR: Duration = Duration::from_secs(1);
 const MAX_ASKERS: usize = 1024;
 
 /// A node to pull from.
@@ -45,12 +50,37 @@ pub(crate) struct Puller {
     /// How long a gap is left for a repeated push to fill.
     grace: Duration,
     last_pushed: [Time; MAX_INTAKES],
+    waste: Budget,
+    wary_until: Time,
 }
 
 impl Puller {
     pub fn new(tuning: &Tuning) -> Self {
         let grace = Duration::from_micros(tuning.repair_grace_us);
-        Self { wants: Vec::new(), due: Time::NEVER, grace, last_pushed: [Time::ZERO; MAX_INTAKES] }
+        Self {
+            wants: Vec::new(),
+            due: Time::NEVER,
+            grace,
+            last_pushed: [Time::ZERO; MAX_INTAKES],
+            waste: Budget::new(WASTE_BYTES_PER_S, WARY_FOR / 2),
+            wary_until: Time::ZERO,
+        }
+    }
+
+    pub fn notice_waste(&mut self, now: Time, bytes: usize) {
+        if self.waste.is_ready(now) {
+            self.waste.spend(now, bytes);
+        } else if bytes > 0 {
+            self.wary_until = now + WARY_FOR;
+        }
+    }
+
+    pub fn is_wary(&self, now: Time) -> bool {
+        now < self.wary_until
+    }
+
+    fn stretch(&self, now: Time, wait: Duration) -> Duration {
+        if self.is_wary(now) { wait * WARY_STRETCH } else { wait }
     }
 
     /// A pushed frame has arrived, and has overtaken `span`, which is mostly empty.
@@ -61,7 +91,7 @@ impl Puller {
 
     pub fn notice_gap(&mut self, now: Time, stream: u8, span: Span) {
         if (1..=2 * FRAMES_FROM_EACH_END).contains(&span.len()) {
-            self.want(Want { stream, span, tries: 0, due: now + self.grace });
+            self.want(Want { stream, span, tries: 0, due: now + self.stretch(now, self.grace) });
         }
     }
 
@@ -78,7 +108,7 @@ impl Puller {
         let mut wanted = Vec::new();
         for ((index, stream), theirs) in streams.iter().zip(digest) {
             // While the push is flowing, frames beyond the newest are merely on their way.
-            let flowing = self.last_pushed[usize::from(index)] + PUSH_FLOWING > now;
+            let flowing = self.last_pushed[usize::from(index)] + self.stretch(now, PUSH_FLOWING) > now;
             let tip = if flowing { stream.held.highest() } else { Position(u64::MAX) };
             let offered =
                 theirs.offered().into_iter().map(|span| Span { through: span.through.min(tip), ..span });
@@ -96,7 +126,7 @@ impl Puller {
         }
         wanted.truncate(MAX_SPANS_IN_A_PULL);
         for &(stream, span) in &wanted {
-            self.want(Want { stream, span, tries: 1, due: now + self.patience(source, 1) });
+            self.want(Want { stream, span, tries: 1, due: now + self.patience(now, source, 1) });
         }
         wanted
     }
@@ -108,8 +138,8 @@ impl Puller {
         }
     }
 
-    fn patience(&self, source: Source, tries: u8) -> Duration {
-        source.round_trip * 5 / 4 + self.grace * (u32::from(tries) + 1) / 2
+    fn patience(&self, now: Time, source: Source, tries: u8) -> Duration {
+        source.round_trip * 5 / 4 + self.stretch(now, self.grace) * (u32::from(tries) + 1) / 2
     }
 
     pub fn due(&self) -> Time {
@@ -144,10 +174,10 @@ impl Puller {
             // A far source is not waited for while nearer ones are untried.
             let is_last = want.tries == MAX_TRIES;
             want.due = now
-                + self.patience(source, want.tries).min(if is_last {
+                + self.patience(now, source, want.tries).min(if is_last {
                     STALE_REQUEST
                 } else {
-                    NEXT_SOURCE_AFTER * u32::from(want.tries)
+                    self.stretch(now, NEXT_SOURCE_AFTER) * u32::from(want.tries)
                 });
             true
         });

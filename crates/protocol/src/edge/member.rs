@@ -76,6 +76,10 @@ impl Member {
         Source { address, ..self.head.source() }
     }
 
+    pub fn jitter(&self) -> Duration {
+        self.head.jitter()
+    }
+
     pub fn repair_source(&self, tries: u8) -> Option<Source> {
         let view = self.view.as_ref()?;
         Some(

@@ -63,8 +63,8 @@ impl Edge {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         let node = &mut self.node;
         // When traffic is sparse, silence is usual, and a second parent covers the first.
-        if matches!((&body, &self.place), (Body::Push { .. }, Place::Member(_))) && !node.sparse {
-            self.silence.hear_push(now);
+        if let (Body::Push { .. }, Place::Member(member), false) = (&body, &self.place, node.sparse) {
+            self.silence.hear_push(now, member.jitter());
         }
         match (body, &mut self.place) {
             (Body::Ask(ask), _) => self.handle_ask(now, from, *ask, host),

@@ -30,8 +30,8 @@ impl Silence {
         }
     }
 
-    pub fn hear_push(&mut self, now: Time) {
-        (self.last_push, self.alarms, self.due) = (now, 0, now + self.patience);
+    pub fn hear_push(&mut self, now: Time, jitter: Duration) {
+        (self.last_push, self.alarms, self.due) = (now, 0, now + self.patience + 2 * jitter);
     }
 
     pub fn due(&self) -> Time {
