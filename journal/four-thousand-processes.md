@@ -1,0 +1,53 @@
+# 4,000 real servers
+
+`larkspur bench SCENARIO --world WORLD --parts ...` at commit 2ca752b: 4,000 edges and 7 intakes in 90 cities with measured
+round trips, on 155 virtual machines (724 cores of AMD EPYC; 4 or 8 each). Traffic between machines passes through a
+user-space tunnel, about 0.7 ms each way. Clocks were up to 81 s apart and were corrected to 0.7 ms at the median probe,
+4.7 ms at the worst. One run each, seed 0. The simulator ran the same commit, `lossy` and `burst` for 10 s.
+
+| Scenario | Real p50 / p95 / p99.9, ms | Simulated | Floor | Worst server's p95 | Servers missing the promise | Median and busiest machine |
+|---|---|---|---|---|---|---|
+| `lossy`, 20 s | 61.3 / 123.6 / 146.6 | 58.3 / 119.3 / 142.5 | 54.3 / 115.2 / 138.6 | 148.1 | 0 | 26%, 50% |
+| `burst`, 10 s | 57.1 / 126.5 / 147.5 | 50.1 / 118.5 / 136.1 | 45.4 / 113.8 / 129.8 | 145.2 | 0 | 34%, 55% |
+| `regional-loss` | 56.2 / 127.3 / 229.6 | 49.2 / 118.8 / 212.8 | the same | 143.4 | 0 | 32%, 56% |
+| `peak-failure` | 57.6 / 127.1 / 179.5 | 50.7 / 119.3 / 145.6 | the same | 145.2 | 0 | 31%, 58% |
+
+No check failed in these four. In `peak-failure` live servers' p99.9 was 305 ms in the worst 10 s, and none became
+unconfirmed. In `regional-loss` p95 elsewhere did not rise. A second `burst`, at 926059e, gave 57.9 / 127.3 / 149.2.
+`long-split` failed: see [catch-up-collapse.md](catch-up-collapse.md).
+
+| Role, in `burst` | Protocol CPU, with the emulator and trace | Largest resident memory |
+|---|---|---|
+| Leaf | 2.4% of a core | 22 MiB |
+| Relay | 12% | 19 MiB |
+| Head | 31%, and 46% in the worst second | 23 MiB |
+| Intake | 35%, and 49% in the worst second | 66 MiB |
+
+## Against the size of the fleet
+
+`lossy`. Cost for each server falls as the fleet grows, because the heads become a smaller share of it.
+
+| Servers | Machines | Real p95 | Simulated p95 | Datagrams/s for each server, real and simulated | Leaf CPU | Head CPU |
+|---|---|---|---|---|---|---|
+| 500 | 90 | 122.1 | 118.7 | 1,070; 1,126 | 2.1% | 23% |
+| 4,000 | 155 | 123.6 | 119.3 | 527; 564 | 1.8% | 28% |
+
+## Why real processes are slower than the simulator
+
+In `lossy` the gap is 3 ms at the median and 4 at p95. City by city it grows with the number of hops, from 1.4 ms in Kansas
+City to 5 ms in Sydney. The emulator adds a link's whole delay on top of the real 0.7 ms between machines, and each hop also
+has to wake a process. That is the rig, and the simulator needs no mending for it.
+
+Under `burst` the gap is 7 to 8 ms, and about 4 ms of it is the same in every city, Washington included. So it arises
+before the push leaves Washington's intake. My first guess was the load generator, since arrival is dated from the
+hand-off to its HTTP client. I added a measurement: the intake reads the first byte 0.2 ms later at the median and 0.5 ms
+at p95, so that was wrong. What remains is the intake's own sending. Its one protocol thread is about half busy, and
+so is its machine's one tunnel thread, whereas the simulator sends in no time. I did not separate those two.
+
+## What went wrong on the way
+
+- Packing: [packing-processes-on-machines.md](packing-processes-on-machines.md).
+- 500 processes on the one 32-core development machine, which other work kept at a load average of 40 to 85: `steady` gave
+  p95 179 ms and p99.9 308 ms, with no safety check failed. The report said that the machine was the limit (91% busy, 1% of timers 55 ms late).
+- Runs of 1,000 and 2,000 servers were lost to my own script, which started them while some machines were still in the run before.
+  The parts turned each other away, as they should.
