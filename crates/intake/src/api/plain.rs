@@ -13,7 +13,7 @@ use crate::order::Kind;
 use crate::service::Service;
 
 /// A request with one of these means the tags in it, and its path is only a placeholder.
-const TAG_HEADERS: [&str; 3] = ["surrogate-key", "xkey", "xkey-purge"];
+const TAG_HEADERS: [&str; 5] = ["surrogate-key", "cache-tag", "xkey", "xkey-purge", "xkey-softpurge"];
 
 pub async fn answer(
     service: &Service,
@@ -33,12 +33,31 @@ pub async fn answer(
     };
     let (kind, keys) = if TAG_HEADERS.iter().any(|&name| head.headers.contains_key(name)) {
         (Kind::Tag, TAG_HEADERS.iter().flat_map(|name| fastly::header_tags(head, name)).collect())
+    } else if let Some(name) = foreign_selector(head) {
+        return Err(Failure::BadRequest(format!(
+            "nothing was purged: the header {} is not supported; send tags in Surrogate-Key",
+            quote(name)
+        )));
     } else if path.starts_with(b"/") || path.starts_with(b"?") || path.is_empty() {
         (Kind::Url, vec![[host.as_str().as_bytes(), path].concat()])
     } else {
         return Err(Failure::BadRequest(format!("the target {} is not a path", quote(path))));
     };
     fastly::purge_keys(service, &publisher, head, body, kind, keys).await
+}
+
+/// A header by which other caches pick more than one URL, such as `X-Cache-Tags`. Purging only the
+/// path would pass for success.
+fn foreign_selector(head: &Head) -> Option<&str> {
+    let selects = |name: &str, value: &[u8]| {
+        name.ends_with("cache-tags")
+            || name.ends_with("tags-pattern")
+            || name == "x-purge-method" && value.eq_ignore_ascii_case(b"regex")
+    };
+    head.headers
+        .iter()
+        .find(|(name, value)| selects(name.as_str(), value.as_bytes()))
+        .map(|(name, _)| name.as_str())
 }
 
 /// The host's publisher, if it lets this source address purge with no token.

@@ -158,3 +158,18 @@ fn purge_needs_a_token_or_the_publishers_leave() {
     ];
     assert_eq!(intake.saved(), hard(wanted));
 }
+
+#[test]
+fn purge_never_takes_a_request_for_tags_as_one_for_its_path() {
+    let intake = Fixture::start();
+    let purge = |header| intake.call("PURGE /", &["Host: p1.example", header], "");
+    for header in
+        ["X-Cache-Tags: a", "Purge-Cache-Tags: a", "X-Magento-Tags-Pattern: .*", "X-Purge-Method: regex"]
+    {
+        purge(header).expect(400, "not supported");
+    }
+    for header in ["Cache-Tag: a", "xkey-softpurge: b"] {
+        purge(header).expect(200, "ok");
+    }
+    assert_eq!(intake.saved(), hard([intake.tag(1, "a"), intake.tag(1, "b")]));
+}
