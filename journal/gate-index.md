@@ -42,6 +42,4 @@ A frame older than the oldest fetch is not logged at all, so a catch-up of 8 mil
 - **Ties.** "Began after this reader arrived" was first going to compare times. In a simulator everything happens in the same
   nanosecond, so it compares fetch numbers. `invalidate_all` does too, and so needs no clock.
 - **A 304 can drop the tag that was purged.** The old copy's marks are checked as well as the new tags.
-- **A late hard purge, older than a finished revalidation,** leaves the copy alone. Killing it would protect origins whose
-  validators lie, but would remove, after a split, copies that the origin had vouched for since. The usual honest lie,
-  a `Last-Modified` in the same second as the reply, is handled by not using it as a validator.
+- **A late hard purge, older than a finished revalidation,** at first left the copy alone. See [revalidation](revalidation.md).

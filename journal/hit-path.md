@@ -57,8 +57,7 @@ With `memory_mib = 128` and nothing but misses, copies stayed at 96 MiB. The pro
 | 20 kB | 142, 186 | 169, 234 |
 | 1 MB, 32 at once, 0.7 and 2 GB/s | 185, 317 | 230, 414 |
 
-With the allocator's huge pages and its delay in returning memory switched off, the one-thread peak was 245 MiB. The rest is, I believe,
-read buffers and the moment in which a body exists both as chunks and whole. A 2 GB body streamed through without raising the peak.
+A 2 GB body streamed through without raising the peak. [Edge memory](edge-memory.md) has the causes and the cure.
 
 The tests found that the overhead of chunks counted against an object's size, so the largest allowed object was never stored. Reading
 that code showed a worse fault: four slow readers of large bodies could hold the whole budget for arriving bodies, and nothing else
