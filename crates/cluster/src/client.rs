@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 /// Shorter than a node keeps an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(30);
+const MAX_IDLE_PER_HOST: usize = 1024;
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
@@ -25,7 +26,13 @@ impl Default for Client {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         let mut builder = legacy::Client::builder(TokioExecutor::new());
-        Self(builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIME).build(connector))
+        Self(
+            builder
+                .pool_timer(TokioTimer::new())
+                .pool_idle_timeout(IDLE_TIME)
+                .pool_max_idle_per_host(MAX_IDLE_PER_HOST)
+                .build(connector),
+        )
     }
 }
 

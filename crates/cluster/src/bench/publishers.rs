@@ -13,6 +13,7 @@ use hyper_util::client::legacy;
 use larkspur_intake::ARRIVAL_HEADER;
 use larkspur_lab::{ATTEMPT_TIMEOUT_US, Attempt, Histogram, MAX_ATTEMPTS, Micros, Outcome, Receipt, Request};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::error::Elapsed;
@@ -22,8 +23,7 @@ use crate::blueprint::{Blueprint, publisher_id};
 use crate::client::{self, Client};
 use crate::machine_time::{from_us, now_us, sleep_until};
 
-/// With this many requests in progress the load falls behind, which the report shows as lateness.
-const MAX_IN_PROGRESS: u32 = 100_000;
+const MAX_IN_PROGRESS: u64 = 100_000;
 /// After this long without `done`, the next intake is asked, since any must answer truly.
 const RECEIPT_WAIT_S: u64 = 2;
 const RECEIPT_RETRY_GAP: Duration = Duration::from_millis(100);
@@ -82,7 +82,11 @@ impl Publishers {
     }
 
     pub async fn run(self: Arc<Self>) -> Result<Notes> {
-        let (plan, slots) = (&self.stage.plan, Arc::new(Semaphore::new(MAX_IN_PROGRESS as usize)));
+        // Each request in progress takes a connection. Without one the load falls behind, which shows as lateness.
+        let most = getrlimit(Resource::Nofile)
+            .current
+            .map_or(MAX_IN_PROGRESS, |files| MAX_IN_PROGRESS.min(files / 3));
+        let (plan, slots) = (&self.stage.plan, Arc::new(Semaphore::new(most as usize)));
         for request in plan.requests(|city| self.is_ours[plan.intakes_by_distance(city)[0]])? {
             let request = request?;
             // A little early, so that the wait which counts is the task's own.
@@ -93,7 +97,7 @@ impl Publishers {
                 drop(slot);
             });
         }
-        let _all = slots.acquire_many(MAX_IN_PROGRESS).await?;
+        let _all = slots.acquire_many(most as u32).await?;
         Ok(std::mem::take(&mut self.notes.lock()))
     }
 
