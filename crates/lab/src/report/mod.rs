@@ -26,6 +26,9 @@ use serde_json::{Map, Value};
 use crate::check::{Evidence, bystander_hit_ratio, bystanders_kept_ratio, check_all};
 use crate::{Args, Micros, Plan, Record, SAFETY_CHECKS, SECOND, Served, Verdict, seconds};
 
+/// Without an outage there is nothing to catch up on, and on real processes nothing to show a lost save.
+const CHECKS_OF_FAULTS: [&str; 2] = ["catch-up", "saved"];
+
 /// What only the harness knows about a run.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Harness {
@@ -159,10 +162,13 @@ impl Report {
     }
 }
 
-/// `checks` has those that the run could judge. The others are only named, so that none looks like a pass.
+/// Leaves out of `checks`, and only names, those that had no fault to judge by. Any other that examined
+/// nothing stays, and has not passed.
 fn judged_and_not<S: Serializer>(checks: &BTreeMap<&str, Verdict>, serializer: S) -> Result<S::Ok, S::Error> {
-    let (judged, others): (BTreeMap<&str, _>, _) =
-        checks.iter().map(|(&name, verdict)| (name, verdict)).partition(|(_, verdict)| verdict.examined > 0);
+    let (judged, others): (BTreeMap<&str, _>, _) = checks
+        .iter()
+        .map(|(&name, verdict)| (name, verdict))
+        .partition(|(name, verdict)| verdict.examined > 0 || !CHECKS_OF_FAULTS.contains(name));
     let mut fields = serializer.serialize_map(None)?;
     fields.serialize_entry("checks", &judged)?;
     fields.serialize_entry("checks_not_judged", &Vec::from_iter(others.keys()))?;
