@@ -60,6 +60,7 @@ All on one 32-core machine that other work kept at a load average of 30 to 100, 
 | Full | 99d399a | 304,218 | Finding 3 | Two reads over 1 s late (finding 1). São Paulo had 15 of 295 over 150 ms, where 14 may be. Catch-up in 5.0 s. |
 | No emulator | 99d399a | 107,112 | Finding 3 | Passed |
 | Full, cut short by the machine's disk filling | 2c69ba9 | 196,325 | Passed, 13 phases | Passed, but for the catch-ups that the cut left open |
+| Full | 2c69ba9 | 316,711 | Passed | Passed. Catch-up in 3.9 s. |
 | Quick | 2c69ba9 | 25,282 | Passed | Not judged |
 
 The run with no emulator used `larkspur init`'s configs for 7 intakes and 21 edges in one network namespace. Splits were the
