@@ -17,6 +17,7 @@ const MAX_SPANS_IN_A_PULL: usize = 48;
 const FRAMES_FROM_EACH_END: u64 = 128;
 /// After that, only a digest that offers the frame starts another try.
 const MAX_TRIES: u8 = 8;
+const FEW_FRAMES: u64 = 8;
 const NEXT_SOURCE_AFTER: Duration = Duration::from_millis(12);
 /// Pulled although chunks will bring them too: they may have been issued since the heal, or open an epoch.
 const NEWEST_OF_A_LONG_GAP: u64 = 512;
@@ -171,14 +172,12 @@ impl Puller {
             let room = MAX_SPANS_IN_A_PULL - wanted.len();
             wanted.extend(held.gaps(want.span).take(room).map(|gap| (want.stream, gap)));
             want.tries += 1;
-            // A far source is not waited for while nearer ones are untried.
-            let is_last = want.tries == MAX_TRIES;
-            want.due = now
-                + self.patience(now, source, want.tries).min(if is_last {
-                    STALE_REQUEST
-                } else {
-                    self.stretch(now, NEXT_SOURCE_AFTER) * u32::from(want.tries)
-                });
+            let mut wait = self.patience(now, source, want.tries);
+            // For a frame or two, a far source is not waited for while nearer ones are untried.
+            if want.span.len() <= FEW_FRAMES && want.tries < MAX_TRIES {
+                wait = wait.min(self.stretch(now, NEXT_SOURCE_AFTER) * u32::from(want.tries));
+            }
+            want.due = now + wait;
             true
         });
         self.due = wants.iter().map(|want| want.due).min().unwrap_or(Time::NEVER);

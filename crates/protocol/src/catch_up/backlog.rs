@@ -19,11 +19,15 @@ pub(crate) struct Backlog {
     /// The oldest goal that has not been reached.
     unreached: Option<(Positions, Time)>,
     catching_up_since: Option<Time>,
+    is_long: bool,
 }
 
 impl Backlog {
-    pub fn set_goal(&mut self, now: Time, goal: Positions) {
-        self.goal = Some((goal, now));
+    /// `asked` dates the goal, so that a late answer starts no chase that could only end in the last resort.
+    pub fn set_goal(&mut self, now: Time, asked: Time, goal: Positions) {
+        if now - asked < GOAL_LIFETIME {
+            self.goal = Some((goal, asked));
+        }
     }
 
     pub fn goal(&self) -> Option<&Positions> {
@@ -40,8 +44,14 @@ impl Backlog {
         self.catching_up_since.and(self.goal())
     }
 
-    pub fn catching_up_for(&self, now: Time) -> Option<Duration> {
-        self.catching_up_since.map(|since| now - since)
+    pub fn is_long(&self) -> bool {
+        self.is_long
+    }
+
+    /// Whether it has got nowhere for `limit`, or is still far behind. Always being a little behind is neither.
+    pub fn has_outlasted(&self, now: Time, limit: Duration) -> bool {
+        self.unreached_for(now) > limit
+            || (self.is_long && self.catching_up_since.is_some_and(|since| now - since > limit))
     }
 
     pub fn unreached_for(&self, now: Time) -> Duration {
@@ -51,14 +61,14 @@ impl Backlog {
     pub fn review(&mut self, now: Time, streams: &Streams) {
         self.goal.take_if(|(_, heard)| now - *heard > GOAL_LIFETIME);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
-            (self.unreached, self.catching_up_since) = (None, None);
+            (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
             return;
         };
         self.unreached.take_if(|(unreached, _)| streams.covers(unreached));
         let (unreached, since) = self.unreached.get_or_insert_with(|| (goal.clone(), now));
         unreached.lower_to(goal);
-        let long_gap = streams.iter().zip(goal.iter()).any(|((_, stream), goal)| stream.is_far_behind(*goal));
-        let behind = long_gap || now - *since > LASTING_GAP;
+        self.is_long = streams.iter().zip(goal.iter()).any(|((_, stream), goal)| stream.is_far_behind(*goal));
+        let behind = self.is_long || now - *since > LASTING_GAP;
         self.catching_up_since = behind.then(|| self.catching_up_since.unwrap_or(now));
     }
 }

@@ -157,8 +157,7 @@ impl Edge {
             Place::Joining { .. } => {}
         }
         if let Some(goal) = answer.goal.filter(|_| self.sponsors.present() == Some(from)) {
-            // Dated like a grant, so that a late answer starts no chase that could only end in the last resort.
-            self.node.backlog.set_goal(answer.nonce.sent, goal);
+            self.node.backlog.set_goal(now, answer.nonce.sent, goal);
         }
         if let Some(grant) = answer.grant {
             if self.node.lease.age(now).is_none() {
@@ -291,7 +290,7 @@ impl Edge {
     fn consider_last_resort(&mut self, now: Time, host: &mut impl EdgeHost) {
         let node = &self.node;
         let Some(mut target) = node.backlog.target().cloned() else { return };
-        let too_slow = node.backlog.catching_up_for(now).is_some_and(|time| time > CATCH_UP_LIMIT);
+        let too_slow = node.backlog.has_outlasted(now, CATCH_UP_LIMIT);
         let cause = match () {
             () if !node.streams.covers(&node.catch_up.gone) => Skip::PastRetention,
             () if too_slow && !node.lease.is_valid(now) => Skip::TooSlow,

@@ -43,7 +43,7 @@ impl Sponsors {
     pub fn report_for(&self, now: Time, to: SocketAddr, node: &mut Node) -> Option<WardReport> {
         let is_present = self.present == Some(to);
         // A lease that it could not use would only make receipts wait for it.
-        let wants_grant = is_present && (node.lease.is_valid(now) || node.backlog.target().is_none());
+        let wants_grant = is_present && (node.lease.is_valid(now) || !node.backlog.is_long());
         (is_present || self.is_former(to))
             .then(|| node.ledger.report(now, node.streams.prefixes(), to, wants_grant))
     }

@@ -58,7 +58,7 @@ impl Supply {
     ) {
         let mut goal = quorum.synced().clone();
         quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
-        node.backlog.set_goal(now, goal);
+        node.backlog.set_goal(now, now, goal);
         node.review_backlog(now);
         if node.backlog.target().is_some() {
             self.settles = now + LOG_SETTLES_AFTER;
