@@ -65,8 +65,6 @@ pub struct Tuning {
     pub catch_up_mbit_s: u32,
     /// What an intake may send to each of them.
     pub catch_up_root_mbit_s: u32,
-    /// How far a node slows its own catch-up to keep a slow reader within reach of its cache.
-    pub catch_up_slow_mbit_s: u32,
 }
 
 impl Default for Tuning {
@@ -89,7 +87,6 @@ impl Default for Tuning {
             repair_mbit_s: 100,
             catch_up_mbit_s: 850,
             catch_up_root_mbit_s: 200,
-            catch_up_slow_mbit_s: 40,
         }
     }
 }

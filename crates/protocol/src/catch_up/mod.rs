@@ -18,7 +18,6 @@ use larkspur_purge::Time;
 pub(crate) use backlog::Backlog;
 pub(crate) use chunk::{Chunk, ChunkId, ChunkKey, Pieces};
 
-use crate::budget::Budget;
 use crate::repair::Source;
 use crate::streams::Streams;
 use crate::wire::{Body, ChunkRequest, Outbox};
@@ -32,9 +31,6 @@ const CACHE_BYTES: usize = 20 << 20;
 const IDLE_CACHE_BYTES: usize = 2 << 20;
 const READ_AHEAD_BYTES: usize = 6 << 20;
 const LEAST_READ_AHEAD_CHUNKS: usize = 4;
-/// A reader this far back is slower than this node, and will soon be out of the cache's reach.
-const STRAGGLER_BYTES: usize = CACHE_BYTES / 2;
-const WAIT_FOR_STRAGGLER: Duration = Duration::from_millis(100);
 const MAX_DEMANDS: usize = 4096;
 const DEMAND_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_HOPS: u8 = 48;
@@ -65,10 +61,6 @@ pub(crate) struct CatchUp {
     /// Frames up to here are past every log's retention.
     pub gone: Positions,
     shared_until: Time,
-    /// Where a slow reader is, and until when chunks beyond it are fetched only at the slow pace. Left behind,
-    /// it would read all the way from a log, and many such readers crowd each other out of every cache.
-    straggler: Option<(ChunkKey, Time)>,
-    slow_pace: Budget,
     last_progress: Time,
     due: Time,
 }
@@ -86,8 +78,6 @@ impl CatchUp {
             log_reads: 0,
             gone: Positions::zero(intakes),
             shared_until: Time::ZERO,
-            straggler: None,
-            slow_pace: Budget::new(u64::from(tuning.catch_up_slow_mbit_s) * 125_000, Duration::ZERO),
             last_progress: Time::ZERO,
             due: Time::NEVER,
         }
@@ -129,9 +119,6 @@ impl CatchUp {
         if chunk.is_none() && gone >= key.span(goal).through {
             outbox.send(reader, &Body::ChunkGone { stream: key.stream, through: gone }, network);
             return;
-        }
-        if !self.has_log && self.cache.depth(key) > STRAGGLER_BYTES {
-            self.straggler = Some((key, now + WAIT_FOR_STRAGGLER));
         }
         if hops < MAX_HOPS {
             let need = Need { goal, hops: hops + 1 };
@@ -225,9 +212,6 @@ impl CatchUp {
     ) -> Option<Arc<Chunk>> {
         let chunk = self.fetcher.as_mut()?.handle_piece(now, order, id, piece, last, bytes)?;
         self.last_progress = now;
-        if self.straggler.is_some_and(|(key, _)| id.key > key) {
-            self.slow_pace.spend(now, chunk.bytes.len());
-        }
         if let Some(gone) = id.gone() {
             self.handle_gone(id.key.stream, gone);
         }
@@ -321,14 +305,7 @@ impl CatchUp {
                 self.demands.get(&key).is_some_and(|demand| still_stands(demand.need.goal))
                     || own.is_some_and(|goal| !streams.get(key.stream).held.contains(key.span(goal)))
             });
-            self.straggler.take_if(|(_, until)| *until <= now);
-            let limit = self.straggler.filter(|_| !self.slow_pace.is_ready(now));
-            fetcher.order(
-                now,
-                needs.take_while(|(key, _)| limit.is_none_or(|(limit, _)| *key <= limit)),
-                outbox,
-                network,
-            );
+            fetcher.order(now, needs, outbox, network);
         }
         // An idle fetcher is kept for a moment, with the window that it has learned.
         self.fetcher.take_if(|fetcher| {
