@@ -10,8 +10,8 @@ use super::census::{RoleCost, Roles};
 use super::machine::MachineLoad;
 
 /// Past these, processes wait for a core long enough to show in the latency.
-const BUSY_PERCENT: f64 = 80.0;
-const LATE_MS: f64 = 10.0;
+const BUSY_PERCENT: f64 = 65.0;
+const LATE_MS: f64 = 5.0;
 const FAILURES_NAMED: usize = 5;
 const MIB: f64 = (1 << 20) as f64;
 
@@ -162,8 +162,8 @@ mod tests {
         let harness = |busy: [f64; 3]| {
             Findings { machines: busy.map(machine).into(), ..Findings::default() }.into_harness(Vec::new())
         };
-        assert!(harness([30.0, 50.0, 70.0]).warnings.is_empty());
-        let limited = harness([30.0, 97.0, 70.0]);
+        assert!(harness([30.0, 50.0, 60.0]).warnings.is_empty());
+        let limited = harness([30.0, 97.0, 60.0]);
         assert!(limited.warnings[0].contains("97% busy"), "{:?}", limited.warnings);
         assert_eq!(limited.extra["machine_is_the_limit"], true);
     }
