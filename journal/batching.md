@@ -19,3 +19,14 @@ I gave up 1.1 ms against the baseline on purpose. A real head spends about 20 µ
 fresh frames and most of their repeats share one datagram.
 
 **Wrong guess.** Batching at the intake does little by itself. With seven streams at 430 purges a second each, 2 ms frames hold barely one purge. What saves datagrams is merging streams on each link.
+
+## Large frames do not wait
+
+The wider spacing cost most in bursts, where every link is always busy: through Frankfurt the p95 was 7.4 ms over the floor, against a goal of 8. But a burst's frames are already
+2 ms apart, so making them wait merges nothing. Between cities, a frame of 256 bytes or more now leaves at once. Over 2 s, seed 12:
+
+| Scenario | p95 before | p95 after | Busiest head's datagrams/s |
+|---|---|---|---|
+| `burst-frankfurt` | 124.6 | 123.5 | 34,300 → 35,200 |
+| `burst-tokyo` | 134.8 | 132.8 | 32,700 → 33,200 |
+| `stretch`, 1,000 servers | 121.3 | 119.8 | 83,600 → 86,200 |

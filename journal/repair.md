@@ -41,3 +41,16 @@ The worst server's p99.9 in `burst` stayed near 250 ms, the very limit, while th
 | Retries doubled, so the fifth came after 90 ms, inside a city where a try takes one (6cfe483) | 168 |
 
 The first guess was real and small. A head also used to wait a whole round trip for a far parent before trying a neighbour (1271f8e).
+
+## Eager repair on a slow machine
+
+Those gains came from the simulator, where no node is ever slow. Timing real processes against the baseline showed their price. `bench burst` with 300 servers saturates one 32-core machine:
+
+| Version | p95, three runs | Bytes for each purge |
+|---|---|---|
+| `baseline` | 167 to 210 (six runs) | 21 to 24 |
+| Quick retries and silence pulls (82c339e) | 606, 1,136, and one that ran out of descriptors | 42 |
+| Waits that follow the slowest round trip, and stretch when repairs come as duplicates (f17e5f4) | 187, 286, 298 | 21 to 29 |
+
+A late parent looked like a lossy one, every retry was answered, and the answers made everyone later. The damping cost the simulator's worst server 38 ms at p99.9 in 3 s of `burst`, and nothing at p95.
+It also exposed a bug, which a fault test caught: an edge that was always a little behind took the last resort (9249c52).

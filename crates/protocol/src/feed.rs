@@ -17,6 +17,8 @@ const MAX_SUBSCRIBERS: usize = 1024;
 pub(crate) struct Pace {
     /// The least time between sends. A frame that finds the link idle leaves at once.
     spacing: Duration,
+    /// A frame this large leaves at once too. In a burst, waiting on every hop would save few datagrams.
+    unbatched_bytes: usize,
     /// How long the link may be idle before the newest frames go again. It doubles each time.
     repeat_after: Duration,
     /// Copies that get a datagram of their own if need be.
@@ -29,7 +31,7 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub fn between_cities(tuning: &Tuning) -> Self {
-        Self::new(tuning.wide_spacing_us, tuning.wide_sure_copies, tuning)
+        Self { unbatched_bytes: 256, ..Self::new(tuning.wide_spacing_us, tuning.wide_sure_copies, tuning) }
     }
 
     pub fn from_head(tuning: &Tuning) -> Self {
@@ -44,6 +46,7 @@ impl Pace {
     fn new(spacing_us: u64, sure_copies: u8, tuning: &Tuning) -> Self {
         Self {
             spacing: Duration::from_micros(spacing_us),
+            unbatched_bytes: usize::MAX,
             repeat_after: Duration::from_micros(tuning.repeat_after_us.max(spacing_us)),
             sure_copies: sure_copies.clamp(1, tuning.copies.max(1)),
             copies: tuning.copies,
@@ -118,7 +121,9 @@ impl Feed {
                 Some((_, newest)) => *newest = frame.position.max(*newest),
                 None => group.newest.push_back((frame.stream, frame.position)),
             }
-            group.due = group.last_sent + group.pace.spacing;
+            let is_large = frame.payload.len() >= group.pace.unbatched_bytes;
+            group.due =
+                group.due.min(group.last_sent + if is_large { Duration::ZERO } else { group.pace.spacing });
             self.due = self.due.min(group.due);
         }
     }
