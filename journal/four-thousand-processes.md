@@ -44,10 +44,21 @@ hand-off to its HTTP client. I added a measurement: the intake reads the first b
 at p95, so that was wrong. What remains is the intake's own sending. Its one protocol thread is about half busy, and
 so is its machine's one tunnel thread, whereas the simulator sends in no time. I did not separate those two.
 
+## 500 servers on one machine
+
+507 processes on the 32-core development machine, 10 s each, at a8d6ed5. No safety check failed.
+
+| Scenario | Load average before | Busy | Real p50 / p95 / p99.9 | Simulated | Servers missing the promise |
+|---|---|---|---|---|---|
+| `steady` | 9 | 72% | 77.7 / 145.6 / 207.2 | 57.5 / 117.7 / 141.1 | 106 |
+| `lossy` | 22 | 70% | 76.1 / 141.7 / 191.8 | 58.0 / 118.7 / 142.1 | 81 |
+| `steady`, at 3a94bef | 41 | 91% | 97.8 / 178.8 / 308.0 | | 386 |
+
+The same 500 servers on 90 machines had p95 122.1 ms, so this is the machine. The report said so for `steady` but not for
+`lossy`, whose timers were 6.8 ms late at p99. I lowered its thresholds from 80% busy and 10 ms to 65% and 5 ms.
+
 ## What went wrong on the way
 
 - Packing: [packing-processes-on-machines.md](packing-processes-on-machines.md).
-- 500 processes on the one 32-core development machine, which other work kept at a load average of 40 to 85: `steady` gave
-  p95 179 ms and p99.9 308 ms, with no safety check failed. The report said that the machine was the limit (91% busy, 1% of timers 55 ms late).
 - Runs of 1,000 and 2,000 servers were lost to my own script, which started them while some machines were still in the run before.
-  The parts turned each other away, as they should.
+  The parts turned each other away, as they should. No machines could be had afterwards to repeat them.
