@@ -2,7 +2,7 @@
 
 The simulator caught Europe up from `long-split` in 8 to 11 s. Real processes (commit 2ca752b, the 155 machines of
 [four-thousand-processes.md](four-thousand-processes.md)) did not finish. After 25 s all 1,200 European edges took the last
-resort, with about 40 to 57% of the 12.1 million purges applied on the three that the report names. No stale copy was served,
+resort, with 38 to 57% of the 12.1 million purges applied on the three that the report names. No stale copy was served,
 and p95 elsewhere rose by 1.8 ms, but `catch-up`, `no-over-purge` and `not-hiding` failed, and 7 servers missed `fast`.
 
 ## How I knew it was more than a small rig
@@ -12,7 +12,7 @@ gives a steady rate, and this one fell. Catch-up received by each European edge,
 
 | Seconds after the heal | 3 | 6 | 9 | 13 | 18 | 23 |
 |---|---|---|---|---|---|---|
-| MB/s | 6.7 | 4.6 | 2.2 | 1.6 | 0.8 | 0.3 |
+| MB/s | 6.7 | 4.6 | 2.2 | 1.6 | 0.7 | 0.2 |
 
 The intakes sent 950 MB, about nine copies of the backlog. The simulator could not have shown it: its edges take no CPU time,
 so a whole continent reads in step. Real edges drift apart. Our reading of the code is that a node read 6 MB ahead for every reader,
@@ -37,6 +37,9 @@ No more machines could be had that day, so both were compared on one: 84 edges, 
 The first row's loads differ too much to rank the old code. With 5 cores all three ran level at 3 to 4 MB/s, and were
 simply short of CPU. So one machine did not reproduce the collapse, and back-pressure won nowhere. In the simulator, with three cities on links of 30 to 60 Mbit/s, it
 lost: the thinnest city took the last resort in three seeds of three, and without it finished in 21 to 25 s.
+
+A full five-minute `long-split` with 120 servers and the paced read-ahead (9b297dc) also ended in the last resort, with 61% applied and nothing stale served.
+Other work kept that machine 98% busy and 1% of requests were sent 9 s late, so it says little about the fix.
 
 Pace stands. **It has not been run at 4,000 real servers, so that goal is still missed.** For the next attempt `bench` gives an edge that will
 catch up three times the room: 208 machines with about 950 cores put at most 12 European edges on four cores.

@@ -68,6 +68,10 @@ pub async fn run(stage: &Arc<Stage>, blueprint: &Blueprint) -> Census {
             let mut watcher = Watcher::new(&stage, node);
             for at_us in (first_us..stage.plan.end_us).step_by(SECOND as usize) {
                 stage.sleep_until(at_us).await;
+                // Questions in quick succession would give wild rates.
+                if stage.now_us() > at_us + SECOND / 2 {
+                    continue;
+                }
                 if let Ok(status) = client.json(client::get(admin, "/status"), PATIENCE).await {
                     watcher.note(stage.now_us(), status);
                 }
