@@ -33,8 +33,6 @@ pub struct Config {
 pub struct Tuning {
     /// Without the push, gossip alone delivers everything, more slowly.
     pub push: bool,
-    /// Whether the push may pass through other cities.
-    pub routed: bool,
     /// How many cities feed each stream to a city. A second hides loss and death, and doubles wide-area traffic.
     pub parents: u8,
     /// Below this many frames a second, datagrams are cheap, and every node takes one more parent.
@@ -71,7 +69,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             push: true,
-            routed: true,
             parents: 2,
             sparse_frames_per_s: 150,
             fan_out: 8,

@@ -286,17 +286,7 @@ impl Overlay {
             .zip(&self.choices)
             .map(|(stream, choice)| match self.own_stream == Some(stream) {
                 true => Choice::default(),
-                false if tuning.routed => choice.revise(stream, self.city, parents, &candidates),
-                false => {
-                    let source =
-                        candidates.iter().position(|candidate| candidate.profile.intake() == Some(stream));
-                    choice.revise(
-                        stream,
-                        self.city,
-                        1,
-                        source.map_or(&[], |source| &candidates[source..=source]),
-                    )
-                }
+                false => choice.revise(stream, self.city, parents, &candidates),
             })
             .collect();
 
