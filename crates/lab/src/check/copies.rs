@@ -50,7 +50,10 @@ pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read]) -> Vec<Reread<'a>> {
             };
             slot.fetched_us = slot.fetched_us.filter(survives);
             if let Some(fetched_us) = slot.fetched_us.filter(|_| is_alone) {
-                let body_fetched_us = slot.body.map_or(fetched_us, |(_, body_us)| body_us.min(fetched_us));
+                let body_us = slot.body.map_or(fetched_us, |(_, body_us)| body_us.min(fetched_us));
+                // A new process has fetched the body again, even if no read shows when.
+                let stops_us = blanks.iter().filter(|&&(_, to)| to < fetched_us).map(|&(from, _)| from);
+                let body_fetched_us = stops_us.fold(body_us, Micros::max);
                 found.push(Reread { read, fetched_us, body_fetched_us });
             }
             let Some(reply) = read.reply else { continue };

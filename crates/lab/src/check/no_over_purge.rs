@@ -12,12 +12,11 @@ const ABANDONED_US: Micros = 2 * ATTEMPT_TIMEOUT_US;
 const LONGEST_REQUEST_US: Micros = MAX_ATTEMPTS as Micros * ATTEMPT_TIMEOUT_US + ABANDONED_US;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
-    let latest_us: Vec<_> =
-        (0..evidence.plan.readers.objects.len()).map(|it| latest_issues_us(evidence, it)).collect();
+    let latest: Vec<_> =
+        (0..evidence.plan.readers.objects.len()).map(|it| latest_issues(evidence, it)).collect();
     let mut verdict = Verdict::default();
     for (reread, is_kept) in evidence.rereads.iter().filter_map(|reread| Some((reread, is_kept(reread)?))) {
-        if !may_be_purged(evidence, reread, &latest_us[reread.read.object])
-            && !may_be_given_up(evidence, reread)
+        if !may_be_purged(evidence, reread, &latest[reread.read.object]) && !may_be_given_up(evidence, reread)
         {
             verdict.examine(1, is_kept, || {
                 let (read, fetched_s) = (evidence.describe(reread.read), seconds(reread.fetched_us));
@@ -46,9 +45,16 @@ fn is_kept(reread: &Reread) -> Option<bool> {
     reread.served().filter(|&served| served != Served::Unconfirmed).map(|served| served == Served::Hit)
 }
 
-/// For each purge of an object, the latest that it or an earlier one can have been issued. A refused
-/// purge counts, because it may still take effect.
-fn latest_issues_us(evidence: &Evidence, object: usize) -> Vec<Micros> {
+/// The latest that any of some purges can have been issued, and any hard one among them.
+#[derive(Clone, Copy, Default)]
+struct LatestIssues {
+    any_us: Option<Micros>,
+    hard_us: Option<Micros>,
+}
+
+/// For each purge of an object, of it and the earlier ones. A refused purge counts, because it may still
+/// take effect.
+fn latest_issues(evidence: &Evidence, object: usize) -> Vec<LatestIssues> {
     let latest_us = |&(due_us, request): &(Micros, u64)| {
         let ends = evidence.attempts(request).iter().map(|attempt| match attempt.outcome {
             Outcome::Saved { .. } | Outcome::Refused => attempt.ended_us,
@@ -57,24 +63,32 @@ fn latest_issues_us(evidence: &Evidence, object: usize) -> Vec<Micros> {
         });
         ends.max().unwrap_or(due_us + LONGEST_REQUEST_US)
     };
-    let mut so_far = Micros::MIN;
-    let running = |purge| {
-        so_far = so_far.max(latest_us(purge));
+    let mut so_far = LatestIssues::default();
+    let running = |purge @ (_, request): &(Micros, u64)| {
+        let issued_us = Some(latest_us(purge));
+        so_far.any_us = so_far.any_us.max(issued_us);
+        if !evidence.plan.readers.soft.contains(request) {
+            so_far.hard_us = so_far.hard_us.max(issued_us);
+        }
         so_far
     };
     evidence.plan.readers.objects[object].purges.iter().map(running).collect()
 }
 
-fn may_be_purged(evidence: &Evidence, reread: &Reread, latest_us: &[Micros]) -> bool {
+fn may_be_purged(evidence: &Evidence, reread: &Reread, latest: &[LatestIssues]) -> bool {
     let (object, error_us) =
         (&evidence.plan.readers.objects[reread.read.object], evidence.record.clock_error_us);
     let sent = object.purges.partition_point(|&(due_us, _)| due_us <= reread.read.ended_us + error_us);
+    let LatestIssues { any_us, hard_us } = latest[..sent].last().copied().unwrap_or_default();
+    let may_follow = |issued_us: Micros, fetched_us: Micros| {
+        let doubt_us = evidence.plan.schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, reread.read.ended_us);
+        issued_us + doubt_us + error_us >= fetched_us
+    };
+    // Only a hard purge reaches back past a 304 to the body, and it leaves nothing to revalidate.
+    let hard_us = hard_us.filter(|_| reread.served() != Some(Served::Revalidated));
     object.has_look_alike
-        || latest_us[..sent].last().is_some_and(|&issued_us| {
-            let doubt_us =
-                evidence.plan.schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, reread.read.ended_us);
-            issued_us + doubt_us + error_us >= reread.body_fetched_us
-        })
+        || any_us.is_some_and(|issued_us| may_follow(issued_us, reread.fetched_us))
+        || hard_us.is_some_and(|issued_us| may_follow(issued_us, reread.body_fetched_us))
 }
 
 /// The last resort is allowed only where the plan forces it, and the server has owned up to it.

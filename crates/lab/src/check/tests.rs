@@ -1,6 +1,6 @@
 use crate::Served::{Fetched, Hit, Revalidated, Unconfirmed};
 use crate::story::{BYSTANDER, PAGE, Story, us};
-use crate::{Attempt, NodeCost, Outcome, Receipt};
+use crate::{Args, Attempt, NodeCost, Outcome, Plan, Receipt};
 
 const INTAKE: &str = "washington-intake";
 const NEAR: &str = "washington-0";
@@ -172,10 +172,63 @@ fn a_late_purge_may_remove_a_body_that_was_only_revalidated_after_it() {
         story.purge(INTAKE, 20.0);
         story.fetch(FAR, PAGE, fetched_s);
         // The first of these finds a newer version, and the second the same one.
-        story.read(FAR, PAGE, 40.0, crate::Served::Unconfirmed, 40.0);
+        story.read(FAR, PAGE, 40.0, Unconfirmed, 40.0);
         story.fetch(FAR, PAGE, 85.0);
         assert_eq!(story.verdict("no-over-purge"), expected, "fetched at {fetched_s}");
     }
+}
+
+/// The body's fetch is within the doubt of a purge, and a 304 renews it long after.
+fn renewed_after_a_purge(faults: &[&str], is_soft: bool) -> Story {
+    let mut story = Story::new(faults);
+    let request = story.purge(INTAKE, 20.0).request;
+    story.plan.readers.soft.extend(is_soft.then_some(request));
+    story.fetch(FAR, PAGE, 20.001);
+    story.read(FAR, PAGE, 40.0, Unconfirmed, 40.0);
+    story
+}
+
+#[test]
+fn past_a_304_only_a_hard_purge_excuses_a_loss_and_only_a_full_fetch() {
+    for (is_soft, lost, violations) in
+        [(false, Fetched, 0), (false, Revalidated, 1), (true, Fetched, 1), (true, Revalidated, 1)]
+    {
+        let mut story = renewed_after_a_purge(&[SPLIT], is_soft);
+        story.read(FAR, PAGE, 85.0, lost, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations, "soft: {is_soft}, {lost:?}");
+    }
+}
+
+#[test]
+fn an_older_hard_purge_does_not_make_a_soft_one_hard() {
+    let mut story = Story::new(&[SPLIT]);
+    story.purge(INTAKE, 12.0);
+    let request = story.purge(INTAKE, 20.0).request;
+    story.plan.readers.soft.insert(request);
+    story.fetch(FAR, PAGE, 20.001);
+    story.read(FAR, PAGE, 40.0, Unconfirmed, 40.0);
+    story.fetch(FAR, PAGE, 85.0);
+    assert_eq!(story.verdict("no-over-purge"), (1, 1));
+}
+
+#[test]
+fn a_body_is_no_older_than_its_process() {
+    let kill = "fault='kill', where='frankfurt-0', at_ms=30000, for_ms=1000";
+    let mut story = renewed_after_a_purge(&[SPLIT, kill], false);
+    story.read(FAR, PAGE, 55.0, Hit, 40.0);
+    story.read(FAR, PAGE, 60.0, Unconfirmed, 60.0);
+    story.fetch(FAR, PAGE, 85.0);
+    assert_eq!(story.verdict("no-over-purge"), (1, 1));
+}
+
+#[test]
+fn the_plan_knows_which_purges_are_soft() {
+    let args = Args { scenario: Some("sparse".into()), servers: Some(12), ..Args::default() };
+    let plan = Plan::new(&args).unwrap();
+    let requests = plan.requests(|_| true).unwrap().map(Result::unwrap);
+    let watched: Vec<_> = requests.filter(|request| plan.readers.is_watched(request.id)).collect();
+    assert!(watched.iter().any(|request| request.soft));
+    assert!(watched.iter().all(|request| request.soft == plan.readers.soft.contains(&request.id)));
 }
 
 #[test]

@@ -79,6 +79,8 @@ pub struct Readers {
     /// In time order.
     pub reads: Vec<PlannedRead>,
     pub(crate) watched: FxHashSet<u64>,
+    /// Of the requests that purge an object, those that are soft.
+    pub(crate) soft: FxHashSet<u64>,
 }
 
 /// What one server's reader does about one watched purge. Each also reads in the last sweep.
@@ -175,6 +177,7 @@ impl Readers {
                         object.has_look_alike = true;
                     } else if object.purges.last() != Some(&purge) {
                         object.purges.push(purge);
+                        self.soft.extend(request.soft.then_some(request.id));
                     }
                 }
             }
