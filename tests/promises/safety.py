@@ -119,8 +119,8 @@ def no_over_purge(history: History) -> Finding:
             continue
         purges = history.purges_of[read.url]
         outlived += read.hit and "unconfirmed" in held.cache_status and bool(purges)
-        # A 304 answers a soft purge. A hard one is about the body, whatever has renewed it since.
-        body_fetch = history.fetches[held.body_fetch]
+        # A 304 answers a soft purge. A hard one is about the body, and leaves nothing to revalidate.
+        body_fetch = fetch if "fwd=stale" in read.cache_status else history.fetches[held.body_fetch]
         excused = read.hit or any(
             purge.sent <= read.end
             and (fetch if purge.soft else body_fetch).asked <= issued_by(history, purge, read)

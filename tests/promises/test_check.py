@@ -1,5 +1,6 @@
 """Shows that each check can fail: a small honest record passes them all, and each doctored one is caught."""
 
+import itertools
 import unittest
 from dataclasses import replace
 from typing import Any
@@ -81,6 +82,15 @@ class Story:
         self.read(name, read.edge, read.url, read.start, "fwd=miss; detail=purged; stored")
         return self
 
+    def renew_first_copy(self, name: str) -> "Story":
+        """The origin said 304, so the copy of that read and of the later ones has the first body."""
+        read = self.named[name]
+        body_fetch = self.named[f"warm {read.edge} {read.url}"].fetch
+        for other, each in self.named.items():
+            if isinstance(each, Read) and each.fetch == read.fetch:
+                self.doctor(other, body_fetch=body_fetch)
+        return self
+
     def history(self) -> History:
         return History([*self.events, *self.named.values()])
 
@@ -98,6 +108,7 @@ DOCTORED = [
     (safety.no_over_purge, Story().refetch("bystander")),
     (safety.no_over_purge, Story().refetch("healed")),
     (safety.hard_purge_drops_body, Story().serve_first_copy("newer copy")),
+    (safety.hard_purge_drops_body, Story().renew_first_copy("sweep")),
     (safety.right_page, Story().doctor("bystander", body=f"{ONE} 1")),
     (safety.right_page, Story().doctor("sweep", cache_status="x; hit")),
     (safety.right_reply, Story().doctor("bad", status=200)),
@@ -130,3 +141,12 @@ class CheckerTest(unittest.TestCase):
         story = Story().serve_first_copy("sweep").doctor("sweep", start=20.09)
         del story.named["newer copy"]
         self.assertEqual(safety.bounded_staleness(story.history()).violations, [])
+
+    def test_past_a_304_only_a_hard_purge_excuses_a_loss_and_only_a_full_fetch(self) -> None:
+        for soft, outcome in itertools.product((False, True), ("fwd=miss", "fwd=stale")):
+            with self.subTest(soft=soft, outcome=outcome):
+                story = Story().renew_first_copy("sweep").refetch("newer copy")
+                story.doctor("newer copy", cache_status=f"x; {outcome}; stored")
+                story.doctor("purge", request={"prefixes": ["site/news"], "soft": soft})
+                violations = safety.no_over_purge(story.history()).violations
+                self.assertEqual(len(violations), soft or outcome == "fwd=stale")
