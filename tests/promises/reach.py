@@ -46,6 +46,7 @@ class Reach:
         surely = [(fault.start, fault.end, fault) for fault in faults]
         maybe = [(fault.earliest, self.over_at(fault, faults), fault) for fault in faults]
         self.cut_off = Timeline(surely, self.surely_cut_off)
+        self.city_cut_off = Timeline(surely, self.surely_cut_off_with_city)
         self.connected = Timeline(maybe, self.surely_connected)
         self.unsplit = Timeline(maybe, self.connected_without_split)
 
@@ -65,6 +66,16 @@ class Reach:
         stopped = [fault for fault in faults if fault.kind in (*RESTARTS, "pause") and fault.kind != "leave"]
         absent = {node for fault in stopped for node in fault.nodes}
         return set(self.city_of) - self.with_majority(absent, self.cuts(faults))
+
+    def surely_cut_off_with_city(self, faults: list[Fault]) -> set[str]:
+        cut_off = self.surely_cut_off(faults)
+        in_touch = {city for node, city in self.city_of.items() if node not in cut_off}
+        return {node for node in cut_off if self.city_of[node] not in in_touch}
+
+    def had_no_news(self, edge: str, start: float, end: float) -> bool:
+        """An edge that wakes in a split can still learn what its city heard while it was paused."""
+        timeline = self.city_cut_off if self.city_cut_off.throughout(edge, end, end) else self.cut_off
+        return timeline.throughout(edge, start, end)
 
     def surely_connected(self, faults: list[Fault]) -> set[str]:
         grave = [

@@ -65,7 +65,7 @@ def unsure_never_serves(history: History) -> Finding:
     """An edge that is unconfirmed, by the faults or by its own word, gives only what it fetched since the read came."""
     finding, refusals = Finding(), 0
     for read in history.reads:
-        cut_off = history.reach.cut_off.throughout(read.edge, read.start - STALENESS_BOUND_S, read.start)
+        cut_off = history.reach.had_no_news(read.edge, read.start - STALENESS_BOUND_S, read.start)
         if read.status == NO_REPLY or not (cut_off or "unconfirmed" in read.cache_status):
             continue
         fetch = history.fetches.get(read.fetch)

@@ -150,3 +150,10 @@ class CheckerTest(unittest.TestCase):
                 story.doctor("purge", request={"prefixes": ["site/news"], "soft": soft})
                 violations = safety.no_over_purge(story.history()).violations
                 self.assertEqual(len(violations), soft or outcome == "fwd=stale")
+
+    def test_a_pause_neither_starts_nor_stretches_the_bound_of_a_later_split(self) -> None:
+        for pause_end, read_at, violations in [(45, 49, 0), (45, 50.1, 1), (36, 50.1, 1), (45, 39.9, 1)]:
+            with self.subTest(pause_end=pause_end, read_at=read_at):
+                story = Story().serve_first_copy("cut off").doctor("cut off", start=read_at, end=read_at + 6)
+                story.events.append(Fault("pause", 29, 29, pause_end, pause_end, ["far"]))
+                self.assertEqual(len(safety.unsure_never_serves(story.history()).violations), violations)
