@@ -66,5 +66,39 @@ All on one 32-core machine that other work kept at a load average of 30 to 100, 
 The run with no emulator used `larkspur init`'s configs for 7 intakes and 21 edges in one network namespace. Splits were the
 kernel's blackhole rules, and pauses and kills were signals. It had no delay, loss or power cut.
 
-**Not done: separate machines with real power loss and replacement.** The machines could not be started. So nothing here shows that
-an acknowledgement waits for the sync; that rests on the simulator and the log's own tests.
+## The repeat, after the last fixes
+
+By someone who wrote neither the product nor the checks.
+
+| Run | Commit | Seed | Reads | Safety | Liveness |
+|---|---|---|---|---|---|
+| Full, load 80 to 165 | f8ea8d8 | 747415 | 343,776 | **Failed** `unsure-never-serves`, 105 of 20,839. The other ten passed. | **Late:** `accepts` 41 of 1,763, and São Paulo 20 of 397 over 150 ms. Catch-up in 5.2 s. |
+| 15 machines | f8ea8d8 | 399725 | 279,692 | Passed | Passed. All 7,215 reads at 150 ms got the new page. Catch-up in 0.6 s. |
+| Full, load 33 to 56, because the protocol lost a setting (f4b5ba1) | cdaf261 | 760525 | 318,951 | Passed | Passed. Catch-up in 3.4 s. |
+
+**The failure was the check's.** All 105 were hits at one edge, which was paused across the second between two splits. The check
+counted it as cut off for 14 s. But its city had a majority in that second, and a neighbour can pass that on. Its two neighbours gave
+221 hits in the same time, and none of its own ignored a purge from the gap. The danger would be a pause that stretches the 10 s, so
+that was staged twice, with the edge waking 4 s into the second split. Its last hit came 9.99 and 9.86 s into the split, like theirs.
+Since cdaf261, which a second person checked, an edge that wakes in a split has its city's 10 s. On the same record, that judges 20,696 reads and none is wrong.
+
+**The lateness.** Eight of the 41 fell in stalls of up to 3.6 s that the harness shared. The other 33 were 503s from intakes that had
+restarted over 3 s before. This seed puts the flood first, so they had 3 million keys to fetch, and took up to 12 s. That is no
+regression: side by side at load 60, wiped intakes took 2.6 to 3.0 s, and 4.1 to 4.7 s with a binary from before the last fixes.
+
+**Separate machines.** Seven intakes had a two-core virtual machine each, 35 edges shared seven more, and the clients had one. They were
+about a quarter busy, at 10 purge requests and 1,000 reads a second. Between four sites the round trips were 80 to 250 ms, with 10%
+loss, 3% duplicates and 5% reordered. In 287 s, all from outside:
+
+- Two-way, one-way and three-way splits of 14 s, and a site paused for 13 s.
+- Three power cuts, which drop unsynced writes, to every machine but those of two cities that had been cut off 5 s before. Twice the
+  disks were slowed first, to widen the time before a sync, and three were wiped as well. `saved` judged 61,755 reads, 1,247 of them
+  at an edge whose last answer was the old version.
+- An intake's machine destroyed and replaced.
+
+No build that acknowledges before its sync was run there, so it is not known how surely this would catch one.
+
+**The lab's `no-over-purge` had been loosened too far** with the rule for hard purges (f9bc945), by dating every copy by its body.
+That excused three losses that the rule does not need: after a soft purge, by a revalidation, and of a body that a new process had
+fetched again. Each now has a test that the loosened check fails. With the tighter check, `chaos` seeds 0 to 199 judge 1,206,461 reads
+and none is wrong. The check here already told soft from hard, but shared the second fault, and had no test with a 304.
