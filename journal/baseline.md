@@ -17,3 +17,5 @@ The first simulated figures, on 4,000 servers, from its protocol (117a836):
 | `chaos`, 60 seeds | | | Six missed `accepts` |
 
 The comparison with today's version is in [docs/performance.md](../docs/performance.md).
+
+Timed against it on real processes, today's version has the same latency for 8 to 18% fewer datagrams, and is somewhat worse on a saturated machine ([repair.md](repair.md)). I had expected a plain win.

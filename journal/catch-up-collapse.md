@@ -25,7 +25,7 @@ readers at different places evicted each other's, so each miss went all the way 
 - **Pace and back-pressure** (11c5c42, removed in ae6e87a). A node with a reader over 10 MB behind it also slows to 40 Mbit/s, so
   that the tree stays together.
 
-No more machines could be had that day, so both were compared on one: 84 edges, 81 of them cut off for a minute at
+No more machines could be had, so both were compared on one: 84 edges, 81 of them cut off for a minute at
 200,000 purges/s, which leaves 12 million to catch up at 10% loss. One run each; other work shared the cores.
 
 | Cores for the whole run | As it was | Pace | Pace and back-pressure |
@@ -40,6 +40,8 @@ lost: the thinnest city took the last resort in three seeds of three, and withou
 
 A full five-minute `long-split` with 120 servers and the paced read-ahead (9b297dc) also ended in the last resort, with 61% applied and nothing stale served.
 Other work kept that machine 98% busy and 1% of requests were sent 9 s late, so it says little about the fix.
+
+Repeated at f8ea8d8 with the machine 66% busy, that run passed every check, and caught up in 15.6 s. The simulator gives 7.9 s for 4,000 servers at the same commit.
 
 Pace stands. **It has not been run at 4,000 real servers, so that goal is still missed.** For the next attempt `bench` gives an edge that will
 catch up three times the room: 208 machines with about 950 cores put at most 12 European edges on four cores.

@@ -28,7 +28,7 @@ Later (d088b86): a head with four readers overflowed its own link, so the push's
 512 frames of a long gap are pulled at once.
 
 The root paces each reader at 200 Mbit/s, and everyone behind it may go faster, so that they stay within a cache's reach. I considered back-pressure and left it out, so that one slow reader could not slow a
-continent. The simulator agreed, since its machines are never slow. Real ones were, and the tree collapsed: see the entries on real processes.
+continent. The simulator agreed, since its machines are never slow. Real ones were, and the tree collapsed: see [catch-up-collapse.md](catch-up-collapse.md).
 
 ## Who keeps the minute
 
