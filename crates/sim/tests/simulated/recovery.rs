@@ -120,3 +120,21 @@ fn a_paused_intake_wakes_to_a_changed_world() {
     let trial = Trial::lasting(28).intakes("pause", 2.0..22.0, &["washington"]);
     trial.intakes("wipe", 4.0..6.0, &["chicago"]).run().recovers().acknowledges(25.0..28.0, &["all"]);
 }
+
+// The next two go beyond the stated faults, so the harness warns, and `is_safe` does not apply.
+
+#[test]
+fn with_every_disk_wiped_later_purges_still_reach_running_edges() {
+    let run = Trial::lasting(40).intakes("wipe", 15.0..16.0, &["all"]).run();
+    run.acknowledges(22.0..40.0, &["all"]).passes(&["never-lost", "bounded-staleness", "receipt"]);
+}
+
+#[test]
+fn damage_in_different_places_on_every_disk_loses_nothing() {
+    for seed in 0..6 {
+        let trial = Trial::lasting(110)
+            .args(|args| (args.servers, args.intakes, args.seed) = (Some(16), vec!["3".to_owned()], seed));
+        let run = trial.cut_off(1.0..109.0, &["oc"]).intakes("corrupt", 100.0..101.0, &["all"]).run();
+        run.passes(&["never-lost", "bounded-staleness"]);
+    }
+}
