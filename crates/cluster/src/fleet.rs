@@ -38,9 +38,12 @@ pub struct Fleet {
 
 /// Why real processes cannot suffer this fault, if they cannot.
 pub fn unsupported(fault: &Fault) -> Option<String> {
-    use NodeFault::{DiskFull, SlowDisk, SyncFailure};
-    matches!(fault.kind, FaultKind::Node { action: DiskFull | SyncFailure | SlowDisk { .. }, .. })
-        .then(|| format!("only the simulator can apply a `{}` fault", fault.name()))
+    use NodeFault::{DiskFull, SlowCpu, SlowDisk, SyncFailure};
+    matches!(
+        fault.kind,
+        FaultKind::Node { action: DiskFull | SyncFailure | SlowDisk { .. } | SlowCpu { .. }, .. }
+    )
+    .then(|| format!("only the simulator can apply a `{}` fault", fault.name()))
 }
 
 impl Fleet {

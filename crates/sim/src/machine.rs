@@ -2,7 +2,7 @@
 
 use larkspur_protocol::{City, Config, Intake, NodeStatus, TAG_BYTES};
 use larkspur_purge::Time;
-use larkspur_world::{NodeFault, Role};
+use larkspur_world::{LINK_MBIT_S, NodeFault, Role};
 
 use crate::cache::Cache;
 use crate::clock::Clock;
@@ -216,6 +216,8 @@ impl Machine {
     fn follow_faults(&mut self, around: &mut Surroundings) {
         let actions = self.faults.iter().map(|&(_, action)| action);
         self.disk.set_health(actions.clone());
+        let mbit_s = |action| if let NodeFault::SlowCpu { mbit_s } = action { Some(mbit_s) } else { None };
+        self.card.inward_mbit_s = actions.clone().filter_map(mbit_s).fold(LINK_MBIT_S, f64::min);
         let ppm = |action| if let NodeFault::ClockRate { ppm } = action { Some(ppm) } else { None };
         self.clock.set_drift(around.now_ns, actions.rev().find_map(ppm));
         if self.has_fault(|action| action == NodeFault::Pause) {

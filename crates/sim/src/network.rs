@@ -72,6 +72,8 @@ pub struct Card {
     pub node: usize,
     pub port: u16,
     pub traffic: Traffic,
+    /// Less than the link's rate if the machine cannot keep up with it.
+    pub inward_mbit_s: f64,
     outward: Queue,
     inward: Queue,
 }
@@ -79,7 +81,14 @@ pub struct Card {
 impl Card {
     pub fn new(node: usize) -> Self {
         let (outward, inward) = Default::default();
-        Self { node, port: FIRST_PORT, traffic: Traffic::default(), outward, inward }
+        Self {
+            node,
+            port: FIRST_PORT,
+            traffic: Traffic::default(),
+            inward_mbit_s: LINK_MBIT_S,
+            outward,
+            inward,
+        }
     }
 }
 
@@ -167,7 +176,7 @@ impl Wires {
             Some(now_ns)
         };
         let received_ns =
-            in_city_ns.and_then(|ns| Some(ns.max(card.inward.admit(now_ns, bytes, LINK_MBIT_S)?)));
+            in_city_ns.and_then(|ns| Some(ns.max(card.inward.admit(now_ns, bytes, card.inward_mbit_s)?)));
         card.traffic.queue_drops += u64::from(received_ns.is_none());
         received_ns.map(|ns| if ns - now_ns < NEGLIGIBLE_WAIT_NS { now_ns } else { ns })
     }

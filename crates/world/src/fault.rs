@@ -17,7 +17,7 @@ const MAX_CLOCK_PPM: f64 = 500.0;
 const MAX_MS: f64 = 3e12;
 
 const KINDS: &str = "loss, partition, delay, bandwidth, kill, wipe, rollback, pause, clock_step, clock_rate, \
-                     corrupt, replace, leave, disk_full, sync_failure and slow_disk";
+                     corrupt, replace, leave, disk_full, sync_failure, slow_disk and slow_cpu";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Map<String, Value>")]
@@ -100,6 +100,10 @@ pub enum NodeFault {
     /// Each sync takes `ms` longer.
     SlowDisk {
         ms: f64,
+    },
+    /// The process works through no more datagrams than this, and the rest wait or are dropped.
+    SlowCpu {
+        mbit_s: f64,
     },
 }
 

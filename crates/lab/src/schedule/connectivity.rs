@@ -44,7 +44,8 @@ impl Condition {
                 self.loss += (1.0 - self.loss) * percent / 100.0
             }
             FaultKind::Link(LinkFault::Delay { ms, jitter_ms, .. }) => self.delay_ms += ms + jitter_ms,
-            FaultKind::Link(LinkFault::Bandwidth { mbit_s, .. }) => {
+            FaultKind::Link(LinkFault::Bandwidth { mbit_s, .. })
+            | FaultKind::Node { action: NodeFault::SlowCpu { mbit_s }, .. } => {
                 self.capped = true;
                 self.unusable |= mbit_s < USABLE_MBIT_S;
             }
