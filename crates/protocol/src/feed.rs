@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use crate::wire::{Body, Outbox, StreamMask};
+use crate::wire::{Ask, Body, CityId, Outbox, StreamMask};
 use crate::{Frame, Network, Position, Tuning};
 
 const SUBSCRIPTION: Duration = Duration::from_millis(1500);
+/// Another city that falls silent may only be cut off. Feeding it on costs what it cost before, and the first
+/// frames after a heal then wait for no probe and no round trip.
+pub(crate) const THROUGH_A_SPLIT: Duration = Duration::from_secs(60);
 const MAX_SUBSCRIBERS: usize = 1024;
 
 /// How a class of link is fed.
@@ -55,12 +58,24 @@ impl Pace {
     }
 }
 
+struct Subscription {
+    renewed: Time,
+    /// The city and intake that the subscriber speaks for, until another node does.
+    post: Option<(CityId, Option<u8>)>,
+}
+
+impl Subscription {
+    fn has_expired(&self, now: Time) -> bool {
+        now - self.renewed >= if self.post.is_some() { THROUGH_A_SPLIT } else { SUBSCRIPTION }
+    }
+}
+
 /// Subscribers who get the very same datagrams.
 struct Group {
     streams: StreamMask,
     pace: Pace,
     addresses: Vec<SocketAddr>,
-    expiries: Vec<Time>,
+    subscriptions: Vec<Subscription>,
     /// Oldest first, each with the number of sends since it was queued.
     queue: VecDeque<(Frame, u8)>,
     /// The newest frame queued of each stream, in the order that datagrams will name them.
@@ -83,11 +98,17 @@ impl Feed {
         self.groups.iter().map(|group| group.addresses.len()).sum()
     }
 
-    pub fn subscribe(&mut self, now: Time, address: SocketAddr, streams: StreamMask, pace: Pace) {
+    pub fn subscribe(&mut self, now: Time, address: SocketAddr, ask: &Ask, pace: Pace) {
+        let (streams, post) = (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
+        if post.is_some() {
+            let all = self.groups.iter_mut().flat_map(|group| &mut group.subscriptions);
+            all.filter(|earlier| earlier.post == post).for_each(|earlier| earlier.post = None);
+        }
+        let subscription = Subscription { renewed: now, post };
         for group in &mut self.groups {
             if let Some(index) = group.addresses.iter().position(|&known| known == address) {
                 if (group.streams, group.pace) == (streams, pace) {
-                    group.expiries[index] = now + SUBSCRIPTION;
+                    group.subscriptions[index] = subscription;
                     return;
                 }
                 group.remove(index);
@@ -102,12 +123,12 @@ impl Feed {
             self.groups.len() - 1
         });
         self.groups[index].addresses.push(address);
-        self.groups[index].expiries.push(now + SUBSCRIPTION);
+        self.groups[index].subscriptions.push(subscription);
     }
 
     pub fn expire(&mut self, now: Time) {
         self.groups.retain_mut(|group| {
-            while let Some(index) = group.expiries.iter().position(|&expiry| expiry <= now) {
+            while let Some(index) = group.subscriptions.iter().position(|it| it.has_expired(now)) {
                 group.remove(index);
             }
             !group.addresses.is_empty()
@@ -150,13 +171,13 @@ impl Feed {
 
 impl Group {
     fn new(streams: StreamMask, pace: Pace) -> Self {
-        let (addresses, expiries, queue, newest) = Default::default();
-        Self { streams, pace, addresses, expiries, queue, newest, last_sent: Time::ZERO, due: Time::NEVER }
+        let (addresses, subscriptions, queue, newest) = Default::default();
+        Self { streams, pace, addresses, subscriptions, queue, newest, last_sent: Time::ZERO, due: Time::NEVER }
     }
 
     fn remove(&mut self, index: usize) {
         self.addresses.swap_remove(index);
-        self.expiries.swap_remove(index);
+        self.subscriptions.swap_remove(index);
     }
 
     fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {

@@ -191,7 +191,7 @@ impl Node {
             (None, Some(_)) => Pace::from_head(&self.config.tuning),
             (None, None) => Pace::from_relay(&self.config.tuning),
         };
-        self.feed.subscribe(now, from, ask.subscribe, pace);
+        self.feed.subscribe(now, from, ask, pace);
         let (overlay, profile) = office.unzip();
         let ward = ask.ward.as_ref();
         let answer = Answer {

@@ -1,5 +1,6 @@
 //! The wide-area network of heads and intakes: who is there, how far away, and who feeds which stream.
 
+mod habit;
 mod routes;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use crate::wire::{
     CityId, LogStanding, NEIGHBOURS, Office, Profile, Rank, Route, StreamMask, supply_cost_us,
 };
 use crate::{Config, MAX_INTAKES, PerIntake, Tuning};
+use habit::Habit;
 use routes::{Candidate, Choice};
 
 /// Further addresses are ignored until some are forgotten.
@@ -65,6 +67,7 @@ pub(crate) struct Overlay {
     intakes: PerIntake<(SocketAddr, u32)>,
     seeds: Vec<SocketAddr>,
     choices: PerIntake<Choice>,
+    habits: PerIntake<Habit>,
     neighbours: ArrayVec<SocketAddr, NEIGHBOURS>,
     /// Joiners that were told to be head, so that those who come just after are sent to them.
     designated: BTreeMap<CityId, (SocketAddr, Time)>,
@@ -84,6 +87,7 @@ impl Overlay {
             intakes: config.intakes.iter().map(|&address| (address, 0)).collect(),
             seeds: config.seeds.clone(),
             choices: config.intakes.iter().map(|_| Choice::default()).collect(),
+            habits: config.intakes.iter().map(|_| Habit::default()).collect(),
             neighbours: ArrayVec::new(),
             designated: BTreeMap::new(),
             next_list: now,
@@ -272,7 +276,7 @@ impl Overlay {
                 || self.seeds.contains(address)
                 || self.neighbours.contains(address)
         };
-        self.peers.retain(|address, peer| now - peer.profile_heard < FORGET_AFTER || is_pinned(address));
+        self.peers.retain(|address, peer| now - peer.profile_heard < FORGET_AFTER || peer.subscribed != 0 || is_pinned(address));
 
         let candidates: Vec<_> = self
             .live(now)
@@ -307,7 +311,7 @@ impl Overlay {
         let changes = changes.count() as u64;
         self.choices = choices;
         for (stream, choice) in self.choices.iter().enumerate().filter(|_| tuning.push) {
-            for parent in &choice.parents {
+            for parent in choice.parents.iter().chain(&self.habits[stream].revise(now, choice)) {
                 self.peers.entry(*parent).and_modify(|peer| peer.wanted_until[stream] = now + LINGER);
             }
         }
