@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_purge::Time;
 
+use super::roll_call::RollCall;
 use super::sponsors::Sponsors;
 use crate::Network;
 use crate::contact::{Cadence, Contact};
@@ -18,6 +19,8 @@ const HEAD: Cadence = Cadence { interval: Duration::from_millis(100), retry: Dur
 const HEAD_AS_DEPUTY: Cadence = Cadence { interval: Duration::from_millis(40), retry: TICK };
 /// The head's silence is checked with other members from here on.
 const DOUBT: Duration = Duration::from_millis(60);
+/// If nobody has vouched for it by now, every deputy is asked.
+const ROLL_CALL: Duration = Duration::from_millis(90);
 /// A deputy takes over when neither it nor anyone it asks has heard the head for this long. The others
 /// turn to it at the same time, and give each deputy as long again.
 const GIVE_UP: Duration = Duration::from_millis(140);
@@ -41,6 +44,7 @@ pub(super) struct Member {
     last_head: SocketAddr,
     /// When another member last said that it still hears the head.
     vouched_for: Time,
+    roll_call: Option<RollCall>,
     parents: ArrayVec<Contact, 2>,
     next_gossip: Time,
 }
@@ -53,6 +57,7 @@ impl Member {
             deputies_tried: 0,
             last_head: head,
             vouched_for: Time::ZERO,
+            roll_call: None,
             parents: ArrayVec::new(),
             next_gossip: Time::ZERO,
         }
@@ -97,6 +102,7 @@ impl Member {
 
     pub fn excuse_silence(&mut self) {
         self.head.excuse();
+        self.roll_call = None;
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, node: &mut Node) {
@@ -105,6 +111,10 @@ impl Member {
             .iter_mut()
             .filter(|parent| parent.address == from)
             .for_each(|parent| parent.answered(now, asked));
+        let is_deputy = self.is_deputy(from);
+        self.roll_call.iter_mut().filter(|_| is_deputy).for_each(|roll_call| roll_call.hear(from));
+        // Whoever gives a placement knows of a head.
+        self.roll_call.take_if(|_| answer.placement.is_some());
         match answer.placement.take() {
             Some(Placement::Redirect(head)) if head == self.head.address => self.vouched_for = asked,
             // A witness that has just taken over.
@@ -134,11 +144,16 @@ impl Member {
         let cadence = if self.is_deputy(own) && self.deputies_tried == 0 { HEAD_AS_DEPUTY } else { HEAD };
         let patience =
             if self.last_head == self.head.address && self.view.is_some() { GIVE_UP } else { 2 * GIVE_UP };
-        let is_gone = self
-            .head
-            .is_overdue(now, if now - self.vouched_for > GIVE_UP { patience } else { GIVE_UP_ALONE });
-        if is_gone && let Some(change) = self.turn_to_next_deputy(own) {
-            return Some(change);
+        let is_vouched_for = now - self.vouched_for <= GIVE_UP;
+        if !is_vouched_for && self.head.is_overdue(now, ROLL_CALL) {
+            self.roll_call.get_or_insert_with(|| RollCall::new(now));
+        }
+        while self.head.is_overdue(now, if is_vouched_for { GIVE_UP_ALONE } else { patience })
+            || self.awaits_absent_deputy(now, own)
+        {
+            if let Some(change) = self.turn_to_next_deputy(own) {
+                return Some(change);
+            }
         }
         sponsors.choose(now, Some(self.head.address));
         node.supplier = self.view.as_ref().map(|view| self.source(view.catch_up_source));
@@ -157,9 +172,13 @@ impl Member {
             let ward = sponsors.report_for(now, to, node);
             node.send_ask(to, Ask { ward, ..self.ask(now, node, to) }, network);
         }
-        if let Some(view) = self.view.as_ref().filter(|_| self.head.is_overdue(now, DOUBT))
-            && let Some(&witness) = node.rng.choice(&view.deputies).filter(|&&witness| witness != own)
-        {
+        let deputies = self.view.as_ref().map_or(&[][..], |view| &view.deputies);
+        let witnesses = match self.roll_call {
+            Some(_) => deputies,
+            None if self.head.is_overdue(now, DOUBT) => node.rng.choice(deputies).map_or(&[][..], std::slice::from_ref),
+            None => &[],
+        };
+        for &witness in witnesses.iter().filter(|&&witness| witness != own) {
             node.send_ask(
                 witness,
                 Ask { member: Some(self.report(now, node)), ..self.ask(now, node, witness) },
@@ -203,6 +222,11 @@ impl Member {
             }
         }
         dropped
+    }
+
+    fn awaits_absent_deputy(&self, now: Time, own: SocketAddr) -> bool {
+        let line = self.view.as_ref().and_then(|view| view.deputies.get(self.deputies_tried.checked_sub(1)?..));
+        self.roll_call.as_ref().zip(line).is_some_and(|(roll_call, line)| roll_call.passes_over_first(now, line, own))
     }
 
     fn turn_to_next_deputy(&mut self, own: SocketAddr) -> Option<Change> {

@@ -2,6 +2,7 @@
 
 mod head;
 mod member;
+mod roll_call;
 mod roster;
 mod silence;
 mod sponsors;
