@@ -1,6 +1,7 @@
 //! An edge's side of the protocol. It joins its city, and is then either the city's head or a member.
 
 mod head;
+mod lookout;
 mod member;
 mod roll_call;
 mod roster;
@@ -78,6 +79,7 @@ impl Edge {
                     Place::Member(Box::new(Member::new(head)))
                 };
             }
+            (Body::Welcome(head), Place::Member(member)) => member.hear_welcome(now, (from, head), node.config.address),
             (Body::Leave { incarnation, has_wards }, place) => {
                 if !has_wards {
                     node.ledger.release(incarnation);
@@ -239,7 +241,7 @@ impl Edge {
     fn excuse_silence(&mut self, now: Time) {
         match &mut self.place {
             Place::Head(head) => {
-                head.overlay.excuse_silence(now);
+                head.overlay.excuse_silence();
                 head.roster.excuse_silence(now);
             }
             Place::Member(member) => member.excuse_silence(),
@@ -279,9 +281,7 @@ impl Edge {
             Place::Joining { next_try, acquaintances } => {
                 if *next_try <= now {
                     *next_try = now + JOIN_INTERVAL;
-                    let to = [&node.config.intakes[..], &node.config.seeds, &node.neighbours, acquaintances]
-                        .concat();
-                    network.send(&to, node.outbox.encode(&Body::Join(CityId::of(&node.config.city)), &[]));
+                    ask_for_head(node, acquaintances, network);
                 }
                 None
             }
@@ -314,4 +314,10 @@ impl Edge {
             Place::Joining { .. } => self.node.status(now, Role::Joining, Vec::new()),
         }
     }
+}
+
+/// Asks the intakes, the seeds and the nearest cities who is this city's head.
+fn ask_for_head(node: &mut Node, acquaintances: &[SocketAddr], network: &mut impl Network) {
+    let to = [&node.config.intakes[..], &node.config.seeds, &node.neighbours, acquaintances].concat();
+    network.send(&to, node.outbox.encode(&Body::Join(CityId::of(&node.config.city)), &[]));
 }
