@@ -32,7 +32,7 @@ impl Head {
         acquaintances: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
         let mut overlay = Overlay::new(now, &node.config, None);
-        overlay.inherit_neighbours(now, &node.neighbours);
+        overlay.inherit_neighbours(now, &node.neighbours, &node.config.tuning);
         acquaintances.into_iter().for_each(|address| overlay.learn(now, address));
         Self {
             rank: Rank { term, incarnation: node.config.incarnation },

@@ -167,9 +167,13 @@ impl Overlay {
         &self.neighbours
     }
 
-    pub fn inherit_neighbours(&mut self, now: Time, neighbours: &ArrayVec<SocketAddr, NEIGHBOURS>) {
+    /// The nearest feed every stream until there are routes, which saves a new head a round trip.
+    pub fn inherit_neighbours(&mut self, now: Time, neighbours: &ArrayVec<SocketAddr, NEIGHBOURS>, tuning: &Tuning) {
         neighbours.iter().for_each(|&address| self.learn(now, address));
         self.neighbours.clone_from(neighbours);
+        for &address in neighbours.iter().take(tuning.parents.into()).filter(|_| tuning.push) {
+            self.peers.entry(address).and_modify(|peer| peer.wanted_until.fill(now + LINGER));
+        }
     }
 
     pub fn parents(&self, stream: u8) -> &[SocketAddr] {
