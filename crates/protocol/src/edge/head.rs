@@ -16,6 +16,8 @@ use crate::wire::{
 };
 
 const ROW_INTERVAL: Duration = Duration::from_millis(200);
+/// A head that hears no other city for this long lets a deputy try, in case the fault is its own.
+const ABDICATE_AFTER: Duration = Duration::from_secs(4);
 
 pub(super) struct Head {
     rank: Rank,
@@ -80,6 +82,11 @@ impl Head {
         let rival = self.overlay.head_of(now, CityId::of(&node.config.city));
         if let Some((_, rival)) = rival.filter(|&(rank, _)| rank > self.rank) {
             return Some(Member::new(rival));
+        }
+        if self.overlay.silent_for(now) > ABDICATE_AFTER
+            && let Some(&deputy) = self.roster.deputies().first()
+        {
+            return Some(Member::new(deputy));
         }
 
         node.counters.route_changes += self.overlay.revise(now, &node.config.tuning, node.sparse);

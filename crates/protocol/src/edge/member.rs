@@ -6,7 +6,6 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_purge::Time;
 
-use super::lookout::Lookout;
 use super::roll_call::RollCall;
 use super::sponsors::Sponsors;
 use crate::Network;
@@ -46,7 +45,6 @@ pub(super) struct Member {
     /// When another member last said that it still hears the head.
     vouched_for: Time,
     roll_call: Option<RollCall>,
-    lookout: Lookout,
     parents: ArrayVec<Contact, 2>,
     next_gossip: Time,
 }
@@ -60,7 +58,6 @@ impl Member {
             last_head: head,
             vouched_for: Time::ZERO,
             roll_call: None,
-            lookout: Lookout::default(),
             parents: ArrayVec::new(),
             next_gossip: Time::ZERO,
         }
@@ -136,13 +133,6 @@ impl Member {
         }
     }
 
-    /// The city's own nodes know the head whether or not anyone else does.
-    pub fn hear_welcome(&mut self, now: Time, (from, named): (SocketAddr, SocketAddr), own: SocketAddr) {
-        if from != self.head.address && !self.is_deputy(from) {
-            self.lookout.hear(now, named, own, self.head.address);
-        }
-    }
-
     pub fn tick(
         &mut self,
         now: Time,
@@ -163,14 +153,6 @@ impl Member {
         {
             if let Some(change) = self.turn_to_next_deputy(own) {
                 return Some(change);
-            }
-        }
-        if let Some(view) = self.view.as_ref().filter(|view| view.deputies.contains(&own)) {
-            if self.lookout.take_turn(now, node.lease.age(now)) {
-                super::ask_for_head(node, &[], network);
-            }
-            if self.lookout.should_take_over() {
-                return Some(Change::Succeed(self.last_head, view.clone()));
             }
         }
         sponsors.choose(now, Some(self.head.address));

@@ -1,7 +1,6 @@
 //! An edge's side of the protocol. It joins its city, and is then either the city's head or a member.
 
 mod head;
-mod lookout;
 mod member;
 mod roll_call;
 mod roster;
@@ -79,7 +78,6 @@ impl Edge {
                     Place::Member(Box::new(Member::new(head)))
                 };
             }
-            (Body::Welcome(head), Place::Member(member)) => member.hear_welcome(now, (from, head), node.config.address),
             (Body::Leave { incarnation, has_wards }, place) => {
                 if !has_wards {
                     node.ledger.release(incarnation);
@@ -241,7 +239,7 @@ impl Edge {
     fn excuse_silence(&mut self, now: Time) {
         match &mut self.place {
             Place::Head(head) => {
-                head.overlay.excuse_silence();
+                head.overlay.excuse_silence(now);
                 head.roster.excuse_silence(now);
             }
             Place::Member(member) => member.excuse_silence(),
@@ -281,7 +279,9 @@ impl Edge {
             Place::Joining { next_try, acquaintances } => {
                 if *next_try <= now {
                     *next_try = now + JOIN_INTERVAL;
-                    ask_for_head(node, acquaintances, network);
+                    let to = [&node.config.intakes[..], &node.config.seeds, &node.neighbours, acquaintances]
+                        .concat();
+                    network.send(&to, node.outbox.encode(&Body::Join(CityId::of(&node.config.city)), &[]));
                 }
                 None
             }
@@ -314,10 +314,4 @@ impl Edge {
             Place::Joining { .. } => self.node.status(now, Role::Joining, Vec::new()),
         }
     }
-}
-
-/// Asks the intakes, the seeds and the nearest cities who is this city's head.
-fn ask_for_head(node: &mut Node, acquaintances: &[SocketAddr], network: &mut impl Network) {
-    let to = [&node.config.intakes[..], &node.config.seeds, &node.neighbours, acquaintances].concat();
-    network.send(&to, node.outbox.encode(&Body::Join(CityId::of(&node.config.city)), &[]));
 }

@@ -72,6 +72,7 @@ pub(crate) struct Overlay {
     /// Joiners that were told to be head, so that those who come just after are sent to them.
     designated: BTreeMap<CityId, (SocketAddr, Time)>,
     next_list: Time,
+    last_answer: Time,
     asks: f32,
     answers: f32,
 }
@@ -90,6 +91,7 @@ impl Overlay {
             neighbours: ArrayVec::new(),
             designated: BTreeMap::new(),
             next_list: now,
+            last_answer: now,
             asks: 0.0,
             answers: 0.0,
         };
@@ -123,6 +125,12 @@ impl Overlay {
             Some(asked) => {
                 peer.contact.answered(now, asked);
                 self.answers += 1.0;
+                if profile
+                    .as_ref()
+                    .is_some_and(|profile| profile.city != self.city || profile.intake().is_some())
+                {
+                    self.last_answer = now;
+                }
             }
             None if profile.is_none() => return,
             None if peer.live_profile(now).is_none() => peer.contact.ask_soon(),
@@ -155,7 +163,12 @@ impl Overlay {
         Some((peer.contact.source(), peer.live_profile(now)?))
     }
 
-    pub fn excuse_silence(&mut self) {
+    pub fn silent_for(&self, now: Time) -> Duration {
+        now - self.last_answer
+    }
+
+    pub fn excuse_silence(&mut self, now: Time) {
+        self.last_answer = now;
         self.peers.values_mut().for_each(|peer| peer.contact.excuse());
     }
 
