@@ -99,7 +99,8 @@ impl Feed {
     }
 
     pub fn subscribe(&mut self, now: Time, address: SocketAddr, ask: &Ask, pace: Pace) {
-        let (streams, post) = (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
+        let (streams, post) =
+            (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
         if post.is_some() {
             let all = self.groups.iter_mut().flat_map(|group| &mut group.subscriptions);
             all.filter(|earlier| earlier.post == post).for_each(|earlier| earlier.post = None);
@@ -172,7 +173,16 @@ impl Feed {
 impl Group {
     fn new(streams: StreamMask, pace: Pace) -> Self {
         let (addresses, subscriptions, queue, newest) = Default::default();
-        Self { streams, pace, addresses, subscriptions, queue, newest, last_sent: Time::ZERO, due: Time::NEVER }
+        Self {
+            streams,
+            pace,
+            addresses,
+            subscriptions,
+            queue,
+            newest,
+            last_sent: Time::ZERO,
+            due: Time::NEVER,
+        }
     }
 
     fn remove(&mut self, index: usize) {

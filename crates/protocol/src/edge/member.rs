@@ -173,12 +173,13 @@ impl Member {
             node.send_ask(to, Ask { ward, ..self.ask(now, node, to) }, network);
         }
         let deputies = self.view.as_ref().map_or(&[][..], |view| &view.deputies);
-        let witnesses = match self.roll_call {
-            Some(_) => deputies,
-            None if self.head.is_overdue(now, DOUBT) => node.rng.choice(deputies).map_or(&[][..], std::slice::from_ref),
-            None => &[],
-        };
-        for &witness in witnesses.iter().filter(|&&witness| witness != own) {
+        let is_doubted = self.roll_call.is_some() || self.head.is_overdue(now, DOUBT);
+        let drawn = is_doubted.then(|| node.rng.choice(deputies)).flatten();
+        let is_called =
+            |deputy: &SocketAddr| self.roll_call.as_ref().is_some_and(|call| call.calls(now, *deputy));
+        for &witness in
+            deputies.iter().filter(|&deputy| *deputy != own && (drawn == Some(deputy) || is_called(deputy)))
+        {
             node.send_ask(
                 witness,
                 Ask { member: Some(self.report(now, node)), ..self.ask(now, node, witness) },
@@ -225,8 +226,12 @@ impl Member {
     }
 
     fn awaits_absent_deputy(&self, now: Time, own: SocketAddr) -> bool {
-        let line = self.view.as_ref().and_then(|view| view.deputies.get(self.deputies_tried.checked_sub(1)?..));
-        self.roll_call.as_ref().zip(line).is_some_and(|(roll_call, line)| roll_call.passes_over_first(now, line, own))
+        let line =
+            self.view.as_ref().and_then(|view| view.deputies.get(self.deputies_tried.checked_sub(1)?..));
+        self.roll_call
+            .as_ref()
+            .zip(line)
+            .is_some_and(|(roll_call, line)| roll_call.passes_over_first(now, line, own))
     }
 
     fn turn_to_next_deputy(&mut self, own: SocketAddr) -> Option<Change> {

@@ -27,6 +27,10 @@ impl RollCall {
         }
     }
 
+    pub fn calls(&self, now: Time, deputy: SocketAddr) -> bool {
+        now - self.started < LENGTH && !self.answered.contains(&deputy)
+    }
+
     /// Whether the first in `line` is absent and another is there to take its place. If none is, the
     /// machines may only be slow.
     pub fn passes_over_first(&self, now: Time, line: &[SocketAddr], own: SocketAddr) -> bool {

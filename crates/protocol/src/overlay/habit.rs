@@ -37,7 +37,9 @@ impl Habit {
         }
         let cost_us = choice.route.as_ref().map_or(u32::MAX, |route| route.cost_us);
         self.usual.take_if(|usual| now - usual.last_used > THROUGH_A_SPLIT);
-        if let Some(usual) = self.usual.as_ref().filter(|usual| cost_us.saturating_sub(usual.cost_us) > DETOUR_US) {
+        if let Some(usual) =
+            self.usual.as_ref().filter(|usual| cost_us.saturating_sub(usual.cost_us) > DETOUR_US)
+        {
             return Some(usual.parent);
         }
         if let Some(parent) = parent.filter(|_| now - self.present.1 >= SETTLED) {

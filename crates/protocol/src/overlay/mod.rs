@@ -181,7 +181,12 @@ impl Overlay {
     }
 
     /// The nearest feed every stream until there are routes, which saves a new head a round trip.
-    pub fn inherit_neighbours(&mut self, now: Time, neighbours: &ArrayVec<SocketAddr, NEIGHBOURS>, tuning: &Tuning) {
+    pub fn inherit_neighbours(
+        &mut self,
+        now: Time,
+        neighbours: &ArrayVec<SocketAddr, NEIGHBOURS>,
+        tuning: &Tuning,
+    ) {
         neighbours.iter().for_each(|&address| self.learn(now, address));
         self.neighbours.clone_from(neighbours);
         for &address in neighbours.iter().take(tuning.parents.into()).filter(|_| tuning.push) {
@@ -280,7 +285,9 @@ impl Overlay {
                 || self.seeds.contains(address)
                 || self.neighbours.contains(address)
         };
-        self.peers.retain(|address, peer| now - peer.profile_heard < FORGET_AFTER || peer.subscribed != 0 || is_pinned(address));
+        self.peers.retain(|address, peer| {
+            now - peer.profile_heard < FORGET_AFTER || peer.subscribed != 0 || is_pinned(address)
+        });
 
         let candidates: Vec<_> = self
             .live(now)
