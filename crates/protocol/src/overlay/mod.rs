@@ -365,3 +365,28 @@ impl Overlay {
         turns
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::City;
+
+    #[test]
+    fn a_new_head_subscribes_to_its_nearest_neighbours_before_any_has_answered() {
+        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let config = Config {
+            address: address(0),
+            city: City { name: "here".into(), location: None },
+            intakes: vec![address(9)],
+            seeds: Vec::new(),
+            incarnation: 0,
+            tuning: Tuning::default(),
+        };
+        let mut overlay = Overlay::new(Time::ZERO, &config, None);
+        overlay.inherit_neighbours(Time::ZERO, &(1..=3).map(address).collect(), &config.tuning);
+        overlay.turns(Time::ZERO, &config.tuning, None);
+        assert_eq!(overlay.all_parents(), [address(1), address(2)]);
+        overlay.turns(Time::ZERO + LINGER, &config.tuning, None);
+        assert_eq!(overlay.all_parents(), []);
+    }
+}

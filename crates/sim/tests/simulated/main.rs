@@ -5,5 +5,6 @@ mod chaos;
 mod edges;
 mod recovery;
 mod scenarios;
+mod slow_moments;
 mod splits;
 mod trial;
