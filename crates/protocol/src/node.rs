@@ -126,8 +126,8 @@ impl Node {
             Body::ChunkRequest(request) => {
                 self.catch_up.handle_request(now, (from, request), &self.streams, &mut self.outbox, network);
             }
-            Body::ChunkPiece { request, chunk, piece, last } => {
-                if let Some(chunk) = self.catch_up.handle_piece(now, request, chunk, piece, last, tail) {
+            Body::ChunkPiece(piece) => {
+                if let Some(chunk) = self.catch_up.handle_piece(now, piece, tail) {
                     self.counters.frames_caught_up += self.accept_all(now, &chunk.bytes);
                 }
             }

@@ -4,9 +4,9 @@ use std::time::Duration;
 use larkspur_purge::Time;
 
 use super::chunk::{Chunk, ChunkId, ChunkKey, PIECE_BYTES, Pieces};
-use super::window::Window;
+use super::window::{Sample, Window, stamp_us};
 use crate::repair::Source;
-use crate::wire::{Body, ChunkRequest, Outbox};
+use crate::wire::{Body, ChunkPiece, ChunkRequest, Outbox};
 use crate::{Network, Position};
 
 const REQUEST_PIECES: usize = 32;
@@ -92,20 +92,15 @@ impl Fetcher {
     }
 
     /// Returns the chunk if this piece completes it.
-    pub fn handle_piece(
-        &mut self,
-        now: Time,
-        order: u32,
-        id: ChunkId,
-        piece: u8,
-        last: bool,
-        bytes: &[u8],
-    ) -> Option<Chunk> {
+    pub fn handle_piece(&mut self, now: Time, piece: ChunkPiece, bytes: &[u8]) -> Option<Chunk> {
+        let ChunkPiece { request: order, asked_us, chunk: id, piece, last } = piece;
         self.last_heard = now;
         if let Some(index) = self.orders.iter().position(|known| known.id == order) {
             if !std::mem::replace(&mut self.orders[index].begun, true) {
                 let Order { sent, expected, .. } = self.orders[index];
-                self.window.measure(now, now - sent, expected, self.on_order());
+                let way_back_us = stamp_us(now).wrapping_sub(asked_us);
+                let sample = Sample { round_trip: now - sent, way_back_us, pieces: expected };
+                self.window.measure(now, sample, self.on_order());
             }
             self.end_orders(index + usize::from(last));
         }

@@ -20,7 +20,7 @@ pub(crate) use chunk::{Chunk, ChunkId, ChunkKey, Pieces};
 
 use crate::repair::Source;
 use crate::streams::Streams;
-use crate::wire::{Body, ChunkRequest, Outbox};
+use crate::wire::{Body, ChunkPiece, ChunkRequest, Outbox};
 use crate::{Counters, Frame, Network, Position, Positions, Read, Tuning};
 use cache::ChunkCache;
 use fetcher::{Fetcher, Need};
@@ -201,16 +201,8 @@ impl CatchUp {
         chunk.map(|chunk| self.store(now, chunk)).is_some()
     }
 
-    pub fn handle_piece(
-        &mut self,
-        now: Time,
-        order: u32,
-        id: ChunkId,
-        piece: u8,
-        last: bool,
-        bytes: &[u8],
-    ) -> Option<Arc<Chunk>> {
-        let chunk = self.fetcher.as_mut()?.handle_piece(now, order, id, piece, last, bytes)?;
+    pub fn handle_piece(&mut self, now: Time, piece: ChunkPiece, bytes: &[u8]) -> Option<Arc<Chunk>> {
+        let (id, chunk) = (piece.chunk, self.fetcher.as_mut()?.handle_piece(now, piece, bytes)?);
         self.last_progress = now;
         if let Some(gone) = id.gone() {
             self.handle_gone(id.key.stream, gone);

@@ -6,9 +6,10 @@ use std::time::Duration;
 use larkspur_purge::Time;
 
 use super::chunk::{Chunk, Pieces};
+use super::window::stamp_us;
 use crate::Network;
 use crate::budget::Budget;
-use crate::wire::{Body, Outbox};
+use crate::wire::{Body, ChunkPiece, Outbox};
 
 /// No more than this much sending goes out in one go, so fresh frames never queue long behind it.
 const BURST: Duration = Duration::from_millis(1);
@@ -19,6 +20,7 @@ const RUN_PIECES: usize = 8;
 
 struct Job {
     request: u32,
+    asked_us: u32,
     chunk: Arc<Chunk>,
     pieces: Pieces,
 }
@@ -67,7 +69,7 @@ impl Sender {
         if let Some(reader) = self.readers.iter_mut().find(|reader| reader.address == address)
             && reader.jobs.len() < MAX_JOBS_PER_READER
         {
-            reader.jobs.push_back(Job { request, chunk, pieces });
+            reader.jobs.push_back(Job { request, asked_us: stamp_us(now), chunk, pieces });
             self.due = self.due.min(now.max(self.total.ready_at()).max(reader.budget.ready_at()));
         }
     }
@@ -109,7 +111,13 @@ impl Reader {
     fn send_piece(&mut self, outbox: &mut Outbox, network: &mut impl Network) -> Option<usize> {
         let job = self.jobs.front_mut()?;
         let (piece, last) = (job.pieces.pop()?, job.pieces.is_empty());
-        let body = Body::ChunkPiece { request: job.request, chunk: job.chunk.id, piece, last };
+        let body = Body::ChunkPiece(ChunkPiece {
+            request: job.request,
+            asked_us: job.asked_us,
+            chunk: job.chunk.id,
+            piece,
+            last,
+        });
         let bytes = outbox.send_with_tail(
             self.address,
             &body,

@@ -5,13 +5,25 @@ use larkspur_purge::Time;
 /// Queueing beyond this shrinks the window.
 const TARGET_DELAY: Duration = Duration::from_millis(12);
 const MIN_PIECES: usize = 8;
+/// Inside a city the links are wide, and delay is a busy machine's. Smaller orders would only cost it more.
+const MIN_PIECES_IN_A_CITY: usize = 64;
+const IN_A_CITY: Duration = Duration::from_millis(3);
 const INITIAL_PIECES: usize = 128;
 const MAX_PIECES: usize = 4096;
+
+/// How one request began to be answered.
+pub(super) struct Sample {
+    pub round_trip: Duration,
+    /// The part of that after the source had read the request, plus the offset between the two clocks.
+    pub way_back_us: u32,
+    pub pieces: usize,
+}
 
 /// How many pieces may be on order. It follows delay and ignores loss, which here says nothing of congestion.
 pub(super) struct Window {
     pieces: usize,
     least_round_trip: Duration,
+    least_way_back_us: Option<u32>,
     round_trip: Duration,
     last_shrunk: Option<Time>,
 }
@@ -21,6 +33,7 @@ impl Window {
         Self {
             pieces: (INITIAL_PIECES * (1 + round_trip.as_millis() as usize / 20)).min(MAX_PIECES / 4),
             least_round_trip: Duration::MAX,
+            least_way_back_us: None,
             round_trip,
             last_shrunk: None,
         }
@@ -34,24 +47,62 @@ impl Window {
         self.round_trip
     }
 
-    /// A request for `pieces` began to be answered after `round_trip`, with `on_order` pieces outstanding.
-    pub fn measure(&mut self, now: Time, round_trip: Duration, pieces: usize, on_order: usize) {
-        self.least_round_trip = self.least_round_trip.min(round_trip);
-        self.round_trip = (self.round_trip * 3 + round_trip) / 4;
-        if round_trip > self.least_round_trip + TARGET_DELAY {
+    pub fn measure(&mut self, now: Time, sample: Sample, on_order: usize) {
+        self.round_trip = (self.round_trip * 3 + sample.round_trip) / 4;
+        if self.queueing(&sample) > TARGET_DELAY {
             if self.last_shrunk.is_none_or(|shrunk| now - shrunk > self.round_trip) {
-                self.pieces = (self.pieces * 7 / 8).max(MIN_PIECES);
+                let least = if self.least_round_trip < IN_A_CITY { MIN_PIECES_IN_A_CITY } else { MIN_PIECES };
+                self.pieces = (self.pieces * 7 / 8).max(least);
                 self.last_shrunk = Some(now);
             }
         } else if 2 * on_order >= self.pieces {
-            let growth = if self.last_shrunk.is_some() { pieces.div_ceil(4) } else { pieces };
+            let growth = if self.last_shrunk.is_some() { sample.pieces.div_ceil(4) } else { sample.pieces };
             self.pieces = (self.pieces + growth).min(MAX_PIECES);
         }
+    }
+
+    /// Only the way back counts. A source that is itself catching up keeps its own inbound queue full, and
+    /// requests wait in it however few they are. The round trip bounds the error from the clocks' drift.
+    fn queueing(&mut self, sample: &Sample) -> Duration {
+        self.least_round_trip = self.least_round_trip.min(sample.round_trip);
+        let least_us = self.least_way_back_us.get_or_insert(sample.way_back_us);
+        let excess_us = sample.way_back_us.wrapping_sub(*least_us).cast_signed().max(0).cast_unsigned();
+        *least_us = sample.way_back_us.wrapping_sub(excess_us);
+        Duration::from_micros(excess_us.into()).min(sample.round_trip - self.least_round_trip)
     }
 
     /// Nothing at all has come for a while.
     pub fn back_off(&mut self) {
         self.pieces = (self.pieces / 2).max(MIN_PIECES);
         self.round_trip = (self.round_trip * 3 / 2).min(Duration::from_secs(2));
+    }
+}
+
+/// A reading of a node's own clock that is short to send, and of use only in differences.
+pub(super) fn stamp_us(now: Time) -> u32 {
+    (now.as_nanos() / 1000) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after a second of answers that each wait so long on the way there and on the way back.
+    fn after_queueing(there_ms: u32, back_ms: u32) -> usize {
+        let mut window = Window::new(Duration::from_millis(10));
+        for step in 0..100 {
+            let (there_ms, back_ms) = if step == 0 { (0, 0) } else { (there_ms, back_ms) };
+            let round_trip = Duration::from_millis((10 + there_ms + back_ms).into());
+            let way_back_us = (u32::MAX - 9000).wrapping_add(back_ms * 1000);
+            let sample = Sample { round_trip, way_back_us, pieces: 32 };
+            window.measure(Time::ZERO + Duration::from_millis(10) * step, sample, window.pieces());
+        }
+        window.pieces()
+    }
+
+    #[test]
+    fn only_a_queue_on_the_way_back_shrinks_it() {
+        assert!(after_queueing(30, 0) > 8 * INITIAL_PIECES);
+        assert!(after_queueing(0, 30) < INITIAL_PIECES / 4);
     }
 }

@@ -56,12 +56,7 @@ pub(crate) enum Body {
     },
     ChunkRequest(ChunkRequest),
     /// The piece's bytes follow.
-    ChunkPiece {
-        request: u32,
-        chunk: ChunkId,
-        piece: u8,
-        last: bool,
-    },
+    ChunkPiece(ChunkPiece),
     /// The chunk is being fetched, so ask again.
     ChunkPending {
         request: u32,
@@ -91,6 +86,17 @@ pub(crate) struct ChunkRequest {
     pub pace: u16,
     /// How many caches the demand has passed through, so that it cannot circle for ever.
     pub hops: u8,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ChunkPiece {
+    pub request: u32,
+    /// When the source read the request, on its own clock.
+    pub asked_us: u32,
+    pub chunk: ChunkId,
+    pub piece: u8,
+    /// Whether it ends the request.
+    pub last: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -170,7 +176,7 @@ impl Body {
             | Self::Forward { intake: stream, .. }
             | Self::ChunkGone { stream, .. } => exists(*stream),
             Self::ChunkRequest(request) => exists(request.key.stream),
-            Self::ChunkPiece { chunk, .. } => exists(chunk.key.stream),
+            Self::ChunkPiece(piece) => exists(piece.chunk.key.stream),
             _ => true,
         }
     }
