@@ -123,6 +123,10 @@ impl Node {
                     network,
                 );
             }
+            Body::ChunkWants(wants) => {
+                self.catch_up.handle_wants(now, (from, wants), &self.streams, &mut self.outbox, network);
+            }
+            Body::ChunkOffer(runs) => self.catch_up.handle_offer(now, from, runs),
             Body::ChunkRequest(request) => {
                 self.catch_up.handle_request(now, (from, request), &self.streams, &mut self.outbox, network);
             }
@@ -131,7 +135,7 @@ impl Node {
                     self.counters.frames_caught_up += self.accept_all(now, &chunk.bytes);
                 }
             }
-            Body::ChunkPending { request } => self.catch_up.handle_pending(now, request),
+            Body::ChunkMissing { request } => self.catch_up.handle_missing(now, request),
             Body::ChunkGone { stream, through } => self.catch_up.handle_gone(stream, through),
             _ => {}
         }
@@ -292,7 +296,7 @@ impl Node {
         self.streams.trim_history(now, history);
         self.feed.expire(now);
         self.responder.expire(now);
-        self.catch_up.trim(now);
+        self.catch_up.expire(now);
     }
 
     /// Sends what is due, most urgent first: the push, then repairs, then catch-up.
@@ -311,7 +315,7 @@ impl Node {
         let fetch_due = self.catch_up.fetch(
             now,
             self.supplier,
-            self.backlog.target(),
+            self.backlog.chunk_goal(),
             &self.streams,
             &mut self.outbox,
             network,

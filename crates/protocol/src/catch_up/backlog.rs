@@ -2,9 +2,8 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use super::ChunkKey;
+use crate::Positions;
 use crate::streams::Streams;
-use crate::{Position, Positions, Span};
 
 /// A gap that has lasted this long is beyond pull repair, however small it is.
 const LASTING_GAP: Duration = Duration::from_millis(300);
@@ -44,6 +43,11 @@ impl Backlog {
         self.catching_up_since.and(self.goal())
     }
 
+    /// How far chunks are being read. A frame that the push loses meanwhile is not worth a whole chunk.
+    pub fn chunk_goal(&self) -> Option<&Positions> {
+        self.catching_up_since.and(self.first_goal())
+    }
+
     pub fn is_long(&self) -> bool {
         self.is_long
     }
@@ -71,18 +75,4 @@ impl Backlog {
         let behind = self.is_long || now - *since > LASTING_GAP;
         self.catching_up_since = behind.then(|| self.catching_up_since.unwrap_or(now));
     }
-}
-
-/// The chunks with a gap below `goal`, in the order that every node reads them, each with its stream's goal.
-pub(super) fn missing_chunks<'a>(
-    streams: &'a Streams,
-    goal: &'a Positions,
-) -> impl Iterator<Item = (ChunkKey, Position)> {
-    streams.iter().zip(goal.iter()).flat_map(|((index, stream), &goal)| {
-        stream.held.gaps(Span { after: Position(0), through: goal }).flat_map(move |gap| {
-            std::iter::successors(Some(ChunkKey::after(index, gap.after)), |key| Some(key.next()))
-                .take_while(move |key| !key.span(gap.through).is_empty())
-                .map(move |key| (key, goal))
-        })
-    })
 }

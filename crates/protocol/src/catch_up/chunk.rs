@@ -1,5 +1,7 @@
 use serde::{Deserialize, Serialize};
 
+use super::ranges::Ranges;
+use crate::streams::{Stream, Streams};
 use crate::wire::append;
 use crate::{CHUNK_FRAMES, Frame, Position, Span};
 
@@ -18,8 +20,8 @@ impl ChunkKey {
         Self { stream, index: position.0 / CHUNK_FRAMES }
     }
 
-    pub fn next(self) -> Self {
-        Self { index: self.index.saturating_add(1), ..self }
+    pub fn whole(self) -> Span {
+        self.span(Position(u64::MAX))
     }
 
     /// The part of this chunk that does not lie beyond `goal`.
@@ -59,10 +61,16 @@ impl ChunkId {
         start..(start + PIECE_BYTES).min(self.length())
     }
 
-    /// Where retention has cut into this chunk, if it has.
-    pub fn gone(self) -> Option<Position> {
-        let start = self.key.span(self.through).after;
-        (self.discarded > 0).then_some(Position(start.0.saturating_add(self.discarded.into())))
+    /// All that it holds. At an epoch's end that runs far past its key.
+    pub fn span(self) -> Span {
+        let after = Position(self.key.whole().after.0.saturating_add(self.discarded.into()));
+        Span { after, through: self.through }
+    }
+
+    /// The parts of `wanted` that a reader gets by asking for this chunk's key.
+    pub(super) fn serves(self, wanted: &Ranges) -> impl Iterator<Item = Span> {
+        let own = Span { through: self.key.span(self.through).through, ..self.span() };
+        wanted.within(self.key.stream, own)
     }
 
     pub fn reaches(self, goal: Position) -> bool {
@@ -84,7 +92,7 @@ impl Chunk {
         goal: Position,
         frames: impl Iterator<Item = &'a Frame>,
     ) -> Option<Self> {
-        let whole = key.span(Position(u64::MAX));
+        let whole = key.whole();
         let discarded = u8::try_from(gone.0.saturating_sub(whole.after.0)).ok()?;
         let mut frames: Vec<&Frame> = frames.collect();
         frames.sort_by_key(|frame| (frame.span().after, frame.position));
@@ -108,6 +116,20 @@ impl Chunk {
     pub fn assembled(id: ChunkId, bytes: Vec<u8>) -> Option<Self> {
         (crc32fast::hash(&bytes) == id.checksum).then_some(Self { id, bytes })
     }
+}
+
+/// What can be cut from the frames held above each stream's `floor`. A cut starts where its chunk does.
+pub(super) fn cuttable(
+    streams: &Streams,
+    floor: fn(&Stream) -> Position,
+) -> impl Iterator<Item = (u8, Span)> {
+    streams.iter().flat_map(move |(index, stream)| {
+        let prefix = Span { after: Position(0), through: stream.held.prefix() };
+        [prefix].into_iter().chain(stream.held.above().iter().copied()).map(move |held| {
+            let start = held.after.max(floor(stream)).0.checked_next_multiple_of(CHUNK_FRAMES);
+            (index, Span { after: start.map_or(held.through, Position), ..held })
+        })
+    })
 }
 
 /// A set of a chunk's pieces.

@@ -1,38 +1,38 @@
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use larkspur_purge::Time;
 
 use super::chunk::{Chunk, ChunkId, ChunkKey, PIECE_BYTES, Pieces};
+use super::offer::Offered;
+use super::ranges::Ranges;
 use super::window::{Sample, Window, stamp_us};
 use crate::repair::Source;
-use crate::wire::{Body, ChunkPiece, ChunkRequest, Outbox};
-use crate::{Network, Position};
+use crate::wire::{Body, ChunkPiece, ChunkRequest, ChunkWants, MAX_LISTED_SPANS, Outbox};
+use crate::{Network, Position, Span};
 
 const REQUEST_PIECES: usize = 32;
 const MAX_OPEN_CHUNKS: usize = 512;
 const MAX_OPEN_BYTES: usize = 8 << 20;
-/// Once the source is still fetching this much, asking for more would only be polling.
-const MAX_PENDING_BYTES: usize = 768 << 10;
-const LATELY: Duration = Duration::from_millis(400);
 const LEAST_RETRY: Duration = Duration::from_millis(8);
-
-/// A chunk that this node or one behind it needs.
-#[derive(Clone, Copy)]
-pub(super) struct Need {
-    pub goal: Position,
-    pub hops: u8,
-}
+const ASK_INTERVAL: Duration = Duration::from_millis(20);
+/// Enough for five minutes of a burst within the promised time.
+const FLOWING_BYTES_PER_S: u32 = 4 << 20;
+const FLOW_MEMORY: Duration = Duration::from_millis(800);
+/// After a heal, the first source to be heard is seldom the nearest.
+const ROUTES_SETTLE: Duration = Duration::from_secs(1);
+const ORDER_INTERVAL: Duration = Duration::from_millis(2);
 
 struct Assembly {
-    need: Need,
+    goal: Position,
+    /// As the offer had it, until the first piece.
+    pieces: usize,
     /// Unknown until the first piece.
     id: Option<ChunkId>,
     bytes: Vec<u8>,
     received: Pieces,
     on_order: Pieces,
-    /// When to ask again, if the source said that it is still fetching.
-    pending_until: Option<Time>,
 }
 
 struct Order {
@@ -47,48 +47,92 @@ struct Order {
 /// Pulls chunks from one source, piece by piece.
 pub(super) struct Fetcher {
     pub source: Source,
+    pub next_ask: Time,
+    /// What was last asked for, less the chunks opened since.
+    wanted: Ranges,
+    offered: VecDeque<Offered>,
     window: Window,
     open: BTreeMap<ChunkKey, Assembly>,
     /// The source answers in order, so a piece of one order ends all those before it.
     orders: VecDeque<Order>,
     next_order: u32,
-    /// The size of the last chunk, as a guess at the next.
-    typical_bytes: usize,
     last_heard: Time,
-    /// When the latest chunks were completed.
-    completed: VecDeque<Time>,
+    began: Time,
+    flowing_until: Time,
 }
 
 impl Fetcher {
     pub fn new(now: Time, source: Source) -> Self {
         Self {
             source,
+            next_ask: now,
+            wanted: Ranges::default(),
+            offered: VecDeque::new(),
             window: Window::new(source.round_trip),
             open: BTreeMap::new(),
             orders: VecDeque::new(),
             next_order: 0,
-            typical_bytes: REQUEST_PIECES * PIECE_BYTES,
             last_heard: now,
-            completed: VecDeque::new(),
+            began: now,
+            flowing_until: Time::ZERO,
         }
     }
 
     /// Half-built chunks are kept, since the new source most likely cuts them the same way.
-    pub fn switch_to(&mut self, now: Time, source: Source) {
+    fn switch_to(&mut self, now: Time, source: Source) {
+        self.offered.clear();
         self.end_orders(self.orders.len());
         (self.source, self.window, self.last_heard) = (source, Window::new(source.round_trip), now);
+    }
+
+    pub fn is_flowing(&self, now: Time) -> bool {
+        now - self.began > ROUTES_SETTLE && self.flowing_until > now + FLOW_MEMORY / 4
     }
 
     pub fn bytes(&self) -> usize {
         self.open.values().map(|assembly| assembly.bytes.len()).sum()
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.open.is_empty()
+    /// Tells the source what is wanted. If that is too much for a datagram, the longest gaps go first.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        source: Source,
+        (mut wanted, hops): (Ranges, u8),
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) {
+        if self.source.address != source.address {
+            self.switch_to(now, source);
+        }
+        let open: Ranges = self.open.keys().map(|key| (key.stream, key.whole())).collect();
+        wanted.take(open.iter());
+        let begun: Vec<_> = open.iter().take(MAX_LISTED_SPANS / 2).collect();
+        let mut spans: Vec<_> = wanted.bridged().iter().collect();
+        spans.sort_by_key(|(_, span)| Reverse(span.len()));
+        spans.truncate(MAX_LISTED_SPANS - begun.len());
+        if !spans.is_empty() || !begun.is_empty() {
+            outbox.send(source.address, &Body::ChunkWants(ChunkWants { spans, begun, hops }), network);
+        }
+        (self.wanted, self.next_ask) = (wanted, now + ASK_INTERVAL);
     }
 
-    pub fn retain(&mut self, is_needed: impl Fn(ChunkKey, Position) -> bool) {
-        self.open.retain(|&key, assembly| is_needed(key, assembly.need.goal));
+    pub fn handle_offer(&mut self, runs: Vec<Offered>) {
+        self.offered = runs.into();
+    }
+
+    /// The next chunk that is both offered and wanted, ready to be ordered.
+    fn take_offered(&mut self) -> Option<(ChunkKey, Assembly)> {
+        loop {
+            let &Offered { stream, span, pieces } = self.offered.front()?;
+            let first = self.wanted.within(stream, span).next();
+            if let Some(Span { after, through }) = first {
+                let key = ChunkKey::after(stream, after);
+                self.wanted.remove(stream, key.whole());
+                return Some((key, Assembly::new(through, usize::from(pieces.max(1)))));
+            }
+            self.offered.pop_front();
+        }
     }
 
     /// Returns the chunk if this piece completes it.
@@ -106,35 +150,31 @@ impl Fetcher {
         }
         let assembly = self.open.get_mut(&id.key)?;
         let range = id.piece_range(piece);
-        if !id.is_plausible()
-            || !id.reaches(assembly.need.goal)
-            || range.is_empty()
-            || range.len() != bytes.len()
+        if !id.is_plausible() || !id.reaches(assembly.goal) || range.is_empty() || range.len() != bytes.len()
         {
             return None;
         }
         if assembly.id.replace(id) != Some(id) {
             (assembly.bytes, assembly.received) = (vec![0; id.length()], Pieces::default());
-            self.typical_bytes = id.length();
+            assembly.pieces = id.pieces();
         }
-        assembly.pending_until = None;
         assembly.bytes[range].copy_from_slice(bytes);
         assembly.received.insert(piece);
         if assembly.received.len() < id.pieces() {
             return None;
         }
-        self.completed.push_back(now);
+        self.wanted.remove(id.key.stream, id.span());
+        let lasts = Duration::from_secs(1) * id.length() as u32 / FLOWING_BYTES_PER_S;
+        self.flowing_until = (self.flowing_until.max(now) + lasts).min(now + FLOW_MEMORY);
         Chunk::assembled(id, self.open.remove(&id.key)?.bytes)
     }
 
-    pub fn handle_pending(&mut self, now: Time, order: u32) {
+    /// The chunk is given up, and so wanted again.
+    pub fn handle_missing(&mut self, now: Time, order: u32) {
         self.last_heard = now;
-        let index = self.orders.iter().position(|known| known.id == order);
-        if let Some(order) = index.and_then(|index| self.orders.remove(index))
-            && let Some(assembly) = self.open.get_mut(&order.key)
-        {
-            assembly.on_order = assembly.on_order.without(order.pieces);
-            assembly.pending_until = Some(now + LEAST_RETRY);
+        if let Some(key) = self.orders.iter().find(|known| known.id == order).map(|order| order.key) {
+            self.orders.retain(|order| order.key != key);
+            self.open.remove(&key);
         }
     }
 
@@ -150,14 +190,8 @@ impl Fetcher {
         }
     }
 
-    /// Orders what the window allows: missing pieces first, then new chunks from `needs`.
-    pub fn order(
-        &mut self,
-        now: Time,
-        needs: impl Iterator<Item = (ChunkKey, Need)>,
-        outbox: &mut Outbox,
-        network: &mut impl Network,
-    ) {
+    /// Orders what the window allows: missing pieces first, then new chunks. Returns when to call again.
+    pub fn order(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> Time {
         let patience = self.window.round_trip() * 3 / 2 + LEAST_RETRY;
         // While pieces still come, the order at the front may only be waiting its turn.
         let overdue = |order: &&Order| now - order.sent > patience && now - self.last_heard > LEAST_RETRY;
@@ -167,61 +201,58 @@ impl Fetcher {
         }
         self.end_orders(lost);
 
-        while self.completed.pop_front_if(|completed| now - *completed > LATELY).is_some() {}
-        let pace = u16::try_from(self.completed.len()).unwrap_or(u16::MAX);
         let mut room = self.window.pieces().saturating_sub(self.on_order());
-        let typical_pieces = self.typical_bytes.div_ceil(PIECE_BYTES).min(REQUEST_PIECES);
-        let (mut open_bytes, mut pending) = (0, 0);
-        let mut place = |key, assembly: &mut Assembly, room: &mut usize| {
-            while *room > 0 && assembly.pending_until.is_none_or(|until| until <= now) {
-                let pieces = assembly.unordered().lowest(REQUEST_PIECES.min(self.window.pieces()));
-                if pieces.is_empty() {
-                    break;
-                }
-                let expected = if assembly.id.is_some() { pieces.len() } else { typical_pieces };
-                let (id, Need { goal, hops }) = (self.next_order, assembly.need);
-                outbox.send(
-                    self.source.address,
-                    &Body::ChunkRequest(ChunkRequest { id, key, goal, pieces, pace, hops }),
-                    network,
-                );
-                self.orders.push_back(Order { id, key, pieces, expected, sent: now, begun: false });
-                self.next_order = id.wrapping_add(1);
-                assembly.on_order = assembly.on_order.union(pieces);
-                *room = room.saturating_sub(expected);
-            }
-        };
-        for (&key, assembly) in &mut self.open {
-            place(key, assembly, &mut room);
-            open_bytes += assembly.id.map_or(self.typical_bytes, ChunkId::length);
-            pending += usize::from(assembly.pending_until.is_some());
+        let mut open = std::mem::take(&mut self.open);
+        let mut open_bytes = 0;
+        for (&key, assembly) in &mut open {
+            self.place(now, (key, assembly), &mut room, outbox, network);
+            open_bytes += assembly.pieces * PIECE_BYTES;
         }
-        if pending >= (MAX_PENDING_BYTES / self.typical_bytes).clamp(4, 64) {
-            return;
+        while room > 0
+            && open.len() < MAX_OPEN_CHUNKS
+            && open_bytes < MAX_OPEN_BYTES
+            && let Some((key, mut assembly)) = self.take_offered()
+        {
+            self.place(now, (key, &mut assembly), &mut room, outbox, network);
+            open_bytes += assembly.pieces * PIECE_BYTES;
+            open.insert(key, assembly);
         }
-        for (key, need) in needs {
-            if room == 0 || self.open.len() >= MAX_OPEN_CHUNKS || open_bytes >= MAX_OPEN_BYTES {
+        self.open = open;
+        if self.open.is_empty() { self.next_ask } else { now + ORDER_INTERVAL }
+    }
+
+    fn place(
+        &mut self,
+        now: Time,
+        (key, assembly): (ChunkKey, &mut Assembly),
+        room: &mut usize,
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) {
+        while *room > 0 {
+            let pieces = assembly.unordered().lowest(REQUEST_PIECES.min(self.window.pieces()));
+            if pieces.is_empty() {
                 break;
             }
-            if !self.open.contains_key(&key) {
-                place(key, self.open.entry(key).or_insert(Assembly::new(need)), &mut room);
-                open_bytes += self.typical_bytes;
-            }
+            let expected = pieces.len();
+            let id = self.next_order;
+            let request = ChunkRequest { id, key, goal: assembly.goal, pieces };
+            outbox.send(self.source.address, &Body::ChunkRequest(request), network);
+            self.orders.push_back(Order { id, key, pieces, expected, sent: now, begun: false });
+            self.next_order = id.wrapping_add(1);
+            assembly.on_order = assembly.on_order.union(pieces);
+            *room = room.saturating_sub(expected);
         }
     }
 }
 
 impl Assembly {
-    fn new(need: Need) -> Self {
+    fn new(goal: Position, pieces: usize) -> Self {
         let (received, on_order) = Default::default();
-        Self { need, id: None, bytes: Vec::new(), received, on_order, pending_until: None }
+        Self { goal, pieces, id: None, bytes: Vec::new(), received, on_order }
     }
 
     fn unordered(&self) -> Pieces {
-        match self.id {
-            Some(id) => Pieces::first(id.pieces()).without(self.received).without(self.on_order),
-            None if self.on_order.is_empty() => Pieces::first(REQUEST_PIECES),
-            None => Pieces::default(),
-        }
+        Pieces::first(self.pieces).without(self.received).without(self.on_order)
     }
 }

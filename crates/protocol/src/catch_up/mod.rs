@@ -1,10 +1,16 @@
-//! Catch-up beyond the history. Nodes form a tree of read-through caches with the intakes' logs at its
-//! root, so a chunk crosses each link about once, and a latecomer is only a cache miss.
+//! Catch-up beyond the history. Nodes form a tree of caches with the intakes' logs at its root.
+//!
+//! Purges can be applied in any order, so a reader says what it lacks and takes whatever of that its source
+//! has at hand. One that is slow or late skips ahead with the rest, and what it missed comes round again.
+//! So each link carries one stream, however far apart the readers behind it drift.
 
 mod backlog;
 mod cache;
 mod chunk;
 mod fetcher;
+mod offer;
+mod ranges;
+mod readers;
 mod sender;
 mod window;
 
@@ -17,47 +23,37 @@ use larkspur_purge::Time;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use chunk::{Chunk, ChunkId, ChunkKey, Pieces};
+pub(crate) use offer::Offered;
 
 use crate::repair::Source;
 use crate::streams::Streams;
-use crate::wire::{Body, ChunkPiece, ChunkRequest, Outbox};
-use crate::{Counters, Frame, Network, Position, Positions, Read, Tuning};
+use crate::wire::{Body, ChunkPiece, ChunkRequest, ChunkWants, Outbox};
+use crate::{Counters, Frame, Network, Position, Positions, Read, Span, Tuning};
 use cache::ChunkCache;
-use fetcher::{Fetcher, Need};
+use fetcher::Fetcher;
+use offer::Offer;
+use ranges::Ranges;
+use readers::{Reader, Readers};
 use sender::Sender;
 
-const CACHE_BYTES: usize = 20 << 20;
-/// For a node that nobody has asked lately.
-const IDLE_CACHE_BYTES: usize = 2 << 20;
-const READ_AHEAD_BYTES: usize = 6 << 20;
-const LEAST_READ_AHEAD_CHUNKS: usize = 4;
-const MAX_DEMANDS: usize = 4096;
-const DEMAND_LIFETIME: Duration = Duration::from_secs(1);
+/// The cache is kept this long after a reader last asked.
+const SHARED_FOR: Duration = Duration::from_secs(3);
+/// An idle fetcher is kept for a moment, with the window that it has learned.
+const FETCHER_KEPT_FOR: Duration = Duration::from_secs(1);
+/// A chunk that the log could not supply is sought from the source for this long, before it is read again.
+const UNREADABLE_FOR: Duration = Duration::from_secs(2);
+const MAX_UNREADABLE: usize = 4096;
 const MAX_HOPS: u8 = 48;
-const MAX_LOG_READS: usize = 32;
-const TICK: Duration = Duration::from_millis(2);
-
-/// A chunk that a reader wants and the cache lacks.
-struct Demand {
-    need: Need,
-    expires: Time,
-    supply: Supply,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Supply {
-    Log,
-    Reading,
-    Upstream,
-}
+const MAX_LOG_READS: usize = 8;
 
 pub(crate) struct CatchUp {
     has_log: bool,
     cache: ChunkCache,
+    readers: Readers,
     sender: Sender,
     fetcher: Option<Fetcher>,
-    demands: BTreeMap<ChunkKey, Demand>,
-    log_reads: usize,
+    log_reads: Vec<ChunkKey>,
+    unreadable: BTreeMap<ChunkKey, Time>,
     /// Frames up to here are past every log's retention.
     pub gone: Positions,
     shared_until: Time,
@@ -67,15 +63,16 @@ pub(crate) struct CatchUp {
 
 impl CatchUp {
     pub fn new(intakes: usize, has_log: bool, tuning: &Tuning) -> Self {
-        // The root sets the pace, and everyone behind it has speed in hand to keep within a cache's reach.
+        // The root sets the pace, and everyone behind it has speed in hand, so that few need a second lap.
         let per_reader = if has_log { tuning.catch_up_root_mbit_s } else { tuning.catch_up_mbit_s };
         Self {
             has_log,
             cache: ChunkCache::default(),
+            readers: Readers::default(),
             sender: Sender::new(tuning.catch_up_mbit_s, per_reader),
             fetcher: None,
-            demands: BTreeMap::new(),
-            log_reads: 0,
+            log_reads: Vec::new(),
+            unreadable: BTreeMap::new(),
             gone: Positions::zero(intakes),
             shared_until: Time::ZERO,
             last_progress: Time::ZERO,
@@ -100,113 +97,115 @@ impl CatchUp {
         self.fetcher.as_ref().map_or(Duration::ZERO, |_| now - self.last_progress)
     }
 
-    pub fn handle_request(
+    /// Whether chunks come fast enough that a change of source could only cost time.
+    pub fn is_flowing(&self, now: Time) -> bool {
+        self.fetcher.as_ref().is_some_and(|fetcher| fetcher.is_flowing(now))
+    }
+
+    /// Offers a reader what is at hand of all that it wants, and notes the rest.
+    pub fn handle_wants(
         &mut self,
         now: Time,
-        (reader, request): (SocketAddr, ChunkRequest),
+        (address, ChunkWants { spans, begun, hops }): (SocketAddr, ChunkWants),
         streams: &Streams,
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) {
-        let ChunkRequest { id, key, goal, pieces, pace, hops } = request;
-        let gone = self.gone[usize::from(key.stream)];
-        self.shared_until = now + 3 * DEMAND_LIFETIME;
-        if self.cache.get(key, goal).is_none() {
-            let recent = streams.get(key.stream).history.overlapping(key.span(Position(u64::MAX)));
-            Chunk::cut(key, gone, goal, recent).map(|chunk| self.store(now, chunk));
+        self.shared_until = now + SHARED_FOR;
+        let mut unmet: Ranges = spans.into_iter().collect();
+        let Offer { runs, bytes: waiting_bytes } = Offer::gather(&mut unmet, &self.cache, streams);
+        if !runs.is_empty() {
+            outbox.send(address, &Body::ChunkOffer(runs), network);
         }
-        let chunk = self.cache.get(key, goal).cloned();
-        if chunk.is_none() && gone >= key.span(goal).through {
-            outbox.send(reader, &Body::ChunkGone { stream: key.stream, through: gone }, network);
-            return;
-        }
-        if hops < MAX_HOPS {
-            let need = Need { goal, hops: hops + 1 };
-            if chunk.is_none() {
-                self.demand(now, key, need, streams);
-            }
-            if pieces.below(1) == Pieces::first(1) {
-                // Read far ahead of slow readers, chunks would leave the cache before they were asked for.
-                let most = chunk.as_ref().map_or(usize::MAX, |chunk| READ_AHEAD_BYTES / chunk.bytes.len());
-                let chunks = (LEAST_READ_AHEAD_CHUNKS + usize::from(pace)).min(most).min(256);
-                self.read_ahead(
-                    now,
-                    key,
-                    need,
-                    if chunk.is_some() { chunks } else { chunks.min(32) },
-                    streams,
-                );
+        for (stream, &through) in (0..).zip(self.gone.iter()) {
+            if !unmet.take([(stream, Span { after: Position(0), through })].into_iter()).is_empty() {
+                outbox.send(address, &Body::ChunkGone { stream, through }, network);
             }
         }
+        let (from_log, from_source) = self.divide(&unmet, streams);
+        if !from_source.is_empty() {
+            self.wake(now);
+        }
+        let log_cursor = Default::default();
+        self.readers.update(Reader {
+            address,
+            heard: now,
+            hops,
+            begun: begun.into_iter().collect(),
+            unmet,
+            from_log,
+            from_source,
+            waiting_bytes,
+            log_cursor,
+        });
+    }
+
+    /// What is to be read from the log, and what has to come from the source.
+    fn divide(&self, unmet: &Ranges, streams: &Streams) -> (Ranges, Ranges) {
+        let mut from_source = unmet.clone();
+        if !self.has_log {
+            return (Ranges::default(), from_source);
+        }
+        let whole = |key: &ChunkKey| (key.stream, key.whole());
+        let mut from_log = from_source.take(chunk::cuttable(streams, |_| Position(0)));
+        from_log.take(self.log_reads.iter().map(whole));
+        from_source.extend(from_log.take(self.unreadable.keys().map(whole)).iter());
+        (from_log, from_source)
+    }
+
+    pub fn handle_request(
+        &mut self,
+        now: Time,
+        (reader, ChunkRequest { id, key, goal, pieces }): (SocketAddr, ChunkRequest),
+        streams: &Streams,
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) {
+        self.shared_until = now + SHARED_FOR;
+        let chunk = self.cache.get(key, goal).cloned().or_else(|| {
+            let recent = streams.get(key.stream).history.overlapping(key.whole());
+            Chunk::cut(key, self.gone[usize::from(key.stream)], goal, recent).map(|cut| self.store(now, cut))
+        });
         match chunk {
             Some(chunk) => self.sender.enqueue(now, reader, id, chunk, pieces),
-            None => outbox.send(reader, &Body::ChunkPending { request: id }, network),
-        }
-    }
-
-    fn read_ahead(&mut self, now: Time, mut key: ChunkKey, need: Need, chunks: usize, streams: &Streams) {
-        let history_floor = streams.get(key.stream).history.floor();
-        for _ in 0..chunks {
-            key = key.next();
-            let span = key.span(need.goal);
-            if span.is_empty() || (span.after >= history_floor && streams.get(key.stream).held.contains(span))
-            {
-                break;
-            }
-            if self.cache.get(key, need.goal).is_none() {
-                self.demand(now, key, need, streams);
-            }
-        }
-    }
-
-    fn demand(&mut self, now: Time, key: ChunkKey, need: Need, streams: &Streams) {
-        let expires = now + DEMAND_LIFETIME;
-        if let Some(demand) = self.demands.get_mut(&key) {
-            // The newest goal wins even if it is lower: an earlier one may name frames that no log has.
-            (demand.need, demand.expires) = (need, expires);
-        } else if self.demands.len() < MAX_DEMANDS {
-            let in_log = self.has_log && streams.get(key.stream).held.contains(key.span(need.goal));
-            self.demands.insert(
-                key,
-                Demand { need, expires, supply: if in_log { Supply::Log } else { Supply::Upstream } },
-            );
-            self.wake(now);
+            None => outbox.send(reader, &Body::ChunkMissing { request: id }, network),
         }
     }
 
     /// The next read that an intake should start.
     pub fn take_log_read(&mut self) -> Option<Read> {
-        if self.log_reads >= MAX_LOG_READS {
+        if self.log_reads.len() >= MAX_LOG_READS || self.unreadable.len() >= MAX_UNREADABLE {
             return None;
         }
-        let (key, demand) = self.demands.iter_mut().find(|(_, demand)| demand.supply == Supply::Log)?;
-        demand.supply = Supply::Reading;
-        self.log_reads += 1;
-        Some(Read { stream: key.stream, span: key.span(Position(u64::MAX)) })
+        let key = self.readers.take_log_chunk()?;
+        self.log_reads.push(key);
+        Some(Read { stream: key.stream, span: key.whole() })
     }
 
-    /// Returns whether the log had all that was needed.
+    /// Returns whether the log had all that this node holds of the chunk.
     pub fn handle_log_read(&mut self, now: Time, read: Read, frames: &[Frame], streams: &Streams) -> bool {
-        self.log_reads = self.log_reads.saturating_sub(1);
-        let key = ChunkKey::after(read.stream, read.span.after);
-        let Some(demand) = self.demands.get_mut(&key) else { return true };
-        let unwritten = streams.get(read.stream).history.overlapping(read.span);
-        let chunk = Chunk::cut(
-            key,
-            self.gone[usize::from(key.stream)],
-            demand.need.goal,
-            frames.iter().chain(unwritten),
-        );
-        demand.supply = Supply::Upstream;
-        chunk.map(|chunk| self.store(now, chunk)).is_some()
+        let (key, stream) = (ChunkKey::after(read.stream, read.span.after), streams.get(read.stream));
+        self.log_reads.retain(|&reading| reading != key);
+        let held = stream.held.gaps(read.span).next().map_or(read.span.through, |gap| gap.after);
+        let gone = self.gone[usize::from(key.stream)];
+        match Chunk::cut(key, gone, held, frames.iter().chain(stream.history.overlapping(read.span))) {
+            Some(chunk) => drop(self.store(now, chunk)),
+            None if gone >= held => {}
+            None => drop(self.unreadable.insert(key, now)),
+        }
+        !self.unreadable.contains_key(&key)
+    }
+
+    pub fn handle_offer(&mut self, now: Time, from: SocketAddr, runs: Vec<Offered>) {
+        if let Some(fetcher) = self.fetcher.as_mut().filter(|fetcher| fetcher.source.address == from) {
+            fetcher.handle_offer(runs);
+            self.wake(now);
+        }
     }
 
     pub fn handle_piece(&mut self, now: Time, piece: ChunkPiece, bytes: &[u8]) -> Option<Arc<Chunk>> {
-        let (id, chunk) = (piece.chunk, self.fetcher.as_mut()?.handle_piece(now, piece, bytes)?);
+        let chunk = self.fetcher.as_mut()?.handle_piece(now, piece, bytes)?;
         self.last_progress = now;
-        if let Some(gone) = id.gone() {
-            self.handle_gone(id.key.stream, gone);
-        }
         Some(self.store(now, chunk))
     }
 
@@ -218,29 +217,32 @@ impl CatchUp {
         }
     }
 
-    pub fn handle_pending(&mut self, now: Time, order: u32) {
+    pub fn handle_missing(&mut self, now: Time, order: u32) {
         if let Some(fetcher) = &mut self.fetcher {
-            fetcher.handle_pending(now, order);
+            fetcher.handle_missing(now, order);
         }
     }
 
     fn store(&mut self, now: Time, chunk: Chunk) -> Arc<Chunk> {
         let chunk = Arc::new(chunk);
-        self.demands.remove(&chunk.id.key);
-        self.cache.insert(now, chunk.clone(), self.cache_capacity(now));
+        self.unreadable.remove(&chunk.id.key);
+        if now < self.shared_until {
+            self.readers.notice(&chunk);
+            self.cache.insert(chunk.clone(), |key| self.readers.have_begun(key));
+        }
         chunk
-    }
-
-    fn cache_capacity(&self, now: Time) -> usize {
-        if now < self.shared_until { CACHE_BYTES } else { IDLE_CACHE_BYTES }
     }
 
     pub fn wake(&mut self, now: Time) {
         self.due = self.due.min(now);
     }
 
-    pub fn trim(&mut self, now: Time) {
-        self.cache.trim(now, self.cache_capacity(now));
+    pub fn expire(&mut self, now: Time) {
+        self.readers.expire(now);
+        self.unreadable.retain(|_, failed| now - *failed < UNREADABLE_FOR);
+        if now >= self.shared_until {
+            self.cache = ChunkCache::default();
+        }
     }
 
     pub fn send(
@@ -258,7 +260,7 @@ impl CatchUp {
         self.sender.due()
     }
 
-    /// Fetches what readers wait for, then this node's own gaps up to `goal`.
+    /// Fetches this node's own gaps up to `goal`, and what its hungry readers want.
     pub fn fetch(
         &mut self,
         now: Time,
@@ -271,43 +273,42 @@ impl CatchUp {
         if self.due > now {
             return self.due;
         }
-        let gone = &self.gone;
-        self.demands.retain(|key, demand| {
-            demand.expires > now && gone[usize::from(key.stream)] < key.span(demand.need.goal).through
-        });
-        let upstream = self.demands.iter().filter(|(_, demand)| demand.supply == Supply::Upstream);
-        let own = goal.into_iter().flat_map(|goal| backlog::missing_chunks(streams, goal));
-        let mut needs = upstream
-            .map(|(&key, demand)| (key, demand.need))
-            .chain(own.map(|(key, goal)| (key, Need { goal, hops: 0 })))
-            .peekable();
-        let is_needed = needs.peek().is_some();
-        if let Some(source) = source.filter(|_| is_needed || self.fetcher.is_some()) {
-            let fetcher = self.fetcher.get_or_insert_with(|| {
-                self.last_progress = now;
-                Fetcher::new(now, source)
-            });
-            if fetcher.source.address != source.address {
-                fetcher.switch_to(now, source);
+        self.due = Time::NEVER;
+        let Some(source) = source else {
+            self.fetcher = None;
+            return self.due;
+        };
+        if self.fetcher.as_ref().is_none_or(|fetcher| fetcher.next_ask <= now) {
+            let (wanted, hops) = self.wanted(goal, streams);
+            if wanted.is_empty() && now - self.last_progress > FETCHER_KEPT_FOR {
+                self.fetcher = None;
+                return self.due;
+            }
+            if self.fetcher.as_ref().is_none_or(|fetcher| fetcher.source.address != source.address) {
                 self.last_progress = now;
             }
-            fetcher.retain(|key, goal_then| {
-                let still_stands = |goal: Position| goal >= key.span(goal_then).through;
-                let own = goal.map(|goal| goal[usize::from(key.stream)]).filter(|&goal| still_stands(goal));
-                self.demands.get(&key).is_some_and(|demand| still_stands(demand.need.goal))
-                    || own.is_some_and(|goal| !streams.get(key.stream).held.contains(key.span(goal)))
-            });
-            fetcher.order(now, needs, outbox, network);
+            let fetcher = self.fetcher.get_or_insert_with(|| Fetcher::new(now, source));
+            fetcher.ask(now, source, (wanted, hops), outbox, network);
         }
-        // An idle fetcher is kept for a moment, with the window that it has learned.
-        self.fetcher.take_if(|fetcher| {
-            (fetcher.is_idle() || !is_needed) && now - self.last_progress > DEMAND_LIFETIME
-        });
-        self.due = if is_needed || self.fetcher.is_some() || !self.demands.is_empty() {
-            now + TICK
-        } else {
-            Time::NEVER
-        };
+        if let Some(fetcher) = &mut self.fetcher {
+            self.due = fetcher.order(now, outbox, network);
+        }
         self.due
+    }
+
+    /// What to ask the source for, and how many caches those wants have passed through.
+    fn wanted(&self, goal: Option<&Positions>, streams: &Streams) -> (Ranges, u8) {
+        let own = streams.iter().zip(goal.into_iter().flat_map(|goal| goal.iter()));
+        let mut wanted: Ranges = own
+            .flat_map(|((index, stream), &through)| {
+                stream.held.gaps(Span { after: Position(0), through }).map(move |gap| (index, gap))
+            })
+            .collect();
+        let mut hops = 0;
+        for reader in self.readers.hungry().filter(|it| it.hops < MAX_HOPS && !it.from_source.is_empty()) {
+            wanted.extend(reader.from_source.iter());
+            hops = hops.max(reader.hops + 1);
+        }
+        (wanted, hops)
     }
 }

@@ -14,10 +14,13 @@ pub(crate) use digest::{Digest, StreamDigest};
 pub(crate) use exchange::*;
 pub(crate) use outbox::Outbox;
 
-use crate::catch_up::{ChunkId, ChunkKey, Pieces};
+use crate::catch_up::{ChunkId, ChunkKey, Offered, Pieces};
 use crate::{City, ClockReading, Fence, FrameRef, MAX_FRAME_PURGES, PerIntake, Position, Positions, Span};
 
 const VERSION: u8 = 1;
+
+/// So many spans fit a datagram, whatever their positions.
+pub(crate) const MAX_LISTED_SPANS: usize = 60;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
@@ -54,11 +57,14 @@ pub(crate) enum Body {
         intake: u8,
         hops_left: u8,
     },
+    ChunkWants(ChunkWants),
+    /// The parts of what a reader wants that can be had now, in the order to take them.
+    ChunkOffer(Vec<Offered>),
     ChunkRequest(ChunkRequest),
     /// The piece's bytes follow.
     ChunkPiece(ChunkPiece),
-    /// The chunk is being fetched, so ask again.
-    ChunkPending {
+    /// The chunk is no longer here.
+    ChunkMissing {
         request: u32,
     },
     /// No log holds this stream's frames up to here any longer.
@@ -75,17 +81,23 @@ pub(crate) struct Pull {
     pub clock: ClockReading,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ChunkWants {
+    /// What a reader lacks, for itself or for those behind it.
+    pub spans: Vec<(u8, Span)>,
+    /// The chunks that it is reading, which the source should keep.
+    pub begun: Vec<(u8, Span)>,
+    /// How many caches the wants have passed through, so that they cannot circle for ever.
+    pub hops: u8,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ChunkRequest {
     pub id: u32,
     pub key: ChunkKey,
-    /// How far the asker means to read this stream.
+    /// How far the chunk must reach.
     pub goal: Position,
     pub pieces: Pieces,
-    /// How many chunks it has completed lately, and so will soon ask for.
-    pub pace: u16,
-    /// How many caches the demand has passed through, so that it cannot circle for ever.
-    pub hops: u8,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -154,7 +166,9 @@ impl Body {
     fn fits(&self, intakes: usize) -> bool {
         let exists = |stream: u8| usize::from(stream) < intakes;
         match self {
-            Self::Pull(pull) => pull.wanted.iter().all(|&(stream, _)| exists(stream)),
+            Self::Pull(Pull { wanted: spans, .. }) | Self::ChunkWants(ChunkWants { spans, .. }) => {
+                spans.iter().all(|&(stream, _)| exists(stream))
+            }
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),
             Self::Cities { rows, .. } => rows
@@ -175,6 +189,7 @@ impl Body {
             Self::Push { stream, .. }
             | Self::Forward { intake: stream, .. }
             | Self::ChunkGone { stream, .. } => exists(*stream),
+            Self::ChunkOffer(runs) => runs.iter().all(|run| exists(run.stream)),
             Self::ChunkRequest(request) => exists(request.key.stream),
             Self::ChunkPiece(piece) => exists(piece.chunk.key.stream),
             _ => true,

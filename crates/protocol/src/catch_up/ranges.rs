@@ -1,0 +1,106 @@
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use crate::{CHUNK_FRAMES, Position, Span};
+
+/// A place in the order that catch-up reads in: one stream after another.
+pub(super) type Point = (u8, Position);
+
+/// A set of positions in any of the streams.
+#[derive(Clone, Default)]
+pub(super) struct Ranges(RangeSet<Point>);
+
+fn to_range(stream: u8, span: Span) -> Option<Range<Point>> {
+    (!span.is_empty()).then_some((stream, span.after)..(stream, span.through))
+}
+
+fn to_span(range: &Range<Point>) -> (u8, Span) {
+    (range.start.0, Span { after: range.start.1, through: range.end.1 })
+}
+
+impl Ranges {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u8, Span)> {
+        self.0.iter().map(to_span)
+    }
+
+    /// All of it, starting at `from` and wrapping round.
+    pub fn lap(&self, from: Point) -> impl Iterator<Item = (u8, Span)> {
+        let ahead = self.0.iter().map(move |range| range.start.max(from)..range.end);
+        let behind = self.0.iter().map(move |range| range.start..range.end.min(from));
+        ahead.chain(behind).filter(|range| !range.is_empty()).map(|range| to_span(&range))
+    }
+
+    /// Joins the ranges that have no whole chunk between them. The same chunks cover it, and it is shorter to list.
+    pub fn bridged(&self) -> Self {
+        let between =
+            self.iter().zip(self.iter().skip(1)).filter_map(|((stream, low), (next_stream, high))| {
+                let has_chunk = low.through.0.div_ceil(CHUNK_FRAMES) < high.after.0 / CHUNK_FRAMES;
+                (stream == next_stream && !has_chunk)
+                    .then_some((stream, Span { after: low.through, through: high.after }))
+            });
+        self.iter().chain(between).collect()
+    }
+
+    /// The parts of `span` that are in the set.
+    pub fn within(&self, stream: u8, span: Span) -> impl Iterator<Item = Span> {
+        let overlapping = to_range(stream, span).into_iter().flat_map(|range| self.0.overlapping(range));
+        overlapping.filter_map(move |range| to_span(range).1.intersection(span))
+    }
+
+    pub fn remove(&mut self, stream: u8, span: Span) {
+        to_range(stream, span).into_iter().for_each(|range| self.0.remove(range));
+    }
+
+    /// Removes the parts of `spans` that are in the set, and returns them.
+    pub fn take(&mut self, spans: impl Iterator<Item = (u8, Span)>) -> Self {
+        let mut taken = Self::default();
+        for (stream, span) in spans {
+            taken.extend(self.within(stream, span).map(|part| (stream, part)));
+            self.remove(stream, span);
+        }
+        taken
+    }
+}
+
+impl Extend<(u8, Span)> for Ranges {
+    fn extend<T: IntoIterator<Item = (u8, Span)>>(&mut self, spans: T) {
+        self.0.extend(spans.into_iter().filter_map(|(stream, span)| to_range(stream, span)));
+    }
+}
+
+impl FromIterator<(u8, Span)> for Ranges {
+    fn from_iter<T: IntoIterator<Item = (u8, Span)>>(spans: T) -> Self {
+        let mut ranges = Self::default();
+        ranges.extend(spans);
+        ranges
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn span(stream: u8, after: u64, through: u64) -> (u8, Span) {
+        (stream, Span { after: Position(after), through: Position(through) })
+    }
+
+    #[test]
+    fn a_lap_visits_everything_once() {
+        let ranges: Ranges = [span(0, 0, 5), span(1, 2, 9), span(2, 0, 1)].into_iter().collect();
+        let lap: Vec<_> = ranges.lap((1, Position(4))).collect();
+        assert_eq!(lap, [span(1, 4, 9), span(2, 0, 1), span(0, 0, 5), span(1, 2, 4)]);
+    }
+
+    #[test]
+    fn taking_splits_a_set_and_ignores_backward_spans() {
+        let mut ranges: Ranges = [span(0, 0, 9), span(1, 0, 9), span(1, 30, 20)].into_iter().collect();
+        let taken = ranges.take([span(1, 3, 50), span(0, 7, 2)].into_iter());
+        assert_eq!(taken.iter().collect::<Vec<_>>(), [span(1, 3, 9)]);
+        assert_eq!(ranges.iter().collect::<Vec<_>>(), [span(0, 0, 9), span(1, 0, 3)]);
+    }
+}

@@ -1,0 +1,90 @@
+//! What the nodes behind this one lack, and which of them it is worth fetching more for.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use super::chunk::{Chunk, ChunkKey};
+use super::ranges::{Point, Ranges};
+
+const MAX_READERS: usize = 256;
+const WANTS_STAND_FOR: Duration = Duration::from_millis(400);
+/// Enough for a reader across an ocean to go on at full speed.
+const MOST_WAITING_BYTES: usize = 6 << 20;
+/// Well under what the cache offers, or fetching for one reader would push out what waits for another.
+const ALL_WAITING_BYTES: usize = 8 << 20;
+
+pub(super) struct Reader {
+    pub address: SocketAddr,
+    pub heard: Time,
+    pub hops: u8,
+    pub begun: Ranges,
+    /// What it wants and was not offered.
+    pub unmet: Ranges,
+    /// The parts of that which have yet to be read from the log, and which the log lacks.
+    pub from_log: Ranges,
+    pub from_source: Ranges,
+    /// How much of what it wants is in the cache.
+    pub waiting_bytes: usize,
+    pub log_cursor: Point,
+}
+
+#[derive(Default)]
+pub(super) struct Readers(Vec<Reader>);
+
+impl Readers {
+    /// A reader that finds no room is still offered what is here, but nothing is fetched for it.
+    pub fn update(&mut self, reader: Reader) {
+        if let Some(known) = self.0.iter_mut().find(|known| known.address == reader.address) {
+            *known = Reader { log_cursor: known.log_cursor, ..reader };
+        } else if self.0.len() < MAX_READERS {
+            self.0.push(reader);
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.0.retain(|reader| now - reader.heard < WANTS_STAND_FOR);
+    }
+
+    pub fn have_begun(&self, key: ChunkKey) -> bool {
+        self.0.iter().any(|reader| reader.begun.within(key.stream, key.whole()).next().is_some())
+    }
+
+    /// Those with little left to read here. Fetching for any other would only push out what it has yet to take.
+    pub fn hungry(&self) -> impl Iterator<Item = &Reader> {
+        let enough_bytes = MOST_WAITING_BYTES.min(ALL_WAITING_BYTES / self.0.len().max(1));
+        self.0.iter().filter(move |reader| reader.waiting_bytes < enough_bytes)
+    }
+
+    /// The next chunk of the hungriest reader's lap. What it skips meanwhile waits for its next lap, so that
+    /// one pass serves all who missed the same chunks.
+    pub fn take_log_chunk(&mut self) -> Option<ChunkKey> {
+        let waiting = self.hungry().filter(|reader| !reader.from_log.is_empty());
+        let hungriest = waiting.min_by_key(|reader| reader.waiting_bytes)?;
+        let (stream, span) = hungriest.from_log.lap(hungriest.log_cursor).next()?;
+        let key = ChunkKey::after(stream, span.after);
+        for reader in &mut self.0 {
+            if reader
+                .from_log
+                .lap(reader.log_cursor)
+                .next()
+                .is_some_and(|(next_stream, next)| ChunkKey::after(next_stream, next.after) == key)
+            {
+                reader.log_cursor = (stream, key.whole().through);
+            }
+            reader.from_log.remove(stream, key.whole());
+        }
+        Some(key)
+    }
+
+    pub fn notice(&mut self, chunk: &Chunk) {
+        let (stream, span) = (chunk.id.key.stream, chunk.id.span());
+        for reader in self.0.iter_mut().filter(|reader| chunk.id.serves(&reader.unmet).next().is_some()) {
+            reader.waiting_bytes += chunk.bytes.len();
+            for ranges in [&mut reader.unmet, &mut reader.from_log, &mut reader.from_source] {
+                ranges.remove(stream, span);
+            }
+        }
+    }
+}
