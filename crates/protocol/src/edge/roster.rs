@@ -22,12 +22,13 @@ struct Entry {
     progress: Option<Positions>,
 }
 
-/// A head's list of its live members. Their order gives the trees for the push and for catch-up.
+/// A head's list of its live members. The order of joining gives the push its tree, and that of addresses catch-up.
 pub(super) struct Roster {
     head: SocketAddr,
     fan_out: usize,
     entries: Vec<Entry>,
     places: FxHashMap<SocketAddr, usize>,
+    by_address: Vec<SocketAddr>,
     /// When each missing member was last heard.
     missing: FxHashMap<SocketAddr, Time>,
     frames_repaired: u64,
@@ -35,8 +36,16 @@ pub(super) struct Roster {
 
 impl Roster {
     pub fn new(head: SocketAddr, fan_out: u8) -> Self {
-        let (entries, places, missing) = Default::default();
-        Self { head, fan_out: usize::from(fan_out.max(2)), entries, places, missing, frames_repaired: 0 }
+        let (entries, places, by_address, missing) = Default::default();
+        Self {
+            head,
+            fan_out: usize::from(fan_out.max(2)),
+            entries,
+            places,
+            by_address,
+            missing,
+            frames_repaired: 0,
+        }
     }
 
     /// Returns the member's place.
@@ -56,6 +65,7 @@ impl Roster {
             self.missing.remove(&address);
             self.places.insert(address, self.entries.len());
             self.entries.push(entry);
+            self.by_address.insert(self.rank(address), address);
         }
         self.places.get(&address).copied()
     }
@@ -63,6 +73,7 @@ impl Roster {
     /// The last member takes the place, so that nobody else's parent changes.
     pub fn remove(&mut self, address: SocketAddr) {
         if let Some(place) = self.places.remove(&address) {
+            self.by_address.remove(self.rank(address));
             self.entries.swap_remove(place);
             if let Some(moved) = self.entries.get(place) {
                 self.places.insert(moved.address, place);
@@ -98,9 +109,22 @@ impl Roster {
         [self.at(parent)].into_iter().chain(spare).collect()
     }
 
-    /// The head feeds only one, since it feeds other cities too.
+    /// The head feeds only one, since it feeds other cities too. Each subtree is a run of addresses, so that
+    /// only a few copies of a backlog enter any rack or host.
     pub fn catch_up_source(&self, place: usize) -> SocketAddr {
-        self.at(place.checked_sub(1).map(|place| place / CATCH_UP_FAN_OUT))
+        let rank = self.rank(self.entries[place].address);
+        let (mut source, mut subtree) = (self.head, 0..self.by_address.len());
+        while subtree.start < rank {
+            source = self.by_address[subtree.start];
+            let (first, size) = (subtree.start + 1, (subtree.len() - 1).div_ceil(CATCH_UP_FAN_OUT));
+            let start = rank - (rank - first) % size;
+            subtree = start..subtree.end.min(start + size);
+        }
+        source
+    }
+
+    fn rank(&self, address: SocketAddr) -> usize {
+        self.by_address.partition_point(|&other| other < address)
     }
 
     /// Any other node of the city.
@@ -144,5 +168,36 @@ impl Roster {
         row.silent = self.missing.len() as u32 - row.barred;
         row.repaired_frames_per_s =
             (std::mem::take(&mut self.frames_repaired) as f64 / elapsed.as_secs_f64()) as u32;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    #[test]
+    fn catch_up_mostly_stays_on_a_host_whatever_the_order_of_joining() {
+        let head = SocketAddr::from(([192, 0, 2, 0], 1));
+        let mut members: Vec<_> =
+            (0..156).map(|number| SocketAddr::from(([192, 0, 2, 1 + number / 12], number.into()))).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut members);
+        let mut roster = Roster::new(head, 8);
+        for &member in &members {
+            roster.hear(Time::ZERO, member, MemberReport { confirmed: true, frames_repaired: 0 }, None);
+        }
+        members.drain(..20).for_each(|member| roster.remove(member));
+
+        let (mut readers, mut from_outside) = (HashMap::new(), HashMap::new());
+        for member in members {
+            let source = roster.catch_up_source(roster.places[&member]);
+            assert!(source == head || (source < member && roster.places.contains_key(&source)));
+            *readers.entry(source).or_insert(0) += 1;
+            *from_outside.entry(member.ip()).or_insert(0) += usize::from(source.ip() != member.ip());
+        }
+        assert_eq!(readers[&head], 1);
+        assert!(readers.values().all(|&count| count <= CATCH_UP_FAN_OUT));
+        assert!(from_outside.values().sum::<usize>() <= 4 * from_outside.len(), "{from_outside:?}");
     }
 }
