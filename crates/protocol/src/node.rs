@@ -277,6 +277,13 @@ impl Node {
         }
     }
 
+    /// One that serves well is kept, since catch-up's own queues lengthen the round trips that rank them.
+    pub fn choose_supplier(&mut self, now: Time, best: Option<Source>) {
+        if !self.catch_up.is_flowing(now) {
+            self.supplier = best;
+        }
+    }
+
     pub fn review_backlog(&mut self, now: Time) {
         self.backlog.review(now, &self.streams);
         if self.backlog.target().is_some() {

@@ -39,7 +39,6 @@ struct Order {
     id: u32,
     key: ChunkKey,
     pieces: Pieces,
-    expected: usize,
     sent: Time,
     begun: bool,
 }
@@ -68,7 +67,7 @@ impl Fetcher {
             next_ask: now,
             wanted: Ranges::default(),
             offered: VecDeque::new(),
-            window: Window::new(source.round_trip),
+            window: Window::new(now, source.round_trip),
             open: BTreeMap::new(),
             orders: VecDeque::new(),
             next_order: 0,
@@ -82,7 +81,7 @@ impl Fetcher {
     fn switch_to(&mut self, now: Time, source: Source) {
         self.offered.clear();
         self.end_orders(self.orders.len());
-        (self.source, self.window, self.last_heard) = (source, Window::new(source.round_trip), now);
+        (self.source, self.window, self.last_heard) = (source, Window::new(now, source.round_trip), now);
     }
 
     pub fn is_flowing(&self, now: Time) -> bool {
@@ -141,10 +140,9 @@ impl Fetcher {
         self.last_heard = now;
         if let Some(index) = self.orders.iter().position(|known| known.id == order) {
             if !std::mem::replace(&mut self.orders[index].begun, true) {
-                let Order { sent, expected, .. } = self.orders[index];
-                let way_back_us = stamp_us(now).wrapping_sub(asked_us);
-                let sample = Sample { round_trip: now - sent, way_back_us, pieces: expected };
-                self.window.measure(now, sample, self.on_order());
+                let (round_trip, way_back_us) =
+                    (now - self.orders[index].sent, stamp_us(now).wrapping_sub(asked_us));
+                self.window.measure(now, Sample { round_trip, way_back_us }, self.on_order());
             }
             self.end_orders(index + usize::from(last));
         }
@@ -179,7 +177,7 @@ impl Fetcher {
     }
 
     fn on_order(&self) -> usize {
-        self.orders.iter().map(|order| order.expected).sum()
+        self.orders.iter().map(|order| order.pieces.len()).sum()
     }
 
     fn end_orders(&mut self, count: usize) {
@@ -234,14 +232,13 @@ impl Fetcher {
             if pieces.is_empty() {
                 break;
             }
-            let expected = pieces.len();
             let id = self.next_order;
             let request = ChunkRequest { id, key, goal: assembly.goal, pieces };
             outbox.send(self.source.address, &Body::ChunkRequest(request), network);
-            self.orders.push_back(Order { id, key, pieces, expected, sent: now, begun: false });
+            self.orders.push_back(Order { id, key, pieces, sent: now, begun: false });
             self.next_order = id.wrapping_add(1);
             assembly.on_order = assembly.on_order.union(pieces);
-            *room = room.saturating_sub(expected);
+            *room = room.saturating_sub(pieces.len());
         }
     }
 }

@@ -16,7 +16,15 @@ pub(super) struct Sample {
     pub round_trip: Duration,
     /// The part of that after the source had read the request, plus the offset between the two clocks.
     pub way_back_us: u32,
-    pub pieces: usize,
+}
+
+/// The samples of one round trip. A busy machine makes some late, and only a real queue makes most so.
+#[derive(Default)]
+struct Round {
+    began: Time,
+    late: usize,
+    prompt: usize,
+    most_on_order: usize,
 }
 
 /// How many pieces may be on order. It follows delay and ignores loss, which here says nothing of congestion.
@@ -25,17 +33,19 @@ pub(super) struct Window {
     least_round_trip: Duration,
     least_way_back_us: Option<u32>,
     round_trip: Duration,
-    last_shrunk: Option<Time>,
+    round: Round,
+    has_shrunk: bool,
 }
 
 impl Window {
-    pub fn new(round_trip: Duration) -> Self {
+    pub fn new(now: Time, round_trip: Duration) -> Self {
         Self {
             pieces: (INITIAL_PIECES * (1 + round_trip.as_millis() as usize / 20)).min(MAX_PIECES / 4),
             least_round_trip: Duration::MAX,
             least_way_back_us: None,
             round_trip,
-            last_shrunk: None,
+            round: Round { began: now + round_trip, ..Round::default() },
+            has_shrunk: false,
         }
     }
 
@@ -49,14 +59,18 @@ impl Window {
 
     pub fn measure(&mut self, now: Time, sample: Sample, on_order: usize) {
         self.round_trip = (self.round_trip * 3 + sample.round_trip) / 4;
-        if self.queueing(&sample) > TARGET_DELAY {
-            if self.last_shrunk.is_none_or(|shrunk| now - shrunk > self.round_trip) {
-                let least = if self.least_round_trip < IN_A_CITY { MIN_PIECES_IN_A_CITY } else { MIN_PIECES };
-                self.pieces = (self.pieces * 7 / 8).max(least);
-                self.last_shrunk = Some(now);
-            }
-        } else if 2 * on_order >= self.pieces {
-            let growth = if self.last_shrunk.is_some() { sample.pieces.div_ceil(4) } else { sample.pieces };
+        let is_late = self.queueing(&sample) > TARGET_DELAY;
+        *(if is_late { &mut self.round.late } else { &mut self.round.prompt }) += 1;
+        self.round.most_on_order = self.round.most_on_order.max(on_order);
+        if now - self.round.began < self.round_trip {
+            return;
+        }
+        let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
+        if round.late > round.prompt {
+            let least = if self.least_round_trip < IN_A_CITY { MIN_PIECES_IN_A_CITY } else { MIN_PIECES };
+            (self.pieces, self.has_shrunk) = ((self.pieces * 7 / 8).max(least), true);
+        } else if 2 * round.most_on_order >= self.pieces {
+            let growth = self.pieces.div_ceil(if self.has_shrunk { 8 } else { 2 });
             self.pieces = (self.pieces + growth).min(MAX_PIECES);
         }
     }
@@ -87,22 +101,22 @@ pub(super) fn stamp_us(now: Time) -> u32 {
 mod tests {
     use super::*;
 
-    /// The window after a second of answers that each wait so long on the way there and on the way back.
-    fn after_queueing(there_ms: u32, back_ms: u32) -> usize {
-        let mut window = Window::new(Duration::from_millis(10));
-        for step in 0..100 {
-            let (there_ms, back_ms) = if step == 0 { (0, 0) } else { (there_ms, back_ms) };
+    /// The window after a second of answers, each of which waits so long on the way there and on the way back.
+    fn after(waits_ms: impl Fn(u32) -> (u32, u32)) -> usize {
+        let mut window = Window::new(Time::ZERO, Duration::from_millis(10));
+        for step in 0..1000 {
+            let (there_ms, back_ms) = if step == 0 { (0, 0) } else { waits_ms(step) };
             let round_trip = Duration::from_millis((10 + there_ms + back_ms).into());
-            let way_back_us = (u32::MAX - 9000).wrapping_add(back_ms * 1000);
-            let sample = Sample { round_trip, way_back_us, pieces: 32 };
-            window.measure(Time::ZERO + Duration::from_millis(10) * step, sample, window.pieces());
+            let sample = Sample { round_trip, way_back_us: (u32::MAX - 9000).wrapping_add(back_ms * 1000) };
+            window.measure(Time::ZERO + Duration::from_millis(1) * step, sample, window.pieces());
         }
         window.pieces()
     }
 
     #[test]
-    fn only_a_queue_on_the_way_back_shrinks_it() {
-        assert!(after_queueing(30, 0) > 8 * INITIAL_PIECES);
-        assert!(after_queueing(0, 30) < INITIAL_PIECES / 4);
+    fn only_a_lasting_queue_on_the_way_back_shrinks_it() {
+        assert!(after(|_| (0, 30)) < INITIAL_PIECES / 4);
+        assert_eq!(after(|_| (30, 0)), MAX_PIECES);
+        assert_eq!(after(|step| (0, if step % 4 == 0 { 30 } else { 0 })), MAX_PIECES);
     }
 }

@@ -91,10 +91,7 @@ impl Head {
 
         node.counters.route_changes += self.overlay.revise(now, &node.config.tuning, node.sparse);
         node.neighbours.clone_from(self.overlay.neighbours());
-        // Catch-up's own queues lengthen the round trips by which the supplier is chosen.
-        if !node.catch_up.is_flowing(now) {
-            node.supplier = self.overlay.supplier(now, node.supplier.map(|supplier| supplier.address));
-        }
+        node.choose_supplier(now, self.overlay.supplier(now, node.supplier.map(|supplier| supplier.address)));
         sponsors.choose(now, self.overlay.sponsor(now, sponsors.present()));
         let profile = self.profile(now, node);
         for turn in self.overlay.turns(now, &node.config.tuning, sponsors.present()) {

@@ -63,7 +63,7 @@ impl Supply {
         if node.backlog.target().is_some() {
             self.settles = now + LOG_SETTLES_AFTER;
         }
-        node.supplier = self.choose_supplier(now, quorum, overlay, node);
+        node.choose_supplier(now, self.best_supplier(now, quorum, overlay, node));
 
         // Gossip gets a moment first, since a peer may hold in memory what its log has dropped.
         let is_stuck = node.backlog.unreached_for(now) > IN_TOUCH;
@@ -84,7 +84,7 @@ impl Supply {
     }
 
     /// Prefers the nearest intake that has what this one lacks first, and moves on from one that stalls.
-    fn choose_supplier(
+    fn best_supplier(
         &mut self,
         now: Time,
         quorum: &Quorum,
