@@ -8,6 +8,9 @@ use crate::repair::Source;
 
 /// Round trips this much older than the newest no longer count, so a slower link shows within a second or two.
 const SAMPLE_LIFETIME: Duration = Duration::from_millis(1500);
+/// An answer that lay in a frozen process's queue shows a round trip as long as the freeze. Allowing that
+/// long for the next one would keep a dead node alive. On a link that is really slower, answers overlap.
+const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
 /// Even at 30% loss each way, this many failures in a row are one in a thousand.
 const TRIES_BEFORE_LOST: u32 = 10;
 
@@ -57,12 +60,16 @@ impl Contact {
         self.samples.last().map(|&(at, _)| at)
     }
 
+    fn allowance(&self) -> Duration {
+        self.round_trip.min(LONGEST_ALLOWANCE)
+    }
+
     pub fn is_overdue(&self, now: Time, by: Duration) -> bool {
-        self.waiting_since.is_some_and(|since| now - since > self.round_trip + by)
+        self.waiting_since.is_some_and(|since| now - since > self.allowance() + by)
     }
 
     pub fn is_lost(&self, now: Time, cadence: Cadence) -> bool {
-        self.is_overdue(now, self.round_trip + cadence.retry * TRIES_BEFORE_LOST)
+        self.is_overdue(now, self.allowance() + cadence.retry * TRIES_BEFORE_LOST)
     }
 
     pub fn ask_soon(&mut self) {
@@ -95,5 +102,21 @@ impl Contact {
     /// This node was frozen, so the silence is not the contact's fault.
     pub fn excuse(&mut self) {
         self.waiting_since = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_read_after_a_long_freeze_does_not_keep_a_dead_node_alive() {
+        let cadence = Cadence { interval: Duration::from_millis(100), retry: Duration::from_millis(40) };
+        let mut contact = Contact::new(([127, 0, 0, 1], 1).into());
+        let woken = Time::ZERO + Duration::from_secs(16);
+        contact.answered(woken, Time::ZERO);
+        assert!(contact.take_turn(woken, cadence));
+        assert!(!contact.is_lost(woken + Duration::from_secs(1), cadence));
+        assert!(contact.is_lost(woken + Duration::from_secs(2), cadence));
     }
 }
