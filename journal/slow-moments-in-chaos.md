@@ -1,0 +1,71 @@
+# Slow moments in chaos
+
+**Problem.** `larkspur sim chaos --seeds 10000..15000` was safe, but missed `fast` in 143 seeds and `accepts` in 16. All figures here are simulated.
+
+## How I found the causes
+
+A scratch copy of the meter kept every judged pair. For each I computed the floor *under the faults in force*: the shortest path through live nodes and uncut links.
+For one failing server of each seed I grouped the slow purges into episodes, and a script named the largest by the fault beside it. I read most of the listings and replayed six seeds
+with `--watch`, so a seed with two faults at once may be in the wrong row. These runs stop 2.5 s after the load, which adds one false miss (11340), left out here.
+
+| Cause of a `fast` miss | Verdict | Before | After |
+|---|---|---|---|
+| A split, delay or pause has just ended | Mostly avoidable | 60 | 14 |
+| A head, or a parent city's head, has just died | Partly avoidable | 47 | 19 |
+| The fastest path that is left takes over 150 ms | Physics | 19 | 18 |
+| An intake has just woken | Partly avoidable | 8 | 6 |
+| A cut has just begun | The time to notice it | 5 | 5 |
+| Spells of loss of 100 ms or more | Not studied further | 4 | 2 |
+| All | | 143 | 64 |
+
+"After" is 744859c on all 5,000 seeds, of which one missed that had not before. On the fresh seeds 20000..21500 the count went from 48 to 22.
+
+Most misses are of p95 in a run where a server is connected for only a few seconds, so that 300 slow milliseconds are over 5% of its purges.
+For physics, take seed 10011: Washington is cut from Frankfurt, and the only way round takes 157 ms.
+
+## What I tried
+
+Each row adds to those above it, and counts how many of the 143 still miss.
+
+| Option | Misses | Kept |
+|---|---|---|
+| The tree outlasts a split (ed288d6) | 89 | Yes |
+| Dead deputies are passed over together (873c215) | 70 | Yes |
+| A cut-off head abdicates only to a deputy that other cities hear (77b6b6f) | 70, the same seeds | No |
+| A new head subscribes to its neighbours before it has routes (e4f9d48) | 63 | Yes |
+
+**The tree.** After a heal a head waited for its next probe, a round trip for the answer and another to subscribe. Faster probes could save only the first. The frames must already be on their way, so a parent
+feeds a silent city for 60 s, and every city keeps its usual parent. With Asia and Oceania cut off for 7 s, the worst server's p99.9 went from 413 to 124 ms.
+The price is that a dead city is sent its usual traffic for a minute. A longer split heals as slowly as before.
+
+**Deputies.** Each dead one cost 280 ms. With four of a city's five servers killed, the survivor's p99.9 was up to 1,043 ms, and is now up to 220.
+
+**A round trip as long as a freeze** (abb561d). Fresh seed 20725 left a server unfed for 10 s. Intakes woke from a 16 s pause, read an answer from a head that had since died, and took 16 s for its round trip.
+They allowed it twice that, and sent the city's last server to it again and again. The allowance is now at most 500 ms, and that seed's p99.9 is 3.5 s.
+
+| p95 / p99.9 / datagrams a second, seed 0 | Before | After |
+|---|---|---|
+| `lossy --seconds 3` | 119.3 / 142.5 / 605.9 | 119.3 / 142.4 / 606.0 |
+| `burst --seconds 3` | 116.7 / 134.9 / 715.6 | 116.9 / 134.8 / 715.7 |
+| `peak-failure --servers 1000` | 117.1 / 137.7 / 871.6 | 117.2 / 137.4 / 871.0 |
+
+Over five seeds of `peak-failure`, the mean p99.9 of the worst 10 s went from 182 to 165 ms.
+
+## `accepts`
+
+In 14 of the 16, a `slow_disk` fault had just ended and a sync that began under it was still running. The check excuses only the fault's own span. In seed 10129 the only intake's disk is slow
+from 9.35 to 9.40 s, by 1,841 ms a sync, so nothing can be saved before 11.2 s, yet requests are judged from 9.40. The check is unchanged.
+
+In the other two an intake woke from a long pause to all the requests that had queued, 110,000 purges in seed 12103, and new ones waited behind them for up to 1.2 s.
+
+## Wrong guesses
+
+- I blamed abdication for slow heals in lone cities, since it changes the head every 4 s and loses the routes. The slow servers had in fact restarted during the split, and could not find their own city's head.
+- I expected the early subscription to help Sydney most. It changed nothing there (544 against 546 ms): the frames missed before the takeover still need two round trips to pull.
+
+## Left
+
+- An intake that regains its majority holds requests for a round trip. Framing them sooner would push purges that it may then refuse.
+- A head's death costs about 200 ms before anyone may act, even when it left gracefully. Feeding a deputy from the second parent would hide that.
+- If the head and all four deputies die, the others wait 1.3 s, and intakes may name the dead head for 3 s more.
+- A server that starts while its city is cut off cannot join until the heal, and then takes up to half a second.
