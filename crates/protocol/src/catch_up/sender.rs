@@ -12,7 +12,9 @@ use crate::budget::Budget;
 use crate::wire::{Body, ChunkPiece, Outbox};
 
 /// No more than this much sending goes out in one go, so fresh frames never queue long behind it.
-const BURST: Duration = Duration::from_millis(1);
+const BURST: Duration = Duration::from_millis(2);
+/// A reader's share keeps this long, or every late timer would slow it.
+const READER_CREDIT: Duration = Duration::from_millis(8);
 const MAX_READERS: usize = 256;
 const MAX_JOBS_PER_READER: usize = 512;
 /// Pieces for one reader go out in runs, which the host can send as one train.
@@ -41,11 +43,11 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn new(total_mbit_s: u32, per_reader_mbit_s: u32) -> Self {
-        let budget = |mbit_s| Budget::new(u64::from(mbit_s) * 125_000, BURST);
+        let budget = |mbit_s, burst| Budget::new(u64::from(mbit_s) * 125_000, burst);
         Self {
             readers: VecDeque::new(),
-            total: budget(total_mbit_s),
-            per_reader: budget(per_reader_mbit_s),
+            total: budget(total_mbit_s, BURST),
+            per_reader: budget(per_reader_mbit_s, READER_CREDIT),
             due: Time::NEVER,
         }
     }
@@ -102,7 +104,7 @@ impl Sender {
         self.readers.retain(|reader| !reader.jobs.is_empty() || !reader.budget.is_unused(now));
         let waiting = self.readers.iter().filter(|reader| !reader.jobs.is_empty());
         let ready_at = waiting.map(|reader| reader.budget.ready_at()).min().unwrap_or(Time::NEVER);
-        self.due = ready_at.max(self.total.ready_at()) + BURST / 2;
+        self.due = ready_at.max(self.total.ready_at()) + BURST / 4;
         sent_bytes
     }
 }

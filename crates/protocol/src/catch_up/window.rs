@@ -10,6 +10,8 @@ const MIN_PIECES_IN_A_CITY: usize = 64;
 const IN_A_CITY: Duration = Duration::from_millis(3);
 const INITIAL_PIECES: usize = 128;
 const MAX_PIECES: usize = 4096;
+/// About 300 Mbit/s. A window with room for more would only let pieces pile up ahead of the push.
+const MAX_PIECES_PER_MS: usize = 28;
 
 /// How one request began to be answered.
 pub(super) struct Sample {
@@ -71,7 +73,8 @@ impl Window {
             (self.pieces, self.has_shrunk) = ((self.pieces * 7 / 8).max(least), true);
         } else if 2 * round.most_on_order >= self.pieces {
             let growth = self.pieces.div_ceil(if self.has_shrunk { 8 } else { 2 });
-            self.pieces = (self.pieces + growth).min(MAX_PIECES);
+            let useful = MAX_PIECES_PER_MS * (self.least_round_trip + TARGET_DELAY).as_millis() as usize;
+            self.pieces = (self.pieces + growth).min(useful).min(MAX_PIECES);
         }
     }
 
@@ -116,7 +119,7 @@ mod tests {
     #[test]
     fn only_a_lasting_queue_on_the_way_back_shrinks_it() {
         assert!(after(|_| (0, 30)) < INITIAL_PIECES / 4);
-        assert_eq!(after(|_| (30, 0)), MAX_PIECES);
-        assert_eq!(after(|step| (0, if step % 4 == 0 { 30 } else { 0 })), MAX_PIECES);
+        assert_eq!(after(|_| (30, 0)), 22 * MAX_PIECES_PER_MS);
+        assert_eq!(after(|step| (0, if step % 4 == 0 { 30 } else { 0 })), 22 * MAX_PIECES_PER_MS);
     }
 }
