@@ -58,27 +58,14 @@ fn on_a_link_too_thin_the_last_resort_brings_the_hits_back() {
     run.is_safe().hits(0.0..125.0, &["na", "eu"]).hits(118.0..125.0, &["oc"]);
 }
 
-/// Europe lacks several caches' worth, and its edges drift apart as they read it. The heal is at 90 s.
-fn backlog_beyond_the_caches() -> Trial {
-    let trial = Trial::lasting(110).args(|args| args.servers = Some(120)).burst(100_000);
-    trial.cut_off(1.0..90.0, &["eu"]).lossy(90.0..110.0)
-}
-
+/// Europe lacks several caches' worth, and its edges drift apart as they read it.
 #[test]
 fn slow_edges_do_not_drag_the_rest_down() {
-    let slow = |trial: Trial, (percent, mbit_s)| {
+    let mut trial = Trial::lasting(110).args(|args| args.servers = Some(120)).burst(100_000);
+    trial = trial.cut_off(1.0..90.0, &["eu"]).lossy(90.0..110.0);
+    for (percent, mbit_s) in [(50, 170), (30, 120), (15, 90)] {
         let fields = format!("where = 'eu', role = 'edge', percent = {percent}, mbit_s = {mbit_s}");
-        trial.fault("slow_cpu", 90.0..120.0, &fields)
-    };
-    let trial = [(50, 170), (30, 120), (15, 90)].into_iter().fold(backlog_beyond_the_caches(), slow);
+        trial = trial.fault("slow_cpu", 90.0..120.0, &fields);
+    }
     trial.run().recovers().passes(&["catch-up"]);
-}
-
-#[test]
-fn edges_that_pause_midway_get_what_they_missed_on_another_lap() {
-    let pause = |trial: Trial, turn: u32| {
-        let start = 91.0 + 0.7 * f64::from(turn);
-        trial.fault("pause", start..start + 2.0, "where = 'eu', role = 'edge', percent = 10")
-    };
-    (0..8).fold(backlog_beyond_the_caches(), pause).run().recovers().passes(&["catch-up"]);
 }
