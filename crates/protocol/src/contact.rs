@@ -29,6 +29,7 @@ pub(crate) struct Contact {
     waiting_since: Option<Time>,
     samples: ArrayVec<(Time, Duration), 8>,
     round_trip: Duration,
+    jitter: Duration,
 }
 
 impl Contact {
@@ -39,6 +40,7 @@ impl Contact {
             waiting_since: None,
             samples: ArrayVec::new(),
             round_trip: Duration::ZERO,
+            jitter: Duration::ZERO,
         }
     }
 
@@ -49,7 +51,7 @@ impl Contact {
 
     /// How much longer than the least the slowest recent round trip took. It shows a busy machine.
     pub fn jitter(&self) -> Duration {
-        self.samples.iter().map(|&(_, sample)| sample - self.round_trip).max().unwrap_or_default()
+        self.jitter
     }
 
     pub fn source(&self) -> Source {
@@ -96,7 +98,9 @@ impl Contact {
             self.samples.remove(0);
         }
         self.samples.push((now, now - asked));
-        self.round_trip = self.samples.iter().map(|&(_, sample)| sample).min().unwrap_or_default();
+        let round_trips = self.samples.iter().map(|&(_, sample)| sample);
+        self.round_trip = round_trips.clone().min().unwrap_or_default();
+        self.jitter = round_trips.max().unwrap_or_default() - self.round_trip;
     }
 
     /// This node was frozen, so the silence is not the contact's fault.

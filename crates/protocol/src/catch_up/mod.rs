@@ -8,13 +8,13 @@ mod backlog;
 mod cache;
 mod chunk;
 mod fetcher;
+mod log_reads;
 mod offer;
 mod ranges;
 mod readers;
 mod sender;
 mod window;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +31,7 @@ use crate::wire::{Body, ChunkPiece, ChunkRequest, ChunkWants, Outbox};
 use crate::{Counters, Frame, Network, Position, Positions, Read, Span, Tuning};
 use cache::ChunkCache;
 use fetcher::Fetcher;
+use log_reads::LogReads;
 use offer::Offer;
 use ranges::Ranges;
 use readers::{Reader, Readers};
@@ -40,11 +41,7 @@ use sender::Sender;
 const SHARED_FOR: Duration = Duration::from_secs(3);
 /// An idle fetcher is kept for a moment, with the window that it has learned.
 const FETCHER_KEPT_FOR: Duration = Duration::from_secs(1);
-/// A chunk that the log could not supply is sought from the source for this long, before it is read again.
-const UNREADABLE_FOR: Duration = Duration::from_secs(2);
-const MAX_UNREADABLE: usize = 4096;
 const MAX_HOPS: u8 = 48;
-const MAX_LOG_READS: usize = 8;
 
 pub(crate) struct CatchUp {
     has_log: bool,
@@ -52,8 +49,7 @@ pub(crate) struct CatchUp {
     readers: Readers,
     sender: Sender,
     fetcher: Option<Fetcher>,
-    log_reads: Vec<ChunkKey>,
-    unreadable: BTreeMap<ChunkKey, Time>,
+    log_reads: LogReads,
     /// Frames up to here are past every log's retention.
     pub gone: Positions,
     shared_until: Time,
@@ -71,8 +67,7 @@ impl CatchUp {
             readers: Readers::default(),
             sender: Sender::new(tuning.catch_up_mbit_s, per_reader),
             fetcher: None,
-            log_reads: Vec::new(),
-            unreadable: BTreeMap::new(),
+            log_reads: LogReads::default(),
             gone: Positions::zero(intakes),
             shared_until: Time::ZERO,
             last_progress: Time::ZERO,
@@ -122,7 +117,9 @@ impl CatchUp {
                 outbox.send(address, &Body::ChunkGone { stream, through }, network);
             }
         }
-        let (from_log, from_source) = self.divide(&unmet, streams);
+        let mut from_source = unmet.clone();
+        let from_log =
+            if self.has_log { self.log_reads.claim(&mut from_source, streams) } else { Ranges::default() };
         if !from_source.is_empty() {
             self.wake(now);
         }
@@ -138,19 +135,6 @@ impl CatchUp {
             waiting_bytes,
             log_cursor,
         });
-    }
-
-    /// What is to be read from the log, and what has to come from the source.
-    fn divide(&self, unmet: &Ranges, streams: &Streams) -> (Ranges, Ranges) {
-        let mut from_source = unmet.clone();
-        if !self.has_log {
-            return (Ranges::default(), from_source);
-        }
-        let whole = |key: &ChunkKey| (key.stream, key.whole());
-        let mut from_log = from_source.take(chunk::cuttable(streams, |_| Position(0)));
-        from_log.take(self.log_reads.iter().map(whole));
-        from_source.extend(from_log.take(self.unreadable.keys().map(whole)).iter());
-        (from_log, from_source)
     }
 
     pub fn handle_request(
@@ -174,26 +158,20 @@ impl CatchUp {
 
     /// The next read that an intake should start.
     pub fn take_log_read(&mut self) -> Option<Read> {
-        if self.log_reads.len() >= MAX_LOG_READS || self.unreadable.len() >= MAX_UNREADABLE {
-            return None;
-        }
-        let key = self.readers.take_log_chunk()?;
-        self.log_reads.push(key);
+        let key = self.log_reads.has_room().then(|| self.readers.take_log_chunk())??;
+        self.log_reads.begin(key);
         Some(Read { stream: key.stream, span: key.whole() })
     }
 
     /// Returns whether the log had all that this node holds of the chunk.
     pub fn handle_log_read(&mut self, now: Time, read: Read, frames: &[Frame], streams: &Streams) -> bool {
         let (key, stream) = (ChunkKey::after(read.stream, read.span.after), streams.get(read.stream));
-        self.log_reads.retain(|&reading| reading != key);
         let held = stream.held.gaps(read.span).next().map_or(read.span.through, |gap| gap.after);
         let gone = self.gone[usize::from(key.stream)];
-        match Chunk::cut(key, gone, held, frames.iter().chain(stream.history.overlapping(read.span))) {
-            Some(chunk) => drop(self.store(now, chunk)),
-            None if gone >= held => {}
-            None => drop(self.unreadable.insert(key, now)),
-        }
-        !self.unreadable.contains_key(&key)
+        let chunk = Chunk::cut(key, gone, held, frames.iter().chain(stream.history.overlapping(read.span)));
+        let succeeded = chunk.map(|chunk| self.store(now, chunk)).is_some() || gone >= held;
+        self.log_reads.end(now, key, succeeded);
+        succeeded
     }
 
     pub fn handle_offer(&mut self, now: Time, from: SocketAddr, runs: Vec<Offered>) {
@@ -225,7 +203,6 @@ impl CatchUp {
 
     fn store(&mut self, now: Time, chunk: Chunk) -> Arc<Chunk> {
         let chunk = Arc::new(chunk);
-        self.unreadable.remove(&chunk.id.key);
         if now < self.shared_until {
             self.readers.notice(&chunk);
             self.cache.insert(chunk.clone(), |key| self.readers.have_begun(key));
@@ -239,7 +216,7 @@ impl CatchUp {
 
     pub fn expire(&mut self, now: Time) {
         self.readers.expire(now);
-        self.unreadable.retain(|_, failed| now - *failed < UNREADABLE_FOR);
+        self.log_reads.expire(now);
         if now >= self.shared_until {
             self.cache = ChunkCache::default();
         }

@@ -30,6 +30,12 @@ pub(super) struct Reader {
     pub log_cursor: Point,
 }
 
+impl Reader {
+    fn next_log_chunk(&self) -> Option<ChunkKey> {
+        self.from_log.lap(self.log_cursor).next().map(|(stream, span)| ChunkKey::after(stream, span.after))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Readers(Vec<Reader>);
 
@@ -62,18 +68,12 @@ impl Readers {
     pub fn take_log_chunk(&mut self) -> Option<ChunkKey> {
         let waiting = self.hungry().filter(|reader| !reader.from_log.is_empty());
         let hungriest = waiting.min_by_key(|reader| reader.waiting_bytes)?;
-        let (stream, span) = hungriest.from_log.lap(hungriest.log_cursor).next()?;
-        let key = ChunkKey::after(stream, span.after);
+        let key = hungriest.next_log_chunk()?;
         for reader in &mut self.0 {
-            if reader
-                .from_log
-                .lap(reader.log_cursor)
-                .next()
-                .is_some_and(|(next_stream, next)| ChunkKey::after(next_stream, next.after) == key)
-            {
-                reader.log_cursor = (stream, key.whole().through);
+            if reader.next_log_chunk() == Some(key) {
+                reader.log_cursor = (key.stream, key.whole().through);
             }
-            reader.from_log.remove(stream, key.whole());
+            reader.from_log.remove(key.stream, key.whole());
         }
         Some(key)
     }
