@@ -252,7 +252,8 @@ impl CatchUp {
         }
         self.due = Time::NEVER;
         let Some(source) = source else {
-            self.fetcher = None;
+            // Half-built chunks outlast a change of head.
+            self.fetcher.take_if(|_| goal.is_none() && now - self.last_progress > FETCHER_KEPT_FOR);
             return self.due;
         };
         if self.fetcher.as_ref().is_none_or(|fetcher| fetcher.next_ask <= now) {
