@@ -14,34 +14,76 @@ gives a steady rate, and this one fell. Catch-up received by each European edge,
 |---|---|---|---|---|---|---|
 | MB/s | 6.7 | 4.6 | 2.2 | 1.6 | 0.7 | 0.2 |
 
-The intakes sent 950 MB, about nine copies of the backlog. The simulator could not have shown it: its edges take no CPU time,
-so a whole continent reads in step. Real edges drift apart. Our reading of the code is that a node read 6 MB ahead for every reader,
-into a cache of 20 MB that kept a chunk for 5 s. For a reader at 1 MB/s those chunks expired before it asked for them, and
-readers at different places evicted each other's, so each miss went all the way to a log. The run's counters fit that, but do not prove it.
+The intakes sent 950 MB, about nine copies of the backlog.
 
-## Two remedies
+## A fix that was not one
 
-- **Pace.** Read ahead only as far as the reader has lately been reading, and keep chunks for 15 s.
-- **Pace and back-pressure** (11c5c42, removed in ae6e87a). A node with a reader over 10 MB behind it also slows to 40 Mbit/s, so
-  that the tree stays together.
+The design then was a tree of read-through caches: each reader asked for its oldest missing chunk, and a miss went up the tree. My first guess was
+that read-ahead was evicting chunks before slow readers came for them. I built two remedies.
 
-No more machines could be had, so both were compared on one: 84 edges, 81 of them cut off for a minute at
-200,000 purges/s, which leaves 12 million to catch up at 10% loss. One run each; other work shared the cores.
+- **Pace** (15404c4). Read ahead only as far as the reader has lately been reading.
+- **Pace and back-pressure** (11c5c42, removed in ae6e87a). A node with a reader over 10 MB behind it also slows to 40 Mbit/s.
 
-| Cores for the whole run | As it was | Pace | Pace and back-pressure |
-|---|---|---|---|
-| 12, at load averages of 77, 32 and 15 | 15.8 s | 11.0 s | 11.2 s |
-| 5 each, side by side | last resort | last resort | last resort |
-| 16 for all three, with a load average over 200 | last resort | last resort | last resort |
+On one machine, with 81 edges catching up, they took 11.0 and 11.2 s, and with too few cores both ended in the last resort, as the old code did.
+In the simulator back-pressure lost on thin links, in three seeds of three. Pace passed a five-minute `long-split` on 120 real servers, in 15.6 s, and I kept it.
 
-The first row's loads differ too much to rank the old code. With 5 cores all three ran level at 3 to 4 MB/s, and were
-simply short of CPU. So one machine did not reproduce the collapse, and back-pressure won nowhere. In the simulator, with three cities on links of 30 to 60 Mbit/s, it
-lost: the thinnest city took the last resort in three seeds of three, and without it finished in 21 to 25 s.
+**I had never reproduced the collapse, so that pass meant nothing.** Simulated edges took no CPU time and read in step.
 
-A full five-minute `long-split` with 120 servers and the paced read-ahead (9b297dc) also ended in the last resort, with 61% applied and nothing stale served.
-Other work kept that machine 98% busy and 1% of requests were sent 9 s late, so it says little about the fix.
+## Reproducing it
 
-Repeated at f8ea8d8 with the machine 66% busy, that run passed every check, and caught up in 15.6 s. The simulator gives 7.9 s for 4,000 servers at the same commit.
+The simulator now has a `slow_cpu` fault, which caps the rate at which a process takes in datagrams. The cases below are `long-split`'s five minutes at
+40,000 purges a second, on a world of 13 cities with 128 servers, 118 of them in Europe. Seed 1, one run each. From the heal:
 
-Pace stands. **It has not been run at 4,000 real servers, so that goal is still missed.** For the next attempt `bench` gives an edge that will
-catch up three times the room: 208 machines with about 950 cores put at most 12 European edges on four cores.
+| Case | Besides 10% loss |
+|---|---|
+| Even | Nothing |
+| Uneven | Overlapping draws of 50, 25, 12 and 6% of Europe's edges take in only 160, 120, 90 and 70 Mbit/s |
+| Slow | Draws of 100, 60, 40 and 20% take in 120, 100, 80 and 65 Mbit/s. At 65, a head needs about 19 s |
+| Pauses | Every 0.7 s, eight times, 6% of Europe's edges freeze for 2 s |
+| Thin | Milan, Zurich and Munich have links of 90, 75 and 120 Mbit/s |
+
+| Seconds to catch up, or how many took the last resort | Even | Uneven | Slow | Pauses | Thin |
+|---|---|---|---|---|---|
+| Read-through, with pace (92254d7) | 7.5 | **83** | **117** | **117** | 25.1 |
+| The same, with the window mended (e8c7ff8) | 7.4 | **77** | 19.7 | **118** | **8** |
+| Laps, with the old window | 6.9 | **4** | **29** | 11.8 | 16.2 |
+| Laps, with the window mended (e5af31e) | 7.3 | 17.9 | 19.7 | 11.1 | 16.4 |
+
+With 476 servers the paced design lost 464, 461, 466 and 328 edges in the last four cases, and its rate fell just as the real one had. So this was no artefact of the rig:
+a few paused servers, or three thin cities, would have emptied a continent's caches in production. There were two causes, and mending either alone was not enough.
+
+## First cause: every straggler needed its own stream
+
+A reader that fell more than a cache behind missed at every level, so its bytes crossed every link again. Each such stream pushed the others' chunks out
+sooner, which made more stragglers. The oldest chunk was also fetched first, so the slowest reader had priority.
+
+But purges commute, and nobody needs the oldest chunk first. Now a reader lists all that it lacks, and takes whatever of that its source has at hand. A straggler
+skips ahead with the rest. The intake reads its log in laps, so one more pass serves everyone who missed the same part. Read-ahead, pace and polling for pending chunks are gone.
+
+Two other designs were dropped on paper. Spooling the backlog to each edge's disk would end all misses, but edges have no disk and need none. Striping it over a city's members
+would too, but makes every reader depend on every member, and sends every byte between racks.
+
+| What went wrong on the way | Cure |
+|---|---|
+| The even case slowed to 12.7 s (476 servers). Across the Atlantic at 10% loss a chunk takes four to six round trips, and left the cache first | A reader names the chunks that it has begun, and those linger |
+| After one small chunk a head opened 186 large ones, since it guessed their size from the last | The offer gives the size |
+| Catch-up's own queue lengthened a head's round trips, so it changed to a source that read from itself | A source that gives 4 MB/s is kept |
+| **Wrong guess:** starved readers had more gaps than fit a datagram. With the limit lifted, three runs of four still failed, as before | None needed. The longest gaps are listed first |
+
+## Second cause: a busy parent starved its children
+
+The children of a slow node received 1 MB/s while it received 11. That node's own window kept 12 ms of queue in front of it, as it is meant to. Its children's requests waited in
+the same queue, so their round trips were always 12 ms long, and their windows shrank to the minimum, which gives 0.7 MB/s. The real rate passed through that figure too.
+
+Each piece now says when the source read the request, and only the delay since then counts. The clocks' offset cancels against the least delay seen.
+
+## What only real processes showed
+
+With all that, 100 real servers on 22 cores still read at 7 to 9 MB/s, against 22 simulated. One run each, with other work on the machine.
+
+- A reader's share of the sender lapsed after 1 ms, so each late timer lost some. With 8 ms of credit the transatlantic link ran at about 20 MB/s. This was the main cause.
+- One late answer in a round trip shrank the window, and a busy machine always has one. Now most must be late. By itself this changed nothing: 14.8 s before, 14.9 after.
+- Windows inside a city then grew to 2,000 pieces, which queued ahead of the push: three servers' p95 was 172 to 198 ms. With the window capped near 300 Mbit/s no server missed, and 4.2 million purges took 4.9 s against 6.3.
+
+The city's tree also followed the order of joining, so about four links in five crossed machines. Its subtrees are now runs of addresses. In the simulator that costs nothing, even with
+pauses, which shift the ranks: 10.8 and 11.3 s against 12.3 and 12.3.

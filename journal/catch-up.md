@@ -9,7 +9,7 @@ Simulated: all of Europe's 1,200 servers and 13 servers elsewhere, cut for 300 s
 | Design | Time | Last resorts |
 |---|---|---|
 | Each head reads its nearest confirmed intake's log (`trial=heads_read_logs`, 2c66c01) | Not done in 25 s | 1,066 |
-| **A tree of read-through caches from city to city** (39d3d51) | 7.7 s | 0 |
+| A tree of read-through caches from city to city (39d3d51) | 7.7 s | 0 |
 
 The first asks one intake's link for 28 copies. Spreading them evenly over five intakes would take 5 s at best, and would fill the links that carry everyone's fresh purges.
 
@@ -28,7 +28,7 @@ Later (d088b86): a head with four readers overflowed its own link, so the push's
 512 frames of a long gap are pulled at once.
 
 The root paces each reader at 200 Mbit/s, and everyone behind it may go faster, so that they stay within a cache's reach. I considered back-pressure and left it out, so that one slow reader could not slow a
-continent. The simulator agreed, since its machines are never slow. Real ones were, and the tree collapsed: see [catch-up-collapse.md](catch-up-collapse.md).
+continent. The simulator agreed, since its machines are never slow. Real ones were, and the tree collapsed. It is still a tree, but readers now take what is at hand, which is close to the design that I had dropped on paper: see [catch-up-collapse.md](catch-up-collapse.md).
 
 ## Who keeps the minute
 
