@@ -3,7 +3,7 @@
 //! Only a holder of the packet key could send them, so nodes may be misled. They must not panic, hang,
 //! or send a datagram that is too long.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,14 +13,17 @@ use larkspur_protocol::{
 };
 use larkspur_purge::{Purge, Time};
 
-const INTAKES: usize = 3;
-const CITIES: [&str; 6] = ["north", "south", "west", "north", "north", "east"];
+pub const INTAKES: usize = 3;
+pub const NODES: usize = 6;
+const CITIES: [&str; NODES] = ["north", "south", "west", "north", "north", "east"];
 const START: Time = Time::from_nanos(100_000_000_000);
 const TICK: Duration = Duration::from_millis(10);
 const WARM_UP_TICKS: usize = 200;
 const AFTERMATH_TICKS: usize = 60;
+/// The version and the sender come before the kind.
+const KIND_OFFSET: usize = 7;
 
-fn address(node: usize) -> SocketAddr {
+pub fn address(node: usize) -> SocketAddr {
     ([127, 0, 0, 1], 1 + node as u16).into()
 }
 
@@ -37,12 +40,14 @@ struct Host {
     reads: Vec<Read>,
     acknowledged: Option<PurgeId>,
     is_confirmed: bool,
+    kinds_sent: BTreeSet<u8>,
 }
 
 impl Network for Host {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         assert!(message.len() + TAG_BYTES <= MAX_DATAGRAM_BYTES, "a message of {} bytes", message.len());
-        let nodes = (0..CITIES.len()).filter(|&node| to.contains(&address(node)));
+        self.kinds_sent.extend(message.get(KIND_OFFSET));
+        let nodes = (0..NODES).filter(|&node| to.contains(&address(node)));
         self.sent.extend(nodes.map(|node| (node, message.to_vec())));
     }
 }
@@ -159,8 +164,6 @@ impl Cluster {
 
 /// Real inputs: for each node, a message of each kind and rough size that it was sent.
 pub fn seeds() -> Vec<Vec<u8>> {
-    // The version and the sender come before the kind.
-    const KIND_OFFSET: usize = 7;
     let (mut cluster, mut seeds) = (Cluster::new(), BTreeMap::new());
     for tick in 0..WARM_UP_TICKS * 60 {
         if tick == WARM_UP_TICKS {
@@ -169,7 +172,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         // An intake must forward, and then an edge must catch up from the logs.
         cluster.cut_off = match tick / WARM_UP_TICKS {
             2 => Some(0),
-            4..55 => Some(CITIES.len() - 1),
+            4..55 => Some(NODES - 1),
             _ => None,
         };
         cluster.tick();
@@ -182,8 +185,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 /// The input is pieces of `[control][length: u16][message]`. Control picks the node, a wait before it,
-/// and in the first piece whether the network is still starting.
-pub fn check(mut input: &[u8]) {
+/// and in the first piece whether the network is still starting. Returns the kinds of message that were sent.
+pub fn check(mut input: &[u8]) -> BTreeSet<u8> {
     let mut cluster = Cluster::new();
     let mut pieces = Vec::new();
     while let [control, low, high, rest @ ..] = input {
@@ -196,8 +199,9 @@ pub fn check(mut input: &[u8]) {
     (0..if is_early { 2 } else { WARM_UP_TICKS }).for_each(|_| cluster.tick());
     for (control, message) in pieces {
         (0..control >> 5 & 3).for_each(|_| cluster.tick());
-        cluster.inject(control % 32 % CITIES.len(), message);
+        cluster.inject(control % 32 % NODES, message);
     }
     (0..AFTERMATH_TICKS).for_each(|_| cluster.tick());
     cluster.report();
+    cluster.nodes.into_iter().flat_map(|(_, host)| host.kinds_sent).collect()
 }

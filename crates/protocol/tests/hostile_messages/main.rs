@@ -1,5 +1,6 @@
 //! A quick, seeded version of the `datagrams` fuzz target.
 
+mod chunks;
 mod harness;
 
 /// The longest number that postcard reads, which is where arithmetic overflows.
