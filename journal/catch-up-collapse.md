@@ -73,7 +73,7 @@ would too, but makes every reader depend on every member, and sends every byte b
 ## Second cause: a busy parent starved its children
 
 The children of a slow node received 1 MB/s while it received 11. That node's own window kept 12 ms of queue in front of it, as it is meant to. Its children's requests waited in
-the same queue, so their round trips were always 12 ms long, and their windows shrank to the minimum, which gives 0.7 MB/s. The real rate passed through that figure too.
+the same queue, so their round trips were always 12 ms long, and their windows shrank to the minimum, which gives 0.7 MB/s.
 
 Each piece now says when the source read the request, and only the delay since then counts. The clocks' offset cancels against the least delay seen.
 
