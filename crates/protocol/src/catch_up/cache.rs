@@ -7,10 +7,10 @@ use crate::Position;
 
 /// Chunks leave a generation at a time, so that a slow reader is left with a few long gaps and not many
 /// short ones, and slow siblings miss much the same.
-const GENERATION_BYTES: usize = 4 << 20;
+const GENERATION_BYTES: usize = 3584 << 10;
 /// The oldest of so many is no longer offered, so that a reader has time to say that it has begun a chunk.
 const GENERATIONS: usize = 5;
-const MAX_LINGERING_BYTES: usize = 6 << 20;
+const MAX_LINGERING_BYTES: usize = 5 << 20;
 const CHUNK_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]

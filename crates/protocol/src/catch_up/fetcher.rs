@@ -105,7 +105,7 @@ impl Fetcher {
             self.switch_to(now, source);
         }
         let open: Ranges = self.open.keys().map(|key| (key.stream, key.whole())).collect();
-        wanted.take(open.iter());
+        open.iter().for_each(|(stream, span)| wanted.remove(stream, span));
         let begun: Vec<_> = open.iter().take(MAX_LISTED_SPANS / 2).collect();
         let mut spans: Vec<_> = wanted.bridged().iter().collect();
         spans.sort_by_key(|(_, span)| Reverse(span.len()));

@@ -5,8 +5,8 @@ use larkspur_purge::Time;
 
 use super::chunk::{self, ChunkKey};
 use super::ranges::Ranges;
-use crate::Position;
 use crate::streams::Streams;
+use crate::{Position, Span};
 
 const MAX_UNDER_WAY: usize = 8;
 /// A chunk that the log could not supply is sought from the source for this long, before it is read again.
@@ -23,11 +23,19 @@ pub(super) struct LogReads {
 impl LogReads {
     /// Takes what the log can supply out of `wanted`, and returns the part that has yet to be read.
     pub fn claim(&self, wanted: &mut Ranges, streams: &Streams) -> Ranges {
-        let whole = |key: &ChunkKey| (key.stream, key.whole());
         let mut unread = wanted.take(chunk::cuttable(streams, |_| Position(0)));
-        unread.take(self.under_way.iter().map(whole));
-        wanted.extend(unread.take(self.unreadable.keys().map(whole)).iter());
+        self.under_way.iter().for_each(|key| unread.remove(key.stream, key.whole()));
+        wanted.extend(unread.take(self.unreadable.keys().map(|&key| self.lost_with(key))).iter());
         unread
+    }
+
+    /// Two failures in a row may be one epoch's opening frame, whose span is too long to try chunk by chunk.
+    fn lost_with(&self, key: ChunkKey) -> (u8, Span) {
+        let mut span = key.whole();
+        if self.unreadable.contains_key(&ChunkKey::after(key.stream, span.through)) {
+            span.through = Position::new(span.after.epoch().saturating_add(1), 0);
+        }
+        (key.stream, span)
     }
 
     pub fn has_room(&self) -> bool {

@@ -108,14 +108,14 @@ impl CatchUp {
     ) {
         self.shared_until = now + SHARED_FOR;
         let mut unmet: Ranges = spans.into_iter().collect();
-        let Offer { runs, bytes: waiting_bytes } = Offer::gather(&mut unmet, &self.cache, streams);
-        if !runs.is_empty() {
-            outbox.send(address, &Body::ChunkOffer(runs), network);
-        }
         for (stream, &through) in (0..).zip(self.gone.iter()) {
             if !unmet.take([(stream, Span { after: Position(0), through })].into_iter()).is_empty() {
                 outbox.send(address, &Body::ChunkGone { stream, through }, network);
             }
+        }
+        let Offer { runs, bytes: waiting_bytes } = Offer::gather(&mut unmet, &self.cache, streams);
+        if !runs.is_empty() {
+            outbox.send(address, &Body::ChunkOffer(runs), network);
         }
         let mut from_source = unmet.clone();
         let from_log =

@@ -15,7 +15,7 @@ use crate::wire::{Body, ChunkPiece, Outbox};
 const BURST: Duration = Duration::from_millis(2);
 /// A reader's share keeps this long, or every late timer would slow it.
 const READER_CREDIT: Duration = Duration::from_millis(8);
-const MAX_READERS: usize = 256;
+const MAX_LANES: usize = 256;
 const MAX_JOBS_PER_READER: usize = 512;
 /// Pieces for one reader go out in runs, which the host can send as one train.
 const RUN_PIECES: usize = 8;
@@ -27,7 +27,8 @@ struct Job {
     pieces: Pieces,
 }
 
-struct Reader {
+/// One reader's requests, and its share of the link.
+struct Lane {
     address: SocketAddr,
     jobs: VecDeque<Job>,
     budget: Budget,
@@ -35,7 +36,7 @@ struct Reader {
 
 /// Sends the pieces that were asked for, paced, in turn, and in order for each reader.
 pub(super) struct Sender {
-    readers: VecDeque<Reader>,
+    readers: VecDeque<Lane>,
     total: Budget,
     per_reader: Budget,
     due: Time,
@@ -65,8 +66,8 @@ impl Sender {
         let pieces = Some(pieces.below(chunk.id.pieces()))
             .filter(|pieces| !pieces.is_empty())
             .unwrap_or(Pieces::first(1));
-        if self.readers.len() < MAX_READERS && self.readers.iter().all(|reader| reader.address != address) {
-            self.readers.push_back(Reader { address, jobs: VecDeque::new(), budget: self.per_reader });
+        if self.readers.len() < MAX_LANES && self.readers.iter().all(|reader| reader.address != address) {
+            self.readers.push_back(Lane { address, jobs: VecDeque::new(), budget: self.per_reader });
         }
         if let Some(reader) = self.readers.iter_mut().find(|reader| reader.address == address)
             && reader.jobs.len() < MAX_JOBS_PER_READER
@@ -109,7 +110,7 @@ impl Sender {
     }
 }
 
-impl Reader {
+impl Lane {
     fn send_piece(&mut self, outbox: &mut Outbox, network: &mut impl Network) -> Option<usize> {
         let job = self.jobs.front_mut()?;
         let (piece, last) = (job.pieces.pop()?, job.pieces.is_empty());

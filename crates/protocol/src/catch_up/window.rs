@@ -88,9 +88,9 @@ impl Window {
         Duration::from_micros(excess_us.into()).min(sample.round_trip - self.least_round_trip)
     }
 
-    /// Nothing at all has come for a while.
+    /// Nothing at all has come for a while. That says nothing of the link's rate, so it may grow back quickly.
     pub fn back_off(&mut self) {
-        self.pieces = (self.pieces / 2).max(MIN_PIECES);
+        (self.pieces, self.has_shrunk) = ((self.pieces / 2).max(MIN_PIECES), false);
         self.round_trip = (self.round_trip * 3 / 2).min(Duration::from_secs(2));
     }
 }
