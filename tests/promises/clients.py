@@ -128,6 +128,15 @@ class Clients:
         replies = await asyncio.gather(*(admin.ask("/readyz", timeout_s=5) for admin in self.admin.values()))
         return [name for name, reply in zip(self.admin, replies, strict=True) if reply.status != 200]
 
+    async def catching_up(self) -> list[str]:
+        """The edges that say so. It serves to aim faults, and no check uses it."""
+        replies = await asyncio.gather(*(self.admin[edge].ask("/status", timeout_s=1) for edge in self.edges))
+        return [
+            edge
+            for edge, reply in zip(self.edges, replies, strict=True)
+            if reply.status == 200 and json.loads(reply.body)["edge"]["catching_up"]
+        ]
+
     async def settle(self, timeout_s: float = 90) -> list[str]:
         """Waits for every node to be ready, and returns those that never were."""
         deadline = self.recorder.now() + timeout_s

@@ -178,6 +178,39 @@ class Phases:
         await self.split(["eu"], ["rest"], seconds=1)
         await self.faults.on_intakes("kill", self.some_intakes(1), 1)
 
+    async def deep_backlog(self) -> None:
+        """Europe misses 6 million purges, or 48 MB, which no history or cache holds. Its edges fail as they read."""
+        first, *others = (name for name in self.clients.intakes if name in self.faults.nodes_in(["na"]))
+        floods = [self.workload.flood(first, BULK, 40_000, 65)]
+        floods += [self.workload.flood(intake, BULK, 40_000, 50) for intake in others]
+        flooding = asyncio.gather(*map(self.clients.spawn, floods))
+        await self.split(["eu"], ["rest"], seconds=51)
+        await asyncio.gather(self.lose(10, 14), flooding, self.break_edges_that_catch_up())
+
+    async def break_edges_that_catch_up(self) -> None:
+        """One head dies and stays down, and the others are paused. Then edges are paused and killed at random."""
+        start = self.workload.now()
+        await asyncio.sleep(0.5)
+        behind = await self.clients.catching_up()
+        heads = [edge for edge in behind if edge in self.clients.heads]
+        if not heads:
+            raise RuntimeError(f"no head is catching up, so the phase would test nothing: {behind}")
+        dead = self.random.choice(heads)
+        cities = [city for city in self.faults.cities(["eu"]) if city != self.faults.city_of[dead]]
+        async with self.faults.signalled(signal.SIGKILL, [dead]):
+            await self.faults.pause([head for head in heads if head != dead], 1.5)
+            for _ in range(4):
+                # A kill in the dead head's city could pick it, and so restart it.
+                await self.faults.apply("kill", 0.3, where=self.random.choice(cities), role="edge", count=1)
+                if not (behind := await self.clients.catching_up()):
+                    break
+                print(f"{self.workload.now():6.1f} s  {len(behind)} edges are still catching up", flush=True)
+                await self.faults.pause(self.random.sample(behind, min(2, len(behind))), 1)
+            # The restart empties the whole city's caches, so it waits for the 30 s bound and for the sweep.
+            await self.clients.sleep_until(start + 31)
+            await self.workload.sweep()
+        await self.faults.restart_edges([self.faults.city_of[dead]], 0.3)
+
     async def lose_every_disk(self) -> None:
         """Beyond the guarantees, with the documented remedy: restart every edge."""
         async with self.faults.signalled(signal.SIGKILL, list(self.faults.city_of)):
@@ -210,4 +243,4 @@ SHUFFLED = [
     "long_split",
 ]
 LAST = "lose_every_disk"
-ALL = [*SHUFFLED, LAST, "control"]
+ALL = [*SHUFFLED, LAST, "deep_backlog", "control"]
