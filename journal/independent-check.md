@@ -102,3 +102,23 @@ No build that acknowledges before its sync was run there, so it is not known how
 That excused three losses that the rule does not need: after a soft purge, by a revalidation, and of a body that a new process had
 fetched again. Each now has a test that the loosened check fails. With the tighter check, `chaos` seeds 0 to 199 judge 1,206,461 reads
 and none is wrong. The check here already told soft from hard, but shared the second fault, and had no test with a 304.
+
+## The repeat, after catch-up was redesigned
+
+Both runs used the release binary of 34a39c7, once each, at a load average of 5 or less.
+
+| Run | Seed | Reads | Safety | Liveness |
+|---|---|---|---|---|
+| Full, 18 edges | 222299636 | 322,069 | Passed | **Late:** São Paulo had 20 of 291 over 150 ms, where 14 may be. The other six passed. Catch-up in 4.2 s. |
+| `deep_backlog`, 60 edges | 455212712 | 125,646 | Ten passed. `saved` was **untested**, because no intake dies in that phase. | Passed. Catch-up in 6.8 s, with at most 33.2 MiB of purge state. |
+
+**The lateness is a detour, not load.** All 105 late reads, at any edge, fell in `partial_split`. Outside it, 0 of 4,626 were late.
+That phase leaves São Paulo only the routes through Johannesburg and Sydney, and 19 of its 20 came from intakes whose fastest
+remaining path takes 158 to 188 ms. The other had a path of 129 ms, but was sent 0.8 s after the cut, probably before the new route was
+in use. The guarantees excuse what light does not allow. The check does not, and is unchanged, so its verdict depends on how many samples
+fall in that phase. São Paulo's two earlier misses may have had the same cause.
+
+**The deep backlog.** `long_split` leaves 22 MB to read, which fits one node's history or cache. The new phase had 5,956,210 purges,
+or 48 MB, acknowledged while Europe's 16 edges were cut off. It healed at 10% loss and 40,000 purges a second. From 1.2 to 7.1 s after the heal,
+one head was killed and left down, the other three were paused, and there were four more kills and five more pauses. Until 4.6 s, at least 13 edges
+were still catching up. European edges that never restarted then gave 4,521 reads of the 435 pages purged in the split, and none was old.
