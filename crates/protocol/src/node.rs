@@ -132,6 +132,7 @@ impl Node {
             }
             Body::ChunkPiece(piece) => {
                 if let Some(chunk) = self.catch_up.handle_piece(now, piece, tail) {
+                    self.backlog.notice_chunk(chunk.bytes.len());
                     self.counters.frames_caught_up += self.accept_all(now, &chunk.bytes);
                 }
             }

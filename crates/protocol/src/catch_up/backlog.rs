@@ -10,6 +10,12 @@ const LASTING_GAP: Duration = Duration::from_millis(300);
 /// A goal that nobody has repeated for this long is out of reach, as in a second split.
 const GOAL_LIFETIME: Duration = Duration::from_secs(3);
 
+/// The promise is 30 s from the heal, which is a little before catch-up starts.
+const PATIENCE: Duration = Duration::from_secs(25);
+/// A node that is reading this fast may well finish, and its cache is worth a late finish.
+const WORTH_WAITING_BYTES_PER_S: u64 = 512 << 10;
+const MOST_PATIENCE: Duration = Duration::from_secs(60);
+
 /// Decides when a node is far enough behind to read chunks.
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -19,6 +25,8 @@ pub(crate) struct Backlog {
     unreached: Option<(Positions, Time)>,
     catching_up_since: Option<Time>,
     is_long: bool,
+    /// Of chunks, since catching up began.
+    bytes_read: u64,
 }
 
 impl Backlog {
@@ -52,8 +60,14 @@ impl Backlog {
         self.is_long
     }
 
-    /// Whether it has got nowhere for `limit`, or is still far behind. Always being a little behind is neither.
-    pub fn has_outlasted(&self, now: Time, limit: Duration) -> bool {
+    pub fn notice_chunk(&mut self, bytes: usize) {
+        self.bytes_read += bytes as u64;
+    }
+
+    /// Whether it has got nowhere for too long, or is still far behind. Always being a little behind is neither.
+    pub fn is_hopeless(&self, now: Time) -> bool {
+        let limit =
+            Duration::from_secs(self.bytes_read / WORTH_WAITING_BYTES_PER_S).clamp(PATIENCE, MOST_PATIENCE);
         self.unreached_for(now) > limit
             || (self.is_long && self.catching_up_since.is_some_and(|since| now - since > limit))
     }
@@ -63,6 +77,9 @@ impl Backlog {
     }
 
     pub fn review(&mut self, now: Time, streams: &Streams) {
+        if self.catching_up_since.is_none() {
+            self.bytes_read = 0;
+        }
         self.goal.take_if(|(_, heard)| now - *heard > GOAL_LIFETIME);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
             (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);

@@ -23,8 +23,6 @@ use silence::Silence;
 use sponsors::Sponsors;
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(400);
-/// The promise is 30 s from the heal, which is a little before catch-up starts.
-const CATCH_UP_LIMIT: Duration = Duration::from_secs(25);
 const START_FOR_MEMBERS: Duration = Duration::from_millis(800);
 /// A tick this late means that the process was frozen or starved.
 const FROZEN: Duration = Duration::from_millis(100);
@@ -291,7 +289,7 @@ impl Edge {
     fn consider_last_resort(&mut self, now: Time, host: &mut impl EdgeHost) {
         let node = &self.node;
         let Some(mut target) = node.backlog.target().cloned() else { return };
-        let too_slow = node.backlog.has_outlasted(now, CATCH_UP_LIMIT);
+        let too_slow = node.backlog.is_hopeless(now);
         let cause = match () {
             () if !node.streams.covers(&node.catch_up.gone) => Skip::PastRetention,
             () if too_slow && !node.lease.is_valid(now) => Skip::TooSlow,
