@@ -87,3 +87,28 @@ With all that, 100 real servers on 22 cores still read at 7 to 9 MB/s, against 2
 
 The city's tree also followed the order of joining, so about four links in five crossed machines. Its subtrees are now runs of addresses. In the simulator that costs nothing, even with
 pauses, which shift the ranks: 10.8 and 11.3 s against 12.3 and 12.3.
+
+## At size again
+
+At 34a39c7, on 169 machines with 680 cores, 1,177 of the 1,200 caught up. Received by each European edge, estimated from the fleet's mean and including 0.6 MB/s of push:
+
+| Seconds after the heal | 3 | 6 | 9 | 13 | 18 | 23 |
+|---|---|---|---|---|---|---|
+| Before, MB/s | 6.7 | 4.6 | 2.2 | 1.6 | 0.7 | 0.2 |
+| Now | 10.2 | 11.6 | 9.9 | 6.9 | 3.6 | 0.7 |
+
+The rate now falls because edges finish. The two runs' rigs differ, with about 16 European edges on four cores against 30, so the simulator's table is the fair comparison of designs. Many of Europe's machines
+were 96 to 99% busy. On a quiet 32-core machine 120 servers take 8.4 to 9.0 s, and the paced design 9.8 to 12.7, in three alternating runs each.
+
+The other 23 took the last resort at 25 s, which failed `catch-up` and `no-over-purge`. The report names three, all in Moscow, with 93 to 95% applied. Three of Moscow's 24 edges shared a machine with 43 of Tokyo's,
+which was 70% busy over the whole run. I believe that the rest read through those three, but the report does not show the tree.
+
+The rig made them slow, but the system chose to empty caches that were seconds from being saved. Now each half MiB read buys another second, up to 60. On real processes behind a 36 Mbit/s link, an edge then
+finished 6 million purges in 33 s with its cache whole: late for the promise, but with no safety check failed. My first threshold, 1 MiB/s, was too high. A simulated edge limited to 32 Mbit/s spent half of that on the push, and fell just short.
+This rule has not run on 4,000 servers.
+
+## Left
+
+- A slow node still slows everyone behind it. The tree could move slow members to its leaves.
+- The intakes sent 737 MB, about seven copies of the backlog. That includes Europe's two intakes, and I did not break it down further.
+- In the simulated `long-split`, the worst server's p99.9 rose from 277 to 485 ms with the new design. I did not find out why.

@@ -23,6 +23,12 @@ unconfirmed. In `regional-loss` p95 elsewhere did not rise. A second `burst`, at
 | Head | 31%, and 46% in the worst second | 23 MiB |
 | Intake | 35%, and 49% in the worst second | 66 MiB |
 
+## Again, with fan-out 8
+
+At 34a39c7, on 169 machines with 680 cores, nearly all of four cores; [performance.md](../docs/performance.md) has the table. `burst`, `regional-loss` and `peak-failure` were level or up to 1.8 ms better at p95.
+`lossy` was 2 ms worse, at 125.6, and 19 servers missed 150 ms by up to 1.9. The worst city was Brisbane, whose own machine was only 26% busy, so the time was lost on the way there. On the same machines 1,000 and 2,000 servers gave 123.6 and 124.1,
+and no miss. The median machine was 35% busy against 26% before, and one lost 19% of its time to the hypervisor. I blame the fuller rig, but a fan-out of 8 also adds a hop in large cities, and one run cannot separate the two.
+
 ## Against the size of the fleet
 
 `lossy`. Cost for each server falls as the fleet grows, because the heads become a smaller share of it.
@@ -42,7 +48,8 @@ Under `burst` the gap is 7 to 8 ms, and about 4 ms of it is the same in every ci
 before the push leaves Washington's intake. My first guess was the load generator, since arrival is dated from the
 hand-off to its HTTP client. I added a measurement: the intake reads the first byte 0.2 ms later at the median and 0.5 ms
 at p95, so that was wrong. What remains is the intake's own sending. Its one protocol thread is about half busy, and
-so is its machine's one tunnel thread, whereas the simulator sends in no time. I did not separate those two.
+so is its machine's one tunnel thread, whereas the simulator sends in no time. I did not separate those two. With 100 or 195 servers on 22 machines, Washington's
+median is only 1.5 to 1.7 ms over the simulator's under the same burst. So the gap is not in reading requests, and comes with the number of cities fed or of servers on a machine.
 
 ## 500 servers on one machine
 
@@ -61,4 +68,4 @@ The same 500 servers on 90 machines had p95 122.1 ms, so this is the machine. Th
 
 - Packing: [packing-processes-on-machines.md](packing-processes-on-machines.md).
 - Runs of 1,000 and 2,000 servers were lost to my own script, which started them while some machines were still in the run before.
-  The parts turned each other away, as they should. No machines could be had afterwards to repeat them.
+  The parts turned each other away, as they should. In the second series every machine took part in every run.

@@ -127,4 +127,4 @@ were still catching up. European edges that never restarted then gave 4,521 read
 
 One full run of 03a0a8d, seed 222299636, load 12 to 24: 320,574 reads and 10,627 purge requests. All 11 safety checks passed, and six of seven for liveness. Catch-up took 3.5 s, so the longer wait was not exercised.
 **`fast-95-percent` failed again:** São Paulo had 22 of 343 over 150 ms, where 17 may be. All 22 fell in `partial_split`, from intakes whose fastest remaining path takes 158 to 188 ms. Outside that phase it had 0 of 313, and the other edges had 3 of 5,344 in the whole run.
-By reading, the change cannot serve a stale copy, since the edge stays unconfirmed while it waits. But an edge that finishes in 30 to 60 s misses the 30 s of `catch-up`, though it meets the assumption as `docs/guarantees.md` now words it.
+By reading, the change cannot serve a stale copy, since the edge stays unconfirmed while it waits. But an edge that finishes in 30 to 60 s misses the 30 s of `catch-up`, so `docs/guarantees.md` lists that as beyond its assumptions.

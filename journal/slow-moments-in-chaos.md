@@ -69,3 +69,4 @@ In the other two an intake woke from a long pause to all the requests that had q
 - A head's death costs about 200 ms before anyone may act, even when it left gracefully. Feeding a deputy from the second parent would hide that.
 - If the head and all four deputies die, the others wait 1.3 s, and intakes may name the dead head for 3 s more.
 - A server that starts while its city is cut off cannot join until the heal, and then takes up to half a second.
+- With the new catch-up too (03a0a8d), the same 5,000 seeds miss `fast` in 68 and `accepts` in 20. The four more of `accepts` were not studied. In a fresh seed that newly misses it, 70042, an intake catches up 0.8 s later after 90% loss.
