@@ -2,8 +2,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use larkspur_node::{RoleSettings, TlsFiles};
-use serde::{Deserialize, Serialize};
+use ipnet::IpNet;
+use larkspur_node::{Publisher, RoleSettings, TlsFiles};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// The `[edge]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,6 +14,9 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// A second port without TLS, such as 80 beside 443.
     pub plain_listen: Option<SocketAddr>,
+    /// Load balancers and TLS terminators, whose word on the reader's address and scheme is believed.
+    #[serde(deserialize_with = "networks")]
+    pub trusted_proxies: Vec<IpNet>,
     /// For copies, their index and bodies still arriving. One object may take a sixteenth.
     pub memory_mib: usize,
     /// The least lifetime of a reply that states none.
@@ -31,6 +35,7 @@ impl Default for Settings {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 8080).into(),
             plain_listen: None,
+            trusted_proxies: Vec::new(),
             memory_mib: 1024,
             default_ttl_s: 0,
             origin_timeout_ms: 30_000,
@@ -57,4 +62,9 @@ impl RoleSettings for Settings {
         }
         Ok(())
     }
+}
+
+fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
+    let parse = |text: String| Publisher::parse_network(&text).map_err(de::Error::custom);
+    Vec::deserialize(deserializer)?.into_iter().map(parse).collect()
 }
