@@ -5,7 +5,7 @@ use std::ops::{AddAssign, Sub};
 use std::sync::Arc;
 
 use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
-use larkspur_world::{LINK_MBIT_S, Links, Queue};
+use larkspur_world::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
 
 use crate::event::{Agenda, Event, What};
 
@@ -144,7 +144,8 @@ impl Wires {
                 card.traffic.queue_drops += 1;
                 continue;
             };
-            let Some(transit_ns) = self.links.transit(card.node, node, fault_time_ns, &mut self.random)
+            let Some(transit_ns) =
+                self.links.transit(card.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random)
             else {
                 continue;
             };

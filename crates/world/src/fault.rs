@@ -13,11 +13,13 @@ use crate::{Error, Result, Role, ms_to_ns};
 pub const ROLLBACK_MS: f64 = 30_000.0;
 /// The drift bound that the guarantees assume.
 const MAX_CLOCK_PPM: f64 = 500.0;
+/// The least that IPv4 allows of a link.
+const LEAST_LINK_MTU: f64 = 68.0;
 /// About a century, so that sums of times fit in 64 bits of nanoseconds.
 const MAX_MS: f64 = 3e12;
 
-const KINDS: &str = "loss, partition, delay, bandwidth, kill, wipe, rollback, pause, clock_step, clock_rate, \
-                     corrupt, replace, leave, disk_full, sync_failure, slow_disk and slow_cpu";
+const KINDS: &str = "loss, partition, delay, bandwidth, mtu, kill, wipe, rollback, pause, clock_step, \
+                     clock_rate, corrupt, replace, leave, disk_full, sync_failure, slow_disk and slow_cpu";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Map<String, Value>")]
@@ -70,6 +72,12 @@ pub enum LinkFault {
         #[serde(rename = "where")]
         place: String,
         mbit_s: f64,
+    },
+    /// Silently drops each IP packet of more than `bytes` with either end in `place`.
+    Mtu {
+        #[serde(rename = "where")]
+        place: String,
+        bytes: u16,
     },
 }
 
@@ -150,6 +158,7 @@ impl Fault {
         for (field, value) in self.to_json().as_object().into_iter().flatten() {
             let (least, most) = match field.as_str() {
                 "percent" => (0.0, 100.0),
+                "bytes" => (LEAST_LINK_MTU, u16::MAX.into()),
                 "ppm" => (-MAX_CLOCK_PPM, MAX_CLOCK_PPM),
                 "burst_ms" | "mbit_s" => (0.001, 1e9),
                 "ms" if self.name() == "clock_step" => (-MAX_MS, MAX_MS),
@@ -190,7 +199,9 @@ impl TryFrom<Map<String, Value>> for Fault {
         let name = fields.get("fault").and_then(Value::as_str).unwrap_or_default();
         let kind = match KINDS.split([',', ' ']).find(|&kind| kind == name) {
             None | Some("" | "and") => return Err(Error(format!("`fault` is one of {KINDS}; not `{name}`"))),
-            Some("loss" | "partition" | "delay" | "bandwidth") => FaultKind::Link(part(&fields, name)?),
+            Some("loss" | "partition" | "delay" | "bandwidth" | "mtu") => {
+                FaultKind::Link(part(&fields, name)?)
+            }
             Some(_) => FaultKind::Node { action: part(&fields, name)?, victims: part(&fields, name)? },
         };
         let Timing { at_ms, for_ms } = part(&fields, name)?;

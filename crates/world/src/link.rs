@@ -66,6 +66,7 @@ enum Effect {
     Partition { one_way: bool },
     Delay { ns: u64, jitter_ns: u64, everywhere: bool },
     Bandwidth { mbit_s: f64 },
+    Mtu { bytes: usize },
 }
 
 impl Links {
@@ -102,6 +103,7 @@ impl Links {
                 )
             }
             LinkFault::Bandwidth { place, mbit_s } => (only(place)?, Effect::Bandwidth { mbit_s: *mbit_s }),
+            LinkFault::Mtu { place, bytes } => (only(place)?, Effect::Mtu { bytes: (*bytes).into() }),
         };
         selectors.sort_unstable();
         let mut sides = vec![0; self.city_of.len() + self.world.cities().len()];
@@ -132,8 +134,16 @@ impl Links {
     }
 
     /// How many nanoseconds a datagram sent now takes from node to node, or `None` if it is lost.
+    /// `packet_bytes` counts its IP and UDP headers.
     #[inline]
-    pub fn transit(&self, from: usize, to: usize, now_ns: u64, random: &mut fastrand::Rng) -> Option<u64> {
+    pub fn transit(
+        &self,
+        from: usize,
+        to: usize,
+        packet_bytes: usize,
+        now_ns: u64,
+        random: &mut fastrand::Rng,
+    ) -> Option<u64> {
         let (from_city, to_city) = (self.city_of(from), self.city_of(to));
         let base_ns = (self.world.one_way_ms(from_city, to_city) * 1e6) as u64;
         let mut delay_ns = base_ns + random.u64(..=JITTER_NS + base_ns / JITTER_DIVISOR);
@@ -148,6 +158,7 @@ impl Links {
                     let pair = (a.min(b) as u64) << 32 | a.max(b) as u64;
                     in_spell(mix(self.seed ^ fault.start_ns ^ tick_ns, pair), now_ns / tick_ns, chance)
                 }
+                Effect::Mtu { bytes } => touched && packet_bytes > bytes,
                 Effect::Partition { .. } => fault.cuts(from, to),
                 Effect::Delay { ns, jitter_ns, everywhere } => {
                     if fault.sides[from] != fault.sides[to] || (everywhere && from_city != to_city) {

@@ -22,13 +22,15 @@ impl Network {
     }
 
     fn transit(&mut self, from: &str, to: &str, now_ms: u64) -> Option<u64> {
-        self.links.transit(self.node(from), self.node(to), now_ms * MS, &mut self.random)
+        self.links.transit(self.node(from), self.node(to), 100, now_ms * MS, &mut self.random)
     }
 
     /// Whether a datagram is lost, in each of 400,000 milliseconds.
     fn losses(&mut self, from: &str, to: &str) -> Vec<bool> {
         let (from, to) = (self.node(from), self.node(to));
-        (1..=400_000).map(|ms| self.links.transit(from, to, ms * MS, &mut self.random).is_none()).collect()
+        (1..=400_000)
+            .map(|ms| self.links.transit(from, to, 100, ms * MS, &mut self.random).is_none())
+            .collect()
     }
 }
 
@@ -43,6 +45,19 @@ fn loss_strikes_either_end_and_nobody_else() {
         assert!((share(&network.losses(from, to)) - 0.08).abs() < 0.003);
     }
     assert_eq!(share(&network.losses("london-0", "paris-0")), 0.0);
+}
+
+#[test]
+fn a_small_mtu_drops_only_larger_packets_with_an_end_behind_it() {
+    let mut network = Network::with(r#""mtu", "where": "tokyo", "bytes": 1280"#);
+    let mut passes = |from, to, bytes| {
+        let (from, to) = (network.node(from), network.node(to));
+        network.links.transit(from, to, bytes, MS, &mut network.random).is_some()
+    };
+    for (from, to) in [("tokyo-0", "london-0"), ("london-0", "tokyo-0"), ("tokyo-0", "tokyo-1")] {
+        assert!(passes(from, to, 1280) && !passes(from, to, 1281), "{from} to {to}");
+    }
+    assert!(passes("london-0", "paris-0", 1500));
 }
 
 #[test]

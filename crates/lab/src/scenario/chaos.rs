@@ -116,6 +116,9 @@ impl Draw<'_> {
                 json!({"where": self.place(), "ms": ms, "jitter_ms": self.between(1.0, ms)})
             }
             "bandwidth" => json!({"where": self.place(), "mbit_s": self.between(1.0, 200.0)}),
+            "mtu" => {
+                json!({"where": self.place(), "bytes": pick(&mut self.random, &[576, 576, 800, 1000, 1200, 1280])})
+            }
             _ => self.victims(kind),
         };
         match kind {

@@ -19,6 +19,7 @@ const FAIR_LOSS: f64 = 0.1001;
 const USABLE_LOSS: f64 = 0.4;
 const USABLE_DELAY_MS: f64 = 300.0;
 pub(super) const USABLE_MBIT_S: f64 = 20.0;
+const USABLE_MTU: u16 = 576;
 const USABLE_SYNC_MS: f64 = 500.0;
 
 pub(super) struct Connectivity {
@@ -49,6 +50,7 @@ impl Condition {
                 self.capped = true;
                 self.unusable |= mbit_s < USABLE_MBIT_S;
             }
+            FaultKind::Link(LinkFault::Mtu { bytes, .. }) => self.unusable |= bytes < USABLE_MTU,
             FaultKind::Link(LinkFault::Partition { .. }) => {}
             FaultKind::Node { action, .. } => match action {
                 NodeFault::ClockStep { .. } | NodeFault::ClockRate { .. } => {}

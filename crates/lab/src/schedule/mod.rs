@@ -36,9 +36,9 @@ impl ScheduledFault {
         use {LinkFault::*, NodeFault::*};
         let victims = world.victims(&fault, seed)?;
         let affected = match &fault.kind {
-            FaultKind::Link(Loss { place, .. } | Delay { place, .. } | Bandwidth { place, .. }) => {
-                world.select(place)?
-            }
+            FaultKind::Link(
+                Loss { place, .. } | Delay { place, .. } | Bandwidth { place, .. } | Mtu { place, .. },
+            ) => world.select(place)?,
             FaultKind::Node { action: DiskFull | SyncFailure | SlowDisk { .. }, .. } => {
                 victims.iter().copied().filter(|&node| node < world.intakes().len()).collect()
             }

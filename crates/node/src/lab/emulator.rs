@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_purge::{MAX_DRIFT_PPM, Time};
-use larkspur_world::{Fault, LINK_MBIT_S, Links, Queue, ms_to_ns};
+use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, Queue, ms_to_ns};
 use rustc_hash::FxHashMap;
 
 use super::delay_line::DelayLine;
@@ -21,6 +21,8 @@ use crate::files::Watch;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 /// The model's clock starts this long before the schedule's zero, since nodes run before it does.
 const LEAD_MS: f64 = 86_400_000.0;
+/// How much longer the IPv6 header is than the IPv4 one that the model counts.
+const IPV6_EXTRA_BYTES: usize = 20;
 
 /// Microseconds still to wait.
 type Trailer = [u8; 4];
@@ -138,7 +140,12 @@ impl Emulator {
                 continue;
             };
             let wide = self.links.city_of(node as usize) != self.links.city_of(self.node);
-            match self.delay(real, node as usize, wide, datagram.len()) {
+            match self.delay(
+                real,
+                node as usize,
+                wide,
+                datagram.len() + usize::from(peer.is_ipv6()) * IPV6_EXTRA_BYTES,
+            ) {
                 Some(delay) if wide => enqueue(batch, peer, datagram, delay),
                 Some(delay) => self.outgoing.push(real + delay, peer, datagram.to_vec()),
                 None => {}
@@ -151,7 +158,8 @@ impl Emulator {
         if wide {
             sent_ns = self.city_out.admit(sent_ns, bytes, self.city_mbit_s(real))?;
         }
-        let transit_ns = self.links.transit(self.node, to, self.model_ns(real), &mut self.random)?;
+        let transit_ns =
+            self.links.transit(self.node, to, bytes + HEADER_BYTES, self.model_ns(real), &mut self.random)?;
         Some(Duration::from_nanos(sent_ns - real.as_nanos() + transit_ns))
     }
 

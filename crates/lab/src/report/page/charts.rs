@@ -147,6 +147,7 @@ fn label(fault: &Fault) -> String {
         FaultKind::Link(LinkFault::Loss { place, percent, .. }) => format!("{percent}% loss: {place}"),
         FaultKind::Link(LinkFault::Delay { place, ms, .. }) => format!("{ms} ms delay: {place}"),
         FaultKind::Link(LinkFault::Bandwidth { place, mbit_s }) => format!("{mbit_s} Mbit/s: {place}"),
+        FaultKind::Link(LinkFault::Mtu { place, bytes }) => format!("MTU of {bytes}: {place}"),
         FaultKind::Link(LinkFault::Partition { sides, one_way }) => {
             let sides: Vec<String> = sides.iter().map(|side| side.join(", ")).collect();
             format!("{}partition: {}", if *one_way { "one-way " } else { "" }, sides.join(" | "))
