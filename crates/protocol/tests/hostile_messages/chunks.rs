@@ -6,15 +6,9 @@ use fastrand::Rng;
 use larkspur_protocol::{CHUNK_FRAMES, Position};
 use serde::Serialize;
 
-use crate::harness::{self, INTAKES, NODES, address};
-
-// The order of `Body`, which is private.
-const WANTS: u8 = 12;
-const OFFER: u8 = 13;
-const REQUEST: u8 = 14;
-const PIECE: u8 = 15;
-const MISSING: u8 = 16;
-const GONE: u8 = 17;
+use crate::injection::{self, INTAKES, NODES};
+use crate::network::address;
+use crate::network::kind::{CHUNK_GONE, CHUNK_MISSING, CHUNK_OFFER, CHUNK_PIECE, CHUNK_REQUEST, CHUNK_WANTS};
 
 /// Near the start, an epoch's end or the last position, so that messages often name the same chunks.
 fn position(random: &mut Rng) -> u64 {
@@ -39,7 +33,7 @@ fn piece(random: &mut Rng, (stream, after): (u8, u64)) -> Vec<u8> {
     let claimed = random.choice([length as u32, length as u32, 256 * 1320, u32::MAX]).unwrap();
     let through = random.choice([u64::MAX, after.saturating_add(CHUNK_FRAMES), after]).unwrap();
     let id = (stream, after / CHUNK_FRAMES, random.u8(..), through, claimed, crc32fast::hash(&bytes));
-    [encode((PIECE, random.u32(..8), random.u32(..), id, 0u8, random.bool())), bytes].concat()
+    [encode((CHUNK_PIECE, random.u32(..8), random.u32(..), id, 0u8, random.bool())), bytes].concat()
 }
 
 /// Makes one node want some spans for a reader, and then plays its source.
@@ -51,17 +45,17 @@ fn conversation(random: &mut Rng) -> Vec<u8> {
     };
     let wanted = spans(random);
     let hops = random.choice([0, 0, 47, u8::MAX]).unwrap();
-    send(0, random.usize(..NODES), &encode((WANTS, &wanted, spans(random), hops)));
+    send(0, random.usize(..NODES), &encode((CHUNK_WANTS, &wanted, spans(random), hops)));
     let runs: Vec<_> = wanted.iter().map(|&span| (span, random.choice([0, 1, u8::MAX]).unwrap())).collect();
     for from in 0..NODES {
-        send(if from == 0 { 3 } else { 0 }, from, &encode((OFFER, &runs)));
+        send(if from == 0 { 3 } else { 0 }, from, &encode((CHUNK_OFFER, &runs)));
     }
     for (turn, &(stream, after, through)) in wanted.iter().enumerate() {
         let pieces = [(); 4].map(|()| random.choice([0, 1, u64::MAX]).unwrap());
         let body = match random.u8(..8) {
-            0 => encode((MISSING, random.u32(..8))),
-            1 => encode((GONE, stream, through)),
-            2 | 3 => encode((REQUEST, random.u32(..), stream, after / CHUNK_FRAMES, through, pieces)),
+            0 => encode((CHUNK_MISSING, random.u32(..8))),
+            1 => encode((CHUNK_GONE, stream, through)),
+            2 | 3 => encode((CHUNK_REQUEST, random.u32(..), stream, after / CHUNK_FRAMES, through, pieces)),
             _ => piece(random, (stream, after)),
         };
         send(u8::from(turn % 8 == 0), random.usize(..NODES), &body);
@@ -75,8 +69,8 @@ fn made_up_catch_up_causes_no_panic() {
     for case in 0..300 {
         let mut random = Rng::with_seed(case);
         let input: Vec<u8> = (0..6).flat_map(|_| conversation(&mut random)).collect();
-        let sent = std::panic::catch_unwind(|| harness::check(&input));
+        let sent = std::panic::catch_unwind(|| injection::check(&input));
         kinds.extend(sent.unwrap_or_else(|_| panic!("case {case}")));
     }
-    assert!((WANTS..=GONE).all(|kind| kinds.contains(&kind)), "nodes sent only {kinds:?}");
+    assert!((CHUNK_WANTS..=CHUNK_GONE).all(|kind| kinds.contains(&kind)), "nodes sent only {kinds:?}");
 }

@@ -1,7 +1,10 @@
 //! A quick, seeded version of the `datagrams` fuzz target.
 
+#[path = "../network/mod.rs"]
+mod network;
+
 mod chunks;
-mod harness;
+mod injection;
 
 /// The longest number that postcard reads, which is where arithmetic overflows.
 const LARGEST_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1];
@@ -25,12 +28,12 @@ fn mutate(seed: &[u8], random: &mut fastrand::Rng) -> Vec<u8> {
 
 #[test]
 fn mutated_messages_cause_no_panic_and_no_oversized_datagram() {
-    let seeds = harness::seeds();
+    let seeds = injection::seeds();
     assert!(seeds.len() > 40, "only {} kinds of message were seen", seeds.len());
     for case in 0..1000 {
         let mut random = fastrand::Rng::with_seed(case);
         let input: Vec<u8> =
             (0..40).flat_map(|_| mutate(&seeds[random.usize(..seeds.len())], &mut random)).collect();
-        assert!(std::panic::catch_unwind(|| harness::check(&input)).is_ok(), "case {case}");
+        assert!(std::panic::catch_unwind(|| injection::check(&input)).is_ok(), "case {case}");
     }
 }

@@ -1,0 +1,30 @@
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+/// One node's monotonic clock, as a function of true time.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    reading: Time,
+    /// The true time of that reading.
+    read_at: Duration,
+    rate: f64,
+}
+
+impl Clock {
+    pub fn new(reading: Time, now: Duration) -> Self {
+        Self { reading, read_at: now, rate: 1.0 }
+    }
+
+    pub fn read(&self, now: Duration) -> Time {
+        self.reading + Duration::from_nanos(((now - self.read_at).as_nanos() as f64 * self.rate) as u64)
+    }
+
+    pub fn set_rate(&mut self, now: Duration, rate: f64) {
+        *self = Self { reading: self.read(now), read_at: now, rate };
+    }
+
+    pub fn jump(&mut self, by: Duration) {
+        self.reading = self.reading + by;
+    }
+}

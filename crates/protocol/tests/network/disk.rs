@@ -1,0 +1,45 @@
+use larkspur_protocol::{Batch, Frame, Marks, Read, SpanSet, Stored};
+
+/// An intake's disk. A test may hold its syncs, damage its fields, or clone it as a backup to restore.
+#[derive(Clone)]
+pub struct Disk {
+    pub frames: Vec<Frame>,
+    /// Raise `marks.discarded` to have retention drop frames at the next sync.
+    pub marks: Marks,
+    /// The batch that is written but not synced. A crash loses it.
+    pub unsynced: Option<Batch>,
+    /// While set, no sync completes.
+    pub is_held: bool,
+    /// While set, every sync fails.
+    pub is_broken: bool,
+}
+
+impl Disk {
+    pub fn empty(intakes: usize) -> Self {
+        let marks = Marks::empty(intakes);
+        Self { frames: Vec::new(), marks, unsynced: None, is_held: false, is_broken: false }
+    }
+
+    pub fn open(&self) -> Stored {
+        let mut held: Vec<_> = self.marks.discarded.iter().copied().map(SpanSet::through).collect();
+        self.frames.iter().for_each(|frame| held[usize::from(frame.stream)].insert(frame.span()));
+        Stored { marks: self.marks.clone(), held }
+    }
+
+    pub(super) fn commit(&mut self, batch: Batch) {
+        self.frames.extend(batch.frames);
+        if let Some(mut marks) = batch.marks {
+            marks.discarded.raise_to(&self.marks.discarded);
+            self.marks = marks;
+        }
+    }
+
+    pub(super) fn read(&self, read: Read) -> Vec<Frame> {
+        let is_wanted = |frame: &&Frame| {
+            frame.stream == read.stream
+                && frame.span().intersection(read.span).is_some()
+                && frame.position > self.marks.discarded[usize::from(read.stream)]
+        };
+        self.frames.iter().filter(is_wanted).cloned().collect()
+    }
+}

@@ -1,0 +1,93 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_protocol::{
+    Batch, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, Network, PurgeId, Read, Refusal, Skip,
+    TAG_BYTES,
+};
+use larkspur_purge::Time;
+
+use super::{Disk, Ticket};
+
+/// One call from the protocol to its host. Times are on that node's clock.
+#[derive(Clone, Debug)]
+pub enum Told {
+    Apply { frame: Frame, issued_by: Time },
+    InvalidateAll(Skip),
+    Confirm { as_of: Time },
+    Write(Box<Batch>),
+    Settle(Ticket, Result<PurgeId, Refusal>),
+}
+
+pub struct Host {
+    /// What the present process has told its host, with the true time of each.
+    pub told: Vec<(Duration, Told)>,
+    pub disk: Disk,
+    pub(super) now: Duration,
+    pub(super) outgoing: Vec<(SocketAddr, Vec<u8>)>,
+    pub(super) reads: Vec<Read>,
+}
+
+impl Host {
+    pub(super) fn new(disk: Disk, now: Duration) -> Self {
+        Self { told: Vec::new(), disk, now, outgoing: Vec::new(), reads: Vec::new() }
+    }
+
+    fn note(&mut self, told: Told) {
+        self.told.push((self.now, told));
+    }
+
+    /// The time of the newest confirmation.
+    pub fn confirmed(&self) -> Option<Time> {
+        self.told.iter().rev().find_map(|(_, told)| match told {
+            Told::Confirm { as_of } => Some(*as_of),
+            _ => None,
+        })
+    }
+
+    /// Each time that the whole cache was emptied, other than at the start.
+    pub fn last_resorts(&self) -> Vec<Skip> {
+        let last_resort = |(_, told): &(Duration, Told)| match told {
+            Told::InvalidateAll(cause) if *cause != Skip::FreshStart => Some(*cause),
+            _ => None,
+        };
+        self.told.iter().filter_map(last_resort).collect()
+    }
+}
+
+impl Network for Host {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        assert!(message.len() + TAG_BYTES <= MAX_DATAGRAM_BYTES, "a message of {} bytes", message.len());
+        self.outgoing.extend(to.iter().map(|&to| (to, message.to_vec())));
+    }
+}
+
+impl EdgeHost for Host {
+    fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
+        self.note(Told::Apply { frame: frame.owned(), issued_by });
+    }
+
+    fn invalidate_all(&mut self, cause: Skip) {
+        self.note(Told::InvalidateAll(cause));
+    }
+
+    fn confirm(&mut self, as_of: Time) {
+        self.note(Told::Confirm { as_of });
+    }
+}
+
+impl IntakeHost for Host {
+    fn write(&mut self, batch: Batch) {
+        assert!(batch.frames.iter().all(|frame| usize::from(frame.stream) < self.disk.marks.fences.len()));
+        assert!(self.disk.unsynced.replace(batch.clone()).is_none(), "two batches at once");
+        self.note(Told::Write(Box::new(batch)));
+    }
+
+    fn read(&mut self, read: Read) {
+        self.reads.push(read);
+    }
+
+    fn settle(&mut self, ticket: Ticket, outcome: Result<PurgeId, Refusal>) {
+        self.note(Told::Settle(ticket, outcome));
+    }
+}

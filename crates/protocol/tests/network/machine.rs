@@ -1,0 +1,134 @@
+use std::time::Duration;
+
+use larkspur_protocol::{Config, Edge, Intake, Seat};
+use larkspur_purge::Time;
+
+use super::clock::Clock;
+use super::{Disk, Host};
+
+pub(super) enum Process {
+    Stopped,
+    Intake(Box<Intake>),
+    Edge(Box<Edge>),
+}
+
+/// A node with its clock and its disk. Changes to `config` and `seat` take effect at the next start.
+pub struct Machine {
+    pub config: Config,
+    pub seat: Option<Seat>,
+    pub host: Host,
+    /// While set, the process does nothing and its packets queue. Its clock runs on.
+    pub is_paused: bool,
+    pub(super) clock: Clock,
+    pub(super) process: Process,
+    pub(super) inbox: Vec<Vec<u8>>,
+    /// When the process asked to be polled, or zero after any input.
+    pub(super) due: Time,
+    /// How much of `host.told` the network has looked at.
+    pub(super) reviewed: usize,
+}
+
+impl Machine {
+    pub(super) fn new(config: Config, seat: Option<Seat>, clock: Clock, now: Duration) -> Self {
+        Self {
+            host: Host::new(Disk::empty(config.intakes.len()), now),
+            config,
+            seat,
+            is_paused: false,
+            clock,
+            process: Process::Stopped,
+            inbox: Vec::new(),
+            due: Time::ZERO,
+            reviewed: 0,
+        }
+    }
+
+    /// What its clock shows.
+    pub fn now(&self) -> Time {
+        self.clock.read(self.host.now)
+    }
+
+    pub fn is_running(&self) -> bool {
+        !matches!(self.process, Process::Stopped)
+    }
+
+    pub fn intake(&self) -> Option<&Intake> {
+        match &self.process {
+            Process::Intake(intake) => Some(intake),
+            _ => None,
+        }
+    }
+
+    pub fn edge(&self) -> Option<&Edge> {
+        match &self.process {
+            Process::Edge(edge) => Some(edge),
+            _ => None,
+        }
+    }
+
+    /// Zero stops the clock.
+    pub fn set_clock_rate(&mut self, rate: f64) {
+        self.clock.set_rate(self.host.now, rate);
+    }
+
+    pub fn jump_clock(&mut self, by: Duration) {
+        self.clock.jump(by);
+    }
+
+    pub(super) fn start(&mut self, incarnation: u64) {
+        self.config.incarnation = incarnation;
+        self.host = Host::new(Disk { unsynced: None, ..self.host.disk.clone() }, self.host.now);
+        (self.is_paused, self.due, self.reviewed) = (false, Time::ZERO, 0);
+        self.inbox.clear();
+        let (config, now) = (self.config.clone(), self.now());
+        self.process = match self.seat {
+            Some(seat) => Process::Intake(Box::new(Intake::new(config, seat, self.host.disk.open(), now))),
+            None => Process::Edge(Box::new(Edge::new(config, now))),
+        };
+    }
+
+    pub(super) fn receive(&mut self, message: &[u8]) {
+        let now = self.now();
+        self.due = Time::ZERO;
+        match &mut self.process {
+            Process::Intake(intake) => intake.handle_message(now, message, &mut self.host),
+            Process::Edge(edge) => edge.handle_message(now, message, &mut self.host),
+            Process::Stopped => {}
+        }
+    }
+
+    /// Does what a driver would. It polls only after input or at the deadline, so a wrong deadline shows.
+    pub(super) fn step(&mut self) {
+        if self.is_paused {
+            return;
+        }
+        std::mem::take(&mut self.inbox).iter().for_each(|message| self.receive(message));
+        self.finish_disk_work();
+        let now = self.now();
+        if self.due <= now {
+            self.due = match &mut self.process {
+                Process::Intake(intake) => intake.poll(now, &mut self.host),
+                Process::Edge(edge) => edge.poll(now, &mut self.host),
+                Process::Stopped => Time::NEVER,
+            };
+        }
+    }
+
+    fn finish_disk_work(&mut self) {
+        let now = self.now();
+        let (Process::Intake(intake), disk) = (&mut self.process, &mut self.host.disk) else { return };
+        if let Some(batch) = disk.unsynced.take_if(|_| !disk.is_held) {
+            self.due = Time::ZERO;
+            if disk.is_broken {
+                intake.handle_disk_failure();
+            } else {
+                disk.commit(batch);
+                intake.handle_synced(now, &disk.marks.discarded);
+            }
+        }
+        for read in self.host.reads.drain(..) {
+            self.due = Time::ZERO;
+            intake.handle_read(now, read, disk.read(read));
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! An edge misses more than the history holds, and the logs nearest to it cannot read some of that back.
+
+use std::time::Duration;
+
+use larkspur_protocol::Tuning;
+
+use crate::network::{Net, ms, secs};
+
+const INTAKES: usize = 5;
+/// The intakes and then the edge lie along a line, so many milliseconds from its start.
+const PLACES_MS: [u64; INTAKES + 1] = [10, 20, 80, 90, 100, 0];
+
+/// How long after the heal the edge is confirmed again, unless it takes the last resort or over 30 s.
+fn catch_up_time(damaged_logs: usize) -> Option<Duration> {
+    let mut net = Net::starting(INTAKES, Tuning::default());
+    let edge = net.add_edge("far");
+    for a in net.ids() {
+        (0..a).for_each(|b| net.set_delay(a, b, ms(PLACES_MS[a].abs_diff(PLACES_MS[b]))));
+    }
+    net.run_with_purges(secs(4), 0, ms(20));
+    net.isolate(&[edge]);
+    net.run_with_purges(secs(96), 0, ms(20));
+    net.heal();
+    for intake in 0..damaged_logs {
+        net[intake].host.disk.frames.retain(|frame| (frame.stream, frame.position.sequence()) != (0, 700));
+    }
+    let (healed, healed_on_edge) = (net.now(), net[edge].now());
+    while net[edge].host.confirmed() <= Some(healed_on_edge) && net.now() - healed < secs(30) {
+        net.run_with_purges(ms(20), 0, ms(20));
+    }
+    (net.is_serving(edge) && net[edge].host.last_resorts().is_empty()).then(|| net.now() - healed)
+}
+
+#[test]
+fn a_frame_that_the_nearest_logs_cannot_read_comes_from_a_further_one() {
+    for (damaged_logs, limit) in [(1, secs(1)), (2, secs(5))] {
+        let took = catch_up_time(damaged_logs);
+        assert!(took.is_some_and(|took| took < limit), "{damaged_logs} damaged: {took:?}");
+    }
+}

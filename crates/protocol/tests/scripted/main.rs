@@ -1,0 +1,6 @@
+//! The protocol's rules and heuristics, each shown by a script on the test network.
+
+#[path = "../network/mod.rs"]
+mod network;
+
+mod damaged_logs;
