@@ -21,7 +21,7 @@ use crate::Settings;
 use crate::body::{Body, Chunks};
 use crate::connector::{Connector, connector};
 use crate::read::Read;
-use crate::rules::fields::{self, HIDDEN_FROM_READERS};
+use crate::rules::fields;
 use crate::slots::{Slot, Slots};
 
 /// Some origins send a header line for each tag.
@@ -107,8 +107,7 @@ impl Origins {
         if status.is_informational() {
             return Err(Failure::BadReply);
         }
-        let is_hidden =
-            |name| HeaderName::from_bytes(name).is_ok_and(|name| HIDDEN_FROM_READERS.contains(&&name));
+        let is_hidden = |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::is_hidden(&name));
         let has_trailing_tags = fields::list(&headers, &TRAILER).any(is_hidden);
         if headers.contains_key(TRANSFER_ENCODING) {
             headers.remove(CONTENT_LENGTH);

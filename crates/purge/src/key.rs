@@ -117,6 +117,31 @@ impl Tag {
         lower.make_ascii_lowercase();
         Ok(Self(lower))
     }
+
+    /// Whether a header of this lower-case name lists tags. Every cache and framework has a name of its own.
+    pub fn is_header(name: &str) -> bool {
+        let name = name.strip_prefix("x-").unwrap_or(name);
+        let singular = name.strip_suffix('s').unwrap_or(name);
+        singular.ends_with("cache-tag")
+            || singular.ends_with("surrogate-key")
+            || matches!(singular, "xkey" | "ykey" | "cdn-tag" | "magento-tag" | "litespeed-tag")
+            || name == "cache-groups"
+    }
+
+    /// The tags in an origin's header, or in a purge. People mix up blanks and commas, so both separate.
+    /// A word in quotes counts both with and without them.
+    pub fn split(list: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let words = list.split(|byte| *byte == b',' || byte.is_ascii_whitespace());
+        words.flat_map(|word| [Some(word), unquoted(word)]).flatten().filter(|word| !word.is_empty())
+    }
+}
+
+/// Brackets go too, since an array printed as text has them beside its first and last quotes.
+fn unquoted(word: &[u8]) -> Option<&[u8]> {
+    let is_text = |byte: &u8| !b"\"'[]".contains(byte);
+    let (start, end) = (word.iter().position(is_text)?, word.iter().rposition(is_text)? + 1);
+    let is_quoted = word[..start].iter().chain(&word[end..]).any(|byte| b"\"'".contains(byte));
+    is_quoted.then(|| &word[start..end])
 }
 
 /// Refuses what HTTP cannot carry. A header can carry a tab.

@@ -6,21 +6,19 @@ use http::header::{
     CONNECTION, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE, TRAILER, TRANSFER_ENCODING, UPGRADE,
 };
 use http::{HeaderMap, HeaderName};
+use larkspur_purge::Tag;
 
-pub static CACHE_GROUPS: HeaderName = HeaderName::from_static("cache-groups");
-pub static CACHE_TAG: HeaderName = HeaderName::from_static("cache-tag");
 pub static CDN_LOOP: HeaderName = HeaderName::from_static("cdn-loop");
 pub static SURROGATE_CAPABILITY: HeaderName = HeaderName::from_static("surrogate-capability");
 pub static SURROGATE_CONTROL: HeaderName = HeaderName::from_static("surrogate-control");
-pub static SURROGATE_KEY: HeaderName = HeaderName::from_static("surrogate-key");
 pub static X_FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 pub static X_FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
 pub static X_FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
-pub static XKEY: HeaderName = HeaderName::from_static("xkey");
 
 /// What an origin says to the edge alone.
-pub static HIDDEN_FROM_READERS: [&HeaderName; 5] =
-    [&SURROGATE_KEY, &CACHE_TAG, &CACHE_GROUPS, &XKEY, &SURROGATE_CONTROL];
+pub fn is_hidden(name: &HeaderName) -> bool {
+    Tag::is_header(name.as_str()) || name == SURROGATE_CONTROL
+}
 
 /// The members of a comma-separated list, over all its lines. A comma inside quotes separates nothing.
 pub fn list<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<Item = &'a [u8]> + use<'a> {
@@ -57,7 +55,7 @@ pub fn remove_hop_by_hop(headers: &mut HeaderMap) {
     let standard =
         [CONNECTION, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE, TRAILER, TRANSFER_ENCODING, UPGRADE];
     // A tag counts even if the origin addressed it to this hop alone.
-    for name in listed.iter().chain(&standard).filter(|name| !HIDDEN_FROM_READERS.contains(name)) {
+    for name in listed.iter().chain(&standard).filter(|name| !is_hidden(name)) {
         headers.remove(name);
     }
     for name in ["keep-alive", "proxy-connection", "proxy-authentication-info"] {
@@ -68,10 +66,10 @@ pub fn remove_hop_by_hop(headers: &mut HeaderMap) {
 /// Removes what readers must not see, and returns it.
 pub fn take_hidden(headers: &mut HeaderMap) -> HeaderMap {
     let mut hidden = HeaderMap::new();
-    for name in HIDDEN_FROM_READERS {
-        for value in headers.get_all(name) {
-            hidden.append(name, value.clone());
-        }
+    for (name, value) in headers.iter().filter(|(name, _)| is_hidden(name)) {
+        hidden.append(name, value.clone());
+    }
+    for name in hidden.keys() {
         headers.remove(name);
     }
     hidden

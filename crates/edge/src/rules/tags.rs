@@ -3,29 +3,26 @@
 use http::HeaderMap;
 use larkspur_purge::{Fingerprint, PublisherKeys, Tag};
 
-use super::fields::{self, CACHE_GROUPS, CACHE_TAG, SURROGATE_KEY, XKEY};
+use super::fields;
 
 /// Every hit reads one word of memory for each tag. A reply with more is not cached.
 pub const MAX_TAGS: usize = 16_384;
 
 /// The fingerprint of every tag in order, or `None` if there are too many.
-///
-/// Origins mix up spaces and commas, so `Cache-Tag: a b` can be purged as `a b`, as `a` and as `b`.
 pub fn fingerprints(reply: &HeaderMap, keys: &PublisherKeys) -> Option<Vec<Fingerprint>> {
-    let lines = |name| reply.get_all(name).into_iter().map(|line| line.as_bytes());
-    let is_separator = |byte: &u8| *byte == b',' || byte.is_ascii_whitespace();
     let mut found = Vec::new();
-    let mut add = |tag: &[u8]| {
-        let words = tag.split(is_separator).filter(|word| word.len() < tag.len());
-        found.extend(words.chain([tag]).filter_map(|tag| Tag::parse(tag).ok()).map(|tag| keys.tag(&tag)));
+    // An item of several words also counts whole, since logs may hold a purge of that fingerprint.
+    let mut add = |item: &[u8]| {
+        let words = Tag::split(item).filter(|word| word.len() < item.len());
+        found.extend(words.chain([item]).filter_map(|tag| Tag::parse(tag).ok()).map(|tag| keys.tag(&tag)));
     };
-    lines(&SURROGATE_KEY)
-        .chain(lines(&XKEY))
-        .flat_map(|line| line.split(u8::is_ascii_whitespace))
-        .for_each(&mut add);
-    lines(&CACHE_TAG).flat_map(|line| line.split(|&byte| byte == b',')).for_each(&mut add);
-    for member in fields::list(reply, &CACHE_GROUPS) {
-        group_names(member).iter().for_each(|name| add(name));
+    for (name, line) in reply.iter().filter(|(name, _)| Tag::is_header(name.as_str())) {
+        let line = line.as_bytes();
+        match name.as_str() {
+            "cache-groups" => fields::members(line).flat_map(group_names).for_each(|group| add(&group)),
+            "surrogate-key" | "xkey" => line.split(u8::is_ascii_whitespace).for_each(&mut add),
+            _ => line.split(|&byte| byte == b',').for_each(&mut add),
+        }
     }
     found.sort_unstable();
     found.dedup();

@@ -54,3 +54,32 @@ fn tags_prefixes_hosts_and_everything_stay_within_their_publisher() {
     site.check_purge(json!({"hosts": ["P0.example"]}), &under, &foreign);
     site.check_purge(json!({"all": true}), &under, &foreign);
 }
+
+#[test]
+fn other_caches_tag_headers_purge_and_never_reach_readers() {
+    let site = Site::start();
+    let headers = [
+        ("x-reply-cache-tags", "node:1 wanted"),
+        ("x-reply-purge-cache-tags", "wanted config:system.site"),
+        ("x-reply-x-cache-tags", "a,wanted"),
+        ("x-reply-x-magento-tags", "store,wanted,cat_p"),
+        ("x-reply-edge-cache-tag", "a, wanted"),
+        ("x-reply-x-drupal-cache-tags", "wanted"),
+        ("x-reply-surrogate-keys", "wanted"),
+        ("x-reply-cdn-tag", "wanted"),
+        ("x-reply-xkey", "a wanted"),
+        ("x-reply-cache-tag", r#"["a", "wanted"]"#),
+    ];
+    let tagged = headers.map(|(name, tags)| page(&format!("/{name}")).with(name, tags));
+    let robots = page("/robots").with("x-reply-x-robots-tag", "wanted");
+    site.check_purge(json!({"tags": ["wanted"]}), &tagged, std::slice::from_ref(&robots));
+
+    let edge = &site.manifest.edges().next().unwrap().http;
+    let shows =
+        |page: &Page| site.get(edge, page).headers().contains_key(&page.headers[0].0["x-reply-".len()..]);
+    assert!(shows(&robots));
+    for hit in tagged {
+        let miss = Page { path: format!("{}/new", hit.path), ..hit.clone() };
+        assert!(!shows(&hit) && !shows(&miss), "{hit:?}");
+    }
+}

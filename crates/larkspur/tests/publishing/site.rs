@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use larkspur_cluster::{Manifest, Testbed};
-use reqwest::blocking::{Client, RequestBuilder};
+use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::{Value, json};
 
 use crate::common::{LARKSPUR, client};
@@ -63,16 +63,18 @@ impl Site {
         self.send(self.client.post(format!("{}/v1/purges?{query}", self.intake(0))).json(body))
     }
 
+    pub fn get(&self, edge: &str, page: &Page) -> Response {
+        let request = self.client.get(format!("{edge}{}", page.path)).header("host", page.host);
+        let request = page
+            .headers
+            .iter()
+            .fold(request, |request, (name, value)| request.header(*name, value.as_bytes()));
+        request.send().unwrap()
+    }
+
     /// The versions that the edges serve, without repeats.
     pub fn read(&self, page: &Page) -> Vec<u32> {
-        let read = |edge: &str| {
-            let request = self.client.get(format!("{edge}{}", page.path)).header("host", page.host);
-            let request = page
-                .headers
-                .iter()
-                .fold(request, |request, (name, value)| request.header(*name, value.as_bytes()));
-            request.send().unwrap().text().unwrap().parse().unwrap()
-        };
+        let read = |edge: &str| self.get(edge, page).text().unwrap().parse().unwrap();
         let mut versions: Vec<_> = self.manifest.edges().map(|edge| read(&edge.http)).collect();
         versions.dedup();
         versions
