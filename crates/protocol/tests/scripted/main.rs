@@ -4,3 +4,7 @@
 mod network;
 
 mod damaged_logs;
+mod framing;
+mod heuristics;
+mod quorum;
+mod receipts;

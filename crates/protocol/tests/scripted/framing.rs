@@ -1,0 +1,200 @@
+//! How an intake turns requests into frames, and frames into writes.
+
+use larkspur_protocol::{
+    Batch, Frame, IntakeState, MAX_FRAME_PURGES, MAX_REQUEST_PURGES, Position, Refusal, Tuning,
+};
+
+use crate::network::{Net, NodeId, Told, ms, secs};
+
+fn batches(net: &Net, intake: NodeId) -> impl Iterator<Item = &Batch> {
+    net[intake].host.told.iter().filter_map(|(_, told)| match told {
+        Told::Write(batch) => Some(&**batch),
+        _ => None,
+    })
+}
+
+/// What an intake has synced of its own stream.
+fn own_frames(net: &Net, intake: NodeId) -> Vec<&Frame> {
+    net[intake].host.disk.frames.iter().filter(|frame| usize::from(frame.stream) == intake).collect()
+}
+
+#[test]
+fn nothing_is_accepted_before_the_opening_is_saved() {
+    let mut net = Net::new(3);
+    net.drop_if(|packet| packet.from == 0 && packet.carries_frames());
+    net.restart(0);
+    net.run_until(secs(3), |net| own_frames(net, 0).iter().any(|frame| frame.position.epoch() == 2));
+    let request = net.submit(0, 1);
+    net.run(secs(3));
+    assert_eq!(net.outcome(request), Some(Err(Refusal::NoMajority)));
+    assert!(own_frames(&net, 0).iter().all(|frame| frame.payload.is_empty()));
+
+    net.heal();
+    net.run_until(secs(1), |net| net.state(0) == IntakeState::Accepting);
+}
+
+#[test]
+fn refused_frames_are_written_off() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[0]);
+    let refused = net.run_with_purges(ms(900), 0, ms(2));
+    net.run(ms(10));
+    let last_refused = own_frames(&net, 0).last().unwrap().position;
+    // They leave the history, and then retention drops their only copy.
+    net.step = ms(10);
+    net.run(secs(70));
+    net.step = ms(1);
+    net[0].host.disk.marks.discarded[0] = last_refused;
+    net.run(secs(1));
+    assert!(refused.iter().all(|&request| net.outcome(request) == Some(Err(Refusal::NoMajority))));
+
+    net.heal();
+    net.settle();
+    let purge = net.acknowledged_purge(0);
+    net.run_until(secs(5), |net| net.is_done(purge));
+    assert_eq!(net[edge].host.last_resorts(), []);
+}
+
+#[test]
+fn a_write_off_covers_just_the_refused_frames_and_repeats_every_three_seconds() {
+    let mut net = Net::new(3);
+    let saved = net.acknowledged_purge(0);
+    net.run(secs(4));
+    let saved = net.outcome(saved).unwrap().unwrap().position;
+    assert_eq!(own_frames(&net, 0).last().unwrap().position, saved, "nothing was refused");
+
+    net.isolate(&[0]);
+    net.submit(0, 1);
+    net.run(secs(7));
+    let spans: Vec<_> =
+        own_frames(&net, 0)[3..].iter().map(|frame| (frame.span().after, frame.span().len())).collect();
+    assert_eq!(spans, [(saved, 2), (saved, 3)]);
+}
+
+#[test]
+fn marks_are_written_with_a_new_epoch() {
+    let mut net = Net::new(3);
+    for _ in 0..3 {
+        net.restart(0);
+        net.settle();
+        net.acknowledged_purge(0);
+    }
+    // A crash may follow any batch. An older epoch's clock would then misdate the frames beside it.
+    let mut epoch_on_disk = 0;
+    for batch in batches(&net, 1) {
+        epoch_on_disk = batch.marks.as_ref().map_or(epoch_on_disk, |marks| marks.clocks[0].epoch);
+        assert!(
+            batch.frames.iter().all(|frame| frame.stream != 0 || frame.position.epoch() <= epoch_on_disk)
+        );
+    }
+    assert_eq!(epoch_on_disk, 4);
+}
+
+#[test]
+fn an_idle_intake_writes_only_its_clocks_twice_a_second() {
+    let mut net = Net::new(3);
+    net.run(secs(1));
+    let before = batches(&net, 0).count();
+    net.run(secs(5));
+    let idle: Vec<_> = batches(&net, 0).skip(before).collect();
+    assert!((9..=10).contains(&idle.len()), "{} batches", idle.len());
+    assert!(idle.iter().all(|batch| batch.frames.is_empty() && batch.marks.is_some()));
+}
+
+#[test]
+fn an_id_says_where_its_purges_lie() {
+    let mut net = Net::new(1);
+    let sizes = [3, MAX_FRAME_PURGES - 3, 1, 2 * MAX_FRAME_PURGES, 5, MAX_REQUEST_PURGES];
+    let requests = sizes.map(|size| (net.submit(0, size), size));
+    net.run(ms(20));
+    for (ticket, size) in requests {
+        let id = net.outcome(ticket).unwrap().unwrap();
+        let first = Position(id.position.0 + 1 - u64::from(id.frames));
+        let frames: Vec<_> = own_frames(&net, 0)
+            .into_iter()
+            .filter(|frame| (first..=id.position).contains(&frame.position))
+            .collect();
+        let purges = frames.iter().flat_map(|frame| frame.purges()).skip(id.index.into()).take(size);
+        assert!(purges.map(|purge| u64::from_le_bytes(purge.to_bytes())).eq(ticket..ticket + size as u64));
+        assert_eq!(frames.len(), (usize::from(id.index) + size).div_ceil(MAX_FRAME_PURGES));
+    }
+}
+
+#[test]
+fn a_frame_is_sealed_at_once_after_a_lull_and_otherwise_after_the_spacing() {
+    let mut net = Net::starting(1, Tuning { frame_spacing_us: 7000, ..Default::default() });
+    net.settle();
+    net.run(ms(50));
+    // One step seals and writes the frame, and the next syncs it.
+    let waits = [(); 4].map(|()| {
+        let request = net.submit(0, 1);
+        net.run_until(secs(1), |net| net.outcome(request).is_some())
+    });
+    assert_eq!(waits, [ms(2), ms(7), ms(7), ms(7)]);
+}
+
+#[test]
+fn a_request_of_no_purges_or_too_many_is_refused() {
+    let mut net = Net::new(1);
+    for size in [0, MAX_REQUEST_PURGES + 1] {
+        let request = net.submit(0, size);
+        assert_eq!(net.outcome(request), Some(Err(Refusal::BadSize)));
+    }
+}
+
+#[test]
+fn unsaved_purges_are_limited() {
+    const LIMIT: usize = 1 << 20;
+    let mut net = Net::new(1);
+    net[0].host.disk.is_held = true;
+    let taken: Vec<_> = (0..LIMIT / 8192).map(|_| net.submit(0, 8192)).collect();
+    let one_more = net.submit(0, 1);
+    assert_eq!(net.outcome(one_more), Some(Err(Refusal::Overloaded)));
+    assert_eq!(net.intake_status(0).unsaved_purges, LIMIT);
+
+    net[0].host.disk.is_held = false;
+    net.run(ms(20));
+    assert!(taken.iter().all(|&request| net.outcome(request).is_some_and(|outcome| outcome.is_ok())));
+    assert_eq!(net.intake_status(0).unsaved_purges, 0);
+}
+
+#[test]
+fn a_stalled_disk_is_given_at_most_32_mib_to_write() {
+    let mut net = Net::new(1);
+    net[0].host.disk.is_held = true;
+    net.run(secs(1));
+    // Requests that time out make room among the unsaved, but their frames still wait for the disk.
+    let is_refused = |_: &usize| {
+        let request = net.submit(0, 8000);
+        net.run(ms(20));
+        net.outcome(request) == Some(Err(Refusal::Overloaded))
+    };
+    let taken = (0..1000).find(is_refused).expect("a request is refused");
+    assert!((30 << 20..32 << 20).contains(&(taken * 8000 * 8)), "{taken} requests");
+
+    net[0].host.disk.is_held = false;
+    net.run(ms(20));
+    net.acknowledged_purge(0);
+}
+
+#[test]
+fn a_request_that_is_not_saved_in_two_seconds_is_refused() {
+    let mut net = Net::new(3);
+    (1..3).for_each(|intake| net[intake].host.disk.is_held = true);
+    let request = net.submit(0, 1);
+    let took = net.run_until(secs(3), |net| net.outcome(request).is_some());
+    assert_eq!(net.outcome(request), Some(Err(Refusal::NoMajority)));
+    assert!((secs(2)..ms(2050)).contains(&took), "{took:?}");
+}
+
+#[test]
+fn a_failed_disk_refuses_waiting_requests_and_later_ones() {
+    let mut net = Net::new(1);
+    net[0].host.disk.is_broken = true;
+    for _ in 0..2 {
+        let request = net.submit(0, 1);
+        net.run(ms(10));
+        assert_eq!(net.outcome(request), Some(Err(Refusal::DiskFailed)));
+    }
+}

@@ -1,0 +1,72 @@
+//! Rules that no promise rests on. Each script shows what is gained by one.
+
+use larkspur_protocol::Tuning;
+
+use crate::network::{Net, NodeId, kind, ms, secs};
+
+fn head_changes(net: &Net, city: &[NodeId]) -> u64 {
+    city.iter().map(|&edge| net.status(edge).counters.head_changes).sum()
+}
+
+#[test]
+fn a_head_that_hears_no_other_city_abdicates_before_its_city_stops_serving() {
+    let mut net = Net::new(3);
+    let city @ [head, ..] = net.add_city::<3>("north");
+    (0..3).for_each(|intake| net.cut(head, intake));
+    net.run_while(secs(12), |net| city.iter().all(|&edge| net.is_serving(edge)));
+    assert!(!net.is_head(head));
+}
+
+#[test]
+fn the_newest_frames_of_a_long_gap_do_not_wait_for_catch_up() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
+    let missed = net.run_with_purges(secs(4), 0, ms(2));
+    // Cut off for long enough to forget its goal, the edge will learn of the whole gap at once.
+    net.isolate(&[edge]);
+    net.run(secs(4));
+    net.heal();
+    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
+    net.run_until(secs(2), |net| net.status(edge).catching_up);
+
+    net.heal();
+    net.drop_if(|packet| packet.kind() == kind::CHUNK_PIECE);
+    net.run_until(secs(1), |net| missed.iter().rev().take(500).all(|&purge| !net.lacks(edge, purge)));
+    assert!(net.lacks(edge, missed[1000]), "the rest is left to catch-up");
+}
+
+#[test]
+fn a_head_that_restarts_unnoticed_fetches_what_its_members_lack() {
+    let mut net = Net::new(3);
+    let [head, member] = net.add_city("north");
+    (0..3).for_each(|intake| net.set_delay(head, intake, ms(25)));
+    net.run(secs(2));
+    net.drop_if(|packet| packet.kind() == kind::PUSH);
+    net.crash(head);
+    let purge = net.acknowledged_purge(0);
+    net.restart(head);
+    let took = net.run_until(secs(2), |net| !net.lacks(member, purge));
+    assert!(net.is_head(head) && head_changes(&net, &[member]) == 0, "the script has missed its aim");
+    // Had the head skipped the purge, the member would have waited 300 ms more, and read it as a chunk.
+    assert!(took < ms(450), "{took:?}");
+    assert_eq!(net.status(member).counters.frames_caught_up, 0);
+}
+
+#[test]
+fn a_city_that_was_frozen_as_a_whole_keeps_its_head_and_its_tree() {
+    let mut net = Net::starting(3, Tuning { fan_out: 2, ..Tuning::default() });
+    let city @ [head, ..] = net.add_city::<7>("north");
+    net.run(secs(1));
+    let tree = |net: &Net| city.map(|edge| net.status(edge).parents);
+    let before = tree(&net);
+
+    // The members freeze with asks unanswered, and the head wakes to find that nobody has spoken for 5 s.
+    net.isolate(&[head]);
+    net.run(ms(45));
+    city.iter().for_each(|&edge| net[edge].is_paused = true);
+    net.run(secs(5));
+    net.heal();
+    city.iter().for_each(|&edge| net[edge].is_paused = false);
+    net.run_while(secs(1), |net| head_changes(net, &city) == 0 && tree(net)[1..] == before[1..]);
+}

@@ -1,0 +1,189 @@
+//! When a receipt may say `done`. The network fails any script in which it says so too early.
+
+use larkspur_purge::STALENESS_BOUND;
+
+use crate::network::{Net, NodeId, Ticket, address, kind, ms, secs};
+
+/// Runs until the receipt is done, which must be only after `edge` has stopped serving its old copy.
+#[track_caller]
+fn assert_waits_for(net: &mut Net, edge: NodeId, purge: Ticket) {
+    assert!(net.is_serving(edge) && net.lacks(edge, purge), "the script has missed its aim");
+    net.run_until(STALENESS_BOUND + secs(1), |net| net.is_done(purge));
+    assert!(!net.is_serving(edge));
+}
+
+#[track_caller]
+fn assert_receipts_are_prompt(net: &mut Net) {
+    for intake in 0..3 {
+        let purge = net.acknowledged_purge(intake);
+        net.run_until(ms(600), |net| net.is_done(purge));
+    }
+}
+
+/// A head and a member whose confirmations come through `relay`, the head of another city.
+fn city_behind(net: &mut Net, relay: NodeId) -> [NodeId; 2] {
+    ["remote"; 2].map(|city| {
+        let edge = net.add_edge(city);
+        net[edge].config.seeds = vec![address(relay)];
+        net.restart(edge);
+        (0..3).for_each(|intake| net.cut(edge, intake));
+        net.settle();
+        edge
+    })
+}
+
+#[test]
+fn a_receipt_is_prompt_when_every_edge_answers() {
+    let mut net = Net::new(3);
+    let [relay, _] = net.add_city("north");
+    city_behind(&mut net, relay);
+    assert_receipts_are_prompt(&mut net);
+}
+
+#[test]
+fn a_receipt_waits_for_any_edge_that_is_cut_off() {
+    for place in 0..4 {
+        let mut net = Net::new(3);
+        let near = net.add_city::<2>("north");
+        let edge = [near, city_behind(&mut net, near[0])].concat()[place];
+        net.isolate(&[edge]);
+        let purge = net.acknowledged_purge(0);
+        assert_waits_for(&mut net, edge, purge);
+    }
+}
+
+#[test]
+fn receipts_are_prompt_again_once_a_dead_edges_lease_has_run_out() {
+    let mut net = Net::new(3);
+    let [_, member] = net.add_city("north");
+    net.crash(member);
+    net.run(STALENESS_BOUND + ms(200));
+    assert_receipts_are_prompt(&mut net);
+}
+
+#[test]
+fn progress_is_lowered_to_what_is_synced() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    // Intakes 0 and 1 stop answering for intake 2 and its edge.
+    net.isolate(&[2, edge]);
+    net.run(STALENESS_BOUND + secs(1));
+    net[1].host.disk.is_held = true;
+    let purge = net.submit(0, 1);
+    net.run(ms(200));
+
+    // Intake 1 has the purge in memory alone, so its answer lets the edge serve without it.
+    net.heal();
+    net.drop_if(move |packet| packet.carries_frames() && [2, edge].contains(&packet.to));
+    net.cut(0, 2);
+    net.cut(0, edge);
+    net.cut(1, edge);
+    net.drop_if(|packet| packet.kind() == kind::FORWARD);
+    net.run_until(secs(1), |net| net.is_serving(edge));
+
+    net[1].host.disk.is_held = false;
+    net.run_until(ms(100), |net| net.outcome(purge).is_some_and(|outcome| outcome.is_ok()));
+    assert_waits_for(&mut net, edge, purge);
+}
+
+#[test]
+fn an_intake_keeps_the_lease_of_a_leaver_that_has_wards() {
+    let mut net = Net::new(3);
+    let [head, member] = net.add_city("north");
+    net.isolate(&[member]);
+    net.leave(head);
+    let purge = net.acknowledged_purge(0);
+    assert_waits_for(&mut net, member, purge);
+}
+
+#[test]
+fn a_head_keeps_the_lease_of_a_leaver_that_has_wards() {
+    let mut net = Net::new(3);
+    let [relay] = net.add_city("north");
+    let [head, member] = city_behind(&mut net, relay);
+    net.isolate(&[member]);
+    net.leave(head);
+    let purge = net.acknowledged_purge(0);
+    assert_waits_for(&mut net, member, purge);
+}
+
+#[test]
+fn a_leaver_without_wards_delays_no_receipt() {
+    let mut net = Net::new(3);
+    let [_, member] = net.add_city("north");
+    let [lone_head] = net.add_city("south");
+    net.leave(member);
+    net.leave(lone_head);
+    assert_receipts_are_prompt(&mut net);
+}
+
+#[test]
+fn a_leaver_whose_wards_have_all_expired_delays_no_receipt() {
+    let mut net = Net::new(3);
+    let [head, member] = net.add_city("north");
+    net.crash(member);
+    net.run(STALENESS_BOUND + ms(200));
+    net.leave(head);
+    assert_receipts_are_prompt(&mut net);
+}
+
+#[test]
+fn restarted_intakes_wait_out_the_leases_that_their_predecessors_gave() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[edge]);
+    (0..3).for_each(|intake| net.restart(intake));
+    net.settle();
+    let purge = net.acknowledged_purge(0);
+    assert_waits_for(&mut net, edge, purge);
+    net.run(secs(1));
+    assert_receipts_are_prompt(&mut net);
+}
+
+#[test]
+fn a_receipt_waits_for_an_edge_that_is_cut_off_with_its_intake() {
+    let mut net = Net::new(3);
+    let edge = net.add_edge("north");
+    (0..2).for_each(|intake| net.cut(edge, intake));
+    net.settle();
+    net.isolate(&[2, edge]);
+    let purge = net.acknowledged_purge(0);
+    assert_waits_for(&mut net, edge, purge);
+}
+
+#[test]
+fn a_receipt_is_done_after_the_bound_even_if_an_edge_never_applies_the_purge() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    // The edge goes on asking, so it stays a ward that lags.
+    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
+    let purge = net.acknowledged_purge(0);
+    assert_waits_for(&mut net, edge, purge);
+}
+
+#[test]
+fn a_citys_lag_is_the_age_of_the_oldest_purge_that_it_lacks() {
+    let mut net = Net::new(3);
+    net.add_city::<1>("north");
+    let [south] = net.add_city("south");
+    net.drop_if(move |packet| packet.to == south && packet.carries_frames());
+    net.acknowledged_purge(0);
+    net.run(secs(3));
+    let lags_ms: Vec<_> = net.intake_status(0).cities.iter().map(|city| city.lag_ms).collect();
+    assert!(matches!(lags_ms[..], [0..300, 2500..=3000]), "{lags_ms:?}");
+}
+
+#[test]
+fn reports_to_former_sponsors_keep_receipts_prompt_after_a_change_of_head() {
+    let mut net = Net::new(3);
+    let [head, deputy] = net.add_city("north");
+    net[head].is_paused = true;
+    net.run_until(secs(1), |net| net.is_head(deputy));
+    net[head].is_paused = false;
+    net.run_until(secs(1), |net| !net.is_head(head));
+    // An intake still answers for the old head, and the old head for its deputy.
+    for _ in 0..12 {
+        assert_receipts_are_prompt(&mut net);
+        net.run(ms(500));
+    }
+}
