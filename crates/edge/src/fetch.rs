@@ -5,15 +5,15 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
+use http::header::{CACHE_STATUS, CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use larkspur_gate::Fetch;
+use larkspur_gate::{Fetch, Verdict};
 use larkspur_purge::Fingerprint;
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::Proxy;
 use crate::body::{Body, Chunks};
-use crate::cache::{Content, Fill, Filled, Object};
+use crate::cache::{Content, Fill, Filled, Object, Unshared};
 use crate::metrics::Unstored;
 use crate::miss::FlightKey;
 use crate::origin::{Failure, Reply};
@@ -21,7 +21,7 @@ use crate::read::Read;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
 use crate::rules::vary::Variant;
-use crate::rules::{conditional, fields, tags};
+use crate::rules::{conditional, credentials, fields, tags};
 
 /// How long readers of a URL that could not be shared go straight to the origin, without waiting for each other.
 const UNSHARED_FOR: Duration = Duration::from_secs(30);
@@ -45,6 +45,7 @@ pub enum Outcome {
     /// Only for the reader who began the fetch.
     Unshared {
         origin_status: StatusCode,
+        had_credentials: bool,
     },
     Failed(Failure),
 }
@@ -120,12 +121,17 @@ impl Job {
                 headers.remove(name);
             }
         }
-        if let Some(held) = self.held.as_deref().filter(|held| !held.stamp.is_dead())
+        if let Some(held) = self.held.as_deref()
             && let Some(body) = held.body.get()
-            && let Some(validator) = conditional::validator(&held.headers)
+            && let Some(validator) = conditional::validator(held.status, &held.headers)
+            && match held.stamp.check(self.proxy.clock.now()) {
+                Verdict::Serve => true,
+                Verdict::Revalidate(_) => validator.shows_every_change,
+                Verdict::Refetch => false,
+            }
         {
             let mut conditional = headers.clone();
-            conditional.extend([validator]);
+            conditional.extend([validator.header]);
             let mut reply = self.get(conditional).await?;
             let origin_status = reply.status;
             if origin_status != StatusCode::NOT_MODIFIED {
@@ -175,14 +181,16 @@ impl Job {
 
     fn judge(&self, reply: &Reply) -> Result<(Storable, Variant, Vec<Fingerprint>), Unstored> {
         let storable =
-            freshness::storable(reply.status, &reply.headers, self.read.authorised, self.proxy.default_ttl_s);
+            freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
         let (storable, variant) =
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
         if reply.length.is_some_and(|length| length > self.proxy.budget.max_object_bytes as u64) {
             return Err(Unstored::Size);
         }
-        let tags =
-            tags::fingerprints(&reply.headers, &self.read.publisher).filter(|_| !reply.has_trailing_tags);
+        // Another edge has taken the tags off its reply.
+        let lacks_tags = reply.has_late_headers || fields::names_larkspur(&reply.headers, &CACHE_STATUS);
+        let tags = tags::fingerprints(&reply.headers, &self.read.publisher).filter(|_| !lacks_tags);
+        let variant = if storable.is_for_guests { variant.for_guests() } else { variant };
         Ok((storable, variant, tags.ok_or(Unstored::Tags)?))
     }
 
@@ -195,7 +203,15 @@ impl Job {
     ) -> (Outcome, Option<Response>, Option<Arriving>) {
         let Self { proxy, read, .. } = self;
         let renewed = self.held.as_ref().filter(|_| renewed_body.is_some());
-        let stamp = self.flight.fetch.finish(tags, renewed.map(|held| &held.stamp));
+        let mut stamp = self.flight.fetch.finish(tags, renewed.map(|held| &held.stamp));
+        let validator = renewed.and_then(|held| conditional::validator(held.status, &held.headers));
+        if validator.is_some_and(|validator| !validator.shows_every_change) {
+            stamp.mark_weakly_validated();
+        }
+        // The 304 added a tag that was purged. The old copy lacks it, and would be renewed in vain for ever.
+        if let Some(held) = renewed.filter(|held| held.stamp.may_store() && !stamp.may_store()) {
+            proxy.store.remove(&read.key, held);
+        }
         let hidden = fields::take_hidden(&mut reply.headers);
         if let Some(length) = reply.length.filter(|_| reply.status != StatusCode::NO_CONTENT) {
             reply.headers.insert(CONTENT_LENGTH, length.into());
@@ -229,6 +245,7 @@ impl Job {
     async fn keep_to_leader(&self, mut answer: Answer, cause: Unstored) -> (Outcome, Option<Response>) {
         let Self { proxy, read, flight, .. } = self;
         proxy.metrics.unstored(cause).inc();
+        let had_credentials = credentials::are_in(&read.headers);
         let wants_part = read.method == Method::GET && read.headers.contains_key(RANGE) && !self.as_sent;
         if !answer.origin_status.is_server_error() {
             if let Some(held) = &self.held {
@@ -236,11 +253,8 @@ impl Job {
             }
             if wants_part || flight.is_joined.load(Ordering::Relaxed) {
                 let tags = tags::fingerprints(&answer.reply.headers, &read.publisher).unwrap_or_default();
-                proxy.store.mark_unshared(
-                    &read.key,
-                    proxy.clock.now() + UNSHARED_FOR,
-                    flight.fetch.finish(tags, None),
-                );
+                let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch.finish(tags, None));
+                proxy.store.mark_unshared(&read.key, Unshared { until, stamp, had_credentials });
             }
         }
         // Reading up to the wanted part of a huge body could take minutes.
@@ -254,7 +268,10 @@ impl Job {
         let Answer { mut reply, origin_status, renewed_body } = answer;
         fields::take_hidden(&mut reply.headers);
         let body = renewed_body.map_or(Body::Stream(reply.body), |body| Body::Whole(body.bytes));
-        (Outcome::Unshared { origin_status }, Some(self.for_leader(reply.status, reply.headers, body)))
+        (
+            Outcome::Unshared { origin_status, had_credentials },
+            Some(self.for_leader(reply.status, reply.headers, body)),
+        )
     }
 
     fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: Body) -> Response {

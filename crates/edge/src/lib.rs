@@ -7,6 +7,7 @@ mod cache;
 mod connector;
 mod daemon;
 mod fetch;
+mod forwarding;
 mod metrics;
 mod miss;
 mod origin;

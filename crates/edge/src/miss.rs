@@ -19,8 +19,8 @@ use crate::fetch::{Flight, Job, Outcome};
 use crate::origin::Failure;
 use crate::read::Read;
 use crate::reply::{self, Forward, Reason, Refusal, Response};
-use crate::rules::fields;
 use crate::rules::vary::Variant;
+use crate::rules::{credentials, fields};
 
 /// An unconfirmed edge cannot share a fetch with readers who come after it began. They gather this
 /// long for the next one, so a hot page costs the origin a few fetches a second, not one a reader.
@@ -118,9 +118,7 @@ impl Miss {
             }
             return Step::Answer(response);
         }
-        if fields::list(&read.headers, &CACHE_CONTROL)
-            .any(|word| word.eq_ignore_ascii_case(b"only-if-cached"))
-        {
+        if fields::has_member(&read.headers, &CACHE_CONTROL, "only-if-cached") {
             return Step::Answer(
                 Refusal(StatusCode::GATEWAY_TIMEOUT, "no copy can be served unchecked").response(),
             );
@@ -131,7 +129,7 @@ impl Miss {
             self.reason = Some(reason);
         }
 
-        let as_sent = self.held.is_none() && resource.is_unshared(now);
+        let as_sent = self.held.is_none() && resource.is_unshared(&read.headers, now);
         if as_sent
             || self.waits_left == 0
             || self.held.as_ref().is_some_and(|held| held.freshness.is_single_use())
@@ -215,7 +213,7 @@ impl Miss {
     fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
         match *outcome {
             Outcome::Failed(failure) => Some(self.fail(failure)),
-            Outcome::Unshared { origin_status } => Some(self.forward(Some(origin_status)).label(own?)),
+            Outcome::Unshared { origin_status, .. } => Some(self.forward(Some(origin_status)).label(own?)),
             Outcome::Shared { ref object, origin_status, stored, .. } => {
                 let forward = Forward { stored, ..self.forward(Some(origin_status)) };
                 own.filter(|_| self.accepts(object)).map(|response| forward.label(response))
@@ -236,6 +234,8 @@ impl Miss {
                     return Some(self.collapsed(response, Some(origin_status)));
                 }
             }
+            // Guests may still share a fetch of their own.
+            Outcome::Unshared { had_credentials: true, .. } if !credentials::are_in(&self.read.headers) => {}
             Outcome::Shared { .. } | Outcome::Unshared { .. } => self.waits_left = 0,
         }
         None

@@ -43,8 +43,8 @@ pub struct Reply {
     pub headers: HeaderMap,
     pub body: Chunks,
     pub length: Option<u64>,
-    /// Its tags will follow the body, too late to be checked.
-    pub has_trailing_tags: bool,
+    /// Its tags or caching headers will follow the body, too late to be checked.
+    pub has_late_headers: bool,
 }
 
 pub struct Origins {
@@ -104,15 +104,16 @@ impl Origins {
         })?;
 
         let (http::response::Parts { status, mut headers, .. }, body) = reply.into_parts();
-        if status.is_informational() {
+        if status.is_informational() || !body.is_end_stream() && fields::has_transfer_coding(&headers) {
             return Err(Failure::BadReply);
         }
-        let is_hidden = |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::is_hidden(&name));
-        let has_trailing_tags = fields::list(&headers, &TRAILER).any(is_hidden);
+        let governs_caching =
+            |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::governs_caching(&name));
+        let has_late_headers = fields::list(&headers, &TRAILER).any(governs_caching);
         if headers.contains_key(TRANSFER_ENCODING) {
             headers.remove(CONTENT_LENGTH);
         }
-        fields::remove_hop_by_hop(&mut headers);
+        fields::remove_hop_by_hop(&mut headers, fields::governs_caching);
         if fields::date(&headers, DATE).is_none() {
             headers.extend(
                 HeaderValue::try_from(httpdate::fmt_http_date(self.clock.wall())).map(|now| (DATE, now)),
@@ -121,7 +122,7 @@ impl Origins {
         let length = body.size_hint().exact();
         let body =
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, slot);
-        Ok(Reply { status, headers, body, length, has_trailing_tags })
+        Ok(Reply { status, headers, body, length, has_late_headers })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The way in for every request, and the whole path of a hit.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -8,6 +8,7 @@ use http::header::{IF_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
 use http::{Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
+use ipnet::IpNet;
 use larkspur_gate::Gate;
 use larkspur_node::tls::TlsAcceptor;
 use larkspur_node::{CancellationToken, Clock, LivePublishers};
@@ -15,11 +16,13 @@ use larkspur_purge::Fingerprinter;
 use tokio::net::TcpListener;
 
 use crate::cache::{Budget, Store};
+use crate::forwarding::Peer;
 use crate::metrics::Metrics;
 use crate::miss::{self, Flights};
 use crate::origin::Origins;
-use crate::read::{Aim, Peer, Read};
+use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
+use crate::rules::fields::{self, CDN_LOOP};
 use crate::{Settings, pass};
 
 /// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
@@ -32,6 +35,7 @@ pub struct Proxy {
     pub(crate) origins: Origins,
     pub(crate) metrics: Metrics,
     pub(crate) default_ttl_s: u64,
+    trusted_proxies: Vec<IpNet>,
     publishers: LivePublishers,
     fingerprinter: Fingerprinter,
 }
@@ -60,6 +64,7 @@ impl Proxy {
             origins: Origins::new(settings, clock.clone())?,
             metrics: Metrics::default(),
             default_ttl_s: settings.default_ttl_s,
+            trusted_proxies: settings.trusted_proxies.clone(),
             gate,
             clock,
             publishers,
@@ -75,14 +80,14 @@ impl Proxy {
         shutdown: CancellationToken,
     ) {
         let is_tls = tls.is_some();
-        let handler = move |request, address: SocketAddr| {
-            Arc::clone(&self).answer(request, Peer { address: address.ip(), tls: is_tls })
-        };
+        let handler =
+            move |request, address: SocketAddr| Arc::clone(&self).answer(request, address.ip(), is_tls);
         larkspur_node::http::serve(listener, tls, Default::default(), shutdown, handler).await;
     }
 
-    async fn answer(self: Arc<Self>, request: Request<Incoming>, peer: Peer) -> Response {
+    async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {
         let (request, body) = request.into_parts();
+        let peer = Peer::new(address, is_tls, &self.trusted_proxies, &request.headers);
         // The slow paths are boxed, so that a hit does not move their large futures about.
         match self.route(&request, body.is_end_stream(), peer) {
             Ok(Route::Answered(response)) => response,
@@ -95,11 +100,18 @@ impl Proxy {
         }
     }
 
-    fn route(&self, request: &Parts, is_empty: bool, peer: Peer) -> Result<Route, Refusal> {
+    fn route(&self, request: &Parts, is_empty: bool, peer: Peer<'_>) -> Result<Route, Refusal> {
         let Parts { method, headers, .. } = request;
         let is_read = method == Method::GET || method == Method::HEAD;
         if !is_read {
             refuse_misleading(method)?;
+        }
+        if !is_empty && fields::has_transfer_coding(headers) {
+            return Err(Refusal(StatusCode::NOT_IMPLEMENTED, "the only transfer coding allowed is chunked"));
+        }
+        // An edge in front of another would never see tags, and could refill from a copy not yet purged.
+        if fields::names_larkspur(headers, &CDN_LOOP) {
+            return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
         let publishers = self.publishers.current();

@@ -1,8 +1,6 @@
 //! A reader's request: where it is aimed, and how an origin is to see it.
 
-use std::net::IpAddr;
-
-use http::header::{AUTHORIZATION, EXPECT, FORWARDED, HOST, VIA};
+use http::header::HOST;
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
@@ -11,16 +9,9 @@ use larkspur_purge::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
 use smallvec::SmallVec;
 
 use crate::cache::Key;
+use crate::forwarding::{self, Peer};
 use crate::reply::Refusal;
-use crate::rules::fields::{
-    self, CDN_LOOP, SURROGATE_CAPABILITY, X_FORWARDED_FOR, X_FORWARDED_HOST, X_FORWARDED_PROTO,
-};
-
-#[derive(Clone, Copy)]
-pub struct Peer {
-    pub address: IpAddr,
-    pub tls: bool,
-}
+use crate::rules::credentials;
 
 /// The host and target, as the reader spelled them.
 pub struct Aim<'a> {
@@ -44,15 +35,15 @@ impl<'a> Aim<'a> {
         if target.len() > MAX_URL_BYTES {
             return Err(Refusal(StatusCode::URI_TOO_LONG, "the URL is longer than the limit of 16 KiB"));
         }
-        Ok(Self { host, authority, target, authorised: request.headers.contains_key(AUTHORIZATION) })
+        Ok(Self { host, authority, target, authorised: credentials::is_authorised(&request.headers) })
     }
 
     /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
     /// Readers with credentials have their own copies: those that the origin marked as shared.
-    pub fn key(&self, site: Site<'_>, peer: Peer) -> SmallVec<[u8; 256]> {
+    pub fn key(&self, site: Site<'_>, peer: Peer<'_>) -> SmallVec<[u8; 256]> {
         let mut key = SmallVec::from_slice(self.authority);
         key.make_ascii_lowercase();
-        key.extend_from_slice(&[b'\n', u8::from(peer.tls), u8::from(self.authorised)]);
+        key.extend_from_slice(&[b'\n', u8::from(peer.is_https), u8::from(self.authorised)]);
         key.extend_from_slice(&site.tenure.to_le_bytes());
         key.extend_from_slice(self.target.as_bytes());
         key
@@ -68,7 +59,6 @@ pub struct Read {
     /// As the origin is to see them.
     pub headers: HeaderMap,
     pub publisher: PublisherKeys,
-    pub authorised: bool,
 }
 
 impl Read {
@@ -76,22 +66,17 @@ impl Read {
         request: &Parts,
         aim: Aim<'_>,
         site: Site<'_>,
-        peer: Peer,
+        peer: Peer<'_>,
         fingerprinter: &Fingerprinter,
     ) -> Result<Self, Refusal> {
-        // An edge in front of another would never see tags, and could refill from a copy not yet purged.
-        if fields::list(&request.headers, &CDN_LOOP).any(|cdn| cdn == b"larkspur") {
-            return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
-        }
         let invalid = Refusal(StatusCode::BAD_REQUEST, "the URL is not valid");
         let authority = HeaderValue::from_bytes(&aim.authority.to_ascii_lowercase()).map_err(|_| invalid)?;
         Ok(Self {
             method: request.method.clone(),
             key: Key::from(&aim.key(site, peer)[..]),
             origin_uri: origin_uri(site.publisher, aim.target).ok_or(invalid)?,
-            headers: forwarded(request.headers.clone(), authority, peer),
+            headers: forwarding::headers(request, authority, peer),
             publisher: fingerprinter.publisher(&site.publisher.id),
-            authorised: aim.authorised,
             url: Url::from_request(aim.host, aim.target),
         })
     }
@@ -100,22 +85,4 @@ impl Read {
 fn origin_uri(publisher: &Publisher, target: &str) -> Option<Uri> {
     let origin = &publisher.origin;
     Uri::builder().scheme(origin.scheme()).authority(origin.authority()).path_and_query(target).build().ok()
-}
-
-fn forwarded(mut headers: HeaderMap, authority: HeaderValue, peer: Peer) -> HeaderMap {
-    fields::remove_hop_by_hop(&mut headers);
-    // Origins build links from the first two, so one reader could plant links in everyone's copy.
-    for name in [&X_FORWARDED_HOST, &FORWARDED, &SURROGATE_CAPABILITY, &EXPECT] {
-        headers.remove(name);
-    }
-    let address = peer.address.to_string();
-    let hops: Vec<_> = fields::list(&headers, &X_FORWARDED_FOR).chain([address.as_bytes()]).collect();
-    let hops = HeaderValue::from_bytes(&hops.join(&b", "[..]));
-    headers.extend(hops.map(|hops| (X_FORWARDED_FOR.clone(), hops)));
-    headers.insert(HOST, authority);
-    headers.insert(&X_FORWARDED_PROTO, HeaderValue::from_static(if peer.tls { "https" } else { "http" }));
-    headers.insert(&SURROGATE_CAPABILITY, HeaderValue::from_static("larkspur=\"Surrogate/1.0\""));
-    headers.append(VIA, HeaderValue::from_static("1.1 larkspur"));
-    headers.append(&CDN_LOOP, HeaderValue::from_static("larkspur"));
-    headers
 }

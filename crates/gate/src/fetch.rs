@@ -15,7 +15,17 @@ pub struct Fetch {
 
 impl Fetch {
     pub(crate) fn new(gate: Gate, began: Time, fetch_number: u64, marks: Box<[Arc<Mark>]>) -> Self {
-        Self { stamp: Stamp { gate, began, body_began: began, fetch_number, marks, void: false } }
+        Self {
+            stamp: Stamp {
+                gate,
+                began,
+                body_began: began,
+                is_weakly_validated: false,
+                fetch_number,
+                marks,
+                void: false,
+            },
+        }
     }
 
     pub fn began(&self) -> Time {
@@ -36,7 +46,15 @@ impl Fetch {
             pages.filter(|_| was_in_flight)
         };
         let body_began = renewed.map_or(began, |old| old.body_began);
-        let mut stamp = Stamp { gate: gate.clone(), began, body_began, fetch_number, marks, void: false };
+        let mut stamp = Stamp {
+            gate: gate.clone(),
+            began,
+            body_began,
+            is_weakly_validated: false,
+            fetch_number,
+            marks,
+            void: false,
+        };
         if Sabotage::IgnoreFetchInFlight.is_active() {
             let purged = stamp.marks.iter().map(|mark| mark.hard_before().max(mark.soft_before()));
             stamp.began = purged.fold(began, Time::max);

@@ -31,6 +31,8 @@ pub struct Stamp {
     /// When the request that brought the body began, which a 304 does not change. Hard purges go by
     /// it, so that a validator which missed a change cannot save a copy from one that arrives late.
     pub(crate) body_began: Time,
+    /// Soft purges go by `body_began` too.
+    pub(crate) is_weakly_validated: bool,
     pub(crate) fetch_number: u64,
     /// In order of key.
     pub(crate) marks: Box<[Arc<Mark>]>,
@@ -60,6 +62,11 @@ impl Stamp {
         self.purges() == Verdict::Refetch
     }
 
+    /// Call it after a 304 to a validator that can miss a change, such as a date. That answers no soft purge.
+    pub fn mark_weakly_validated(&mut self) {
+        self.is_weakly_validated = true;
+    }
+
     pub fn began(&self) -> Time {
         self.began
     }
@@ -79,12 +86,13 @@ impl Stamp {
         if self.void || self.gate.is_invalidated(self.fetch_number) {
             return Verdict::Refetch;
         }
+        let validated = if self.is_weakly_validated { self.body_began } else { self.began };
         let mut verdict = Verdict::Serve;
         for mark in &self.marks {
             if self.body_began < mark.hard_before() {
                 return Verdict::Refetch;
             }
-            if self.began < mark.soft_before() {
+            if validated < mark.soft_before() {
                 verdict = Verdict::Revalidate(Doubt::SoftPurged);
             }
         }

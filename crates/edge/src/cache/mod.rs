@@ -8,4 +8,4 @@ mod store;
 pub use budget::{Budget, Content};
 pub use fill::{Fill, Filled};
 pub use object::Object;
-pub use store::{Key, Resource, Store};
+pub use store::{Key, Resource, Store, Unshared};

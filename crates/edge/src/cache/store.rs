@@ -9,6 +9,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 
 use super::Object;
+use crate::rules::credentials;
 
 /// Beyond this many, a URL's oldest variant goes.
 const MAX_VARIANTS: usize = 32;
@@ -27,10 +28,17 @@ pub type Key = Arc<[u8]>;
 pub struct Resource {
     /// Newest first.
     objects: SmallVec<[Arc<Object>; 1]>,
-    /// Until then, or until a purge, replies are expected to be of no use to other readers.
-    unshared: Option<(Time, Arc<Stamp>)>,
+    unshared: Option<Arc<Unshared>>,
     /// Fixed at each write, because the cache needs a weight that stays the same.
     bytes: usize,
+}
+
+/// For a time, or until a purge, replies are expected to be of no use to other readers.
+pub struct Unshared {
+    pub until: Time,
+    pub stamp: Stamp,
+    /// A reply to credentials tells nothing of what guests will get.
+    pub had_credentials: bool,
 }
 
 impl Resource {
@@ -42,8 +50,12 @@ impl Resource {
         self.objects.first()
     }
 
-    pub fn is_unshared(&self, now: Time) -> bool {
-        self.unshared.as_ref().is_some_and(|(until, stamp)| now < *until && stamp.may_store())
+    pub fn is_unshared(&self, request: &HeaderMap, now: Time) -> bool {
+        self.unshared.as_ref().is_some_and(|mark| {
+            now < mark.until
+                && mark.stamp.may_store()
+                && (!mark.had_credentials || credentials::are_in(request))
+        })
     }
 }
 
@@ -90,7 +102,7 @@ impl Store {
             if is_newest {
                 resource.objects.retain(|held| !held.variant.matches(request));
                 resource.objects.insert(0, Arc::clone(object));
-                resource.unshared = None;
+                resource.unshared.take_if(|mark| !mark.had_credentials || !object.variant.is_for_guests());
             }
             is_newest
         })
@@ -105,8 +117,8 @@ impl Store {
         self.update(key, |resource| resource.objects.retain(|held| !Arc::ptr_eq(held, object)));
     }
 
-    pub fn mark_unshared(&self, key: &Key, until: Time, stamp: Stamp) {
-        self.update(key, |resource| resource.unshared = Some((until, Arc::new(stamp))));
+    pub fn mark_unshared(&self, key: &Key, mark: Unshared) {
+        self.update(key, |resource| resource.unshared = Some(Arc::new(mark)));
     }
 
     pub fn urls(&self) -> usize {
@@ -122,7 +134,7 @@ impl Store {
         let mut resource = self.cache.peek(key).map(Arc::unwrap_or_clone).unwrap_or_default();
         let result = change(&mut resource);
         resource.objects.truncate(MAX_VARIANTS);
-        resource.bytes = resource.unshared.as_ref().map_or(0, |(_, stamp)| stamp.bytes());
+        resource.bytes = resource.unshared.as_ref().map_or(0, |mark| mark.stamp.bytes());
         resource.objects.retain(|object| {
             let with_object = resource.bytes + object.bytes();
             let keep = with_object <= self.max_resource_bytes && !object.stamp.is_dead();

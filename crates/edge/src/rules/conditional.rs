@@ -1,23 +1,53 @@
 //! Validators: asking an origin about a copy, and answering a reader about theirs.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use http::header::{
     AGE, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, DATE, ETAG, IF_MODIFIED_SINCE, IF_NONE_MATCH,
     IF_RANGE, LAST_MODIFIED,
 };
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 
 use super::fields;
 
-/// The request header that asks whether this reply is still current.
-pub fn validator(reply: &HeaderMap) -> Option<(HeaderName, HeaderValue)> {
-    match reply.get(ETAG) {
-        Some(tag) => Some((IF_NONE_MATCH, tag.clone())),
-        None => Some((IF_MODIFIED_SINCE, reliable_last_modified(reply)?.clone())),
-    }
+/// 1990. Reproducible builds give every version of a file one fixed date, in 1970, 1980 or 1985.
+const EARLIEST_REAL_DATE: Duration = Duration::from_secs(631_152_000);
+
+/// The request header that asks whether a stored reply is still current.
+pub struct Validator {
+    pub header: (HeaderName, HeaderValue),
+    /// If not, a 304 will do for an expired copy, but cannot answer a purge.
+    pub shows_every_change: bool,
 }
 
-/// A page sent in the second of its last change may change again under the same date. Revalidating
-/// by that date would then undo a soft purge.
+pub fn validator(status: StatusCode, reply: &HeaderMap) -> Option<Validator> {
+    // A 304 says that the origin would now send a 200, so it cannot renew an error or a redirect.
+    if status != StatusCode::OK {
+        return None;
+    }
+    if !reply.contains_key(ETAG) {
+        // Origins say 304 to any date that is not before their page's, and so also after a rollback.
+        let header = (IF_MODIFIED_SINCE, reliable_last_modified(reply)?.clone());
+        return Some(Validator { header, shows_every_change: false });
+    }
+    let tag = fields::single(reply, ETAG).filter(|tag| !tag.is_empty() && *tag != "*")?;
+    let modified = fields::date(reply, LAST_MODIFIED).and_then(|date| date.duration_since(UNIX_EPOCH).ok());
+    if modified.is_some_and(|modified| is_made_from(tag, modified)) {
+        reliable_last_modified(reply)?;
+    }
+    let shows_every_change = modified.is_none_or(|modified| modified >= EARLIEST_REAL_DATE);
+    Some(Validator { header: (IF_NONE_MATCH, tag.clone()), shows_every_change })
+}
+
+/// Many file servers, nginx among them, make an `ETag` of a file's size and its time in whole seconds.
+fn is_made_from(tag: &HeaderValue, modified: Duration) -> bool {
+    let seconds = modified.as_secs();
+    let spellings = [format!("{seconds:x}"), format!("{seconds}")];
+    let mut parts = tag.as_bytes().split(|byte| !byte.is_ascii_alphanumeric());
+    parts.any(|part| spellings.iter().any(|time| part.eq_ignore_ascii_case(time.as_bytes())))
+}
+
+/// A page sent in the second of its last change may change again under the same date.
 fn reliable_last_modified(reply: &HeaderMap) -> Option<&HeaderValue> {
     let is_reliable = fields::date(reply, LAST_MODIFIED)? < fields::date(reply, DATE)?;
     reply.get(LAST_MODIFIED).filter(|_| is_reliable)
@@ -33,8 +63,11 @@ pub fn reader_has(request: &HeaderMap, reply: &HeaderMap) -> bool {
         let current = reply.get(ETAG).map(|tag| opaque(tag.as_bytes()));
         return fields::list(request, &IF_NONE_MATCH).any(|tag| tag == b"*" || Some(opaque(tag)) == current);
     }
-    fields::date(request, IF_MODIFIED_SINCE)
-        .is_some_and(|since| fields::date(reply, LAST_MODIFIED).is_some_and(|modified| modified <= since))
+    let Some(since) = fields::date(request, IF_MODIFIED_SINCE) else { return false };
+    // A date between the page's change and its fetch may be that of a version which was rolled back.
+    let is_after_fetch = || fields::date(reply, DATE).is_some_and(|fetched| fetched < since);
+    fields::date(reply, LAST_MODIFIED)
+        .is_some_and(|modified| modified == since || modified < since && is_after_fetch())
 }
 
 /// Whether a part of this reply belongs with the parts that the reader has.

@@ -1,15 +1,30 @@
 //! `Cache-Control`, and the two headers that replace it for a CDN.
+//!
+//! Text that cannot be read may be a `private` gone wrong, so any of it keeps a reply from being stored.
 
 use http::header::{CACHE_CONTROL, CDN_CACHE_CONTROL};
 use http::{HeaderMap, HeaderName};
 
 use super::fields::{self, SURROGATE_CONTROL};
 
+const KNOWN: [&str; 12] = [
+    "max-age",
+    "must-revalidate",
+    "must-understand",
+    "no-cache",
+    "no-store",
+    "no-store-remote",
+    "private",
+    "proxy-revalidate",
+    "public",
+    "s-maxage",
+    "stale-if-error",
+    "stale-while-revalidate",
+];
+
 /// Times are in seconds.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default)]
 pub struct Directives {
-    /// They come from a header meant for CDNs, so `Expires` does not count.
-    pub targeted: bool,
     pub max_age: Option<u64>,
     pub s_maxage: Option<u64>,
     pub stale_while_revalidate: Option<u64>,
@@ -18,71 +33,122 @@ pub struct Directives {
     pub private: bool,
     pub no_store: bool,
     pub no_cache: bool,
+    /// Or `proxy-revalidate`, which is the same to a shared cache.
     pub must_revalidate: bool,
-    pub proxy_revalidate: bool,
     pub must_understand: bool,
     /// Headers that only the first reader may get, from `private="…"` or `no-cache="…"`.
     pub unshared_fields: Vec<HeaderName>,
 }
 
 impl Directives {
-    pub fn of(reply: &HeaderMap) -> Self {
-        let cdn = Self::parse(fields::list(reply, &CDN_CACHE_CONTROL));
-        if cdn != Self::default() {
-            return Self { targeted: true, ..cdn };
+    /// `None` if any of the three headers is malformed, or contradicts itself.
+    pub fn of(reply: &HeaderMap) -> Option<Self> {
+        let general = Self::parse(fields::list(reply, &CACHE_CONTROL))?;
+        let surrogate = Self::parse(fields::list(reply, &SURROGATE_CONTROL).filter_map(addressed_to_us))?;
+        let cdn = Self::parse(fields::list(reply, &CDN_CACHE_CONTROL))?;
+        let forbids_any_cdn = surrogate.no_store;
+        let mut said = cdn.over(surrogate.over(general));
+        said.no_store |= forbids_any_cdn;
+        Some(said)
+    }
+
+    /// A header that states a lifetime replaces the one below it, and any other only adds to it. `private`
+    /// always holds: a server may put one CDN header on every reply, over the application's own.
+    fn over(mut self, mut below: Self) -> Self {
+        self.private |= below.private;
+        self.unshared_fields.append(&mut below.unshared_fields);
+        if self.max_age.or(self.s_maxage).is_some() {
+            return self;
         }
-        let general = Self::parse(fields::list(reply, &CACHE_CONTROL));
-        let surrogate = Self::parse(fields::list(reply, &SURROGATE_CONTROL).filter_map(addressed_to_us));
-        if surrogate == Self::default() {
-            return general;
-        }
-        // Publishers who come from Fastly rely on `private` outranking `Surrogate-Control`.
         Self {
-            targeted: true,
-            private: general.private || surrogate.private,
-            unshared_fields: general.unshared_fields,
-            ..surrogate
+            max_age: below.max_age,
+            s_maxage: below.s_maxage,
+            stale_while_revalidate: self.stale_while_revalidate.or(below.stale_while_revalidate),
+            stale_if_error: self.stale_if_error.or(below.stale_if_error),
+            public: self.public || below.public,
+            no_store: self.no_store || below.no_store,
+            no_cache: self.no_cache || below.no_cache,
+            must_revalidate: self.must_revalidate || below.must_revalidate,
+            must_understand: self.must_understand || below.must_understand,
+            ..self
         }
     }
 
-    fn parse<'a>(members: impl Iterator<Item = &'a [u8]>) -> Self {
+    fn parse<'a>(members: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
         let mut found = Self::default();
         for member in members {
-            let mut halves = member.splitn(2, |&byte| byte == b'=');
-            let name = halves.next().unwrap_or_default().trim_ascii().to_ascii_lowercase();
-            let value = fields::unquote(halves.next().unwrap_or_default().trim_ascii());
-            // A malformed time counts as zero, and of two the shorter holds.
-            let seconds = fields::number(value).unwrap_or(0);
-            let shorten =
-                |time: &mut Option<u64>| *time = Some(time.map_or(seconds, |time| time.min(seconds)));
-            match &name[..] {
-                b"max-age" => shorten(&mut found.max_age),
-                b"s-maxage" => shorten(&mut found.s_maxage),
-                b"stale-while-revalidate" => shorten(&mut found.stale_while_revalidate),
-                b"stale-if-error" => shorten(&mut found.stale_if_error),
-                b"private" | b"no-cache" if !value.is_empty() => {
-                    let names: Result<Vec<_>, _> =
-                        fields::members(value).map(HeaderName::from_bytes).collect();
-                    found.private |= names.is_err();
-                    found.unshared_fields.extend(names.unwrap_or_default());
+            let (name, value) = split(member)?;
+            match (&name.to_ascii_lowercase()[..], value) {
+                (b"max-age", Some(value)) => set_time(&mut found.max_age, value)?,
+                (b"s-maxage", Some(value)) => set_time(&mut found.s_maxage, value)?,
+                (b"stale-while-revalidate", Some(value)) => {
+                    set_time(&mut found.stale_while_revalidate, value)?
                 }
-                b"public" => found.public = true,
-                b"private" => found.private = true,
-                b"no-store" => found.no_store = true,
-                b"no-cache" => found.no_cache = true,
-                b"must-revalidate" => found.must_revalidate = true,
-                b"proxy-revalidate" => found.proxy_revalidate = true,
-                b"must-understand" => found.must_understand = true,
+                (b"stale-if-error", Some(value)) => set_time(&mut found.stale_if_error, value)?,
+                // Some origins send these bare. With no time they allow nothing.
+                (b"stale-while-revalidate" | b"stale-if-error", None) => {}
+                (b"private" | b"no-cache", Some([b'"', names @ .., b'"'])) => {
+                    fields::members(names).next()?;
+                    for name in fields::members(names) {
+                        found.unshared_fields.push(HeaderName::from_bytes(name).ok()?);
+                    }
+                }
+                (b"public", None) => found.public = true,
+                (b"private", None) => found.private = true,
+                (b"no-store" | b"no-store-remote", None) => found.no_store = true,
+                (b"no-cache", None) => found.no_cache = true,
+                (b"must-revalidate" | b"proxy-revalidate", None) => found.must_revalidate = true,
+                (b"must-understand", None) => found.must_understand = true,
+                _ if resembles_directive(name) => return None,
                 _ => {}
             }
         }
-        found
+        Some(found)
     }
 }
 
-/// A `Surrogate-Control` directive may name one cache after a semicolon.
+/// A directive is a token, or a token, `=`, and a token or a quoted string.
+fn split(member: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
+    let mut halves = member.splitn(2, |&byte| byte == b'=');
+    let (name, value) = (halves.next()?, halves.next());
+    (fields::is_token(name) && value.is_none_or(|value| fields::is_token(value) || is_quoted(value)))
+        .then_some((name, value))
+}
+
+fn is_quoted(value: &[u8]) -> bool {
+    let Some(mut rest) = value.strip_prefix(b"\"") else { return false };
+    loop {
+        rest = match rest {
+            [] => return false,
+            [b'"', after @ ..] => return after.is_empty(),
+            [b'\\', _, after @ ..] | [_, after @ ..] => after,
+        };
+    }
+}
+
+/// `None` if the time is malformed, or differs from an earlier one.
+fn set_time(time: &mut Option<u64>, value: &[u8]) -> Option<()> {
+    // `Surrogate-Control` may add a time for stale use after a plus, which the edge does not take up.
+    let mut parts = fields::unquote(value).splitn(2, |&byte| byte == b'+').map(fields::number);
+    let seconds = parts.next()??;
+    (parts.next() != Some(None) && *time.get_or_insert(seconds) == seconds).then_some(())
+}
+
+/// Whether the letters are those of a known directive, as in `nocache` or `'private'`.
+fn resembles_directive(name: &[u8]) -> bool {
+    fn letters(text: &[u8]) -> impl Iterator<Item = u8> {
+        text.iter().filter(|byte| byte.is_ascii_alphabetic()).map(u8::to_ascii_lowercase)
+    }
+    KNOWN.iter().any(|known| letters(known.as_bytes()).eq(letters(name)))
+}
+
+/// A `Surrogate-Control` directive may name one cache after a semicolon. Anything else there is left
+/// on, for the parser to reject.
 fn addressed_to_us(member: &[u8]) -> Option<&[u8]> {
-    let mut halves = member.splitn(2, |&byte| byte == b';');
-    let directive = halves.next()?;
-    halves.next().is_none_or(|target| target.trim_ascii() == b"larkspur").then_some(directive)
+    let Some(semicolon) = member.iter().rposition(|&byte| byte == b';') else { return Some(member) };
+    let (directive, target) = (member[..semicolon].trim_ascii(), member[semicolon + 1..].trim_ascii());
+    if split(directive).is_none() || !fields::is_token(target) || resembles_directive(target) {
+        return Some(member);
+    }
+    target.eq_ignore_ascii_case(b"larkspur").then_some(directive)
 }

@@ -3,16 +3,16 @@
 use std::time::SystemTime;
 
 use http::header::{
-    CONNECTION, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE, TRAILER, TRANSFER_ENCODING, UPGRADE,
+    AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, EXPIRES, PRAGMA, PROXY_AUTHENTICATE,
+    PROXY_AUTHORIZATION, SET_COOKIE, TE, TRAILER, TRANSFER_ENCODING, UPGRADE, VARY,
 };
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_purge::Tag;
 
 pub static CDN_LOOP: HeaderName = HeaderName::from_static("cdn-loop");
 pub static SURROGATE_CAPABILITY: HeaderName = HeaderName::from_static("surrogate-capability");
 pub static SURROGATE_CONTROL: HeaderName = HeaderName::from_static("surrogate-control");
 pub static X_FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
-pub static X_FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
 pub static X_FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
 
 /// What an origin says to the edge alone.
@@ -46,16 +46,55 @@ pub fn number(digits: &[u8]) -> Option<u64> {
 }
 
 pub fn date(headers: &HeaderMap, name: HeaderName) -> Option<SystemTime> {
-    httpdate::parse_http_date(headers.get(name)?.to_str().ok()?).ok()
+    httpdate::parse_http_date(single(headers, name)?.to_str().ok()?).ok()
 }
 
-pub fn remove_hop_by_hop(headers: &mut HeaderMap) {
+/// `None` if the header is absent or repeated.
+pub fn single(headers: &HeaderMap, name: HeaderName) -> Option<&HeaderValue> {
+    let mut lines = headers.get_all(name).into_iter();
+    lines.next().filter(|_| lines.next().is_none())
+}
+
+pub fn is_token(text: &[u8]) -> bool {
+    !text.is_empty()
+        && text.iter().all(|byte| byte.is_ascii_alphanumeric() || b"!#$%&'*+-.^_`|~".contains(byte))
+}
+
+pub fn has_member(headers: &HeaderMap, name: &HeaderName, word: &str) -> bool {
+    list(headers, name).any(|member| member.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+/// The words of a header's name. CGI and its heirs read `X-Host`, `X_Host` and `X.Host` as one name.
+pub fn words(name: &HeaderName) -> impl Iterator<Item = &str> {
+    name.as_str().split(|letter: char| !letter.is_ascii_alphanumeric())
+}
+
+/// Whether a Larkspur edge is in a list of caches, such as `CDN-Loop` or `Cache-Status`.
+pub fn names_larkspur(headers: &HeaderMap, name: &HeaderName) -> bool {
+    list(headers, name).any(|member| member.split(|&byte| byte == b';').next() == Some(b"larkspur"))
+}
+
+/// Whether the body is still encoded after hyper has undone one `chunked`.
+pub fn has_transfer_coding(headers: &HeaderMap) -> bool {
+    let mut codings =
+        list(headers, &TRANSFER_ENCODING).filter(|coding| !coding.eq_ignore_ascii_case(b"identity"));
+    codings.next().is_some_and(|first| !first.eq_ignore_ascii_case(b"chunked")) || codings.next().is_some()
+}
+
+/// Whether a reply's header says who may have the reply, for how long, or what purges it.
+pub fn governs_caching(name: &HeaderName) -> bool {
+    is_hidden(name)
+        || [AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONTENT_ENCODING, EXPIRES, PRAGMA, SET_COOKIE, VARY]
+            .contains(name)
+}
+
+/// Those that `is_kept` stay even if `Connection` names them.
+pub fn remove_hop_by_hop(headers: &mut HeaderMap, is_kept: fn(&HeaderName) -> bool) {
     let listed: Vec<_> =
         list(headers, &CONNECTION).filter_map(|name| HeaderName::from_bytes(name).ok()).collect();
     let standard =
         [CONNECTION, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE, TRAILER, TRANSFER_ENCODING, UPGRADE];
-    // A tag counts even if the origin addressed it to this hop alone.
-    for name in listed.iter().chain(&standard).filter(|name| !is_hidden(name)) {
+    for name in listed.iter().filter(|name| !is_kept(name)).chain(&standard) {
         headers.remove(name);
     }
     for name in ["keep-alive", "proxy-connection", "proxy-authentication-info"] {

@@ -1,12 +1,12 @@
 //! Whether a reply may be stored, and for how long it may be used.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use http::header::{AGE, DATE, EXPIRES, LAST_MODIFIED, SET_COOKIE};
+use http::header::{AGE, AUTHORIZATION, DATE, EXPIRES, LAST_MODIFIED, PRAGMA, SET_COOKIE};
 use http::{HeaderMap, HeaderName, StatusCode};
 
 use super::directives::Directives;
-use super::{conditional, fields};
+use super::{conditional, credentials, fields};
 
 const MAX_HEURISTIC_S: u64 = 24 * 3600;
 
@@ -22,6 +22,8 @@ pub struct Freshness {
 pub struct Storable {
     pub freshness: Freshness,
     pub unshared_fields: Vec<HeaderName>,
+    /// The origin did not say that the reply may be shared, so readers with credentials must not get it.
+    pub is_for_guests: bool,
 }
 
 /// Each method takes the time since the copy's fetch began.
@@ -52,51 +54,64 @@ impl Freshness {
 pub fn storable(
     status: StatusCode,
     reply: &HeaderMap,
-    authorised: bool,
+    request: &HeaderMap,
     default_ttl_s: u64,
 ) -> Option<Storable> {
-    let said = Directives::of(reply);
-    // These answer one reader's own conditions or range.
-    let is_whole = !matches!(status.as_u16(), ..200 | 206 | 304 | 412 | 416);
+    let said = Directives::of(reply)?;
     let is_understood = !said.must_understand || status.canonical_reason().is_some();
-    let is_for_everyone = !authorised || said.public || said.must_revalidate || said.s_maxage.is_some();
     let sets_cookie = reply.contains_key(SET_COOKIE) && !said.unshared_fields.contains(&SET_COOKIE);
-    if !is_whole || !is_understood || !is_for_everyone || said.no_store || said.private || sets_cookie {
+    if !is_about_the_url(status) || !is_understood || said.no_store || said.private || sets_cookie {
         return None;
     }
-    let lifetime = lifetime(status, reply, &said, default_ttl_s)?;
-    let allow_stale = !(said.no_cache || said.must_revalidate || said.proxy_revalidate);
+    let stated = stated_lifetime(reply, &said);
+    let is_public = said.public || said.s_maxage.is_some();
+    let is_for_guests = stated.is_none_or(|seconds| seconds == 0 && !is_public);
+    if is_for_guests && credentials::are_in(request) || !is_public && request.contains_key(AUTHORIZATION) {
+        return None;
+    }
+    // `s-maxage` implies `proxy-revalidate` (RFC 9111, section 5.2.2.10).
+    let allow_stale = !(said.no_cache || said.must_revalidate || said.s_maxage.is_some());
     let freshness = Freshness {
         initial_age: initial_age(reply),
-        lifetime: if said.no_cache { 0 } else { lifetime },
+        lifetime: stated.or_else(|| guessed_lifetime(status, reply, &said, default_ttl_s))?,
         stale_while_revalidate: said.stale_while_revalidate.filter(|_| allow_stale).unwrap_or(0),
         stale_if_error: said.stale_if_error.filter(|_| allow_stale).unwrap_or(0),
     };
     let has_a_use = !freshness.is_single_use()
         || freshness.serves_on_error(Duration::ZERO)
-        || conditional::validator(reply).is_some();
-    has_a_use.then_some(Storable { freshness, unshared_fields: said.unshared_fields })
+        || conditional::validator(status, reply).is_some();
+    has_a_use.then_some(Storable { freshness, unshared_fields: said.unshared_fields, is_for_guests })
 }
 
-fn lifetime(status: StatusCode, reply: &HeaderMap, said: &Directives, default_ttl_s: u64) -> Option<u64> {
-    if let Some(seconds) = said.s_maxage.or(said.max_age) {
-        return Some(seconds);
-    }
-    let between = |from: HeaderName, to: HeaderName| {
-        let [from, to]: [Option<SystemTime>; 2] = [from, to].map(|name| fields::date(reply, name));
-        Some(to?.duration_since(from?).ok()?.as_secs())
-    };
-    if !said.targeted && reply.contains_key(EXPIRES) {
-        let is_repeated = reply.get_all(EXPIRES).iter().count() > 1;
-        return Some(between(DATE, EXPIRES).filter(|_| !is_repeated).unwrap_or(0));
-    }
+/// The others answer one reader's conditions, range, headers, address or rate, none of which is in the key.
+fn is_about_the_url(status: StatusCode) -> bool {
+    !matches!(status.as_u16(), ..200 | 206 | 226 | 304 | 400..=403 | 406..=409 | 411..=413 | 415..=451 | 511)
+}
+
+fn stated_lifetime(reply: &HeaderMap, said: &Directives) -> Option<u64> {
+    let by_expires = || reply.contains_key(EXPIRES).then(|| between(reply, DATE, EXPIRES).unwrap_or(0));
+    if said.no_cache { Some(0) } else { said.s_maxage.or(said.max_age).or_else(by_expires) }
+}
+
+fn guessed_lifetime(
+    status: StatusCode,
+    reply: &HeaderMap,
+    said: &Directives,
+    default_ttl_s: u64,
+) -> Option<u64> {
     let may_guess = said.public
         || matches!(status.as_u16(), 200 | 203 | 204 | 300 | 301 | 308 | 404 | 405 | 410 | 414 | 501);
-    may_guess
-        .then(|| (between(LAST_MODIFIED, DATE).unwrap_or(0) / 10).min(MAX_HEURISTIC_S).max(default_ttl_s))
+    let unchanged_for = between(reply, LAST_MODIFIED, DATE).unwrap_or(0);
+    (may_guess && !fields::has_member(reply, &PRAGMA, "no-cache"))
+        .then_some((unchanged_for / 10).min(MAX_HEURISTIC_S).max(default_ttl_s))
 }
 
-/// Of several ages the first counts, and a malformed one makes the reply stale.
+fn between(reply: &HeaderMap, from: HeaderName, to: HeaderName) -> Option<u64> {
+    Some(fields::date(reply, to)?.duration_since(fields::date(reply, from)?).ok()?.as_secs())
+}
+
+/// Of a list of ages the first counts (RFC 9111, section 5.1). A malformed or repeated header means stale.
 fn initial_age(reply: &HeaderMap) -> u64 {
-    fields::list(reply, &AGE).next().map_or(0, |age| fields::number(age).unwrap_or(1 << 31))
+    let first = || fields::number(fields::members(fields::single(reply, AGE)?.as_bytes()).next()?);
+    if reply.contains_key(AGE) { first().unwrap_or(1 << 31) } else { 0 }
 }

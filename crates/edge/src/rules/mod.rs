@@ -1,6 +1,7 @@
 //! What HTTP says that a shared cache may do (RFC 9110, 9111 and 9213), as functions of headers.
 
 pub mod conditional;
+pub mod credentials;
 mod directives;
 pub mod fields;
 pub mod freshness;

@@ -1,58 +1,113 @@
-use http::header::{ACCEPT_ENCODING, ACCEPT_LANGUAGE, VARY};
+//! Which readers a copy is for.
+
+use http::header::{
+    ACCEPT_ENCODING, ACCEPT_LANGUAGE, ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_ENCODING, ORIGIN, VARY,
+};
 use http::{HeaderMap, HeaderName};
 use smallvec::SmallVec;
 
+use super::credentials;
 use super::fields::{self, X_FORWARDED_FOR};
 
-type Value = Option<SmallVec<[u8; 64]>>;
+type Text = SmallVec<[u8; 64]>;
 
-/// The request headers that a reply varies on, with the values that selected it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Variant(Box<[(HeaderName, Value)]>);
+pub struct Variant {
+    /// The request headers that a reply varies on, with the values that selected it.
+    selectors: Box<[(HeaderName, Option<Text>)]>,
+    /// No request with credentials selects it.
+    is_for_guests: bool,
+}
 
 impl Variant {
-    /// `None` if no other request could select the reply.
+    /// `None` if no other request could safely select the reply.
     pub fn of(reply: &HeaderMap, request: &HeaderMap) -> Option<Self> {
-        let selector = |name: &[u8]| {
-            let name =
-                HeaderName::from_bytes(name).ok().filter(|name| name != "*" && name != X_FORWARDED_FOR)?;
-            let value = value(request, &name);
-            Some((name, value))
-        };
-        fields::list(reply, &VARY).map(selector).collect::<Option<_>>().map(Self)
+        let parse = |name| HeaderName::from_bytes(name).ok().filter(|_| fields::is_token(name));
+        let mut names = fields::list(reply, &VARY).map(parse).collect::<Option<Vec<_>>>()?;
+        // Origins often leave `Vary` off a reply that they compressed, or that names the reader's site.
+        let echoes_origin =
+            request.get(ORIGIN).is_some_and(|site| reply.get(ACCESS_CONTROL_ALLOW_ORIGIN) == Some(site));
+        for (name, applies) in
+            [(ACCEPT_ENCODING, reply.contains_key(CONTENT_ENCODING)), (ORIGIN, echoes_origin)]
+        {
+            if applies && !names.contains(&name) {
+                names.push(name);
+            }
+        }
+        // The origin may have read `Accept_Language` as `Accept-Language`.
+        let has_alias =
+            |name| request.keys().any(|sent| sent != name && fields::words(sent).eq(fields::words(name)));
+        let is_usable = names.iter().all(|name| name != "*" && name != X_FORWARDED_FOR && !has_alias(name));
+        is_usable.then(|| Self { selectors: selectors(names.iter(), request), is_for_guests: false })
+    }
+
+    pub fn for_guests(self) -> Self {
+        Self { is_for_guests: true, ..self }
+    }
+
+    pub fn is_for_guests(&self) -> bool {
+        self.is_for_guests
     }
 
     pub fn matches(&self, request: &HeaderMap) -> bool {
-        self.0.iter().all(|(name, selected)| value(request, name) == *selected)
+        let selects = |(name, selected): &(HeaderName, Option<Text>)| {
+            let value = value(request, name);
+            // `DE` may have the copy fetched for `de`. The reverse is unsafe, as an origin may not know `DE`.
+            value == *selected || name == ACCEPT_LANGUAGE && value.map(|list| tidy(&list, false)) == *selected
+        };
+        self.selectors.iter().all(selects) && !(self.is_for_guests && credentials::are_in(request))
     }
 
-    /// Whether every request that selects this variant selects `other` too.
+    /// Whether this variant depends on all the headers and values that `other` does.
     pub fn lies_within(&self, other: &Self) -> bool {
-        other.0.iter().all(|selector| self.0.contains(selector))
+        other.selectors.iter().all(|selector| self.selectors.contains(selector))
     }
 
     /// The variant that `request` will get, if the origin goes on varying on the same headers.
     pub fn expected_for(&self, request: &HeaderMap) -> Self {
-        Self(self.0.iter().map(|(name, _)| (name.clone(), value(request, name))).collect())
+        Self {
+            selectors: selectors(self.selectors.iter().map(|(name, _)| name), request),
+            is_for_guests: self.is_for_guests && !credentials::are_in(request),
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.0) + self.0.iter().flat_map(|(_, value)| value).map(SmallVec::len).sum::<usize>()
+        let values = self.selectors.iter().flat_map(|(_, value)| value);
+        size_of_val(&*self.selectors) + values.map(SmallVec::len).sum::<usize>()
     }
 }
 
-fn value(request: &HeaderMap, name: &HeaderName) -> Value {
-    let mut joined: Value = None;
+fn selectors<'a>(
+    names: impl Iterator<Item = &'a HeaderName>,
+    request: &HeaderMap,
+) -> Box<[(HeaderName, Option<Text>)]> {
+    names.map(|name| (name.clone(), value(request, name))).collect()
+}
+
+fn value(request: &HeaderMap, name: &HeaderName) -> Option<Text> {
+    let mut joined: Option<Text> = None;
     for line in request.get_all(name) {
         if let Some(earlier) = &mut joined {
             earlier.extend_from_slice(b", ");
         }
         joined.get_or_insert_default().extend_from_slice(line.as_bytes());
     }
-    // Only in these is it certain that case and spaces mean nothing.
-    if let Some(joined) = joined.as_mut().filter(|_| name == ACCEPT_ENCODING || name == ACCEPT_LANGUAGE) {
-        joined.retain(|byte| !byte.is_ascii_whitespace());
-        joined.make_ascii_lowercase();
+    // Whatever an origin makes of the case and order, it picks a coding that the reader accepts.
+    if name == ACCEPT_ENCODING { joined.map(|list| tidy(&list, true)) } else { joined }
+}
+
+/// A list in lower case, with one space after each comma.
+fn tidy(list: &[u8], is_unordered: bool) -> Text {
+    let mut lower = Text::from_slice(list);
+    lower.make_ascii_lowercase();
+    let mut members: SmallVec<[_; 8]> = fields::members(&lower).collect();
+    if is_unordered {
+        members.sort_unstable();
     }
-    joined
+    let mut tidy = Text::new();
+    for member in members {
+        tidy.extend_from_slice(if tidy.is_empty() { b"" } else { b", " });
+        tidy.extend_from_slice(member);
+    }
+    tidy
 }

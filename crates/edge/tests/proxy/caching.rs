@@ -45,12 +45,11 @@ async fn a_date_of_change_validates_only_if_it_is_older_than_the_reply() {
     let rig = Rig::new().await;
     for (second, is_used) in [(4, true), (5, false)] {
         let headers = format!(
-            "Cache-Control: max-age=3600\nSurrogate-Key: t\nDate: Mon, 04 Jan 2021 10:00:05 GMT\n\
+            "Cache-Control: max-age=0\nDate: Mon, 04 Jan 2021 10:00:05 GMT\n\
              Last-Modified: Mon, 04 Jan 2021 10:00:0{second} GMT"
         );
         let target = format!("/{second}");
         rig.miss(&target, &headers, "old").await;
-        rig.purge(tag("t"), true);
         let _reader = rig.get(&target);
         let asked = rig.asked().await;
         assert_eq!(asked.head.contains("if-modified-since"), is_used);

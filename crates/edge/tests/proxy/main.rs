@@ -2,10 +2,15 @@
 
 mod bodies;
 mod caching;
+mod credentials;
+mod forwarding;
 mod in_flight;
 mod matching;
 mod races;
 mod requests;
 mod revalidation;
 mod rig;
+mod storing;
 mod unconfirmed;
+mod validators;
+mod variants;

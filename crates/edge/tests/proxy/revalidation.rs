@@ -13,7 +13,7 @@ async fn renew(rig: &Rig, headers: &str) -> Got {
     reader.await.unwrap()
 }
 
-/// Soft purges `/`, whose 304 must be set aside for a whole reply.
+/// Soft purges the tag `t` and reads `/`, whose 304 must be set aside for a whole reply.
 async fn expect_refetch(rig: &Rig, not_modified: &str, whole: &str) {
     rig.purge(tag("t"), true);
     let mut reader = rig.get("/");
@@ -92,7 +92,7 @@ async fn a_304_with_a_shorter_vary_does_not_give_one_readers_page_to_all() {
 
 #[tokio::test]
 async fn a_304_for_another_version_is_not_put_on_the_stored_body() {
-    let dated = "Cache-Control: max-age=3600\nSurrogate-Key: t\nLast-Modified: Mon, 04 Jan 2021 10:00:00 GMT";
+    let dated = "Cache-Control: max-age=0\nLast-Modified: Mon, 04 Jan 2021 10:00:00 GMT";
     let rolled_back = "Last-Modified: Sun, 03 Jan 2021 10:00:00 GMT";
     for (stored, not_modified) in [(FRESH, "ETag: \"2\""), (dated, "ETag: \"2\""), (dated, rolled_back)] {
         let rig = Rig::new().await;

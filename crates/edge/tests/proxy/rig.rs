@@ -1,5 +1,6 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 pub const FRESH: &str = "Cache-Control: max-age=3600\nETag: \"1\"\nSurrogate-Key: t";
+/// States no lifetime, so the edge guesses one.
+pub const DATED: &str = "Last-Modified: Mon, 04 Jan 2021 10:00:00 GMT";
 const FINGERPRINTER: Fingerprinter = Fingerprinter::new([1; 32]);
 
 /// An edge for `p0.example` and `p1.example`, and their origin's port.
@@ -118,6 +121,34 @@ impl Rig {
         let got = reader.await.unwrap();
         assert!(got.body == body, "{target} got {} {:?}", got.status, got.headers);
         got
+    }
+
+    /// Reads `target`, and answers as told if the origin is asked. Also returns the head that the origin got.
+    pub async fn read(
+        &self,
+        request: &str,
+        target: &str,
+        status: u16,
+        headers: &str,
+    ) -> (Got, Option<String>) {
+        let (mut reader, mut head) = (self.send("GET", target, request), None);
+        loop {
+            tokio::select! {
+                asked = self.asked() => {
+                    head = Some(asked.head.clone());
+                    asked.reply(status, headers, if status == 304 { "" } else { "read" }).await;
+                }
+                got = &mut reader => return (got.unwrap(), head),
+            }
+        }
+    }
+
+    /// Whether the reply to `first` is used for `second`, unchecked or by its validator.
+    pub async fn reuses(&self, first: &str, second: &str, status: u16, headers: &str) -> bool {
+        static PAGES: AtomicU64 = AtomicU64::new(0);
+        let target = format!("/page/{}", PAGES.fetch_add(1, Ordering::Relaxed));
+        self.read(first, &target, status, headers).await;
+        self.read(second, &target, status, headers).await.1.is_none_or(|head| head.contains("\nif-"))
     }
 
     pub async fn hit(&self, target: &str) -> Got {

@@ -1,0 +1,49 @@
+//! A copy goes only to readers for whom the origin would have chosen it.
+
+use crate::rig::{FRESH, Rig};
+
+#[tokio::test]
+async fn an_odd_request_cannot_fill_the_variant_of_an_ordinary_one() {
+    let (rig, mut planted) = (Rig::new().await, Vec::new());
+    for case @ (vary, odd, ordinary) in [
+        ("Accept-Language", "Accept-Language: d e", "Accept-Language: de"),
+        ("Accept-Language", "Accept-Language: DE", "Accept-Language: de"),
+        ("Accept-Language", "Accept_Language: de", ""),
+        ("X-Theme", "X-Theme: a\nX.Theme: b", "X-Theme: a"),
+        ("X_Theme", "X-Theme: b", ""),
+        ("Accept-Language", "Accept-Language: de\nConnection: accept-language", "Accept-Language: de"),
+        ("X-Forwarded-For", "", "X-Forwarded-For: 127.0.0.1"),
+    ] {
+        if rig.reuses(odd, ordinary, 200, &format!("{FRESH}\nVary: {vary}")).await {
+            planted.push(case);
+        }
+    }
+    assert_eq!(planted, []);
+}
+
+#[tokio::test]
+async fn the_origin_sees_repeated_lines_joined_as_the_cache_compares_them() {
+    let rig = Rig::new().await;
+    let head = rig.read("X-Theme: a\nX-Theme: b\nCookie: a=1\nCookie: b=2", "/", 200, "").await.1.unwrap();
+    assert!(head.contains("\nx-theme: a, b\r") && head.contains("\ncookie: a=1; b=2\r"), "{head}");
+}
+
+#[tokio::test]
+async fn a_reply_that_plainly_varies_does_so_without_vary() {
+    let rig = Rig::new().await;
+    for (reply, first, alike, other) in [
+        (
+            "Content-Encoding: br",
+            "Accept-Encoding: gzip, br",
+            "Accept-Encoding: BR,gzip",
+            "Accept-Encoding: gzip",
+        ),
+        ("Access-Control-Allow-Origin: http://a", "Origin: http://a", "Origin: http://a", "Origin: http://b"),
+    ] {
+        let headers = format!("{FRESH}\n{reply}");
+        assert!(!rig.reuses(first, other, 200, &headers).await, "{reply}");
+        assert!(rig.reuses(first, alike, 200, &headers).await, "{reply}");
+    }
+    let open = format!("{FRESH}\nAccess-Control-Allow-Origin: *");
+    assert!(rig.reuses("Origin: http://a", "Origin: http://b", 200, &open).await);
+}
