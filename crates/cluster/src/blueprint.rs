@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use larkspur_node::lab::{Faults, Map};
 use larkspur_node::{
-    Config, IntakeEntry, Key, LabConfig, Publisher, Publishers, RoleSettings, Secrets, TokenHash, files,
+    Config, IntakeEntry, Key, LabConfig, Publisher, RoleSettings, Secrets, TokenHash, files, publishers_file,
 };
 use larkspur_protocol::Tuning;
 use larkspur_world::{Role, World};
@@ -146,7 +146,7 @@ impl Blueprint {
             tokens: vec![TokenHash::of(self.key.token(&publisher_id(number)).as_bytes())],
             ..Publisher::new(publisher_id(number), vec![publisher_host(number)], self.origin.clone())
         };
-        Publishers::write(publishers, &(0..self.publishers).map(publisher).collect::<Vec<_>>())
+        publishers_file::generate(publishers, (0..self.publishers).map(publisher))
     }
 
     fn config(

@@ -44,7 +44,7 @@ impl<'a> Aim<'a> {
         let mut key = SmallVec::from_slice(self.authority);
         key.make_ascii_lowercase();
         key.extend_from_slice(&[b'\n', u8::from(peer.is_https), u8::from(self.authorised)]);
-        key.extend_from_slice(&site.tenure.to_le_bytes());
+        key.extend_from_slice(&site.generation.to_le_bytes());
         key.extend_from_slice(self.target.as_bytes());
         key
     }

@@ -1,17 +1,24 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, at_least};
 use parking_lot::Mutex;
 
+use crate::bounds::Bounds;
 use crate::index::{BATCH, Index, Mark};
 use crate::recent::Recent;
 use crate::{Fetch, Reader};
 
 /// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
 const KEYS_PER_LOCK: usize = 64;
+
+/// How long a confirmation lasts.
+pub(crate) fn lease(bound: Duration) -> Duration {
+    at_least(bound)
+}
 
 /// One cache's gate. Clones share it. It starts unconfirmed.
 ///
@@ -38,6 +45,7 @@ struct Standing {
 pub(crate) struct State {
     pub index: Index,
     pub recent: Recent,
+    bounds: Bounds,
     /// When each fetch in flight began, and its number.
     in_flight: BTreeSet<(Time, u64)>,
 }
@@ -96,17 +104,36 @@ impl Gate {
 
     /// Says that every purge acknowledged before `as_of` has been applied.
     pub fn confirm(&self, as_of: Time) {
-        let until = as_of + at_least(STALENESS_BOUND);
+        let until = as_of + lease(STALENESS_BOUND);
         self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
+        let State { bounds, index, .. } = &mut *self.lock();
+        bounds.confirm(index, as_of);
     }
 
+    /// Gives the copies that carry `key`, now or later, a staleness bound of their own. For a
+    /// publisher, that is its key for everything.
+    ///
+    /// The least bound holds until a confirmation from after `now`. A receipt may have counted an
+    /// earlier confirmation as lapsed, under a lower bound that this cache never heard of.
+    pub fn set_bound(&self, key: Fingerprint, bound: Duration, now: Time) {
+        let State { bounds, index, .. } = &mut *self.lock();
+        bounds.set(index, key, bound, now);
+    }
+
+    /// Under everyone's bound.
     pub fn is_confirmed(&self, now: Time) -> bool {
-        now.as_nanos() < self.0.standing.confirmed_until.load(Ordering::Acquire)
+        !self.confirmed_for(now).is_zero()
+    }
+
+    /// What is left of the latest confirmation, under everyone's bound.
+    #[inline]
+    pub(crate) fn confirmed_for(&self, now: Time) -> Duration {
+        Time::from_nanos(self.0.standing.confirmed_until.load(Ordering::Acquire)) - now
     }
 
     /// Starts a read that no copy could serve. `now` is read after the request arrived.
     pub fn reader(&self, now: Time) -> Reader {
-        Reader::new(self.0.next_fetch.load(Ordering::SeqCst), self.is_confirmed(now))
+        Reader::new(self.0.next_fetch.load(Ordering::SeqCst), self.confirmed_for(now))
     }
 
     /// Call it before the origin request is sent, with the keys known so far: those of the URL.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_purge::{Fingerprint, Purge, Time};
@@ -18,6 +19,8 @@ pub(crate) struct Mark {
     /// Fetches begun before these times are purged. Kept apart, so that soft never weakens hard.
     hard_before: AtomicU64,
     soft_before: AtomicU64,
+    /// For copies with this key, a confirmation lapses this many nanoseconds early.
+    shortening: AtomicU64,
 }
 
 impl Mark {
@@ -25,6 +28,14 @@ impl Mark {
         let before = if purge.is_soft() { &self.soft_before } else { &self.hard_before };
         // Purges arrive in any order, and an old one must not undo a newer.
         before.fetch_max(issued_by.as_nanos().saturating_add(1), Ordering::Release);
+    }
+
+    pub fn shorten(&self, by: Duration) {
+        self.shortening.store(by.as_nanos() as u64, Ordering::Release);
+    }
+
+    pub fn shortening(&self) -> Duration {
+        Duration::from_nanos(self.shortening.load(Ordering::Acquire))
     }
 
     pub fn hard_before(&self) -> Time {
@@ -71,7 +82,7 @@ impl Index {
         self.tables.resize_with(TABLES, FxHashMap::default);
         let mark = self.tables[table_of(key)].entry(key).or_insert_with(|| {
             self.keys += 1;
-            Arc::new(Mark { key, hard_before: AtomicU64::new(0), soft_before: AtomicU64::new(0) })
+            Arc::new(Mark { key, hard_before: 0.into(), soft_before: 0.into(), shortening: 0.into() })
         });
         Arc::clone(mark)
     }

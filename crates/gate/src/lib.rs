@@ -22,6 +22,7 @@
 //! assert_eq!(stamp.check(Time::from_nanos(40)), Verdict::Refetch);
 //! ```
 
+mod bounds;
 mod fetch;
 mod gate;
 mod index;

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use larkspur_purge::sabotage::Sabotage;
 
 use crate::{Fetch, Stamp};
@@ -8,7 +10,8 @@ use crate::{Fetch, Stamp};
 pub struct Reader {
     /// Fetches with this number or a higher one began after the reader arrived. Numbers, unlike times, never tie.
     first_later_fetch: u64,
-    arrived_confirmed: bool,
+    /// What was left of the confirmation when it arrived.
+    confirmed_for: Duration,
     has_retried: bool,
 }
 
@@ -20,8 +23,8 @@ pub enum Delivery {
 }
 
 impl Reader {
-    pub(crate) fn new(first_later_fetch: u64, arrived_confirmed: bool) -> Self {
-        Self { first_later_fetch, arrived_confirmed, has_retried: false }
+    pub(crate) fn new(first_later_fetch: u64, confirmed_for: Duration) -> Self {
+        Self { first_later_fetch, confirmed_for, has_retried: false }
     }
 
     /// Whether to wait for another reader's fetch. If not, begin a new one.
@@ -29,7 +32,13 @@ impl Reader {
         if self.has_retried {
             return self.came_before(&fetch.stamp);
         }
-        self.may_have(&fetch.stamp) || self.arrived_confirmed && Sabotage::IgnoreFetchInFlight.is_active()
+        self.may_have(&fetch.stamp)
+            || self.is_confirmed_for(fetch) && Sabotage::IgnoreFetchInFlight.is_active()
+    }
+
+    /// Whether the cache was confirmed when the reader arrived, under the bound of what is being fetched.
+    pub fn is_confirmed_for(&self, fetch: &Fetch) -> bool {
+        fetch.stamp.is_confirmed_by(self.confirmed_for)
     }
 
     /// Decides on the reply to a fetch that this reader began or joined, just before its first byte is sent.
@@ -46,6 +55,6 @@ impl Reader {
     }
 
     fn may_have(&self, stamp: &Stamp) -> bool {
-        (self.arrived_confirmed || self.came_before(stamp)) && stamp.may_store()
+        (stamp.is_confirmed_by(self.confirmed_for) || self.came_before(stamp)) && stamp.may_store()
     }
 }

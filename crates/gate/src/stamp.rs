@@ -1,9 +1,11 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_purge::sabotage::Sabotage;
-use larkspur_purge::{Fingerprint, Time};
+use larkspur_purge::{Fingerprint, LEAST_STALENESS_BOUND, Time};
 
 use crate::Gate;
+use crate::bounds::shortening;
 use crate::index::Mark;
 
 /// What a read may do with a copy. HTTP's own rules of freshness come on top.
@@ -45,7 +47,8 @@ impl Stamp {
     #[inline]
     pub fn check(&self, now: Time) -> Verdict {
         // Read first: a confirmation vouches only for the marks written before it.
-        let confirmed = self.gate.is_confirmed(now) && !Sabotage::AlwaysRevalidate.is_active();
+        let confirmed =
+            self.is_confirmed_by(self.gate.confirmed_for(now)) && !Sabotage::AlwaysRevalidate.is_active();
         match self.purges() {
             Verdict::Serve if !confirmed => Verdict::Revalidate(Doubt::Unconfirmed),
             verdict => verdict,
@@ -80,6 +83,15 @@ impl Stamp {
         // A mark, its place in a table that is half empty, and the pointer here.
         const KEY_BYTES: usize = 48 + 40 + 8;
         self.marks.len() * KEY_BYTES
+    }
+
+    /// Whether a confirmation with this much left covers the copy. Call it before reading the purges,
+    /// since a bound rises only once a newer confirmation's purges are in.
+    #[inline]
+    pub(crate) fn is_confirmed_by(&self, left: Duration) -> bool {
+        // Nearly always it is new enough for any bound.
+        left > shortening(LEAST_STALENESS_BOUND)
+            || !left.is_zero() && self.marks.iter().all(|mark| left > mark.shortening())
     }
 
     fn purges(&self) -> Verdict {

@@ -130,3 +130,46 @@ fn a_304_answers_a_late_soft_purge_but_not_a_late_hard_one() {
     gate.apply([Purge::new(TAG, false)], at(3));
     assert_eq!(stamp.check(at(6)), Verdict::Refetch);
 }
+
+#[test]
+fn a_lower_bound_counts_at_once_for_old_and_new_copies_and_spares_the_rest() {
+    let gate = confirmed_gate();
+    let copy = |keys: &[Fingerprint]| gate.begin_fetch(at(1), keys.iter().copied()).finish([], None);
+    let (old, bystander) = (copy(&[URL, TAG]), copy(&[URL]));
+    gate.set_bound(TAG, Duration::from_secs(2), at(2));
+    for stamp in [old, copy(&[TAG])] {
+        assert_eq!(stamp.check(at(1_400)), Verdict::Serve);
+        assert_eq!(stamp.check(at(2_000)), Verdict::Revalidate(Doubt::Unconfirmed));
+    }
+    assert_eq!(bystander.check(at(7_000)), Verdict::Serve);
+    gate.confirm(at(3_000));
+    assert_eq!(copy(&[TAG]).check(at(4_400)), Verdict::Serve);
+    assert_eq!(copy(&[TAG]).check(at(5_000)), Verdict::Revalidate(Doubt::Unconfirmed));
+}
+
+#[test]
+fn a_higher_bound_does_not_lengthen_a_confirmation_from_before_it() {
+    let gate = confirmed_gate();
+    let stamp = gate.begin_fetch(at(1), [URL]).finish([], None);
+    for (bound_s, set_at, served_for) in [(5, 1_000, 3_500), (10, 20_000, 7_000)] {
+        gate.set_bound(URL, Duration::from_secs(bound_s), at(set_at));
+        gate.confirm(at(set_at));
+        assert_eq!(stamp.check(at(set_at + 2_000)), Verdict::Revalidate(Doubt::Unconfirmed));
+        gate.confirm(at(set_at + 1));
+        assert_eq!(stamp.check(at(set_at + served_for)), Verdict::Serve);
+        assert_ne!(stamp.check(at(set_at + 1 + 1_000 * bound_s)), Verdict::Serve);
+    }
+    drop(stamp);
+    assert_eq!(gate.usage().indexed_keys, 0);
+}
+
+#[test]
+fn a_reader_past_its_publishers_bound_gets_no_earlier_fetch() {
+    let gate = confirmed_gate();
+    gate.set_bound(URL, Duration::from_secs(2), at(0));
+    let (bounded, other) = (gate.begin_fetch(at(1), [URL]), gate.begin_fetch(at(1), [TAG]));
+    let mut late = gate.reader(at(2_000));
+    assert!(gate.reader(at(1_000)).may_join(&bounded) && late.may_join(&other));
+    assert!(!late.may_join(&bounded));
+    assert_eq!(late.offer(&bounded.finish([], None)), Delivery::FetchAgain);
+}

@@ -11,8 +11,8 @@ use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
 use larkspur_node::lab::Map;
 use larkspur_node::{
-    Admin, Config, IntakeEntry, LabConfig, Machine, Node, Outbox, Protocol, Publishers, Report, RoleSettings,
-    Secrets, boot_time,
+    Admin, Config, IntakeEntry, LabConfig, Machine, Node, Outbox, Protocol, Report, RoleSettings, Secrets,
+    boot_time,
 };
 use larkspur_protocol::Network;
 use larkspur_purge::Time;
@@ -123,7 +123,7 @@ async fn main() -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let folder = scratch.path();
     Secrets::generate().write(&folder.join("secrets.toml"))?;
-    Publishers::write(&folder.join("publishers.jsonl"), &[])?;
+    larkspur_node::publishers_file::generate(&folder.join("publishers.jsonl"), [])?;
     let world = World::open(None, Some(4000))?;
     Map { addresses: (0..world.nodes().len()).map(address).collect(), world: world.clone() }
         .write(&folder.join("map"))?;

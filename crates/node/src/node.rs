@@ -17,8 +17,7 @@ use crate::files::Watch;
 use crate::lab::Emulator;
 use crate::reload::{Loaded, Reloader};
 use crate::{
-    Admin, Clock, Config, LivePublishers, Machine, Protocol, Publishers, RoleSettings, Secrets, Trace,
-    boot_time, http,
+    Admin, Clock, Config, LivePublishers, Machine, Protocol, RoleSettings, Secrets, Trace, boot_time, http,
 };
 
 const TRACE_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,7 +48,7 @@ impl Node {
 
         let (secrets_file, publishers_file) = (Watch::new(&config.secrets), Watch::new(&config.publishers));
         let secrets = Secrets::load(&config.secrets)?;
-        let publishers = LivePublishers::new(Publishers::load(&config.publishers)?);
+        let publishers = LivePublishers::new(crate::publishers_file::read(&config.publishers)?.publishers);
         let intake_cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.clone()).collect();
 
         let lab = config.lab.as_ref();

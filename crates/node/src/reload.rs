@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::files::Watch;
-use crate::{Key, LivePublishers, Machine, Protocol, Publishers, Secrets};
+use crate::{Key, LivePublishers, Machine, Protocol, Secrets};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const SETTLING_TIME: Duration = Duration::from_millis(100);
@@ -55,7 +55,11 @@ impl Reloader {
             self.publishers_file.path.display()
         );
         let (path, live) = (self.publishers_file.path.clone(), self.publishers.clone());
-        spawn_blocking(move || Publishers::load(&path).map(|table| live.replace(table))).await?
+        spawn_blocking(move || {
+            let (old, new) = (live.current(), crate::publishers_file::read(&path)?.publishers);
+            old.after(old.version() + 1, &old.plan_replacement(0, &new)?).map(|table| live.replace(table))
+        })
+        .await?
     }
 
     async fn reload_secrets<M: Machine>(&self, protocol: &Protocol<M>) -> Result<()> {

@@ -8,7 +8,7 @@ use aws_lc_rs::hmac;
 use larkspur_protocol::PacketKey;
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::{TokenHash, files};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Key(#[serde(with = "hex")] pub [u8; 32]);
@@ -17,6 +17,13 @@ impl Key {
     pub fn generate() -> Self {
         Self(random_bytes())
     }
+}
+
+/// A publisher's token, and the hash that is kept of it.
+pub fn new_token() -> (String, TokenHash) {
+    let token = format!("lk_{}", hex::encode(random_bytes::<32>()));
+    let hash = TokenHash::of(token.as_bytes());
+    (token, hash)
 }
 
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {

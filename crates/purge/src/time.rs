@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// No read that starts this long after an acknowledgement gets the old version.
 pub const STALENESS_BOUND: Duration = Duration::from_secs(10);
+/// The lowest bound that a publisher may choose instead.
+pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 
 /// How far any node's monotonic clock may run from true time. It is the most that NTP slews.
 pub const MAX_DRIFT_PPM: u64 = 500;

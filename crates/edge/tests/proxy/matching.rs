@@ -112,7 +112,9 @@ async fn a_reply_whose_tags_cannot_all_be_indexed_is_not_cached_and_is_counted()
 async fn a_host_that_changes_hands_starts_with_no_copies() {
     let rig = Rig::new().await;
     rig.miss("/", FRESH, "first owner").await;
-    rig.publishers.replace(publishers(&format!("http://{}", rig.origin.local_addr().unwrap()), ["p2", "p1"]));
+    let new = publishers(&format!("http://{}", rig.origin.local_addr().unwrap()), ["p2", "p1"]);
+    let old = rig.publishers.current();
+    rig.publishers.replace(old.after(2, &old.plan_replacement(0, &new).unwrap()).unwrap());
     rig.miss("/", FRESH, "second owner").await;
 }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_log::{Log, MemoryDisk, Options};
-use larkspur_node::{Config, IntakeEntry, Publisher, Publishers, Secrets};
+use larkspur_node::{Config, IntakeEntry, Publisher, Secrets, new_token, publishers_file};
 use larkspur_protocol::{Position, Read, Span};
 use larkspur_purge::{Fingerprint, Fingerprinter, PublisherKeys, Purge, Tag, Time, Url};
 use serde_json::Value;
@@ -60,8 +60,8 @@ impl Fixture {
         publishers[0].purge_from.push(Publisher::parse_network("192.0.2.0/24").unwrap());
         publishers[1].purge_from.push(Publisher::parse_network("127.0.0.0/8").unwrap());
         publishers[2].purges_per_s = Some(100);
-        let tokens = publishers.iter_mut().map(Publisher::issue_token).collect();
-        Publishers::write(&config.publishers, &publishers).unwrap();
+        let tokens = publishers.iter_mut().map(issue_token).collect();
+        publishers_file::generate(&config.publishers, publishers.clone()).unwrap();
         let secrets = Secrets::generate();
         secrets.write(&config.secrets).unwrap();
 
@@ -150,6 +150,12 @@ impl Drop for Fixture {
     fn drop(&mut self) {
         self.stop();
     }
+}
+
+pub fn issue_token(publisher: &mut Publisher) -> String {
+    let (token, hash) = new_token();
+    publisher.tokens.push(hash);
+    token
 }
 
 pub fn hard(fingerprints: impl IntoIterator<Item = Fingerprint>) -> Vec<Purge> {

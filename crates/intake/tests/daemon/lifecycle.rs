@@ -3,10 +3,10 @@ use std::path::Path;
 use clap::{Args, FromArgMatches};
 use larkspur_intake::{Daemon, Limits, Settings, client};
 use larkspur_log::MemoryDisk;
-use larkspur_node::{Config, Publishers, TlsFiles};
+use larkspur_node::{Config, TlsFiles, publishers_file};
 use serde_json::json;
 
-use crate::fixture::{Fixture, eventually, hard, tags};
+use crate::fixture::{Fixture, eventually, hard, issue_token, tags};
 use crate::wire::request;
 
 #[test]
@@ -95,8 +95,8 @@ fn a_shutdown_answers_the_requests_in_progress() {
 fn tokens_are_added_and_revoked_without_a_restart() {
     let mut intake = Fixture::start();
     intake.publishers[0].tokens.clear();
-    let new = format!("Authorization: Bearer {}", intake.publishers[0].issue_token());
-    Publishers::write(&intake.config.publishers, &intake.publishers).unwrap();
+    let new = format!("Authorization: Bearer {}", issue_token(&mut intake.publishers[0]));
+    publishers_file::generate(&intake.config.publishers, intake.publishers.clone()).unwrap();
     eventually("the old token is refused", || intake.purge(0, json!({"all": true})).status == 401);
     intake.call("POST /v1/purges", &[&new], r#"{"all": true}"#).expect(200, "id");
 }

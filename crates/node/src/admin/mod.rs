@@ -135,7 +135,7 @@ impl<M: Machine> Port<M> {
             protocol_cpu_ns,
             process_cpu_ns: read_nanos(ClockId::ProcessCPUTime),
             resident_bytes: status::resident_bytes(),
-            publishers: self.publishers.current().iter().len(),
+            publishers: self.publishers.current().len(),
             packet_keys: loaded.packet_keys,
             reload_errors: loaded.publishers_error.into_iter().chain(loaded.secrets_error).collect(),
             details: (self.role.details)(),

@@ -1,17 +1,14 @@
-//! Who may purge what: the publishers file, one JSON object a line.
+//! The table of publishers that is in force on this node, and its file.
 
-mod publisher;
-mod table;
+pub mod file;
 
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
+use larkspur_publishers::Publishers;
 
-pub use publisher::{Publisher, TokenHash};
-pub use table::{Publishers, Site};
-
-/// The latest good table. Take it anew for each request.
-#[derive(Clone)]
+/// The table in force. Take it anew for each request.
+#[derive(Clone, Default)]
 pub struct LivePublishers(Arc<ArcSwap<Publishers>>);
 
 impl LivePublishers {
@@ -24,8 +21,7 @@ impl LivePublishers {
         self.0.load()
     }
 
-    pub fn replace(&self, mut table: Publishers) {
-        table.succeed(&self.current());
+    pub fn replace(&self, table: Publishers) {
         self.0.store(Arc::new(table));
     }
 }

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use larkspur_node::{
-    Admin, Config, IntakeEntry, Machine, Node, Outbox, Protocol, Publisher, Publishers, Report, RoleSettings,
-    Secrets, Status,
+    Admin, Config, IntakeEntry, Machine, Node, Outbox, Protocol, Publisher, Report, RoleSettings, Secrets,
+    Status, publishers_file,
 };
 use larkspur_protocol::Network;
 use larkspur_purge::Time;
@@ -47,7 +47,7 @@ impl Files {
         let files = Self(tempfile::tempdir().unwrap());
         let config = files.config();
         Secrets::generate().write(&config.secrets).unwrap();
-        Publishers::write(&config.publishers, &[publisher("a", "a.example")]).unwrap();
+        publishers_file::generate(&config.publishers, [publisher("a", "a.example")]).unwrap();
         files
     }
 

@@ -5,6 +5,5 @@ mod config;
 mod datagrams;
 mod emulation;
 mod fixture;
-mod publishers;
 mod reloading;
 mod serving;

@@ -1,4 +1,4 @@
-use larkspur_node::{Key, Publishers, Secrets};
+use larkspur_node::{Key, Secrets, new_token, publishers_file};
 
 use crate::fixture::{Files, Running, publisher};
 
@@ -8,9 +8,10 @@ async fn edits_to_publishers_take_effect_and_a_broken_one_keeps_the_old_table() 
     let config = files.config();
     let node = Running::start(&config);
     let mut added = publisher("b", "b.example");
-    let token = added.issue_token();
+    let (token, hash) = new_token();
+    added.tokens.push(hash);
     let holder = || node.node.publishers.current().by_token(token.as_bytes()).map(|holder| holder.id.clone());
-    Publishers::write(&config.publishers, &[publisher("a", "a.example"), added]).unwrap();
+    publishers_file::generate(&config.publishers, [publisher("a", "a.example"), added]).unwrap();
     node.status_when(|status| status.publishers == 2).await;
     assert_eq!(holder().as_deref(), Some("b"));
 
@@ -23,7 +24,7 @@ async fn edits_to_publishers_take_effect_and_a_broken_one_keeps_the_old_table() 
     node.status_when(|status| status.reload_errors.concat().contains("no bytes")).await;
     assert_eq!(holder().as_deref(), Some("b"));
 
-    Publishers::write(&config.publishers, &[]).unwrap();
+    publishers_file::generate(&config.publishers, []).unwrap();
     node.status_when(|status| status.reload_errors.is_empty()).await;
     assert_eq!(holder(), None);
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use larkspur_node::{Config, Publishers, RoleSettings, Secrets, TlsFiles, files};
+use larkspur_node::{Config, RoleSettings, Secrets, TlsFiles, files, publishers_file};
 
 pub fn check(path: &Path) -> Result<()> {
     let table: toml::Table =
@@ -19,7 +19,7 @@ fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) ->
     let config = Config::<S>::load(path)?;
     tls(&config.role).map(TlsFiles::acceptor).transpose()?;
     let keys = Secrets::load(&config.secrets)?.packet_keys_id();
-    let publishers = Publishers::load(&config.publishers)?.iter().len();
+    let publishers = publishers_file::read(&config.publishers)?.publishers.len();
     let Config { city, address, intakes, .. } = &config;
     println!(
         "ok: {} in {city} at {address}; intakes {}, publishers {publishers}, packet keys {keys}",

@@ -4,7 +4,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_node::{Config, IntakeEntry, Publishers, RoleSettings, Secrets, TlsFiles, files};
+use larkspur_node::{Config, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, publishers_file};
 use larkspur_world::World;
 
 const INTAKE_UDP_PORT: u16 = 7400;
@@ -68,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
         dir.display()
     );
     Secrets::generate().write(&dir.join("secrets.toml"))?;
-    Publishers::write(&dir.join("publishers.jsonl"), &[])?;
+    publishers_file::generate(&dir.join("publishers.jsonl"), [])?;
     println!("Wrote to {}:\n  secrets.toml      for every node; keep it secret", dir.display());
     println!("  publishers.jsonl  for every node; fill it with `larkspur publisher add`");
     for (name, text) in configs {

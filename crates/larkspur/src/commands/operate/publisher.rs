@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
-use larkspur_node::{Publisher, Publishers, TokenHash};
+use larkspur_node::{Publisher, TokenHash, files, new_token, publishers_file};
 use url::Url;
 
 use super::table;
@@ -66,23 +66,23 @@ pub enum TokenAction {
 impl PublisherAction {
     pub fn run(self, file: &Path) -> Result<()> {
         match self {
-            Self::Add(fields) => Publishers::edit(file, |publishers| {
+            Self::Add(fields) => edit(file, |publishers| {
                 let origin = fields.origin.clone().context("give --origin")?;
                 fields.apply(publishers.push_mut(Publisher::new(&fields.id, Vec::new(), origin)));
                 Ok(())
             }),
-            Self::Set(fields) => Publishers::edit(file, |publishers| {
+            Self::Set(fields) => edit(file, |publishers| {
                 let place = find(publishers, &fields.id)?;
                 fields.apply(&mut publishers[place]);
                 Ok(())
             }),
-            Self::Remove { id } => Publishers::edit(file, |publishers| {
+            Self::Remove { id } => edit(file, |publishers| {
                 publishers.remove(find(publishers, &id)?);
                 Ok(())
             }),
             Self::List => table::print(
                 ["PUBLISHER", "HOSTS", "ORIGIN", "TOKENS", "PURGES/S", "PURGE FROM"],
-                Publishers::load(file)?.iter().map(|publisher| {
+                publishers_file::read(file)?.publishers.iter().map(|publisher| {
                     [
                         publisher.id.clone(),
                         joined(&publisher.hosts),
@@ -118,9 +118,11 @@ impl TokenAction {
     pub fn run(self, file: &Path) -> Result<()> {
         match self {
             Self::Add { publisher } => {
-                let token = Publishers::edit(file, |publishers| {
+                let token = edit(file, |publishers| {
                     let place = find(publishers, &publisher)?;
-                    Ok(publishers[place].issue_token())
+                    let (token, hash) = new_token();
+                    publishers[place].tokens.push(hash);
+                    Ok(token)
                 })?;
                 eprintln!(
                     "The token with ID {} follows. It cannot be shown again.",
@@ -130,7 +132,7 @@ impl TokenAction {
                 Ok(())
             }
             Self::List { publisher: wanted } => {
-                let publishers = Publishers::load(file)?;
+                let publishers = publishers_file::read(file)?.publishers;
                 let listed = match wanted {
                     Some(id) => vec![publishers.by_id(&id).with_context(|| unknown(&id))?],
                     None => publishers.iter().collect(),
@@ -140,7 +142,7 @@ impl TokenAction {
                     .flat_map(|owner| owner.tokens.iter().map(|token| [token.id(), owner.id.clone()]));
                 table::print(["TOKEN ID", "PUBLISHER"], rows)
             }
-            Self::Revoke { token } => Publishers::edit(file, |publishers| {
+            Self::Revoke { token } => edit(file, |publishers| {
                 let (hash, mut revoked) = (TokenHash::of(token.trim().as_bytes()), 0);
                 let named =
                     |held: &mut TokenHash| *held == hash || held.id().eq_ignore_ascii_case(token.trim());
@@ -150,6 +152,14 @@ impl TokenAction {
             }),
         }
     }
+}
+
+fn edit<T>(path: &Path, change: impl FnOnce(&mut Vec<Publisher>) -> Result<T>) -> Result<T> {
+    let _lock = files::lock_folder_of(path)?;
+    let file = publishers_file::read(path)?;
+    let mut publishers = file.publishers.iter().map(|publisher| Publisher::clone(publisher)).collect();
+    let outcome = change(&mut publishers)?;
+    publishers_file::generate(path, publishers).map(|()| outcome)
 }
 
 fn find(publishers: &[Publisher], id: &str) -> Result<usize> {

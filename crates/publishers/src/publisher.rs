@@ -1,16 +1,16 @@
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use aws_lc_rs::digest;
 use ipnet::IpNet;
-use larkspur_purge::Host;
+use larkspur_purge::{Host, LEAST_STALENESS_BOUND, STALENESS_BOUND};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
-use crate::Key;
-
 const MAX_ID_BYTES: usize = 64;
+const TOKEN_ID_BYTES: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,11 +28,16 @@ pub struct Publisher {
     /// Source addresses that may send `PURGE` with no token.
     #[serde(default, deserialize_with = "networks", skip_serializing_if = "Vec::is_empty")]
     pub purge_from: Vec<IpNet>,
+    /// Its own staleness bound, if that is below everyone's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub staleness_bound_s: Option<u32>,
 }
 
 /// The SHA-256 of a token. Tokens are 256 random bits, so a slow hash would add nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TokenHash(#[serde(serialize_with = "hex::serialize", deserialize_with = "digest")] [u8; 32]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenHash(
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "digest")] pub(crate) [u8; 32],
+);
 
 impl TokenHash {
     pub fn of(token: &[u8]) -> Self {
@@ -41,7 +46,12 @@ impl TokenHash {
 
     /// A short public name, by which an operator lists and revokes the token.
     pub fn id(&self) -> String {
-        hex::encode(&self.0[..6])
+        hex::encode(&self.0[..TOKEN_ID_BYTES])
+    }
+
+    /// The first bytes of the hash that an ID names.
+    pub fn parse_id(text: &str) -> Option<[u8; TOKEN_ID_BYTES]> {
+        hex::FromHex::from_hex(text).ok()
     }
 }
 
@@ -54,14 +64,13 @@ impl Publisher {
             tokens: Vec::new(),
             purges_per_s: None,
             purge_from: Vec::new(),
+            staleness_bound_s: None,
         }
     }
 
-    /// Makes a token and keeps its hash. The token itself cannot be had again.
-    pub fn issue_token(&mut self) -> String {
-        let token = format!("lk_{}", hex::encode(Key::generate().0));
-        self.tokens.push(TokenHash::of(token.as_bytes()));
-        token
+    /// How long edges may serve its copies without a confirmation.
+    pub fn staleness_bound(&self) -> Duration {
+        self.staleness_bound_s.map_or(STALENESS_BOUND, |seconds| Duration::from_secs(seconds.into()))
     }
 
     /// Reads `192.0.2.0/24`, or a single address.
@@ -72,7 +81,7 @@ impl Publisher {
     }
 
     /// Checks every field, and spells the hosts as lookups will.
-    pub(super) fn normalise(&mut self) -> Result<()> {
+    pub(crate) fn normalise(&mut self) -> Result<()> {
         let Self { id, origin, .. } = &*self;
         ensure!(
             (1..=MAX_ID_BYTES).contains(&id.len())
@@ -87,11 +96,20 @@ impl Publisher {
             "the origin of {id} must be like https://origin.example:8443, with no path, query or user"
         );
         ensure!(self.purges_per_s != Some(0), "`purges_per_s` of {id} must be above zero");
+        ensure!(
+            (LEAST_STALENESS_BOUND..=STALENESS_BOUND).contains(&self.staleness_bound()),
+            "the staleness bound of {id} must be from {} to {} seconds",
+            LEAST_STALENESS_BOUND.as_secs(),
+            STALENESS_BOUND.as_secs()
+        );
         ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
         for host in &mut self.hosts {
             let parsed =
                 Host::parse(&*host).map_err(|error| anyhow!("{host:?} is not a host name: {error}"))?;
             *host = parsed.as_str().to_owned();
+        }
+        if self.staleness_bound() == STALENESS_BOUND {
+            self.staleness_bound_s = None;
         }
         self.hosts.shrink_to_fit();
         self.tokens.shrink_to_fit();

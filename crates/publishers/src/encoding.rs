@@ -1,0 +1,254 @@
+//! Changes and snapshots as bytes. Intakes store them, so every later release must read this format.
+//!
+//! Each has a public part, which is all that an edge needs, and a secret part for intakes. Both are
+//! a byte for the format followed by Postcard, and they list the same publishers in the same order.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest;
+use ipnet::IpNet;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::history::{History, Step};
+use crate::{Change, Entry, Publisher, Publishers, TokenHash, Update};
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Encoded {
+    pub public: Vec<u8>,
+    /// Never sent to an edge.
+    pub secret: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Public<'a> {
+    hosts: Cow<'a, [String]>,
+    origin: &'a str,
+    staleness_bound_s: Option<u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Secret<'a> {
+    tokens: Vec<[u8; 32]>,
+    purges_per_s: Option<u32>,
+    purge_from: Cow<'a, [IpNet]>,
+}
+
+type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
+
+#[derive(Serialize, Deserialize)]
+struct SecretChange<'a> {
+    request: u64,
+    is_takeover: bool,
+    /// One for each update that is not a removal.
+    records: Vec<Secret<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PublicEntry<'a> {
+    id: &'a str,
+    #[serde(borrow)]
+    record: Public<'a>,
+    generations: Vec<u64>,
+    since: u64,
+    bound_since: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SecretSnapshot<'a> {
+    records: Vec<Secret<'a>>,
+    revoked: Vec<[u8; 32]>,
+    #[serde(borrow)]
+    steps: Vec<StoredStep<'a>>,
+    earliest: u64,
+    table_id: u64,
+    is_edited: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredStep<'a> {
+    version: u64,
+    request: u64,
+    former_digest: u64,
+    #[serde(borrow)]
+    former: PublicUpdates<'a>,
+    records: Vec<Secret<'a>>,
+}
+
+fn public(publisher: &Publisher) -> Public<'_> {
+    let Publisher { hosts, origin, staleness_bound_s, .. } = publisher;
+    Public { hosts: hosts.into(), origin: origin.as_str(), staleness_bound_s: *staleness_bound_s }
+}
+
+fn secret(publisher: &Publisher) -> Secret<'_> {
+    let Publisher { tokens, purges_per_s, purge_from, .. } = publisher;
+    let tokens = tokens.iter().map(|token| token.0).collect();
+    Secret { tokens, purges_per_s: *purges_per_s, purge_from: purge_from.into() }
+}
+
+fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
+    (
+        updates.iter().map(|(id, publisher)| (&**id, publisher.as_deref().map(public))).collect(),
+        updates.iter().filter_map(|(_, publisher)| publisher.as_deref().map(secret)).collect(),
+    )
+}
+
+fn write(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("memory takes any value")
+}
+
+fn read<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    ensure!(
+        bytes.first() == Some(&FORMAT),
+        "the publishers are in a later release's format: upgrade this node"
+    );
+    postcard::from_bytes(&bytes[1..]).context("the encoded publishers are damaged")
+}
+
+/// One publisher's share of [`Publishers::digest`].
+pub(crate) fn digest(publisher: &Publisher) -> u64 {
+    let hash =
+        digest::digest(&digest::SHA256, &write(&(&publisher.id, public(publisher), secret(publisher))));
+    u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+}
+
+/// Puts the two parts of each publisher together. Publishers with the same origin share one copy of it.
+#[derive(Default)]
+struct Joiner<'a>(FxHashMap<&'a str, Arc<Url>>);
+
+impl<'a> Joiner<'a> {
+    fn publisher(&mut self, id: &str, public: Public<'a>, secret: Option<Secret>) -> Result<Arc<Publisher>> {
+        let origin = match self.0.get(public.origin) {
+            Some(origin) => origin,
+            None => self.0.entry(public.origin).or_insert(Arc::new(public.origin.parse()?)),
+        };
+        let secret = secret.unwrap_or_default();
+        Ok(Arc::new(Publisher {
+            id: id.to_owned(),
+            hosts: public.hosts.into_owned(),
+            origin: Arc::clone(origin),
+            tokens: secret.tokens.into_iter().map(TokenHash).collect(),
+            purges_per_s: secret.purges_per_s,
+            purge_from: secret.purge_from.into_owned(),
+            staleness_bound_s: public.staleness_bound_s,
+        }))
+    }
+
+    fn updates(&mut self, public: PublicUpdates<'a>, secrets: Vec<Secret>) -> Result<Vec<Update>> {
+        let mut secrets = secrets.into_iter();
+        let update = |(id, record): (&str, Option<Public<'a>>)| {
+            Ok((id.to_owned(), record.map(|record| self.publisher(id, record, secrets.next())).transpose()?))
+        };
+        public.into_iter().map(update).collect()
+    }
+}
+
+impl Change {
+    pub fn encode(&self) -> Encoded {
+        let (public, records) = split(&self.updates);
+        let secret = SecretChange { request: self.request, is_takeover: self.is_takeover, records };
+        Encoded { public: write(&public), secret: write(&secret) }
+    }
+}
+
+impl Publishers {
+    /// Moves on to `version` by an encoded change. On an edge `secret` is empty. If `public` is empty
+    /// too, only the version rises.
+    pub fn apply(&mut self, version: u64, public: &[u8], secret: &[u8]) -> Result<()> {
+        if public.is_empty() {
+            self.version = version;
+            return Ok(());
+        }
+        self.is_public |= secret.is_empty();
+        let SecretChange { request, is_takeover, records } = match secret {
+            [] => SecretChange { request: 0, is_takeover: false, records: Vec::new() },
+            secret => read(secret)?,
+        };
+        let updates = Joiner::default().updates(read(public)?, records)?;
+        *self = self.after(version, &Change { request, is_takeover, updates })?;
+        Ok(())
+    }
+
+    pub fn snapshot(&self) -> Encoded {
+        let entries = self.entries();
+        let public_entries: Vec<_> = entries.iter().map(|entry| self.public_entry(entry)).collect();
+        let secret = if self.is_public { Vec::new() } else { write(&self.secret_snapshot(&entries)) };
+        Encoded { public: write(&public_entries), secret }
+    }
+
+    fn public_entry<'a>(&self, entry: &'a Entry) -> PublicEntry<'a> {
+        let Entry { publisher, since, bound_since, .. } = entry;
+        let sites = publisher.hosts.iter().filter_map(|host| self.by_host(host));
+        PublicEntry {
+            id: &publisher.id,
+            record: public(publisher),
+            generations: sites.map(|site| site.generation).collect(),
+            since: *since,
+            bound_since: *bound_since,
+        }
+    }
+
+    fn secret_snapshot<'a>(&'a self, entries: &[&'a Entry]) -> SecretSnapshot<'a> {
+        let History { ref steps, earliest, table_id, is_edited } = self.history;
+        let stored = |step: &'a Arc<Step>| {
+            let (Step { version, request, former_digest, .. }, (former, records)) =
+                (&**step, split(&step.former));
+            StoredStep {
+                version: *version,
+                request: *request,
+                former_digest: *former_digest,
+                former,
+                records,
+            }
+        };
+        let mut revoked: Vec<_> = self.revoked.iter().map(|token| token.0).collect();
+        revoked.sort_unstable();
+        SecretSnapshot {
+            records: entries.iter().map(|entry| secret(&entry.publisher)).collect(),
+            revoked,
+            steps: steps.iter().map(stored).collect(),
+            earliest,
+            table_id,
+            is_edited,
+        }
+    }
+
+    /// On an edge `secret` is empty. If `public` is empty too, so is the table.
+    pub fn from_snapshot(version: u64, public: &[u8], secret: &[u8]) -> Result<Self> {
+        let mut table = Self { version, ..Self::default() };
+        if public.is_empty() {
+            return Ok(table);
+        }
+        table.is_public = secret.is_empty();
+        let (mut joiner, mut secrets) = (Joiner::default(), Vec::new().into_iter());
+        if !table.is_public {
+            let SecretSnapshot { records, revoked, steps, earliest, table_id, is_edited } = read(secret)?;
+            let step = |StoredStep { version, request, former_digest, former, records }| {
+                Ok(Arc::new(Step {
+                    version,
+                    request,
+                    former_digest,
+                    former: joiner.updates(former, records)?,
+                }))
+            };
+            let steps = steps.into_iter().map(step).collect::<Result<_>>()?;
+            table.history = History { steps, earliest, table_id, is_edited };
+            revoked.into_iter().for_each(|token| table.revoked.insert(TokenHash(token)));
+            secrets = records.into_iter();
+        }
+        for PublicEntry { id, record, generations, since, bound_since } in read::<Vec<_>>(public)? {
+            let publisher = joiner.publisher(id, record, secrets.next())?;
+            table.index(
+                Entry { publisher, since, bound_since, place: table.added },
+                generations.into_iter(),
+            )?;
+            table.added += 1;
+        }
+        Ok(table)
+    }
+}

@@ -1,0 +1,37 @@
+//! The table of publishers: who owns each host, and who may purge it. It has no clock, threads or IO.
+//!
+//! An intake turns [`Operation`]s into a [`Change`] against the version that it holds. The network
+//! orders changes, and every node applies them. An edge is given only their public part.
+//!
+//! ```
+//! use larkspur_publishers::{Operation, Publisher, Publishers};
+//!
+//! let (mut intake, mut edge) = (Publishers::default(), Publishers::default());
+//! let mut news = Publisher::new("news", vec!["news.example".into()], "https://origin.example".parse()?);
+//! news.tokens.push(larkspur_publishers::TokenHash::of(b"token"));
+//! let change = intake.plan(7, &[Operation::Add(news)])?.encode();
+//!
+//! intake.apply(1, &change.public, &change.secret)?;
+//! edge.apply(1, &change.public, &[])?;
+//! assert_eq!(edge.by_host("news.example").unwrap().publisher.id, "news");
+//! assert!(intake.by_token(b"token").is_some() && edge.by_token(b"token").is_none());
+//! # anyhow::Ok(())
+//! ```
+
+mod change;
+mod encoding;
+mod file;
+mod history;
+mod merge;
+mod publisher;
+mod revision;
+mod shards;
+mod table;
+
+pub use change::{Change, Fields, Operation, Update};
+pub use encoding::Encoded;
+pub use file::PublishersFile;
+pub use merge::{Baseline, Merge};
+pub use publisher::{Publisher, TokenHash};
+pub use revision::Revision;
+pub use table::{Entry, Publishers, Site};

@@ -1,0 +1,283 @@
+//! One version of the table, and the step to the next.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+
+use crate::history::{History, Step};
+use crate::shards::{Keyed, Shards};
+use crate::{Change, Publisher, TokenHash, Update, encoding};
+
+/// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
+#[derive(Clone, Default)]
+pub struct Publishers {
+    pub(crate) version: u64,
+    pub(crate) ids: Shards<Entry>,
+    pub(crate) hosts: Shards<HostEntry>,
+    pub(crate) tokens: Shards<TokenEntry>,
+    /// How many publishers have ever been added.
+    pub(crate) added: u64,
+    /// Made from public parts alone, as on an edge. It then has no tokens, digest or history.
+    pub(crate) is_public: bool,
+    pub(crate) digest: u64,
+    pub(crate) revoked: Shards<TokenHash>,
+    pub(crate) history: History,
+}
+
+/// A publisher, and what the table knows of its past.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    pub publisher: Arc<Publisher>,
+    /// The version at which it was added, or its hosts, origin or bound last changed.
+    pub since: u64,
+    /// The version at which its bound last changed. Zero if it has never had one of its own.
+    pub bound_since: u64,
+    /// Keeps listings in the order of addition.
+    pub(crate) place: u64,
+}
+
+/// A host and who holds it.
+#[derive(Clone, Copy)]
+pub struct Site<'a> {
+    pub publisher: &'a Arc<Publisher>,
+    /// The version at which the host last got another publisher or origin. A copy from another
+    /// generation must not be served: the purges that were meant for it may not have matched it.
+    pub generation: u64,
+}
+
+impl Publishers {
+    /// A table at version 1.
+    pub fn new(publishers: impl IntoIterator<Item = Publisher>) -> Result<Self> {
+        let mut table = Self { version: 1, ..Self::default() };
+        publishers.into_iter().try_for_each(|publisher| table.add(publisher))?;
+        Ok(table)
+    }
+
+    /// Zero until the network has a table.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The same for any two tables or files with the same publishers, in any order.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// In the order of addition.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<Publisher>> {
+        self.entries().into_iter().map(|entry| &entry.publisher)
+    }
+
+    pub fn entry(&self, id: &str) -> Option<&Entry> {
+        self.ids.get(id)
+    }
+
+    pub fn by_id(&self, id: &str) -> Option<&Arc<Publisher>> {
+        self.entry(id).map(|entry| &entry.publisher)
+    }
+
+    /// `host` is in lower case and punycode, with no port or final dot.
+    #[inline]
+    pub fn by_host(&self, host: &str) -> Option<Site<'_>> {
+        self.hosts.get(host).map(|entry| Site { publisher: &entry.publisher, generation: entry.generation })
+    }
+
+    /// Only hashes are compared, so the time taken tells nothing about a stored token.
+    pub fn by_token(&self, token: &[u8]) -> Option<&Arc<Publisher>> {
+        self.by_token_hash(&TokenHash::of(token))
+    }
+
+    pub fn by_token_hash(&self, token: &TokenHash) -> Option<&Arc<Publisher>> {
+        self.tokens.get(token).map(|entry| &entry.publisher)
+    }
+
+    /// What turns `old` into this table: removals, and then the rest in the order of addition.
+    pub fn updates_since(&self, old: &Self) -> Vec<Update> {
+        let differs = |entry: &&Entry| old.by_id(entry.key()) != Some(&entry.publisher);
+        let kept = in_order(self.ids.unshared(&old.ids).filter(differs));
+        let removals = self.removed_since(old).into_iter().map(|entry| (entry.key().to_owned(), None));
+        let put = |entry: &Entry| (entry.key().to_owned(), Some(Arc::clone(&entry.publisher)));
+        removals.chain(kept.into_iter().map(put)).collect()
+    }
+
+    /// Each publisher whose bound has changed since `old`, even if it changed back. One that had a
+    /// bound and is gone comes with no entry.
+    pub fn bounds_since<'a>(&'a self, old: &'a Self) -> Vec<(&'a str, Option<&'a Entry>)> {
+        let changed =
+            |entry: &&Entry| old.entry(entry.key()).map_or(0, |old| old.bound_since) != entry.bound_since;
+        let kept = self.ids.unshared(&old.ids).filter(changed).map(|entry| (entry.key(), Some(entry)));
+        let removed = self.removed_since(old).into_iter().filter(|entry| entry.bound_since > 0);
+        kept.chain(removed.map(|entry| (entry.key(), None))).collect()
+    }
+
+    /// Whether some host has gone back to an earlier generation, as when every intake is restored from
+    /// a backup. Copies that were left behind under that generation could then be found again.
+    pub fn rewinds(&self, old: &Self) -> bool {
+        self.hosts.unshared(&old.hosts).any(|host| match old.hosts.get(host.key()) {
+            Some(was) if was.generation == host.generation => !same_source(&was.publisher, &host.publisher),
+            Some(was) => was.generation > host.generation,
+            None => host.generation <= old.version,
+        })
+    }
+
+    fn removed_since<'a>(&'a self, old: &'a Self) -> Vec<&'a Entry> {
+        in_order(old.ids.unshared(&self.ids).filter(|entry| self.entry(entry.key()).is_none()))
+    }
+
+    pub(crate) fn entries(&self) -> Vec<&Entry> {
+        in_order(self.ids.iter())
+    }
+
+    pub(crate) fn tokens(&self) -> impl Iterator<Item = &TokenHash> {
+        self.tokens.iter().map(Keyed::key)
+    }
+
+    /// Adds a publisher to a table that is being read, and has no history.
+    pub(crate) fn add(&mut self, mut publisher: Publisher) -> Result<()> {
+        publisher.normalise()?;
+        ensure!(self.entry(&publisher.id).is_none(), "there is already a publisher {}", publisher.id);
+        self.put(Arc::new(publisher), None)
+    }
+
+    /// The table after `change`. It fails if two publishers would share a host or a token.
+    pub fn after(&self, version: u64, change: &Change) -> Result<Self> {
+        let mut next = Self { version, ..self.clone() };
+        // All go before any comes, so that a host or a token can move in one change.
+        change.updates.iter().for_each(|(id, _)| next.take_out(id));
+        for publisher in change.updates.iter().filter_map(|(_, publisher)| publisher.as_ref()) {
+            next.put(Arc::clone(publisher), Some(self))?;
+        }
+        if !self.is_public {
+            let former: Vec<Update> =
+                change.updates.iter().map(|(id, _)| (id.clone(), self.by_id(id).cloned())).collect();
+            for token in former.iter().flat_map(|(_, old)| old).flat_map(|old| &old.tokens) {
+                if next.by_token_hash(token).is_none() {
+                    next.revoked.insert(*token);
+                }
+            }
+            let step = Step { version, request: change.request, former_digest: self.digest, former };
+            next.history.push(step, change.is_takeover);
+        }
+        Ok(next)
+    }
+
+    /// Indexes a publisher, and carries over from `old` whatever has not changed.
+    fn put(&mut self, publisher: Arc<Publisher>, old: Option<&Self>) -> Result<()> {
+        let (version, was) = (self.version, old.and_then(|old| old.entry(&publisher.id)));
+        let same_bound = was.and_then(|was| was.publisher.staleness_bound_s) == publisher.staleness_bound_s;
+        let same_terms = |was: &&Entry| {
+            same_bound && was.publisher.hosts == publisher.hosts && same_source(&was.publisher, &publisher)
+        };
+        let entry = Entry {
+            publisher: Arc::clone(&publisher),
+            since: was.filter(same_terms).map_or(version, |was| was.since),
+            bound_since: if same_bound { was.map_or(0, |was| was.bound_since) } else { version },
+            place: was.map_or(self.added, |was| was.place),
+        };
+        self.added += u64::from(was.is_none());
+        let generations = publisher.hosts.iter().map(|host| {
+            let site =
+                old.and_then(|old| old.by_host(host)).filter(|site| same_source(site.publisher, &publisher));
+            site.map_or(version, |site| site.generation)
+        });
+        self.index(entry, generations)
+    }
+
+    pub(crate) fn index(&mut self, entry: Entry, generations: impl Iterator<Item = u64>) -> Result<()> {
+        let publisher = &entry.publisher;
+        for ((index, host), generation) in publisher.hosts.iter().enumerate().zip(generations) {
+            if let Some(site) = self.by_host(host) {
+                bail!("the host {host} already belongs to {}", site.publisher.id);
+            }
+            self.hosts.insert(HostEntry { publisher: Arc::clone(publisher), index, generation });
+        }
+        for (index, token) in publisher.tokens.iter().enumerate() {
+            if let Some(owner) = self.by_token_hash(token) {
+                bail!("the token {} already belongs to {}", token.id(), owner.id);
+            }
+            ensure!(!self.is_revoked(token), "the token {} has been revoked, which is for good", token.id());
+            self.tokens.insert(TokenEntry { publisher: Arc::clone(publisher), index });
+        }
+        if !self.is_public {
+            self.digest = self.digest.wrapping_add(encoding::digest(publisher));
+        }
+        self.ids.insert(entry);
+        Ok(())
+    }
+
+    fn take_out(&mut self, id: &str) {
+        let Some(Entry { publisher, .. }) = self.ids.remove(id) else { return };
+        publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
+        publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(token));
+        if !self.is_public {
+            self.digest = self.digest.wrapping_sub(encoding::digest(&publisher));
+        }
+    }
+
+    pub fn is_revoked(&self, token: &TokenHash) -> bool {
+        self.revoked.get(token).is_some()
+    }
+}
+
+fn same_source(one: &Publisher, other: &Publisher) -> bool {
+    one.id == other.id && one.origin == other.origin
+}
+
+fn in_order<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a Entry> {
+    let mut entries: Vec<_> = entries.collect();
+    entries.sort_unstable_by_key(|entry| entry.place);
+    entries
+}
+
+impl Keyed for Entry {
+    type Key = str;
+
+    fn key(&self) -> &str {
+        &self.publisher.id
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct HostEntry {
+    publisher: Arc<Publisher>,
+    index: usize,
+    generation: u64,
+}
+
+impl Keyed for HostEntry {
+    type Key = str;
+
+    fn key(&self) -> &str {
+        &self.publisher.hosts[self.index]
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct TokenEntry {
+    publisher: Arc<Publisher>,
+    index: usize,
+}
+
+impl Keyed for TokenEntry {
+    type Key = TokenHash;
+
+    fn key(&self) -> &TokenHash {
+        &self.publisher.tokens[self.index]
+    }
+}
+
+impl Keyed for TokenHash {
+    type Key = Self;
+
+    fn key(&self) -> &Self {
+        self
+    }
+}

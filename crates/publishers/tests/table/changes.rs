@@ -1,0 +1,155 @@
+use larkspur_publishers::{Fields, Operation, Publishers};
+use proptest::prelude::*;
+
+use crate::{Network, add_token, publisher, revoke, set, set_bound, set_hosts};
+
+#[test]
+fn a_host_that_changes_hands_never_gets_an_old_generation_back() {
+    let mut network = Network::with(&["a", "b"]);
+    let origin = |url: &str| set("a", Fields { origin: url.parse().ok(), ..Fields::default() });
+    for (operations, generation) in [
+        (vec![set_hosts("b", &["b.example", "a.example"]), set_hosts("a", &["x.example"])], 2),
+        (vec![set_hosts("a", &["a.example"]), set_hosts("b", &["b.example"])], 3),
+        (vec![origin("http://new.example")], 4),
+        (vec![origin("http://origin.example")], 5),
+        (vec![add_token("a", "new"), set_bound("a", 2), set_hosts("a", &["y.example", "a.example"])], 5),
+    ] {
+        network.run(&operations).unwrap();
+        assert_eq!(network.edge.by_host("a.example").unwrap().generation, generation);
+        assert_eq!(network.edge.by_host("b.example").unwrap().generation, 1);
+    }
+}
+
+#[test]
+fn terms_date_from_the_last_change_of_hosts_origin_or_bound() {
+    let mut network = Network::with(&["a"]);
+    for (operation, dates) in [
+        (add_token("a", "new"), (1, 0)),
+        (set_bound("a", 2), (3, 3)),
+        (set_hosts("a", &["x.example"]), (4, 3)),
+        (revoke("new"), (4, 3)),
+        (set_bound("a", 10), (6, 6)),
+    ] {
+        network.run(&[operation]).unwrap();
+        let entry = network.edge.entry("a").unwrap();
+        assert_eq!((entry.since, entry.bound_since), dates);
+    }
+}
+
+#[test]
+fn a_bound_that_changed_and_changed_back_is_noticed() {
+    let mut network = Network::with(&["a", "b", "c"]);
+    network.run(&[set_bound("c", 3)]).unwrap();
+    let old = network.edge.clone();
+    network.run(&[set_bound("a", 2), set_hosts("b", &["x.example"])]).unwrap();
+    network.run(&[set_bound("a", 10), Operation::Remove { id: "c".into() }]).unwrap();
+    let changed: Vec<_> =
+        network.edge.bounds_since(&old).iter().map(|(id, new)| (*id, new.is_some())).collect();
+    assert_eq!(changed, [("a", true), ("c", false)]);
+}
+
+#[test]
+fn only_a_table_from_the_past_rewinds() {
+    let mut network = Network::with(&["a", "b"]);
+    let first = network.edge.clone();
+    network.run(&[set_hosts("a", &["x.example"])]).unwrap();
+    let second = network.edge.clone();
+    network.run(&[set_hosts("b", &["a.example", "b.example"])]).unwrap();
+    assert!(!second.rewinds(&first) && !network.edge.rewinds(&first));
+    assert!(first.rewinds(&second) && first.rewinds(&network.edge));
+}
+
+#[test]
+fn a_refused_operation_names_its_cause_and_takes_the_others_with_it() {
+    let mut network = Network::with(&["a", "b"]);
+    network.run(&[revoke("b")]).unwrap();
+    for (operation, cause) in [
+        (Operation::Add(publisher("a")), "already a publisher a"),
+        (set_hosts("b", &["A.example"]), "a.example already belongs to a"),
+        (set_hosts("b", &[]), "at least one host"),
+        (set_bound("b", 1), "from 2 to 10"),
+        (set_bound("b", 11), "from 2 to 10"),
+        (Operation::Remove { id: "z".into() }, "no publisher \"z\""),
+        (add_token("b", "a"), "already belongs to a"),
+        (add_token("a", "b"), "has been revoked"),
+        (revoke("unknown"), "no publisher has that token"),
+    ] {
+        let error = network.run(&[Operation::Add(publisher("c")), operation]).unwrap_err();
+        assert!(error.contains(cause), "{error}");
+    }
+    assert!(network.intake.plan(1, &[revoke("b"), set_bound("a", 10)]).unwrap().updates().is_empty());
+}
+
+#[test]
+fn a_replacement_leaves_revoked_tokens_out() {
+    let mut network = Network::with(&["a", "b"]);
+    let old = network.intake.clone();
+    network.run(&[Operation::Remove { id: "b".into() }]).unwrap();
+    network.commit(&network.intake.plan_replacement(1, &old).unwrap());
+    assert!(network.intake.by_id("b").is_some() && network.intake.by_token(b"b").is_none());
+}
+
+#[test]
+fn one_change_to_a_large_table_is_small_and_leaves_the_old_version_to_its_readers() {
+    let ids: Vec<_> = (0..20_000).map(|number| format!("p{number}")).collect();
+    let mut network = Network::with(&ids.iter().map(String::as_str).collect::<Vec<_>>());
+    let old = network.intake.clone();
+    let change = old.plan(1, &[revoke("p77")]).unwrap();
+    assert!(change.encode().public.len() + change.encode().secret.len() < 100);
+    network.commit(&change);
+    assert!(old.by_token(b"p77").is_some() && network.intake.by_token(b"p77").is_none());
+    assert_eq!(network.intake.updates_since(&old), change.updates());
+}
+
+#[test]
+fn the_stored_format_is_fixed() {
+    let hash = "ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb";
+    let record = b"\x01\x09a.example\x16http://origin.example/\x00";
+    let change = Publishers::default().plan(7, &[Operation::Add(publisher("a"))]).unwrap().encode();
+    assert_eq!(change.public, [b"\x01\x01\x01a\x01", &record[..]].concat());
+    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}0000"));
+    let mut table = Publishers::default();
+    table.apply(3, &change.public, &change.secret).unwrap();
+    assert_eq!(table.snapshot().public, [b"\x01\x01\x01a", &record[..], b"\x01\x03\x03\x00"].concat());
+    assert_eq!(hex::encode(table.snapshot().secret), format!("010101{hash}000000010307000101610000000701"));
+    assert!(table.apply(4, b"\x02", &[]).unwrap_err().to_string().contains("upgrade"));
+}
+
+fn operation() -> impl Strategy<Value = Operation> {
+    (0..6, "[a-d]", "[a-h]", 2..=10u32).prop_map(|(kind, id, other, seconds)| match kind {
+        0 => Operation::Add(larkspur_publishers::Publisher { tokens: Vec::new(), ..publisher(&id) }),
+        1 => Operation::Remove { id },
+        2 => set_hosts(&id, &[&format!("{other}.example")]),
+        3 => set_bound(&id, seconds),
+        4 => add_token(&id, &other),
+        _ => revoke(&other),
+    })
+}
+
+proptest! {
+    #[test]
+    fn snapshots_and_changes_lead_to_the_same_table(
+        batches in prop::collection::vec(prop::collection::vec(operation(), 1..3), 1..40),
+    ) {
+        let (mut direct, mut restored) = (Network::with(&["a", "b"]), Network::with(&["a", "b"]));
+        let mut past = vec![direct.intake.clone()];
+        for operations in batches {
+            let (version, snapshot) = (restored.intake.version(), restored.intake.snapshot());
+            restored.intake = Publishers::from_snapshot(version, &snapshot.public, &snapshot.secret).unwrap();
+            restored.edge = Publishers::from_snapshot(version, &restored.edge.snapshot().public, &[]).unwrap();
+            prop_assert_eq!(direct.run(&operations), restored.run(&operations));
+            prop_assert_eq!(direct.intake.snapshot(), restored.intake.snapshot());
+            prop_assert_eq!(direct.intake.snapshot().public, restored.edge.snapshot().public);
+            prop_assert!(direct.edge.snapshot().secret.is_empty());
+            prop_assert!(direct.edge.iter().all(|publisher| publisher.tokens.is_empty()));
+            past.push(direct.intake.clone());
+        }
+        for old in past {
+            let recalled = restored.intake.as_of(old.version()).unwrap();
+            prop_assert_eq!((recalled.updates_since(&old), recalled.digest()), (vec![], old.digest()));
+            for token in old.iter().flat_map(|publisher| &publisher.tokens) {
+                prop_assert_ne!(restored.intake.is_revoked(token), restored.intake.by_token_hash(token).is_some());
+            }
+        }
+    }
+}

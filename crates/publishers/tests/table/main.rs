@@ -1,0 +1,62 @@
+mod changes;
+mod edits;
+mod text;
+
+use larkspur_publishers::{Change, Fields, Operation, Publisher, Publishers, TokenHash};
+
+/// Owns `ID.example`, and has the token `ID`.
+fn publisher(id: &str) -> Publisher {
+    let hosts = vec![format!("{id}.example")];
+    let tokens = vec![TokenHash::of(id.as_bytes())];
+    Publisher { tokens, ..Publisher::new(id, hosts, "http://origin.example".parse().unwrap()) }
+}
+
+fn set(id: &str, fields: Fields) -> Operation {
+    Operation::Set { id: id.into(), fields }
+}
+
+fn set_hosts(id: &str, hosts: &[&str]) -> Operation {
+    set(id, Fields { hosts: Some(hosts.iter().map(|&host| host.into()).collect()), ..Fields::default() })
+}
+
+fn set_bound(id: &str, seconds: u32) -> Operation {
+    set(id, Fields { staleness_bound_s: Some(seconds), ..Fields::default() })
+}
+
+fn add_token(id: &str, token: &str) -> Operation {
+    Operation::AddToken { id: id.into(), token: TokenHash::of(token.as_bytes()) }
+}
+
+fn revoke(token: &str) -> Operation {
+    Operation::RevokeToken { token_id: TokenHash::of(token.as_bytes()).id() }
+}
+
+/// An intake's table and an edge's, kept in step through the encoded changes.
+#[derive(Default)]
+struct Network {
+    intake: Publishers,
+    edge: Publishers,
+}
+
+impl Network {
+    fn with(ids: &[&str]) -> Self {
+        let mut network = Self::default();
+        network.run(&ids.iter().map(|id| Operation::Add(publisher(id))).collect::<Vec<_>>()).unwrap();
+        network
+    }
+
+    fn request(&self) -> u64 {
+        1000 + self.intake.version()
+    }
+
+    fn run(&mut self, operations: &[Operation]) -> Result<(), String> {
+        self.commit(&self.intake.plan(self.request(), operations).map_err(|error| format!("{error:#}"))?);
+        Ok(())
+    }
+
+    fn commit(&mut self, change: &Change) {
+        let (version, encoded) = (self.intake.version() + 1, change.encode());
+        self.intake.apply(version, &encoded.public, &encoded.secret).unwrap();
+        self.edge.apply(version, &encoded.public, &[]).unwrap();
+    }
+}

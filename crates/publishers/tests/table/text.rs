@@ -1,0 +1,54 @@
+use larkspur_publishers::{Publishers, PublishersFile, Revision};
+
+use crate::publisher;
+
+const LINE: &str = r#"{"id": "a", "hosts": ["a.example"], "origin": "https://origin.example"}"#;
+
+fn parse(text: impl AsRef<[u8]>) -> Result<PublishersFile, String> {
+    PublishersFile::parse(text.as_ref()).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn a_file_as_people_save_it_reads_like_a_clean_one() {
+    let second = r#"{"id":"b","hosts":[" Bücher.Example. "],"origin":"http://o","purge_from":["192.0.2.7"]}"#;
+    let table = parse(format!("\u{feff}{LINE}\r\n\r\n  {second}")).unwrap().publishers;
+    assert_eq!(table.by_host("a.example").unwrap().publisher.id, "a");
+    let found = table.by_host("xn--bcher-kva.example").unwrap().publisher;
+    assert_eq!(found.purge_from, ["192.0.2.7/32".parse().unwrap()]);
+}
+
+#[test]
+fn each_mistake_is_named_with_its_line() {
+    let other = LINE.replace("\"a\"", "\"b\"");
+    for (line, cause) in [
+        (LINE.to_owned(), "already a publisher a"),
+        (other.replace("a.example", "A.example"), "a.example already belongs to a"),
+        (other.replace("a.example", "*.example"), "not a host name"),
+        (other.replace("a.example", "https://b.example"), "not a host name"),
+        (format!("{other}\r{other}"), "bare carriage return"),
+        (other.replace("hosts", "host"), "unknown field `host`"),
+        (other.replace("origin.example", "origin.example/path"), "with no path"),
+        (other.replace('}', r#", "purges_per_s": 0}"#), "above zero"),
+        (other.replace('}', r#", "staleness_bound_s": 1}"#), "from 2 to 10"),
+        (other.replace('}', r#", "tokens": ["lk_pasted"]}"#), "larkspur token add"),
+        (other.replace('}', r#", "revision": "7"}"#), "`revision`"),
+        (other.replace('}', r#", "revision": "7@0", "token": []}"#), "unknown field `token`"),
+    ] {
+        let error = parse(format!("{LINE}\n{line}\n")).err().unwrap();
+        assert!(error.contains("line 2") && error.contains(cause) && !error.contains("pasted"), "{error}");
+    }
+    let utf16: Vec<u8> = LINE.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert!(parse(utf16).err().unwrap().contains("UTF-16"));
+}
+
+#[test]
+fn a_written_file_keeps_its_order_and_revision_and_each_line_is_a_publisher() {
+    let ids = ["z", "revision", "a"];
+    let revision = (0..20).fold(Revision::new(77, 5), Revision::edited);
+    let text =
+        PublishersFile::new(Publishers::new(ids.map(publisher)).unwrap(), Some(revision.clone())).to_text();
+    let read = parse(&text).unwrap();
+    assert_eq!(read.publishers.iter().map(|publisher| &*publisher.id).collect::<Vec<_>>(), ids);
+    assert_eq!(read.revision, Some(revision));
+    assert!(str::from_utf8(&text).unwrap().lines().all(|line| line.starts_with(r#"{"id":"#)));
+}
