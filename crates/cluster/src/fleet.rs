@@ -24,6 +24,8 @@ use crate::supervisor::{Order, State, Supervisor};
 const STALL_TIME: Duration = Duration::from_secs(90);
 /// Each datagram costs time for each fault of links that is held.
 const MAX_EMULATED_FAULTS: usize = 10_000;
+/// A frozen node learns only when it wakes what befell its clock.
+const CLOCK_FAULTS_KEPT_MS: f64 = 600_000.0;
 
 /// What a node takes under load, with room for the rest of the machine.
 const NODE_BYTES: u64 = 20 << 20;
@@ -121,7 +123,7 @@ impl Fleet {
         let mut emulated = self.emulated.lock();
         emulated.zero = zero;
         emulated.links.retain(|fault| fault.at_ms + fault.for_ms > now_ms);
-        emulated.clocks.retain(|fault| fault.at_ms + fault.for_ms > now_ms);
+        emulated.clocks.retain(|fault| fault.at_ms + fault.for_ms + CLOCK_FAULTS_KEPT_MS > now_ms);
         let held = emulated.links.len() + emulated.clocks.len();
         ensure!(held < MAX_EMULATED_FAULTS, "{held} faults are in force already");
         let mut strikes = Vec::new();

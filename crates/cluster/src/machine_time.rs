@@ -5,6 +5,8 @@ use std::time::Duration;
 use larkspur_node::boot_time;
 use larkspur_purge::Time;
 
+const SHORT_WAIT: Duration = Duration::from_millis(10);
+
 pub fn now_us() -> i64 {
     to_us(boot_time())
 }
@@ -19,8 +21,10 @@ pub fn from_us(micros: i64) -> Time {
 
 /// Returns at once for a time that has passed, where the timer would wait for its next millisecond.
 pub async fn sleep_until(time: Time) {
-    let wait = time - boot_time();
-    if !wait.is_zero() {
-        tokio::time::sleep(wait).await;
+    while let wait = time - boot_time()
+        && !wait.is_zero()
+    {
+        // NTP may slew the timer by 10%, and not this clock. So a long wait stops short and looks again.
+        tokio::time::sleep(if wait > SHORT_WAIT { wait * 7 / 8 } else { wait }).await;
     }
 }

@@ -3,10 +3,14 @@
 //! The checker sees only the purges that readers watch, at the moments when they read. This sees every
 //! acknowledged purge, and finds a broken promise even if no reader happened to come by.
 
-use larkspur_lab::Verdict;
-use larkspur_protocol::{FrameRef, Position, Positions, PurgeId};
+use std::time::Duration;
 
-const MAX_EXAMPLES: usize = 3;
+use larkspur_lab::Micros;
+use larkspur_protocol::{FrameRef, Position, Positions, PurgeId};
+use larkspur_purge::{STALENESS_BOUND, Time, at_least};
+
+use crate::surroundings::Host;
+
 /// The harness's clock counts whole microseconds, and turning a reading into true time rounds too.
 const ROUNDING_NS: u64 = 2000;
 
@@ -63,48 +67,56 @@ impl Book {
     }
 }
 
-/// What one cache has been told so far, in true time.
+/// What one cache has been told so far.
 #[derive(Default)]
 pub struct Beliefs {
-    /// It has no copy from before this.
+    /// In true time. It has no copy from before this.
     pub emptied_ns: u64,
-    pub confirmed_as_of_ns: u64,
-    pub confirmed_until_ns: u64,
+    /// On its own clock.
+    pub confirmed_as_of: Time,
 }
 
 impl Beliefs {
     /// Judges a frame that is applied only now. It shows nothing unless it is acknowledged already.
-    pub fn judge(&self, book: &Book, frame: &FrameRef, issued_by_ns: u64) -> Option<Result<(), String>> {
-        let entry = book.find(frame).filter(|entry| entry.arrived_ns > self.emptied_ns)?;
-        let rules = [
-            (issued_by_ns, entry.arrived_ns, "it dated the frame before a request in it arrived"),
-            (
-                entry.acknowledged_ns,
-                self.confirmed_as_of_ns,
-                "it was confirmed past the frame's acknowledgement",
-            ),
-            (
-                entry.done_ns,
-                self.confirmed_until_ns,
-                "it could serve unchecked after the frame was called done",
-            ),
-        ];
-        let broken = rules
-            .into_iter()
-            .find(|&(later_ns, earlier_ns, _)| later_ns < earlier_ns.saturating_sub(ROUNDING_NS));
-        Some(broken.map_or(Ok(()), |(later_ns, earlier_ns, what)| {
-            let (epoch, sequence) = (frame.position.epoch(), frame.position.sequence());
-            let by_ms = (earlier_ns - later_ns) as f64 / 1e6;
-            Err(format!(
-                "applied frame {sequence} of stream {}, epoch {epoch}: {what}, by {by_ms:.3} ms",
-                frame.stream
-            ))
-        }))
-    }
-}
+    pub fn judge(&self, frame: &FrameRef, issued_by: Time, Host { around, card, clock, .. }: &mut Host) {
+        let (plan, book, epoch, now_ns) =
+            (around.stage.plan, around.stage.book.read(), around.epoch, around.now_ns);
+        let Some(entry) = book.find(frame).filter(|entry| entry.arrived_ns > self.emptied_ns) else { return };
+        let (server, arrived_us) = (card.node, epoch.harness_us(entry.arrived_ns));
 
-pub fn add(total: &mut Verdict, examined: u64, violations: u64, examples: impl IntoIterator<Item = String>) {
-    total.examined += examined;
-    total.violations += violations;
-    total.examples.extend(examples.into_iter().take(MAX_EXAMPLES - total.examples.len()));
+        let misdated = clock.read(entry.arrived_ns - ROUNDING_NS) - issued_by;
+        let overconfirmed = self.confirmed_as_of - clock.read(entry.acknowledged_ns + ROUNDING_NS);
+        let served_until_ns = match self.confirmed_as_of {
+            Time::ZERO => 0,
+            as_of => clock.reaches(as_of + at_least(STALENESS_BOUND)),
+        };
+        let overrun_ns =
+            served_until_ns.min(now_ns).saturating_sub(entry.done_ns.saturating_add(ROUNDING_NS));
+        let overrun = Duration::from_nanos(overrun_ns);
+
+        let misdating_us = || plan.schedule.misdating_us(server, frame.stream.into(), arrived_us);
+        let overrun_us = || {
+            plan.schedule.lease_overrun_us(server, epoch.harness_us(served_until_ns.min(now_ns)))
+                + plan.schedule.haste_us(
+                    arrived_us - STALENESS_BOUND.as_micros() as Micros..epoch.harness_us(entry.done_ns),
+                )
+        };
+        let rules: [(Duration, &dyn Fn() -> Micros, &str); 3] = [
+            (misdated, &misdating_us, "it dated the frame before a request in it arrived"),
+            (overconfirmed, &|| 0, "it was confirmed past the frame's acknowledgement"),
+            (overrun, &overrun_us, "it could serve unchecked after the frame was called done"),
+        ];
+        let mut broken = rules.iter().filter(|(by, ..)| !by.is_zero()).peekable();
+        let is_kept = broken.peek().is_none();
+        let unexcused = broken.find(|(by, excuse_us, _)| by.as_nanos() > excuse_us() as u128 * 1000);
+        around.audit.judge(is_kept, || unexcused.is_none(), || {
+            let (by, what) = unexcused.map_or((0.0, ""), |(by, _, what)| (by.as_secs_f64() * 1e3, what));
+            let (at_s, name) = (epoch.harness_us(now_ns) as f64 / 1e6, &plan.world.nodes()[server].name);
+            let (epoch, sequence) = (frame.position.epoch(), frame.position.sequence());
+            format!(
+                "at {at_s:.3} s, {name} applied frame {sequence} of stream {}, epoch {epoch}: {what}, by {by:.3} ms",
+                frame.stream
+            )
+        });
+    }
 }

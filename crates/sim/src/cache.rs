@@ -3,10 +3,10 @@
 use larkspur_gate::{Delivery, Doubt, Fetch, Gate, Reader, Stamp, Verdict};
 use larkspur_lab::{Reply, Served};
 use larkspur_protocol::FrameRef;
-use larkspur_purge::{STALENESS_BOUND, Time, at_least};
+use larkspur_purge::Time;
 use rustc_hash::FxHashMap;
 
-use crate::audit::{self, Beliefs};
+use crate::audit::Beliefs;
 use crate::event::Input;
 use crate::surroundings::Host;
 
@@ -50,16 +50,9 @@ impl Cache {
         Self { beliefs: Beliefs { emptied_ns: now_ns, ..Beliefs::default() }, ..Self::default() }
     }
 
-    pub fn apply(&mut self, frame: &FrameRef, issued_by: Time, Host { around, card, clock, .. }: &mut Host) {
+    pub fn apply(&mut self, frame: &FrameRef, issued_by: Time, host: &mut Host) {
         self.gate.apply(frame.purges(), issued_by);
-        if let Some(finding) = self.beliefs.judge(&around.stage.book.read(), frame, clock.reaches(issued_by))
-        {
-            let example = finding.err().map(|finding| {
-                let at_s = around.epoch.harness_us(around.now_ns) as f64 / 1e6;
-                format!("at {at_s:.3} s, {} {finding}", around.stage.plan.world.nodes()[card.node].name)
-            });
-            audit::add(&mut around.audit, 1, example.is_some().into(), example);
-        }
+        self.beliefs.judge(frame, issued_by, host);
     }
 
     pub fn invalidate_all(&mut self, host: &Host) {
@@ -67,11 +60,9 @@ impl Cache {
         self.beliefs.emptied_ns = host.around.now_ns;
     }
 
-    pub fn confirm(&mut self, as_of: Time, host: &Host) {
+    pub fn confirm(&mut self, as_of: Time) {
         self.gate.confirm(as_of);
-        let Beliefs { confirmed_as_of_ns, confirmed_until_ns, .. } = &mut self.beliefs;
-        *confirmed_as_of_ns = host.clock.reaches(as_of).max(*confirmed_as_of_ns);
-        *confirmed_until_ns = host.clock.reaches(as_of + at_least(STALENESS_BOUND)).max(*confirmed_until_ns);
+        self.beliefs.confirmed_as_of = as_of.max(self.beliefs.confirmed_as_of);
     }
 
     pub fn read(&mut self, now: Time, read: u32, host: &mut Host) {

@@ -1,6 +1,9 @@
-use larkspur_purge::Time;
+use std::time::Duration;
 
-/// A healthy clock's error. A `clock_rate` fault goes up to the documented bound.
+use larkspur_purge::Time;
+use larkspur_world::clock_rate;
+
+/// A healthy clock's error.
 const NATURAL_DRIFT_PPM: f64 = 100.0;
 /// A machine has been up for anything from no time to about four months.
 const MAX_UPTIME_BITS: u32 = 53;
@@ -26,7 +29,7 @@ impl Clock {
     pub fn new(now_ns: u64, random: &mut fastrand::Rng) -> Self {
         let natural_drift_ppm = NATURAL_DRIFT_PPM * (2.0 * random.f64() - 1.0);
         let present =
-            Stretch { from_ns: now_ns, first_reading: Time::ZERO, rate: 1.0 + natural_drift_ppm / 1e6 };
+            Stretch { from_ns: now_ns, first_reading: Time::ZERO, rate: clock_rate(natural_drift_ppm) };
         let mut clock = Self { natural_drift_ppm, present, earlier: Vec::new() };
         clock.reboot(now_ns, random);
         clock
@@ -40,31 +43,38 @@ impl Clock {
         self.earlier.clear();
     }
 
-    /// `None` returns to the clock's own drift.
-    pub fn set_drift(&mut self, now_ns: u64, ppm: Option<f64>) {
-        let rate = 1.0 + ppm.unwrap_or(self.natural_drift_ppm) / 1e6;
-        if rate != self.present.rate {
+    /// `None` returns to the clock's own drift. Tells whether the rate has changed.
+    pub fn set_rate(&mut self, now_ns: u64, rate: Option<f64>) -> bool {
+        let rate = rate.unwrap_or(clock_rate(self.natural_drift_ppm));
+        let is_new = rate != self.present.rate;
+        if is_new {
             let next = Stretch { from_ns: now_ns, first_reading: self.read(now_ns), rate };
             self.earlier.push(std::mem::replace(&mut self.present, next));
         }
+        is_new
     }
 
+    /// The latest stretch that fits, or else the first.
     #[inline]
-    pub fn read(&self, now_ns: u64) -> Time {
-        let Stretch { from_ns, first_reading, rate } = self.present;
-        Time::from_nanos(first_reading.as_nanos() + ((now_ns - from_ns) as f64 * rate) as u64)
+    fn stretch(&self, fits: impl Fn(&Stretch) -> bool) -> Stretch {
+        let mut latest_first = std::iter::once(&self.present).chain(self.earlier.iter().rev());
+        *latest_first.find(|stretch| fits(stretch)).or(self.earlier.first()).unwrap_or(&self.present)
     }
 
-    /// The true time at which the clock reached `reading`, or will at its present rate. It rounds up.
+    /// What it showed at a true time, or will at its present rate.
+    #[inline]
+    pub fn read(&self, at_ns: u64) -> Time {
+        let Stretch { from_ns, first_reading, rate } = self.stretch(|stretch| stretch.from_ns <= at_ns);
+        first_reading + Duration::from_nanos((at_ns.saturating_sub(from_ns) as f64 * rate) as u64)
+    }
+
+    /// The true time at which the clock first showed `reading`, or will at its present rate. It rounds up.
     #[inline]
     pub fn reaches(&self, reading: Time) -> u64 {
-        let mut stretch = &self.present;
-        for earlier in self.earlier.iter().rev() {
-            stretch = if reading < stretch.first_reading { earlier } else { break };
-        }
-        let ahead_ns =
-            reading.as_nanos().min(i64::MAX as u64) as i64 - stretch.first_reading.as_nanos() as i64;
-        (stretch.from_ns + 2).saturating_add_signed((ahead_ns as f64 / stretch.rate) as i64)
+        let Stretch { from_ns, first_reading, rate } =
+            self.stretch(|stretch| stretch.first_reading < reading);
+        // For a stopped clock this is infinite, and the cast saturates.
+        (from_ns + 2).saturating_add(((reading - first_reading).as_nanos() as f64 / rate) as u64)
     }
 }
 
@@ -76,10 +86,21 @@ mod tests {
     fn a_change_of_rate_does_not_move_the_reading() {
         let mut clock = Clock::new(5, &mut fastrand::Rng::with_seed(1));
         let before = clock.read(1_000_000_000);
-        clock.set_drift(1_000_000_000, Some(-500.0));
+        clock.set_rate(1_000_000_000, Some(0.9995));
         assert_eq!(clock.read(1_000_000_000), before);
         assert!((clock.read(2_000_000_000) - before).as_nanos().abs_diff(999_500_000) <= 1);
-        assert!(clock.reaches(before - std::time::Duration::from_millis(1)).abs_diff(999_000_000) <= 110);
+        assert!(clock.reaches(before - Duration::from_millis(1)).abs_diff(999_000_000) <= 110);
+    }
+
+    #[test]
+    fn a_stopped_clock_fires_no_timer_and_keeps_its_loss() {
+        let mut clock = Clock::new(0, &mut fastrand::Rng::with_seed(1));
+        let stopped_at = clock.read(1000);
+        clock.set_rate(1000, Some(0.0));
+        assert_eq!(clock.reaches(stopped_at + Duration::from_nanos(1)), u64::MAX);
+        clock.set_rate(9000, Some(1.0));
+        assert_eq!([clock.read(5000), clock.read(9500) - Duration::from_nanos(500)], [stopped_at; 2]);
+        assert!(clock.reaches(stopped_at) <= 1002);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use larkspur_protocol::{City, Config, Intake, NodeStatus, TAG_BYTES};
 use larkspur_purge::Time;
-use larkspur_world::{LINK_MBIT_S, NodeFault, Role};
+use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate};
 
 use crate::cache::Cache;
 use crate::clock::Clock;
@@ -219,7 +219,12 @@ impl Machine {
         let mbit_s = |action| if let NodeFault::SlowCpu { mbit_s } = action { Some(mbit_s) } else { None };
         self.card.inward_mbit_s = actions.clone().filter_map(mbit_s).fold(LINK_MBIT_S, f64::min);
         let ppm = |action| if let NodeFault::ClockRate { ppm } = action { Some(ppm) } else { None };
-        self.clock.set_drift(around.now_ns, actions.rev().find_map(ppm));
+        let rate = actions.filter_map(ppm).map(clock_rate).reduce(|a, b| a * b);
+        if self.clock.set_rate(around.now_ns, rate) {
+            // The timer was set for the old rate.
+            self.timer_ns = around.now_ns + TIMER_SLACK_NS;
+            self.schedule(self.timer_ns, What::Timer, around);
+        }
         if self.has_fault(|action| action == NodeFault::Pause) {
             self.paused.get_or_insert_default();
         } else if let Some(Backlog { mut inputs, .. }) = self.paused.take() {

@@ -189,7 +189,7 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
 
     fn confirm(&mut self, as_of: Time) {
         if let Some(cache) = &mut self.server.cache {
-            cache.confirm(as_of, self.host);
+            cache.confirm(as_of);
         }
         if let Some(skipped_us) = self.server.skipped_us.take() {
             self.host.around.meter.fresh_start(self.host.card.node, skipped_us);

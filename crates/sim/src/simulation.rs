@@ -7,7 +7,6 @@ use larkspur_lab::{MILLISECOND, Micros, Record, Verdict};
 use larkspur_world::{NodeFault, ROLLBACK_MS, World, ms_to_ns};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use crate::audit;
 use crate::city::City;
 use crate::event::{Author, Event, What};
 use crate::machine::Machine;
@@ -165,11 +164,7 @@ impl<'stage> Simulation<'stage> {
     }
 
     pub fn audit(&self) -> Verdict {
-        let mut total = Verdict::default();
-        for Verdict { examined, violations, examples } in self.cities.iter().map(|city| &city.around.audit) {
-            audit::add(&mut total, *examined, *violations, examples.iter().cloned());
-        }
-        total
+        self.cities.iter().map(|city| city.around.audit.clone()).fold(Verdict::default(), Verdict::and)
     }
 
     pub fn finish(self) -> Record {

@@ -23,6 +23,8 @@ pub struct Sweep {
 pub struct Total {
     pub examined: u64,
     pub violations: u64,
+    /// Failures that a clock's error excuses.
+    pub excused: u64,
     pub failed_seeds: Vec<u64>,
 }
 
@@ -49,7 +51,7 @@ impl Sweep {
                 let example = verdict.examples.first().map_or("", String::as_str);
                 eprintln!("seed {}: {kind} {name}, {violations} of {examined}: {example}", report.seed);
             }
-            checks.insert(name, Total { examined, violations, failed_seeds });
+            checks.insert(name, Total { examined, violations, excused: verdict.excused, failed_seeds });
         }
         Self { seeds: 1, crashed_seeds: Vec::new(), checks }
     }
@@ -62,6 +64,7 @@ impl Sweep {
             let total = self.checks.entry(name).or_default();
             total.examined += part.examined;
             total.violations += part.violations;
+            total.excused += part.excused;
             total.failed_seeds.extend(part.failed_seeds);
             total.failed_seeds.sort_unstable();
         }
@@ -88,9 +91,17 @@ fn run_alone(args: &Args) -> Result<Sweep> {
 impl fmt::Display for Sweep {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let seeds = format!("{} seeds", self.seeds);
-        writeln!(out, "{seeds:<20}{:>16}{:>14}{:>14}", "examined", "violations", "failed seeds")?;
-        for (name, Total { examined, violations, failed_seeds }) in &self.checks {
-            writeln!(out, "  {name:<18}{examined:>16}{violations:>14}{:>14}", failed_seeds.len())?;
+        writeln!(
+            out,
+            "{seeds:<20}{:>16}{:>14}{:>14}{:>14}",
+            "examined", "excused", "violations", "failed seeds"
+        )?;
+        for (name, Total { examined, violations, excused, failed_seeds }) in &self.checks {
+            writeln!(
+                out,
+                "  {name:<18}{examined:>16}{excused:>14}{violations:>14}{:>14}",
+                failed_seeds.len()
+            )?;
         }
         if !self.crashed_seeds.is_empty() {
             return writeln!(out, "THESE SEEDS CRASHED: {:?}", self.crashed_seeds);

@@ -11,10 +11,12 @@ use crate::{Error, Result, Role, ms_to_ns};
 
 /// How old the disk is that a `rollback` restores.
 pub const ROLLBACK_MS: f64 = 30_000.0;
-/// The drift bound that the guarantees assume.
-const MAX_CLOCK_PPM: f64 = 500.0;
 /// The least that IPv4 allows of a link.
 const LEAST_LINK_MTU: f64 = 68.0;
+/// A clock cannot run backwards.
+pub const STOPPED_PPM: f64 = -1e6;
+/// A thousand times too fast, so that months of it fit in 64 bits of nanoseconds.
+const MAX_CLOCK_PPM: f64 = 1e9;
 /// About a century, so that sums of times fit in 64 bits of nanoseconds.
 const MAX_MS: f64 = 3e12;
 
@@ -159,7 +161,7 @@ impl Fault {
             let (least, most) = match field.as_str() {
                 "percent" => (0.0, 100.0),
                 "bytes" => (LEAST_LINK_MTU, u16::MAX.into()),
-                "ppm" => (-MAX_CLOCK_PPM, MAX_CLOCK_PPM),
+                "ppm" => (STOPPED_PPM, MAX_CLOCK_PPM),
                 "burst_ms" | "mbit_s" => (0.001, 1e9),
                 "ms" if self.name() == "clock_step" => (-MAX_MS, MAX_MS),
                 _ => (0.0, MAX_MS),

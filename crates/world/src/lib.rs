@@ -9,14 +9,16 @@ mod floor;
 mod link;
 mod load;
 mod placement;
+mod rates;
 mod scale;
 mod select;
 mod world;
 
-pub use fault::{Fault, FaultKind, LinkFault, NodeFault, ROLLBACK_MS, Victims};
+pub use fault::{Fault, FaultKind, LinkFault, NodeFault, ROLLBACK_MS, STOPPED_PPM, Victims};
 pub use floor::{Floor, PROMISE_MS, Percentiles};
 pub use link::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
 pub use placement::{CityFloor, IntakePlace, Placement};
+pub use rates::{Rates, clock_rate};
 pub use world::{City, Continent, Node, Role, World};
 
 /// What is wrong with a world or a fault, in words for whoever wrote it.

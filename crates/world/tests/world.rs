@@ -84,7 +84,7 @@ fn every_fault_reads_back_as_it_prints() {
         r#""kill", "where": "all", "role": "edge", "percent": 10"#,
         r#""rollback", "where": "tokyo", "role": "intake", "count": 1"#,
         r#""clock_step", "where": "tokyo-3", "ms": -60000"#,
-        r#""clock_rate", "where": "all", "count": 2, "ppm": -500"#,
+        r#""clock_rate", "where": "all", "count": 2, "ppm": -1000000"#,
         r#""sync_failure", "where": "london-intake""#,
     ] {
         let fault: Fault = format!(r#"{{"for_ms": 5, "fault": {fields}}}"#).parse().unwrap();
@@ -103,7 +103,7 @@ fn a_broken_fault_names_the_cause() {
         (r#""loss", "where": "eu", "percent": 1, "burst": 2"#, "no field `burst`"),
         (r#""loss", "where": "atlantis", "percent": 1"#, "`atlantis` is not"),
         (r#""partition", "sides": [["eu"]]"#, "from 2 to 100 sides"),
-        (r#""clock_rate", "where": "eu", "ppm": 501"#, "`ppm` is from -500 to 500"),
+        (r#""clock_rate", "where": "eu", "ppm": -1000001"#, "`ppm` is from -1000000 to"),
         (r#""kill", "where": "eu", "count": 1.5"#, "count: invalid type"),
         (r#""kill", "where": "eu", "role": "relay""#, "unknown variant `relay`"),
     ] {

@@ -150,7 +150,8 @@ impl Publishers {
             Ok(reply) => {
                 let read_ns =
                     client::header(&reply, ARRIVAL_HEADER).and_then(|text| text.parse::<i64>().ok());
-                if let Some(read_ns) = read_ns.filter(|_| self.is_ours[intake]) {
+                let shares_clock = self.is_ours[intake] && !self.stage.plan.schedule.bends_clock(intake);
+                if let Some(read_ns) = read_ns.filter(|_| shares_clock) {
                     self.notes.lock().read_wait.add((read_ns / 1000 - arrived_us).max(0), 1);
                 }
                 let answer =

@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::Verdict;
 use super::copies::{Reread, rereads};
+use crate::latency::{FrameKey, frames_of};
 use crate::{Attempt, Micros, Plan, Read, Record, seconds};
 
 pub(crate) struct Evidence<'a> {
@@ -14,6 +15,8 @@ pub(crate) struct Evidence<'a> {
     pub(super) rereads: Vec<Reread<'a>>,
     /// For each request that purges an object that is read.
     attempts: FxHashMap<u64, Vec<&'a Attempt>>,
+    /// By server, for the frames of watched requests.
+    applied: FxHashMap<(usize, FrameKey), Micros>,
 }
 
 impl<'a> Evidence<'a> {
@@ -25,7 +28,8 @@ impl<'a> Evidence<'a> {
         }
         let mut reads: Vec<&Read> = record.reads.iter().collect();
         reads.sort_by_key(|read| (read.started_us, read.server, read.object));
-        Self { plan, record, rereads: rereads(plan, &reads), reads, attempts }
+        let applied = record.tally.applied.iter().map(|it| ((it.server, it.frame), it.at_us)).collect();
+        Self { plan, record, rereads: rereads(plan, &reads), reads, attempts, applied }
     }
 
     pub fn attempts(&self, request: u64) -> &[&'a Attempt] {
@@ -42,8 +46,34 @@ impl<'a> Evidence<'a> {
         purges.filter_map(|(version, &(_, request))| Some((version, self.acknowledgement(request)?)))
     }
 
+    /// When a server had applied all of a watched request.
+    pub(super) fn applied_us(&self, server: usize, attempt: &Attempt) -> Option<Micros> {
+        let frames = frames_of(attempt.saved()?.0, attempt.purges);
+        frames
+            .map(|(frame, _)| self.applied.get(&(server, frame)))
+            .try_fold(Micros::MIN, |last, at_us| Some(last.max(*at_us?)))
+    }
+
+    /// Whether clocks can have made the server take the copy that it gave for newer than this purge.
+    pub(super) fn may_be_misdated(&self, read: &Read, attempt: &Attempt) -> bool {
+        let schedule = &self.plan.schedule;
+        read.reply.zip(attempt.saved()).is_some_and(|(reply, (_, arrived_us))| {
+            schedule.own_time_us(read.server, reply.stamp_us..arrived_us)
+                < schedule.misdating_us(read.server, attempt.intake, arrived_us)
+        })
+    }
+
     /// Holds every read to each acknowledged purge whose deadline had passed when the read started.
     pub(super) fn demand_fresh_after(&self, deadline_us: impl Fn(&Attempt) -> Option<Micros>) -> Verdict {
+        let error_us = self.record.clock_error_us;
+        let excuses = |read: &Read, attempt: &Attempt| {
+            deadline_us(attempt).is_none_or(|deadline_us| {
+                let overrun_us = self.plan.schedule.lease_overrun_us(read.server, read.started_us);
+                let applied_us = self.applied_us(read.server, attempt).unwrap_or(Micros::MAX);
+                read.started_us <= (deadline_us + overrun_us).min(applied_us.max(deadline_us)) + error_us
+                    || self.may_be_misdated(read, attempt)
+            })
+        };
         let ladder = |object: usize| {
             let step = |(version, attempt)| Some((deadline_us(attempt)?, version, attempt));
             let mut steps: Vec<_> = self.acknowledged_purges(object).filter_map(step).collect();
@@ -60,11 +90,13 @@ impl<'a> Evidence<'a> {
         let mut verdict = Verdict::default();
         for read in &self.reads {
             let ladder = &ladders[read.object];
-            let passed = ladder.partition_point(|step| step.0 + self.record.clock_error_us < read.started_us);
+            let passed = ladder.partition_point(|step| step.0 + error_us < read.started_us);
             if let (Some(reply), Some(&(deadline_us, version, attempt))) =
                 (read.reply, ladder[..passed].last())
             {
-                verdict.examine(1, reply.version >= version, || {
+                let missed = self.acknowledged_purges(read.object).filter(|&(it, _)| it > reply.version);
+                let is_excused = || { missed }.all(|(_, attempt)| excuses(read, attempt));
+                verdict.judge(reply.version >= version, is_excused, || {
                     format!(
                         "{}; version {version} was acknowledged by {} at {:.3} s, and due from {:.3} s",
                         self.describe(read),

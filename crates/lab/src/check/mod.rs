@@ -4,6 +4,8 @@ mod accepts;
 mod bounded_cost;
 mod bounded_staleness;
 mod catch_up;
+#[cfg(test)]
+mod clock_tests;
 mod copies;
 mod evidence;
 mod fast;
@@ -57,9 +59,16 @@ pub(crate) fn check_all(evidence: &Evidence) -> BTreeMap<&'static str, Verdict> 
 pub struct Verdict {
     pub examined: u64,
     pub violations: u64,
+    /// Failures that a clock's error excuses. They count as neither examined nor violations.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub excused: u64,
     /// The first few violations, in words.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub examples: Vec<String>,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl Verdict {
@@ -78,7 +87,22 @@ impl Verdict {
         }
     }
 
-    fn and(mut self, other: Self) -> Self {
+    /// Examines one thing. `is_excused` is asked only if it failed.
+    pub fn judge(
+        &mut self,
+        is_kept: bool,
+        is_excused: impl FnOnce() -> bool,
+        describe: impl FnOnce() -> String,
+    ) {
+        if !is_kept && is_excused() {
+            self.excused += 1;
+        } else {
+            self.examine(1, is_kept, describe);
+        }
+    }
+
+    pub fn and(mut self, other: Self) -> Self {
+        self.excused += other.excused;
         self.examined += other.examined;
         self.violations += other.violations;
         self.examples.extend(other.examples);

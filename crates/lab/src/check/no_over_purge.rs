@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use super::copies::Reread;
 use super::{Evidence, Verdict};
 use crate::schedule::Standing;
-use crate::{ATTEMPT_TIMEOUT_US, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
+use crate::{ATTEMPT_TIMEOUT_US, Attempt, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
 
 /// A request that its publisher gave up on may sit this much longer in an overloaded intake's queues.
 const ABANDONED_US: Micros = 2 * ATTEMPT_TIMEOUT_US;
@@ -18,10 +18,14 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for (reread, is_kept) in evidence.rereads.iter().filter_map(|reread| Some((reread, is_kept(reread)?))) {
         if !may_be_purged(evidence, reread, &latest[reread.read.object]) && !may_be_given_up(evidence, reread)
         {
-            verdict.examine(1, is_kept, || {
-                let (read, fetched_s) = (evidence.describe(reread.read), seconds(reread.fetched_us));
-                format!("{read}; nothing had purged the copy that it fetched at about {fetched_s:.3} s")
-            });
+            verdict.judge(
+                is_kept,
+                || may_be_dated_late(evidence, reread),
+                || {
+                    let (read, fetched_s) = (evidence.describe(reread.read), seconds(reread.fetched_us));
+                    format!("{read}; nothing had purged the copy that it fetched at about {fetched_s:.3} s")
+                },
+            );
         }
     }
     verdict
@@ -52,15 +56,21 @@ struct LatestIssues {
     hard_us: Option<Micros>,
 }
 
+/// `None` if the intake never saw it.
+fn latest_issue_us(attempt: &Attempt) -> Option<Micros> {
+    match attempt.outcome {
+        Outcome::Saved { .. } | Outcome::Refused => Some(attempt.ended_us),
+        Outcome::TimedOut => Some(attempt.ended_us + ABANDONED_US),
+        Outcome::Unreachable => None,
+    }
+}
+
 /// For each purge of an object, of it and the earlier ones. A refused purge counts, because it may still
 /// take effect.
 fn latest_issues(evidence: &Evidence, object: usize) -> Vec<LatestIssues> {
     let latest_us = |&(due_us, request): &(Micros, u64)| {
-        let ends = evidence.attempts(request).iter().map(|attempt| match attempt.outcome {
-            Outcome::Saved { .. } | Outcome::Refused => attempt.ended_us,
-            Outcome::TimedOut => attempt.ended_us + ABANDONED_US,
-            Outcome::Unreachable => due_us,
-        });
+        let ends =
+            evidence.attempts(request).iter().map(|attempt| latest_issue_us(attempt).unwrap_or(due_us));
         ends.max().unwrap_or(due_us + LONGEST_REQUEST_US)
     };
     let mut so_far = LatestIssues::default();
@@ -89,6 +99,25 @@ fn may_be_purged(evidence: &Evidence, reread: &Reread, latest: &[LatestIssues]) 
     object.has_look_alike
         || any_us.is_some_and(|issued_us| may_follow(issued_us, reread.fetched_us))
         || hard_us.is_some_and(|issued_us| may_follow(issued_us, reread.body_fetched_us))
+}
+
+/// A late purge is dated by clocks, and so kills more if its server's or its intake's has erred.
+fn may_be_dated_late(evidence: &Evidence, reread: &Reread) -> bool {
+    let (read, schedule) = (reread.read, &evidence.plan.schedule);
+    let purges = evidence.plan.readers.objects[read.object].purges.iter();
+    let mut attempts = purges.flat_map(|&(_, request)| evidence.attempts(request));
+    attempts.any(|attempt| {
+        let Some(issued_us) = latest_issue_us(attempt).filter(|_| attempt.sent_us <= read.ended_us) else {
+            return false;
+        };
+        let is_hard = !evidence.plan.readers.soft.contains(&attempt.request);
+        let fetched_us = if is_hard { reread.body_fetched_us } else { reread.fetched_us };
+        let doubt_us = schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, read.ended_us);
+        let arrived_us = attempt.saved().map_or(attempt.sent_us, |(_, arrived_us)| arrived_us);
+        schedule.clock_doubt_us(read.server, attempt.intake, arrived_us).is_some_and(|more_us| {
+            more_us > 0 && schedule.own_time_us(read.server, issued_us + doubt_us..fetched_us) <= more_us
+        })
+    })
 }
 
 /// The last resort is allowed only where the plan forces it, and the server has owned up to it.

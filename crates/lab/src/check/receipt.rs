@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
+use super::bounded_staleness::BOUND_US;
 use super::{Evidence, Verdict};
 use crate::Micros;
 
@@ -12,5 +13,8 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             done_us.entry(receipt.request).and_modify(|first| *first = at_us.min(*first)).or_insert(at_us);
         }
     }
-    evidence.demand_fresh_after(|attempt| done_us.get(&attempt.request).copied())
+    evidence.demand_fresh_after(|attempt| {
+        let done_us = *done_us.get(&attempt.request)?;
+        Some(done_us + evidence.plan.schedule.haste_us(attempt.sent_us - BOUND_US..done_us).min(BOUND_US))
+    })
 }

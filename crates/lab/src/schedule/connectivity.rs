@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 
+use super::clocks::is_wild;
 use super::{ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
 
@@ -53,7 +54,8 @@ impl Condition {
             FaultKind::Link(LinkFault::Mtu { bytes, .. }) => self.unusable |= bytes < USABLE_MTU,
             FaultKind::Link(LinkFault::Partition { .. }) => {}
             FaultKind::Node { action, .. } => match action {
-                NodeFault::ClockStep { .. } | NodeFault::ClockRate { .. } => {}
+                NodeFault::ClockStep { .. } => {}
+                NodeFault::ClockRate { ppm } => self.unusable |= is_wild(ppm),
                 NodeFault::SlowDisk { ms } => self.unusable |= ms > USABLE_SYNC_MS,
                 _ => self.unusable = true,
             },

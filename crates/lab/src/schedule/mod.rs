@@ -1,5 +1,6 @@
 //! The faults of a run, and what follows from them. The system under test has no say in it.
 
+mod clocks;
 mod connectivity;
 #[cfg(test)]
 mod tests;
@@ -8,7 +9,7 @@ mod timeline;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use larkspur_world::{Fault, FaultKind, LinkFault, Links, NodeFault, World};
+use larkspur_world::{Fault, FaultKind, LinkFault, Links, NodeFault, Rates, World};
 pub(crate) use timeline::{CATCH_UP_US, Standing, Timeline};
 
 use crate::{MILLISECOND, Micros, SECOND, ms_to_us};
@@ -85,6 +86,8 @@ pub struct Schedule {
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
     bad_disks: Vec<(usize, Range<Micros>)>,
+    /// Of each node's clock.
+    rates: Vec<Rates>,
 }
 
 impl Schedule {
@@ -110,7 +113,8 @@ impl Schedule {
                 bad_disks.push((intake, fault.start_us..mended_us));
             }
         }
-        Ok(Self { faults: scheduled, links, standing, isolation, bad_disks })
+        let rates = clocks::rates(world.nodes().len(), &scheduled);
+        Ok(Self { faults: scheduled, links, standing, isolation, bad_disks, rates })
     }
 
     /// In a split a publisher reaches only its own side.
@@ -181,6 +185,11 @@ impl Schedule {
                     doubt_us += ms_to_us(DELAYED_HOPS * (ms + jitter_ms));
                 }
                 FaultKind::Node { action: NodeFault::Pause, .. } => doubt_us += fault.end_us - fault.start_us,
+                // A clock adds to the doubt only at its own node, or for its own intake's purges.
+                FaultKind::Node { action: NodeFault::ClockStep { .. }, .. } => continue,
+                FaultKind::Node { action: NodeFault::ClockRate { ppm }, .. } if !clocks::is_wild(ppm) => {
+                    continue;
+                }
                 _ => {}
             }
             catching_up |= fault.affected.is_empty() || fault.action().is_some();

@@ -102,11 +102,12 @@ impl<M: Machine> Driver<M> {
                 self.receive(&mut inbox);
             }
             self.deliver_delayed();
-            let now = self.clock.now();
+            let real = boot_time();
+            let now = self.clock.at(real);
             for job in jobs.drain(..) {
                 match job {
                     Job::Command(command) => {
-                        nap_until = now + NAP;
+                        nap_until = real + NAP;
                         self.machine.handle_command(now, command, &mut self.outbox);
                     }
                     Job::Call(call) => call(&mut self),
@@ -156,12 +157,11 @@ impl<M: Machine> Driver<M> {
     /// Sleeps until there is something to do, and tells whether datagrams are waiting.
     fn wait(&self, protocol: &Protocol<M>, deadline: Time, nap_until: Time) -> bool {
         let real = boot_time();
-        let now = self.clock.at(real);
         let emulator_deadline = self.outbox.emulator.as_ref().map_or(Time::NEVER, Emulator::deadline);
         let (sleep, longest) =
-            if now < nap_until { (Sleep::Nap, nap_until - now) } else { (Sleep::Deep, LONGEST_SLEEP) };
+            if real < nap_until { (Sleep::Nap, nap_until - real) } else { (Sleep::Deep, LONGEST_SLEEP) };
         let timeout = if protocol.begin_sleep(sleep) {
-            longest.min(deadline - now).min(emulator_deadline - real)
+            longest.min(self.clock.sleep_for(real, deadline)).min(emulator_deadline - real)
         } else {
             Duration::ZERO
         };

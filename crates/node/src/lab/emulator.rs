@@ -8,17 +8,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_purge::{MAX_DRIFT_PPM, Time};
+use larkspur_purge::Time;
 use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, Queue, ms_to_ns};
 use rustc_hash::FxHashMap;
 
 use super::delay_line::DelayLine;
-use super::{ClockFault, Faults, LabConfig, Map};
-use crate::Clock;
+use super::{BentClock, FOLLOW_INTERVAL, Faults, LabConfig, Map};
 use crate::driver::Batch;
 use crate::files::Watch;
+use crate::{Clock, boot_time};
 
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 /// The model's clock starts this long before the schedule's zero, since nodes run before it does.
 const LEAD_MS: f64 = 86_400_000.0;
 /// How much longer the IPv6 header is than the IPv4 one that the model counts.
@@ -39,9 +38,6 @@ pub(crate) struct Emulator {
     healthy: Links,
     links: Links,
     zero: Time,
-    clock: Clock,
-    clock_faults: Vec<ClockFault>,
-    clock_error: (i64, i64),
     faults_file: Watch,
     next_follow: Time,
     random: fastrand::Rng,
@@ -65,6 +61,7 @@ impl Emulator {
         let moved = || faults.moved.iter().find(|moved| moved.0 == address).map(|moved| moved.1);
         let node = (addresses.iter().position(|&listed| listed == address).or_else(moved))
             .with_context(|| format!("{address} is not in {}", map.display()))?;
+        clock.bend(BentClock::new(&config.faults, node, boot_time()));
         let healthy = Links::new(&world, config.seed);
         let mut emulator = Self {
             node,
@@ -73,9 +70,6 @@ impl Emulator {
             links: healthy.clone(),
             healthy,
             zero: Time::ZERO,
-            clock,
-            clock_faults: Vec::new(),
-            clock_error: (0, 0),
             faults_file,
             next_follow: Time::ZERO,
             random: fastrand::Rng::new(),
@@ -90,15 +84,14 @@ impl Emulator {
         Ok(Some(emulator))
     }
 
-    fn adopt(&mut self, Faults { zero, links: faults, mut clocks, moved }: Faults) -> Result<()> {
+    fn adopt(&mut self, Faults { zero, links: faults, moved, .. }: Faults) -> Result<()> {
         let mut links = self.healthy.clone();
         for fault in faults {
             links.add(&Fault { at_ms: fault.at_ms + LEAD_MS, ..fault })?;
         }
         ensure!(moved.iter().all(|&(_, node)| node < self.node_count), "a moved node is not in the world");
         self.nodes.extend(moved.into_iter().map(|(address, node)| (address, node as u32)));
-        clocks.retain(|fault| fault.nodes.contains(&self.node));
-        (self.links, self.zero, self.clock_faults) = (links, zero, clocks);
+        (self.links, self.zero) = (links, zero);
         Ok(())
     }
 
@@ -106,7 +99,7 @@ impl Emulator {
         (real.as_nanos() + ms_to_ns(LEAD_MS)).saturating_sub(self.zero.as_nanos())
     }
 
-    /// Takes up changes to the schedule, and sets the clock's error. It is cheap to call often.
+    /// Takes up changes to the schedule. It is cheap to call often.
     pub fn follow_faults(&mut self, real: Time) {
         if real < self.next_follow {
             return;
@@ -118,14 +111,6 @@ impl Emulator {
             tracing::error!(error = format!("{error:#}"), "keeping the old faults");
         }
         self.links.forget_ended(self.model_ns(real));
-        let now_ms = self.model_ns(real) as f64 / 1e6 - LEAD_MS;
-        let (ppm, step_ms) = (self.clock_faults.iter())
-            .filter(|fault| (fault.at_ms..fault.at_ms + fault.for_ms).contains(&now_ms))
-            .fold((0.0, 0.0), |(ppm, step_ms), fault| (ppm + fault.ppm, step_ms + fault.step_ms));
-        let error = ((ppm as i64).clamp(-(MAX_DRIFT_PPM as i64), MAX_DRIFT_PPM as i64), step_ms as i64);
-        if std::mem::replace(&mut self.clock_error, error) != error {
-            self.clock.adjust(real, error.0, error.1);
-        }
     }
 
     pub fn deadline(&self) -> Time {

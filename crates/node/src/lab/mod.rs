@@ -2,18 +2,24 @@
 //!
 //! The protocol sees none of it. Every node of a cluster has the section, or none has.
 
+mod bent_clock;
 mod delay_line;
 mod emulator;
 mod schedule;
 mod trace;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use bent_clock::BentClock;
 pub(crate) use emulator::Emulator;
 pub use schedule::{ClockFault, Faults, Map};
 pub use trace::{Trace, TraceEvent, TraceRecord, read_trace};
+
+/// How often the file of faults is looked at.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -1,0 +1,127 @@
+//! What erring clocks excuse, and what they do not.
+
+use crate::Receipt;
+use crate::Served::Hit;
+use crate::story::{PAGE, Story, us};
+
+const INTAKE: &str = "washington-intake";
+const NEAR: &str = "washington-0";
+const FAR: &str = "frankfurt-0";
+const SPLIT: &str = "fault='partition', sides=[['eu'], ['rest']], at_ms=10000, for_ms=40000";
+const SLEW: i32 = 83_333;
+const STOPPED: i32 = -1_000_000;
+
+fn rate(node: &str, ppm: i32, from_s: u32, to_s: u32) -> String {
+    format!(
+        "fault='clock_rate', where='{node}', ppm={ppm}, at_ms={}, for_ms={}",
+        from_s * 1000,
+        (to_s - from_s) * 1000
+    )
+}
+
+fn split_with(clocks: &[String]) -> Story {
+    Story::new(&clocks.iter().map(String::as_str).chain([SPLIT]).collect::<Vec<_>>())
+}
+
+#[test]
+fn only_its_own_wildly_slow_clock_lets_a_server_be_stale_and_only_for_the_time_lost() {
+    for (node, ppm, read_s, violations) in [
+        (FAR, STOPPED, 33.0, 0),
+        (FAR, STOPPED, 33.1, 1),
+        (FAR, -100_000, 30.1, 1),
+        (FAR, 5_000_000, 30.1, 1),
+        (NEAR, STOPPED, 30.1, 1),
+        (INTAKE, STOPPED, 30.1, 1),
+    ] {
+        let mut story = split_with(&[rate(node, ppm, 25, 28)]);
+        story.purge(INTAKE, 20.0);
+        story.read(FAR, PAGE, read_s, Hit, 1.0);
+        let verdict = &story.report().checks["bounded-staleness"];
+        assert_eq!(
+            (verdict.violations, verdict.excused),
+            (violations, 1 - violations),
+            "{node} {ppm} {read_s}"
+        );
+    }
+}
+
+#[test]
+fn a_stop_excuses_nothing_once_its_lease_is_over_or_the_purge_is_applied() {
+    let mut story = split_with(&[rate(FAR, STOPPED, 11, 15)]);
+    story.purge(INTAKE, 20.0);
+    story.read(FAR, PAGE, 30.1, Hit, 1.0);
+    assert_eq!(story.verdict("bounded-staleness"), (1, 1));
+
+    let mut story = Story::new(&[&rate(FAR, STOPPED, 10, 40)]);
+    story.purge(INTAKE, 20.0);
+    story.apply(FAR, 20.1);
+    story.read(FAR, PAGE, 31.0, Hit, 1.0);
+    assert_eq!([story.verdict("bounded-staleness"), story.verdict("no-going-back")], [(1, 1); 2]);
+}
+
+#[test]
+fn a_receipt_may_be_early_only_with_two_wildly_fast_clocks_at_once() {
+    let fast = |node, from_s| rate(node, 2_000_000, from_s, from_s + 1);
+    for (clocks, violations) in [
+        (vec![fast(INTAKE, 21)], 1),
+        (vec![fast(INTAKE, 21), fast(NEAR, 22)], 1),
+        (vec![fast(INTAKE, 21), rate(NEAR, SLEW, 0, 30)], 1),
+        (vec![fast(INTAKE, 21), fast(NEAR, 21)], 0),
+    ] {
+        let mut story = split_with(&clocks);
+        let request = story.purge(INTAKE, 20.0).request;
+        story.record.receipts.push(Receipt { request, done_us: Some(us(24.0)) });
+        story.read(FAR, PAGE, 25.0, Hit, 1.0);
+        assert_eq!(story.verdict("receipt").1, violations, "{clocks:?}");
+    }
+}
+
+#[test]
+fn a_late_purge_may_be_misdated_only_if_the_clocks_part_and_meet_again_around_it() {
+    let there_and_back = [rate(FAR, SLEW, 14, 20), rate(INTAKE, SLEW, 20, 40)];
+    for (clocks, server, stamp_s, violations) in [
+        (&there_and_back[..], FAR, 19.6, 0),
+        (&there_and_back, FAR, 19.4, 1),
+        (&there_and_back[..1], FAR, 19.6, 1),
+        (&there_and_back[1..], FAR, 19.6, 1),
+        (&[rate(FAR, -SLEW, 14, 20), rate(FAR, SLEW, 20, 40)], FAR, 19.6, 1),
+        (&[rate(NEAR, SLEW, 14, 20), rate(INTAKE, SLEW, 20, 40)], FAR, 19.6, 1),
+        // It is prompt there.
+        (&[rate(NEAR, SLEW, 14, 20), rate(INTAKE, SLEW, 20, 40)], NEAR, 19.6, 1),
+    ] {
+        let mut story = split_with(clocks);
+        story.purge(INTAKE, 20.0);
+        story.apply(server, if server == FAR { 51.0 } else { 20.1 });
+        story.read(server, PAGE, 90.0, Hit, stamp_s);
+        for check in ["never-lost", "no-going-back", "bounded-staleness"] {
+            assert_eq!(story.verdict(check).1, violations, "{check} {clocks:?} {server} {stamp_s}");
+        }
+    }
+}
+
+#[test]
+fn only_a_late_purge_kills_more_and_only_for_its_own_two_clocks() {
+    for (bent, server, fetched_s, violations) in [
+        (FAR, FAR, 25.0, 0),
+        (INTAKE, FAR, 25.0, 0),
+        (INTAKE, FAR, 30.0, 1),
+        (NEAR, FAR, 25.0, 1),
+        (INTAKE, NEAR, 23.0, 1),
+    ] {
+        let mut story = split_with(&[rate(bent, SLEW, 15, 45)]);
+        story.purge(INTAKE, 20.0);
+        story.fetch(server, PAGE, fetched_s);
+        story.fetch(server, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations, "{bent} {server} {fetched_s}");
+    }
+}
+
+#[test]
+fn a_slewed_server_is_held_to_the_speed_promise_and_a_wild_one_is_not() {
+    for (ppm, judged) in [(SLEW, 12), (-SLEW, 12), (200_000, 11), (STOPPED, 11)] {
+        let mut story = Story::new(&[&rate(FAR, ppm, 0, 5)]);
+        story.purge(INTAKE, 1.0);
+        story.apply("all", 1.1);
+        assert_eq!(story.verdict("fast"), (judged, 0));
+    }
+}

@@ -1,0 +1,113 @@
+//! The little that erring clocks excuse. Everything else is promised whatever any clock does.
+
+use std::ops::Range;
+
+use larkspur_world::{NodeFault, Rates};
+
+use super::{Schedule, ScheduledFault, Standing};
+use crate::{Micros, SECOND};
+
+/// The most that Linux lets NTP slew a clock. A clock that errs by more is called wild.
+const SLEW: f64 = 0.100_001;
+/// No confirmation lasts longer than this on its holder's clock.
+const LEASE_US: Micros = 9 * SECOND;
+/// A server that is connected for this long after a purge's arrival gets it promptly. It also has a
+/// fresh reading of the intake's clock from this near to either end of an absence.
+const PROMPT_US: Micros = SECOND;
+
+pub(super) fn is_wild(ppm: f64) -> bool {
+    ppm.abs() > SLEW * 1e6
+}
+
+/// For each node.
+pub(super) fn rates(nodes: usize, faults: &[ScheduledFault]) -> Vec<Rates> {
+    let mut rates = vec![Rates::default(); nodes];
+    for fault in faults {
+        if let Some(NodeFault::ClockRate { ppm }) = fault.action() {
+            fault.victims.iter().for_each(|&node| rates[node].add(fault.start_us..fault.end_us, ppm));
+        }
+    }
+    rates
+}
+
+impl Schedule {
+    /// Whether a `clock_rate` fault strikes this node at any time.
+    pub fn bends_clock(&self, node: usize) -> bool {
+        !self.rates[node].is_true()
+    }
+
+    /// How far the node's clock advances in a span.
+    pub(crate) fn own_time_us(&self, node: usize, span: Range<Micros>) -> Micros {
+        self.rates[node].elapsed(span)
+    }
+
+    /// By how much a confirmation that a server holds at this time can have outlived its true end. Only the
+    /// server's own clock counts, and only as far as it was more than 10% slow.
+    pub fn lease_overrun_us(&self, server: usize, at_us: Micros) -> Micros {
+        let rates = &self.rates[server];
+        let (mut left_us, mut overrun_us) = (LEASE_US as f64, 0.0);
+        for (span, rate) in rates.stretches(0..at_us).collect::<Vec<_>>().into_iter().rev() {
+            let within_us = ((span.end - span.start) as f64).min(left_us / rate);
+            overrun_us += within_us * (1.0 - rate / (1.0 - SLEW)).max(0.0);
+            left_us -= within_us * rate;
+            if left_us < 1.0 {
+                break;
+            }
+        }
+        overrun_us as Micros
+    }
+
+    /// How early a wait for confirmations to run out, within this span, can have ended. That takes two
+    /// clocks that are more than 10% fast at once, and the slower of the two decides.
+    pub fn haste_us(&self, mut span: Range<Micros>) -> Micros {
+        let mut haste_us = 0.0;
+        while !span.is_empty() {
+            let (mut fastest, mut second, mut until_us) = (1.0_f64, 1.0_f64, span.end);
+            for (rate, change_us) in self.rates.iter().map(|rates| rates.at(span.start)) {
+                (fastest, second) = (fastest.max(rate), second.max(rate.min(fastest)));
+                until_us = until_us.min(change_us);
+            }
+            haste_us += (until_us - span.start) as f64 * (second / (1.0 + SLEW) - 1.0).max(0.0);
+            span.start = until_us;
+        }
+        haste_us as Micros
+    }
+
+    /// The time around a purge's arrival in which the server may have heard nothing of that intake.
+    /// There is none if the purge is prompt.
+    fn gap(&self, server: usize, intake: usize, arrived_us: Micros) -> Option<Range<Micros>> {
+        let is_troubled = |from_us, to_us| {
+            [server, intake].iter().any(|&node| self.standing[node].worst(from_us, to_us) != Standing::Fair)
+        };
+        let mut gap = is_troubled(arrived_us, arrived_us + PROMPT_US).then_some(arrived_us..arrived_us)?;
+        while is_troubled(gap.start - PROMPT_US, gap.start) {
+            gap.start -= PROMPT_US;
+        }
+        while is_troubled(gap.end, gap.end + PROMPT_US) {
+            gap.end += PROMPT_US;
+        }
+        Some(gap.start - PROMPT_US..gap.end + PROMPT_US)
+    }
+
+    /// How much too early, on its own clock, a server can have dated a purge. It can only if the purge was
+    /// late, and its clock gained on the intake's before the purge and lost on it afterwards: neither end
+    /// of the gap then shows the error in between.
+    pub fn misdating_us(&self, server: usize, intake: usize, arrived_us: Micros) -> Micros {
+        let Some(gap) = self.gap(server, intake, arrived_us) else { return 0 };
+        let (own, theirs) = (&self.rates[server], &self.rates[intake]);
+        let gain_us = |span: Range<Micros>| own.elapsed(span.clone()) - theirs.elapsed(span);
+        let stretches = own.stretches(gap.clone()).chain(theirs.stretches(gap));
+        let turns_us: Vec<Micros> = stretches.flat_map(|(span, _)| [span.start, span.end]).collect();
+        let gained_us = turns_us.iter().map(|&from_us| gain_us(from_us..arrived_us)).fold(0, Micros::max);
+        let lost_us = turns_us.iter().map(|&to_us| -gain_us(arrived_us..to_us)).fold(0, Micros::max);
+        gained_us.min(lost_us)
+    }
+
+    /// How much later, on its own clock, a server may date a late purge because the two clocks disagree.
+    /// `None` for a prompt purge.
+    pub(crate) fn clock_doubt_us(&self, server: usize, intake: usize, arrived_us: Micros) -> Option<Micros> {
+        let gap = self.gap(server, intake, arrived_us)?;
+        let error_us = |node: usize| self.rates[node].integrate(gap.clone(), |rate| (rate - 1.0).abs());
+        Some(2 * (error_us(server) + error_us(intake)))
+    }
+}
