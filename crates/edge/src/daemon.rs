@@ -83,8 +83,8 @@ impl Machine for EdgeMachine {
         Report::Edge(self.core.status(now))
     }
 
-    fn stop(self, now: Time, outbox: &mut Outbox) {
-        self.core.leave(now, outbox);
+    fn stop(self, _: Time, outbox: &mut Outbox) {
+        self.core.leave(outbox);
     }
 }
 

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_purge::{Fingerprint, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time};
+use larkspur_purge::{Fingerprint, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term};
 use rustc_hash::FxHashMap;
 
-use crate::gate::lease;
 use crate::index::{Index, Mark};
 
 #[derive(Default)]
@@ -19,7 +18,7 @@ pub(crate) struct Bounds {
 
 /// How much sooner a confirmation lapses under `bound` than under everyone's.
 pub(crate) fn shortening(bound: Duration) -> Duration {
-    lease(STALENESS_BOUND) - lease(bound.clamp(LEAST_STALENESS_BOUND, STALENESS_BOUND))
+    lease_term(STALENESS_BOUND) - lease_term(bound.clamp(LEAST_STALENESS_BOUND, STALENESS_BOUND))
 }
 
 impl Bounds {

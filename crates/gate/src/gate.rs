@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, at_least};
+use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
 use parking_lot::Mutex;
 
 use crate::bounds::Bounds;
@@ -14,11 +14,6 @@ use crate::{Fetch, Reader};
 
 /// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
 const KEYS_PER_LOCK: usize = 64;
-
-/// How long a confirmation lasts.
-pub(crate) fn lease(bound: Duration) -> Duration {
-    at_least(bound)
-}
 
 /// One cache's gate. Clones share it. It starts unconfirmed.
 ///
@@ -104,7 +99,7 @@ impl Gate {
 
     /// Says that every purge acknowledged before `as_of` has been applied.
     pub fn confirm(&self, as_of: Time) {
-        let until = as_of + lease(STALENESS_BOUND);
+        let until = as_of + lease_term(STALENESS_BOUND);
         self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
         let State { bounds, index, .. } = &mut *self.lock();
         bounds.confirm(index, as_of);

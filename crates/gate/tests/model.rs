@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_gate::{Delivery, Doubt, Fetch, Gate, Reader, Stamp, Usage, Verdict};
-use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, at_least};
+use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -96,7 +96,7 @@ proptest! {
                 Step::Confirm { age_ms } => {
                     let as_of = now - Duration::from_millis(age_ms);
                     gate.confirm(as_of);
-                    model.confirmed_until = model.confirmed_until.max(as_of + at_least(STALENESS_BOUND));
+                    model.confirmed_until = model.confirmed_until.max(as_of + lease_term(STALENESS_BOUND));
                 }
                 Step::Arrive => readers.push((gate.reader(now), now, now < model.confirmed_until)),
                 Step::InvalidateAll => {

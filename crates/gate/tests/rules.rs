@@ -25,8 +25,9 @@ fn unrelated(count: u64) -> impl Iterator<Item = Purge> {
 fn a_confirmation_lapses_within_ten_seconds_of_any_clock() {
     let gate = confirmed_gate();
     let stamp = gate.begin_fetch(at(1), [URL]).finish([], None);
-    assert_eq!(stamp.check(at(9_980)), Verdict::Serve);
-    assert_eq!(stamp.check(at(9_990)), Verdict::Revalidate(Doubt::Unconfirmed));
+    assert_eq!(stamp.check(at(7_840)), Verdict::Serve);
+    // A clock that is a tenth slow shows this after 8.7 s.
+    assert_eq!(stamp.check(at(7_850)), Verdict::Revalidate(Doubt::Unconfirmed));
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub struct Fence {
     pub claimant: Option<u64>,
 }
 
-/// A lower bound on a stream's clock. It can date frames of its own epoch and earlier ones.
+/// What a stream's clock once showed. Every frame with a stamp up to it had been sealed by then.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClockReading {
     pub epoch: u32,

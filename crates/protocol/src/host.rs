@@ -20,7 +20,7 @@ pub trait EdgeHost: Network {
     fn invalidate_all(&mut self, cause: Skip);
 
     /// Every purge acknowledged before `as_of` has been applied. Copies may be served unchecked until
-    /// `as_of + at_least(STALENESS_BOUND)`, and not a moment longer: receipts count on it.
+    /// `as_of + lease_term(STALENESS_BOUND)`, and not a moment longer: receipts count on it.
     fn confirm(&mut self, as_of: Time);
 }
 

@@ -4,8 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::sabotage::Sabotage;
-use larkspur_purge::{STALENESS_BOUND, Time, at_least, at_most};
+use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
 use rustc_hash::FxHashMap;
 
 use crate::Positions;
@@ -38,7 +37,7 @@ impl Lease {
     }
 
     pub fn is_valid(&self, now: Time) -> bool {
-        self.age(now).is_some_and(|age| age < at_least(STALENESS_BOUND))
+        self.age(now).is_some_and(|age| age < lease_term(STALENESS_BOUND))
     }
 
     pub fn fresh_depth(&self, now: Time) -> Option<u8> {
@@ -46,16 +45,6 @@ impl Lease {
             .as_ref()
             .filter(|adopted| now - adopted.as_of < FRESH_CONFIRMATION)
             .map(|adopted| adopted.depth)
-    }
-
-    /// Counts the grant's age from when its request was sent, so that delay can only make it older.
-    pub fn receive(&mut self, now: Time, asked: Time, grant: Grant) {
-        let asked = if Sabotage::TrustDelayedConfirmation.is_active() { now } else { asked };
-        let age = at_most(Duration::from_micros(grant.age_us));
-        if age <= asked - Time::ZERO {
-            let depth = grant.depth.saturating_add(1);
-            self.offer(now, Confirmation { positions: grant.positions, as_of: asked - age, depth });
-        }
     }
 
     pub fn offer(&mut self, now: Time, confirmation: Confirmation) {
@@ -85,21 +74,24 @@ impl Lease {
         ward: &WardReport,
         ledger: &mut Ledger,
     ) -> Option<Grant> {
-        let granted = ward.wants_grant && self.is_valid(now) && ledger.enrol(now, address, incarnation);
+        let granted = self.adopted.as_ref().filter(|adopted| {
+            ward.wants_grant && self.is_valid(now) && ledger.enrol(adopted.as_of, address, incarnation)
+        });
         if ward.leaves_out.is_none_or(|left_out| left_out == ledger.owner) {
             ledger.record(incarnation, &ward.progress);
         }
-        let adopted = self.adopted.as_ref().filter(|_| granted)?;
+        let adopted = granted?;
         let mut positions = adopted.positions.clone();
         positions.raise_to(&ledger.demanded);
-        Some(Grant { positions, age_us: (now - adopted.as_of).as_micros() as u64 + 1, depth: adopted.depth })
+        Some(Grant { positions, as_of: adopted.as_of, depth: adopted.depth })
     }
 }
 
 struct Ward {
     address: SocketAddr,
     progress: Positions,
-    expires: Time,
+    /// Its lease rests on a confirmation from this time or earlier.
+    as_of: Time,
 }
 
 /// Everyone who may be serving from cache on a confirmation that came through this node.
@@ -118,21 +110,26 @@ impl Ledger {
         Self { owner, wards: FxHashMap::default(), reported: zero.clone(), demanded: zero }
     }
 
-    pub fn has_wards(&self, now: Time) -> bool {
-        self.wards.values().any(|ward| ward.expires > now)
+    pub fn has_wards(&self) -> bool {
+        !self.wards.is_empty()
+    }
+
+    /// Drops the wards whose leases rest on confirmations from before `horizon`.
+    pub fn expire(&mut self, horizon: Time) {
+        self.wards.retain(|_, ward| ward.as_of >= horizon);
     }
 
     /// Starts or renews a lease, unless the ledger is full.
-    pub fn enrol(&mut self, now: Time, address: SocketAddr, incarnation: u64) -> bool {
+    pub fn enrol(&mut self, as_of: Time, address: SocketAddr, incarnation: u64) -> bool {
         if self.wards.len() >= MAX_WARDS && !self.wards.contains_key(&incarnation) {
             return false;
         }
         let ward = self.wards.entry(incarnation).or_insert_with(|| Ward {
             address,
             progress: self.reported.clone(),
-            expires: now,
+            as_of,
         });
-        ward.expires = now + at_most(STALENESS_BOUND);
+        ward.as_of = as_of;
         true
     }
 
@@ -147,31 +144,24 @@ impl Ledger {
     }
 
     /// What this node, which holds `own`, and all its wards have applied.
-    pub fn progress(&mut self, now: Time, own: Positions) -> Positions {
-        self.reported = self.progress_without(now, own, None);
+    pub fn progress(&mut self, own: Positions) -> Positions {
+        self.reported = self.progress_without(own, None);
         self.reported.clone()
     }
 
     /// The report for a sponsor. After a change of head that sponsor can be a ward too. It answers for
     /// itself, and is left out, or each would wait for the other until a lease ran out.
-    pub fn report(
-        &mut self,
-        now: Time,
-        own: Positions,
-        sponsor: SocketAddr,
-        wants_grant: bool,
-    ) -> WardReport {
-        let there = self.wards.iter().filter(|(_, ward)| ward.address == sponsor && ward.expires > now);
-        let leaves_out = there.max_by_key(|(_, ward)| ward.expires).map(|(&incarnation, _)| incarnation);
+    pub fn report(&mut self, own: Positions, sponsor: SocketAddr, wants_grant: bool) -> WardReport {
+        let there = self.wards.iter().filter(|(_, ward)| ward.address == sponsor);
+        let leaves_out = there.max_by_key(|(_, ward)| ward.as_of).map(|(&incarnation, _)| incarnation);
         let progress = match leaves_out {
-            None => self.progress(now, own),
-            Some(_) => self.progress_without(now, own, leaves_out),
+            None => self.progress(own),
+            Some(_) => self.progress_without(own, leaves_out),
         };
         WardReport { progress, leaves_out, wants_grant }
     }
 
-    fn progress_without(&mut self, now: Time, mut own: Positions, left_out: Option<u64>) -> Positions {
-        self.wards.retain(|_, ward| ward.expires > now);
+    fn progress_without(&mut self, mut own: Positions, left_out: Option<u64>) -> Positions {
         let counted = self.wards.iter().filter(|&(&incarnation, _)| Some(incarnation) != left_out);
         counted.for_each(|(_, ward)| own.lower_to(&ward.progress));
         own.raise_to(&self.reported);
@@ -216,20 +206,20 @@ mod tests {
         let (lease, mut old, mut new) = (confirmed(at(100)), Ledger::new(1, 1), Ledger::new(2, 1));
         lease.sponsor(at(100), (address(2), 2), &ward(3), &mut old);
         lease.sponsor(at(100), (address(1), 1), &ward(3), &mut new);
-        let report = new.report(at(101), through(9), address(1), false);
+        let report = new.report(through(9), address(1), false);
         lease.sponsor(at(101), (address(2), 2), &report, &mut old);
-        assert_eq!(old.progress(at(101), through(9)), through(9));
+        assert_eq!(old.progress(through(9)), through(9));
 
         let mut restarted = Ledger::new(5, 1);
         lease.sponsor(at(100), (address(2), 2), &ward(3), &mut restarted);
         lease.sponsor(at(101), (address(2), 2), &report, &mut restarted);
-        assert_eq!(restarted.progress(at(101), through(9)), through(3));
+        assert_eq!(restarted.progress(through(9)), through(3));
     }
 
     #[test]
-    fn a_delayed_grant_is_as_old_as_its_request() {
+    fn a_confirmation_waits_for_its_frames_and_ages_meanwhile() {
         let mut lease = Lease::default();
-        lease.receive(at(120), at(100), Grant { positions: through(5), age_us: 0, depth: 0 });
+        lease.offer(at(101), Confirmation { positions: through(5), as_of: at(100), depth: 0 });
         assert_eq!(lease.adopt(&holding(4)), None);
         assert_eq!(lease.adopt(&holding(5)), Some(at(100)));
         assert!(!lease.is_valid(at(120)));
@@ -239,14 +229,16 @@ mod tests {
     fn a_silent_ward_holds_progress_back_until_its_lease_has_run_out() {
         let mut ledger = Ledger::new(1, 1);
         assert!(confirmed(at(100)).sponsor(at(100), (address(7), 7), &ward(3), &mut ledger).is_some());
-        assert_eq!(ledger.progress(at(110), through(9)), through(3));
-        assert_eq!(ledger.progress(at(111), through(9)), through(9));
+        ledger.expire(at(100));
+        assert_eq!(ledger.progress(through(9)), through(3));
+        ledger.expire(at(101));
+        assert_eq!(ledger.progress(through(9)), through(9));
     }
 
     #[test]
     fn a_newcomer_must_hold_what_was_already_reported_applied() {
         let mut ledger = Ledger::new(1, 1);
-        assert_eq!(ledger.progress(at(100), through(9)), through(9));
+        assert_eq!(ledger.progress(through(9)), through(9));
         let grant = confirmed(at(100)).sponsor(at(100), (address(7), 7), &ward(3), &mut ledger).unwrap();
         assert_eq!(grant.positions, through(9));
     }

@@ -16,6 +16,7 @@ mod intake;
 mod lease;
 mod node;
 mod overlay;
+mod peer_clocks;
 mod position;
 mod repair;
 mod seal;
@@ -33,4 +34,6 @@ pub use intake::{Intake, MAX_REQUEST_PURGES, Seat};
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions};
 pub use seal::{MAX_DATAGRAM_BYTES, PacketKey, TAG_BYTES};
 pub use span::{Span, SpanSet};
-pub use status::{CityStatus, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role};
+pub use status::{
+    CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,
+};

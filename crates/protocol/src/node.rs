@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::Time;
+use larkspur_purge::{STALENESS_BOUND, Time, lease_wait};
 
 use crate::catch_up::{Backlog, CatchUp};
 use crate::feed::{Feed, Pace};
 use crate::lease::{Lease, Ledger};
 use crate::overlay::Overlay;
+use crate::peer_clocks::PeerClocks;
 use crate::repair::{Puller, Responder, Source};
 use crate::streams::{Arrival, FRESH, Streams};
 use crate::wire::{
@@ -36,6 +37,7 @@ pub(crate) struct Node {
     pub backlog: Backlog,
     pub lease: Lease,
     pub ledger: Ledger,
+    pub peer_clocks: PeerClocks,
     pub counters: Counters,
     /// New frames, which the edge applies or the intake saves.
     pub arrivals: Vec<Arrival>,
@@ -64,6 +66,7 @@ impl Node {
             backlog: Backlog::default(),
             lease: Lease::default(),
             ledger: Ledger::new(config.incarnation, intakes),
+            peer_clocks: PeerClocks::new(stored.is_some() && intakes == 1),
             counters: Counters::default(),
             arrivals: Vec::new(),
             supplier: None,
@@ -86,6 +89,21 @@ impl Node {
 
     pub fn nonce(&self, now: Time) -> Nonce {
         Nonce { incarnation: self.config.incarnation, sent: now }
+    }
+
+    /// Takes a reading of its own clock that a peer made after this node asked.
+    pub fn hear_clock(&mut self, now: Time, asked: Time, from: SocketAddr, clock: Nonce) {
+        self.counters.clock_disagreements += u64::from(self.peer_clocks.hear(now, asked, from, clock));
+    }
+
+    /// Adopts the newest confirmation whose frames are all held, and returns its time.
+    pub fn adopt_confirmation(&mut self) -> Option<Time> {
+        self.lease.adopt(&self.streams).inspect(|&as_of| self.streams.forget_dates(as_of))
+    }
+
+    /// Leases on confirmations from before this time have run out.
+    pub fn lease_horizon(&self, now: Time) -> Time {
+        self.peer_clocks.horizon(now, lease_wait(STALENESS_BOUND))
     }
 
     /// Handles the messages that move frames, and ignores the rest.
@@ -160,7 +178,7 @@ impl Node {
             return false;
         };
         self.counters.purges_received += frame.purges().len() as u64;
-        if arrival.age < FRESH {
+        if now - arrival.issued_by < FRESH {
             self.feed.push(&arrival.frame);
         }
         self.arrivals.push(arrival);
@@ -204,6 +222,7 @@ impl Node {
             digest: self.streams.digest(now),
             profile: profile.filter(|_| ask.profile.is_some()),
             goal: ward.and_then(|_| self.goal_for_wards(now)),
+            clock: ward.map(|_| self.nonce(now)),
             grant: ward.and_then(|ward| {
                 self.lease.sponsor(now, (from, ask.nonce.incarnation), ward, &mut self.ledger)
             }),
@@ -237,7 +256,7 @@ impl Node {
         self.streams.observe_clocks(now, digest.iter().map(|stream| stream.clock));
         if let Some(source) = source {
             let wanted = self.puller.compare(now, &self.streams, digest, self.backlog.first_goal(), source);
-            self.pull(now, source.address, wanted, network);
+            self.pull(source.address, wanted, network);
         }
     }
 
@@ -248,13 +267,13 @@ impl Node {
         let wanted = self.streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));
         let wanted = wanted.collect();
         if !self.puller.is_wary(now) {
-            self.pull(now, from, wanted, network);
+            self.pull(from, wanted, network);
         }
     }
 
-    fn pull(&mut self, now: Time, from: SocketAddr, wanted: Vec<(u8, Span)>, network: &mut impl Network) {
+    fn pull(&mut self, from: SocketAddr, wanted: Vec<(u8, Span)>, network: &mut impl Network) {
         if let Some(&(stream, _)) = wanted.first() {
-            let clock = self.streams.get(stream).clock.read(now);
+            let clock = self.streams.get(stream).clock.reading();
             self.outbox.send(from, &Body::Pull(Pull { wanted, clock }), network);
             self.counters.repair_requests_sent += 1;
         }
@@ -302,6 +321,7 @@ impl Node {
         self.sparse = frames_per_s < if self.sparse { limit } else { limit / 2.0 };
         self.housekept = (now, self.counters.frames_pushed);
         self.streams.trim_history(now, history);
+        self.ledger.expire(self.lease_horizon(now));
         self.feed.expire(now);
         self.responder.expire(now);
         self.catch_up.expire(now);
@@ -317,7 +337,7 @@ impl Node {
         let pushed_bytes = self.feed.send(now, &mut self.outbox, network);
         if self.puller.due() <= now {
             for (source, wanted) in self.puller.take_due(now, &self.streams, repair_source) {
-                self.pull(now, source, wanted, network);
+                self.pull(source, wanted, network);
             }
         }
         let fetch_due = self.catch_up.fetch(
@@ -342,6 +362,7 @@ impl Node {
             subscribers,
             state_bytes: self.streams.history_bytes() + self.catch_up.bytes(),
             largest_digest_bytes: self.largest_digest_bytes,
+            clock_disagreements: self.peer_clocks.disagreements(now),
             counters: self.counters,
         }
     }

@@ -236,7 +236,7 @@ impl Responder {
         network: &mut impl Network,
     ) {
         let Some(&(first_stream, _)) = pull.wanted.first() else { return };
-        let clock = streams.get(first_stream).clock.read(now);
+        let clock = streams.get(first_stream).clock.reading();
         let stale = clock.epoch == pull.clock.epoch
             && Duration::from_micros(clock.micros.saturating_sub(pull.clock.micros)) > STALE_REQUEST;
         let mut budget = self.askers.get(&asker).copied().unwrap_or(self.per_asker);

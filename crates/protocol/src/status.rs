@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Totals since the process started. They serialise as a flat map, so exporters need not list them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     pub malformed_messages: u64,
     pub frames_pushed: u64,
@@ -20,6 +21,7 @@ pub struct Counters {
     pub last_resorts: u64,
     pub route_changes: u64,
     pub head_changes: u64,
+    pub clock_disagreements: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +49,18 @@ pub struct NodeStatus {
     pub state_bytes: usize,
     /// The largest whole datagram that has carried one of this node's digests.
     pub largest_digest_bytes: usize,
+    /// Those of the last minute.
+    #[serde(default)]
+    pub clock_disagreements: Vec<ClockDisagreement>,
     pub counters: Counters,
+}
+
+/// A peer's clock and this node's have moved apart by more than drift explains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockDisagreement {
+    pub peer: SocketAddr,
+    /// The least that the peer's clock had gained when this was noticed. It is negative for a loss.
+    pub gained_ms: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

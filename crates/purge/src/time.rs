@@ -11,18 +11,20 @@ pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 /// How far any node's monotonic clock may run from true time. It is the most that NTP slews.
 pub const MAX_DRIFT_PPM: u64 = 500;
 
-/// Two clocks may err in opposite directions; the last part per million covers the second-order term.
-const DRIFT_DIVISOR: u64 = 1_000_000 / (2 * MAX_DRIFT_PPM + 1);
-
-/// The least that another clock can have advanced while this one advanced by `elapsed`.
-pub fn at_least(elapsed: Duration) -> Duration {
-    Duration::from_nanos(nanos(elapsed) - nanos(elapsed).div_ceil(DRIFT_DIVISOR))
+/// How long a confirmation lets an edge serve unchecked, on its own clock, under a staleness bound.
+///
+/// It falls short of the bound so that [`lease_wait`] fits inside it too, with time to hear from a peer.
+pub const fn lease_term(bound: Duration) -> Duration {
+    Duration::from_millis((bound.as_millis() as u64 * 4 / 5).saturating_sub(150))
 }
 
-/// The most that another clock can have advanced while this one advanced by `elapsed`.
-pub fn at_most(elapsed: Duration) -> Duration {
-    Duration::from_nanos(nanos(elapsed).saturating_add(nanos(elapsed).div_ceil(DRIFT_DIVISOR)))
+/// How long another node waits to be sure that such a lease has run out. Linux lets a time daemon slew a
+/// clock by a tenth, so the holder's may be that slow and the waiter's that fast.
+pub const fn lease_wait(bound: Duration) -> Duration {
+    Duration::from_millis((lease_term(bound).as_millis() as u64 * 11).div_ceil(9))
 }
+
+const _: () = assert!(lease_wait(STALENESS_BOUND).as_millis() < STALENESS_BOUND.as_millis());
 
 fn nanos(duration: Duration) -> u64 {
     u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)

@@ -176,7 +176,7 @@ impl Machine {
         let now = self.clock.read(around.now_ns);
         self.past_lives.push(process.status(now));
         let host = &mut Host { around, card: &mut self.card, clock: &self.clock, life: self.life };
-        process.stop(now, graceful && self.paused.is_none(), host);
+        process.stop(graceful && self.paused.is_none(), host);
         self.life += 1;
         self.timer_ns = u64::MAX;
         let backlog = self.paused.as_mut().map(std::mem::take).unwrap_or_default();

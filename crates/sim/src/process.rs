@@ -83,7 +83,7 @@ impl Process {
     }
 
     /// Ends the process. A graceful end says goodbye.
-    pub fn stop(self, now: Time, graceful: bool, host: &mut Host) {
+    pub fn stop(self, graceful: bool, host: &mut Host) {
         match self {
             Self::Edge(edge) => {
                 edge.server
@@ -92,7 +92,7 @@ impl Process {
                     .flat_map(Cache::open_reads)
                     .for_each(|read| host.around.end_read(read, None));
                 if graceful {
-                    edge.core.leave(now, host);
+                    edge.core.leave(host);
                 }
             }
             Self::Intake(_) => {}

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_protocol::{IntakeState, IntakeStatus, NodeStatus};
-use larkspur_purge::{STALENESS_BOUND, at_least};
+use larkspur_purge::{STALENESS_BOUND, lease_term};
 use serde::{Deserialize, Serialize};
 
 use crate::Traffic;
@@ -29,7 +29,7 @@ impl Report {
         match self {
             Self::Edge(node) => match node.confirmation_age_ms {
                 None => Some("not confirmed yet"),
-                Some(age_ms) if u128::from(age_ms) >= at_least(STALENESS_BOUND).as_millis() => {
+                Some(age_ms) if u128::from(age_ms) >= lease_term(STALENESS_BOUND).as_millis() => {
                     Some("no longer confirmed, so it revalidates every read")
                 }
                 Some(_) => None,

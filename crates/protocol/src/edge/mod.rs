@@ -13,9 +13,10 @@ use std::time::Duration;
 use larkspur_purge::Time;
 use larkspur_purge::sabotage::Sabotage;
 
+use crate::lease::Confirmation;
 use crate::node::{LONG_HISTORY, Node, SHORT_HISTORY, TICK};
 use crate::repair::Source;
-use crate::wire::{Answer, Ask, Body, CityId, Message, Placement};
+use crate::wire::{Answer, Ask, Body, CityId, Grant, Message, Nonce, Placement};
 use crate::{Config, EdgeHost, Network, NodeStatus, Positions, Role, Skip};
 use head::Head;
 use member::{Change, Member};
@@ -98,7 +99,7 @@ impl Edge {
             (body, _) => node.handle_transfer(now, Message { from, body, tail }, host),
         }
         for arrival in self.node.arrivals.drain(..) {
-            host.apply(arrival.frame.borrowed(), now - arrival.age);
+            host.apply(arrival.frame.borrowed(), arrival.issued_by);
         }
         self.adopt_confirmation(now, host);
     }
@@ -158,14 +159,25 @@ impl Edge {
         if let Some(goal) = answer.goal.filter(|_| self.sponsors.present() == Some(from)) {
             self.node.backlog.set_goal(now, answer.nonce.sent, goal);
         }
-        if let Some(grant) = answer.grant {
-            if self.node.lease.age(now).is_none() {
-                self.start_from(now, grant.positions.clone(), host);
-            }
-            self.node.lease.receive(now, answer.nonce.sent, grant);
+        if let Some(clock) = answer.clock {
+            self.node.hear_clock(now, answer.nonce.sent, from, clock);
+            answer.grant.into_iter().for_each(|grant| self.handle_grant(now, clock, grant, host));
         }
         let source = self.source(now, from, is_far);
         self.node.read_digest(now, &answer.digest, source, host);
+    }
+
+    /// Dates a grant by the last ask that the sponsor answered before its own confirmation began. So
+    /// neither delay nor the sponsor's clock can make a confirmation look newer than it is.
+    fn handle_grant(&mut self, now: Time, sponsor: Nonce, grant: Grant, host: &mut impl EdgeHost) {
+        if self.node.lease.age(now).is_none() {
+            self.start_from(now, grant.positions.clone(), host);
+        }
+        if let Some(as_of) = self.node.peer_clocks.before(Nonce { sent: grant.as_of, ..sponsor }) {
+            let as_of = if Sabotage::TrustDelayedConfirmation.is_active() { now } else { as_of };
+            let depth = grant.depth.saturating_add(1);
+            self.node.lease.offer(now, Confirmation { positions: grant.positions, as_of, depth });
+        }
     }
 
     /// Until its first confirmation an edge has served nothing from cache, and so needs no history. But a
@@ -203,7 +215,7 @@ impl Edge {
         let flush = Sabotage::FlushOnHeal.is_active()
             && self.node.lease.age(now).is_some()
             && !self.node.lease.is_valid(now);
-        if let Some(as_of) = self.node.lease.adopt(&self.node.streams) {
+        if let Some(as_of) = self.node.adopt_confirmation() {
             if flush {
                 host.invalidate_all(Skip::FreshStart);
             }
@@ -301,8 +313,8 @@ impl Edge {
     }
 
     /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.
-    pub fn leave(mut self, now: Time, network: &mut impl Network) {
-        self.sponsors.say_goodbye(now, &mut self.node, network);
+    pub fn leave(mut self, network: &mut impl Network) {
+        self.sponsors.say_goodbye(&mut self.node, network);
     }
 
     pub fn status(&self, now: Time) -> NodeStatus {

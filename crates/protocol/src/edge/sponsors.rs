@@ -45,7 +45,7 @@ impl Sponsors {
         // A lease that it could not use would only make receipts wait for it.
         let wants_grant = is_present && (node.lease.is_valid(now) || !node.backlog.is_long());
         (is_present || self.is_former(to))
-            .then(|| node.ledger.report(now, node.streams.prefixes(), to, wants_grant))
+            .then(|| node.ledger.report(node.streams.prefixes(), to, wants_grant))
     }
 
     /// Tells former sponsors of progress. `ask` builds what would be said to each anyway.
@@ -65,9 +65,8 @@ impl Sponsors {
         }
     }
 
-    pub fn say_goodbye(&self, now: Time, node: &mut Node, network: &mut impl Network) {
-        let leave =
-            Body::Leave { incarnation: node.config.incarnation, has_wards: node.ledger.has_wards(now) };
+    pub fn say_goodbye(&self, node: &mut Node, network: &mut impl Network) {
+        let leave = Body::Leave { incarnation: node.config.incarnation, has_wards: node.ledger.has_wards() };
         for sponsor in self.present.iter().chain(self.former.iter().map(|(former, _)| former)) {
             (0..GOODBYES).for_each(|_| node.outbox.send(*sponsor, &leave, network));
         }

@@ -41,7 +41,7 @@ impl Caution {
 
 /// Gives up an epoch that only the gossip remembers as used. Edges would drop its frames as duplicates.
 pub(super) fn avoid_forgotten_epoch(now: Time, own: &Stream, framer: Option<&Framer>, quorum: &mut Quorum) {
-    let heard = own.clock.read(now);
+    let heard = own.clock.reading();
     let is_anothers = match framer {
         None => heard.epoch >= quorum.epoch(),
         Some(framer) => heard > framer.clock(now + IN_TOUCH),

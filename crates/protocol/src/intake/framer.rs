@@ -25,6 +25,7 @@ pub(super) struct Framer {
     opening: Position,
     /// The stream's clock at the time of opening. From there it runs with the local clock.
     clock_start: (u64, Time),
+    last_stamp_us: u64,
     /// The position that the open frame will have.
     next: Position,
     open: Vec<u8>,
@@ -46,7 +47,8 @@ impl Framer {
         let mut framer = Self {
             stream,
             opening,
-            clock_start: (own.clock.read(now).micros, now),
+            clock_start: (own.clock.time(now).estimate_us(), now),
+            last_stamp_us: 0,
             next: opening,
             open: Vec::new(),
             spacing: Duration::from_micros(node.config.tuning.frame_spacing_us),
@@ -72,8 +74,18 @@ impl Framer {
         let (start_us, started) = self.clock_start;
         ClockReading {
             epoch: self.opening.epoch(),
-            micros: start_us.saturating_add((now - started).as_micros() as u64),
+            micros: start_us
+                .saturating_add((now - started).as_micros() as u64)
+                .max(self.last_stamp_us.saturating_add(1)),
         }
+    }
+
+    /// A reading to send. Each is greater than the last even if the local clock has stopped, because a
+    /// node that hears one concludes that no frame is still to be sealed with a stamp up to it.
+    pub fn stamp(&mut self, now: Time) -> ClockReading {
+        let reading = self.clock(now);
+        self.last_stamp_us = reading.micros;
+        reading
     }
 
     pub fn add(&mut self, now: Time, ticket: u64, purges: &[Purge], node: &mut Node) -> Result<(), Refusal> {
@@ -101,7 +113,7 @@ impl Framer {
     }
 
     fn seal(&mut self, now: Time, skipped: u64, node: &mut Node) {
-        let stamp_us = self.clock(now).micros;
+        let stamp_us = self.stamp(now).micros;
         node.accept(
             now,
             Frame {

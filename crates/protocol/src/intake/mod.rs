@@ -76,6 +76,7 @@ impl Intake {
         let intakes = config.intakes.len();
         let mut node = Node::new(config, Some(&stored), now);
         node.catch_up.gone.raise_to(&stored.marks.discarded);
+        node.streams.clock_mut(seat.index).keep_only_estimate();
         let (fences, synced) = (stored.marks.fences.clone(), node.streams.prefixes());
         Self {
             index: seat.index,
@@ -239,7 +240,7 @@ impl Intake {
         if let Some(batch) = self.writer.next_batch(
             now,
             self.quorum.fences(),
-            self.node.streams.clocks(now),
+            self.node.streams.iter().map(|(_, stream)| stream.clock.reading()).collect(),
             self.supply.given_up(),
         ) {
             host.write(batch);
@@ -260,17 +261,17 @@ impl Intake {
         self.outbid_for =
             if self.quorum.phase() == Phase::Outbid { self.outbid_for + TICK } else { Duration::ZERO };
         self.count_votes(now);
-        if let Some(framer) = &self.framer {
-            self.node.streams.observe_clock(now, self.index, framer.clock(now));
+        if let Some(framer) = &mut self.framer {
+            self.node.streams.clock_mut(self.index).observe(now, framer.stamp(now).into());
         }
         if let Some(as_of) = self.quorum.confirmed_as_of(now) {
             self.node
                 .lease
                 .offer(now, Confirmation { positions: self.quorum.synced().clone(), as_of, depth: 0 });
-            self.node.lease.adopt(&self.node.streams);
+            self.node.adopt_confirmation();
         }
-        self.progress = self.node.ledger.progress(now, self.node.streams.prefixes());
-        self.receipts.tick(now, self.progress.clone(), &self.quorum);
+        self.progress = self.node.ledger.progress(self.node.streams.prefixes());
+        self.receipts.tick(now, self.progress.clone(), &self.quorum, &self.node.peer_clocks);
 
         self.supply.tick(now, &self.quorum, &self.overlay, &mut self.node, &mut self.writer);
 

@@ -15,10 +15,18 @@ const ROWS_IN_A_MESSAGE: usize = 6;
 
 impl Intake {
     pub(super) fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {
-        self.node.streams.observe_clocks(now, report.clocks.iter().copied());
+        for (stream, &time) in (0..).zip(&report.clocks) {
+            let clock = self.node.streams.clock_mut(stream);
+            clock.observe(now, time);
+            clock.observe_age(now, time);
+        }
         let is_newest = self.quorum.hear(now, report);
         self.receipts.hear(now, from, report, is_newest);
         if is_newest {
+            let own = self.node.config.incarnation;
+            if let Some(echo) = report.echo.filter(|echo| echo.incarnation == own && echo.sent <= now) {
+                self.node.hear_clock(now, echo.sent, from, report.nonce);
+            }
             self.overlay.place_intake(now, report.index, from, report.epoch);
         } else if !self.quorum.holds_seat(report) {
             self.reporter.notice_stranger(report.index, from);

@@ -7,20 +7,21 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::{STALENESS_BOUND, Time, at_most};
+use larkspur_purge::{STALENESS_BOUND, Time, lease_wait};
 
 use super::quorum::Quorum;
 use crate::Positions;
 use crate::lease::Ledger;
+use crate::peer_clocks::PeerClocks;
 use crate::wire::Report;
 
 pub(super) struct Receipts {
     /// The intakes whose asks this one has answered.
     askers: Ledger,
-    /// Before this, leases may rest on answers that an earlier process gave.
-    vouches_from: Time,
+    /// When this process took over from an earlier one, on whose answers leases may still rest.
+    took_over: Option<Time>,
     settled: Positions,
-    /// What was saved at each tick of the last ten seconds.
+    /// What was saved when, as far back as a lease could reach.
     timeline: VecDeque<(Time, Positions)>,
     done: Positions,
 }
@@ -30,7 +31,7 @@ impl Receipts {
         let zero = Positions::zero(intakes);
         Self {
             askers: Ledger::new(incarnation, intakes),
-            vouches_from: Time::NEVER,
+            took_over: Some(Time::NEVER),
             settled: zero.clone(),
             timeline: VecDeque::new(),
             done: zero,
@@ -38,7 +39,7 @@ impl Receipts {
     }
 
     pub fn recovered(&mut self, now: Time, epoch: u32) {
-        self.vouches_from = if epoch == 1 { now } else { now + at_most(STALENESS_BOUND) };
+        self.took_over = (epoch > 1).then_some(now);
     }
 
     /// `answered` says whether this intake will answer the report's ask.
@@ -58,17 +59,21 @@ impl Receipts {
     }
 
     /// `progress` is what this intake's own wards have applied.
-    pub fn tick(&mut self, now: Time, mut progress: Positions, quorum: &Quorum) {
-        // Its answers demand what it has synced, and must demand all that it calls settled.
+    pub fn tick(&mut self, now: Time, mut progress: Positions, quorum: &Quorum, clocks: &PeerClocks) {
+        let horizon = clocks.horizon(now, lease_wait(STALENESS_BOUND));
+        self.askers.expire(horizon);
+        // A new lease that rests on this intake's answer requires only what the intake has synced. So a
+        // frame that is not synced here cannot be called settled, however many edges have applied it.
         progress.lower_to(quorum.synced());
-        if now >= self.vouches_from {
-            self.settled = self.askers.progress(now, progress);
+        if self.took_over.is_none_or(|at| at < clocks.horizon(now, STALENESS_BOUND)) {
+            self.settled = self.askers.progress(progress);
         }
         self.done.raise_to(&quorum.agreed(&self.settled, |report| &report.settled));
-        self.timeline.push_back((now, quorum.saved()));
-        while let Some((_, saved)) =
-            self.timeline.pop_front_if(|(at, _)| now - *at >= at_most(STALENESS_BOUND))
-        {
+        let saved = quorum.saved();
+        if self.timeline.back().is_none_or(|(_, last)| !last.covers(&saved)) {
+            self.timeline.push_back((now, saved));
+        }
+        while let Some((_, saved)) = self.timeline.pop_front_if(|(at, _)| *at < horizon) {
             self.done.raise_to(&saved);
         }
     }

@@ -1,69 +1,226 @@
+//! Dates a frame: finds a local time that is no earlier than the frame was sealed.
+//!
+//! An intake stamps its frames with rising readings of its stream's clock, and nodes pass on the newest
+//! reading that they have heard. Hearing a reading proves that every frame stamped up to it exists, so
+//! "when this node first heard such a reading" is a safe date whatever any clock does. For a prompt frame
+//! that is its arrival.
+//!
+//! After a gap that date is the end of the gap, and would remove copies that were fetched after the purge.
+//! Only then are clocks used. The offset from the stream's clock to the local one is known on both sides
+//! of the gap. If either clock ran fast, ran slow, jumped or stopped in between, the offset only moved one
+//! way, so the greater of the two is at least what it was when the frame was sealed.
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_purge::{Time, at_least};
+use larkspur_purge::Time;
 
 use crate::ClockReading;
+use crate::wire::StreamTime;
 
-/// A lower bound on the clock with which an intake stamps its frames.
-///
-/// It turns a stamp into a local time no earlier than the frame was sealed, without any clocks agreeing.
-/// Each epoch's clock starts from a lower bound on the one before, so it can date older epochs too.
-#[derive(Clone, Copy)]
+/// Added to a date that rests on clocks. A frame that is less late than this never depends on them.
+const MARGIN: Duration = Duration::from_millis(250);
+/// Readings that are heard this close together share an interval.
+const RESOLUTION: Duration = Duration::from_millis(100);
+/// Past this the oldest are merged, which can only make dates later.
+const MAX_INTERVALS: usize = 1024;
+/// Too great for any date to rest on.
+const UNKNOWN_OFFSET_US: i64 = i64::MAX;
+
+/// A run of stamps, from the end of the interval before.
+struct Interval {
+    through: ClockReading,
+    opened: Time,
+    /// When `through` was first heard.
+    heard: Time,
+    /// The greatest offset seen at either end or in between.
+    offset_us: i64,
+}
+
+/// What a node knows of the clock with which an intake stamps its frames.
 pub(crate) struct StreamClock {
-    reading: ClockReading,
-    at: Time,
+    /// The newest reading, and how old it was at `heard`.
+    newest: StreamTime,
+    heard: Time,
+    /// Local time minus the stream's, as of `heard`. Delay on the way makes it greater, which is safe.
+    offset_us: i64,
+    intervals: VecDeque<Interval>,
 }
 
 impl StreamClock {
-    pub fn new(reading: ClockReading, now: Time) -> Self {
-        Self { reading, at: now }
+    pub fn new(stored: ClockReading, now: Time) -> Self {
+        Self { newest: stored.into(), heard: now, offset_us: UNKNOWN_OFFSET_US, intervals: VecDeque::new() }
     }
 
-    pub fn read(&self, now: Time) -> ClockReading {
-        let elapsed_us = at_least(now - self.at).as_micros() as u64;
-        ClockReading { micros: self.reading.micros.saturating_add(elapsed_us), ..self.reading }
+    pub fn reading(&self) -> ClockReading {
+        self.newest.reading
     }
 
-    /// Takes a reading that was true at some moment before `now`.
-    pub fn observe(&mut self, now: Time, reading: ClockReading) {
-        if reading > self.read(now) {
-            *self = Self::new(reading, now);
+    pub fn time(&self, now: Time) -> StreamTime {
+        let held_ms = (now - self.heard).as_millis() as u64;
+        StreamTime { age_ms: self.newest.age_ms.saturating_add(held_ms), ..self.newest }
+    }
+
+    /// Takes a reading that the stream's intake made at some moment before `now`.
+    pub fn observe(&mut self, now: Time, time: StreamTime) {
+        if time.reading <= self.newest.reading {
+            return;
+        }
+        // A silent intake's last reading is old, and the offset that it shows is too great by its age. But
+        // that age was measured by other nodes' clocks, so it may keep the offset from rising and no more.
+        let first_hand_us = offset_us(now, time.reading.micros);
+        let reported_us = offset_us(now, time.estimate_us());
+        let before_us = self.offset_us;
+        (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
+
+        let (through, offset_us) = (time.reading, before_us.max(self.offset_us));
+        self.intervals.push_back(Interval { through, opened: now, heard: now, offset_us });
+        match self.intervals.len() {
+            count @ 2.. if now - self.intervals[count - 2].opened < RESOLUTION => self.merge_into(count - 2),
+            // The first has no offset to date by, so it must not swallow the others.
+            MAX_INTERVALS.. => self.merge_into(1),
+            _ => {}
         }
     }
 
-    /// The least time that has passed since the clock showed `stamp_us`.
-    pub fn age(&self, now: Time, stamp_us: u64) -> Duration {
-        // The stamp was rounded down.
-        at_least(Duration::from_micros(self.read(now).micros.saturating_sub(stamp_us).saturating_sub(1)))
+    fn merge_into(&mut self, index: usize) {
+        if let Some(Interval { through, heard, offset_us, .. }) = self.intervals.remove(index + 1) {
+            let first = &mut self.intervals[index];
+            *first = Interval { through, heard, offset_us: offset_us.max(first.offset_us), ..*first };
+        }
     }
+
+    /// For intakes, whose estimate a new epoch starts from. One that has restarted does not know how long
+    /// it was down, so it takes the age of a reading from its peers.
+    pub fn observe_age(&mut self, now: Time, time: StreamTime) {
+        if time.reading == self.newest.reading && time.age_ms > self.time(now).age_ms {
+            (self.newest, self.heard) = (time, now);
+        }
+    }
+
+    /// For a starting intake's own stream. Its last stored reading may be newer than any that its peers
+    /// heard, and would replace theirs, whose age they know.
+    pub fn keep_only_estimate(&mut self) {
+        let reading = ClockReading { micros: 0, ..self.newest.reading };
+        self.newest = StreamTime { reading, age_ms: self.newest.estimate_us() / 1000 };
+    }
+
+    /// A local time no earlier than the frame with this stamp was sealed.
+    pub fn date(&self, now: Time, stamp: ClockReading) -> Time {
+        let index = self.intervals.partition_point(|interval| interval.through < stamp);
+        self.intervals.get(index).map_or(now, |interval| {
+            let local_us = stamp.micros.saturating_add_signed(interval.offset_us);
+            interval.heard.min(Time::ZERO + Duration::from_micros(local_us) + MARGIN)
+        })
+    }
+
+    /// Frames whose readings were heard before `time` are from now on dated at about then.
+    pub fn forget_before(&mut self, time: Time) {
+        while self.intervals.get(1).is_some_and(|second| second.heard < time) {
+            self.intervals.pop_front();
+            self.intervals[0].offset_us = UNKNOWN_OFFSET_US;
+        }
+    }
+}
+
+fn offset_us(local: Time, stream_us: u64) -> i64 {
+    ((local.as_nanos() / 1000) as i64).saturating_sub_unsigned(stream_us)
 }
 
 #[cfg(test)]
 mod tests {
-    use larkspur_purge::MAX_DRIFT_PPM;
     use proptest::prelude::*;
 
     use super::*;
 
-    fn local(true_us: u64, ppm: i64) -> Time {
-        Time::from_nanos((i128::from(true_us) * i128::from(1_000_000 + ppm) / 1000) as u64)
+    const SECOND_US: u64 = 1_000_000;
+
+    fn at(micros: u64) -> Time {
+        Time::from_nanos(1000 * micros)
+    }
+
+    fn stamp(micros: u64) -> ClockReading {
+        ClockReading { epoch: 1, micros }
+    }
+
+    /// Has heard the stream's clock at 100 s, when its own showed 500 s.
+    fn listening() -> StreamClock {
+        let mut clock = StreamClock::new(ClockReading::default(), Time::ZERO);
+        clock.observe(at(499 * SECOND_US), stamp(99 * SECOND_US).into());
+        clock.observe(at(500 * SECOND_US), stamp(100 * SECOND_US).into());
+        clock
+    }
+
+    #[test]
+    fn a_prompt_frame_is_dated_on_arrival_however_little_its_stamp_has_risen() {
+        let (mut clock, frame, now) = (listening(), stamp(100 * SECOND_US + 1), at(600 * SECOND_US));
+        clock.observe(now, frame.into());
+        assert_eq!(clock.date(now, frame), now);
+    }
+
+    #[test]
+    fn a_late_frame_is_dated_when_it_was_sealed() {
+        let (mut clock, heal) = (listening(), at(800 * SECOND_US));
+        clock.observe(heal, stamp(400 * SECOND_US).into());
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
+    }
+
+    #[test]
+    fn so_is_a_late_frame_of_an_intake_that_has_since_died() {
+        let (mut clock, heal) = (listening(), at(800 * SECOND_US));
+        clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: 200_000 });
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
+    }
+
+    #[test]
+    fn no_age_that_another_node_reports_makes_a_date_earlier() {
+        let (mut clock, heal) = (listening(), at(800 * SECOND_US));
+        clock.observe(at(501 * SECOND_US), StreamTime { reading: stamp(101 * SECOND_US), age_ms: 50_000 });
+        clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: u64::MAX });
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
+    }
+
+    #[test]
+    fn a_forgotten_interval_does_not_borrow_the_offset_of_a_later_one() {
+        let mut clock = listening();
+        // The stream's clock jumps ahead by 50 s.
+        (1..9).for_each(|s| clock.observe(at((500 + s) * SECOND_US), stamp((150 + s) * SECOND_US).into()));
+        clock.forget_before(at(505 * SECOND_US));
+        assert_eq!(clock.date(at(509 * SECOND_US), stamp(100 * SECOND_US)), at(504 * SECOND_US));
+    }
+
+    #[test]
+    fn memory_is_bounded_while_nothing_is_forgotten() {
+        let (mut clock, heal_s) = (listening(), 800);
+        (0..5000).for_each(|s| {
+            clock.observe(at((heal_s + s) * SECOND_US), stamp((400 + s) * SECOND_US).into());
+        });
+        assert!(clock.intervals.len() < MAX_INTERVALS);
+        assert_eq!(clock.date(at(6000 * SECOND_US), stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
     }
 
     proptest! {
+        /// Each step is a true duration, the percentage of it that one clock counts, and whether the
+        /// reading at its end is heard at once.
         #[test]
-        fn never_dates_a_frame_before_it_was_sealed(
-            steps_us in prop::array::uniform5(0..400_000_000u64),
-            [intake_ppm, relay_ppm, edge_ppm] in prop::array::uniform3(-(MAX_DRIFT_PPM as i64)..=MAX_DRIFT_PPM as i64),
+        fn no_one_way_error_of_either_clock_dates_a_frame_early(
+            steps in prop::collection::vec((1..20 * SECOND_US, 0..=100u64, any::<bool>()), 1..40),
+            (is_local, is_fast) in any::<(bool, bool)>(),
         ) {
-            let [sealed, told, passed_on, asked] = [1, 2, 3, 4].map(|count| steps_us[..=count].iter().sum::<u64>());
-            let stamp = |true_us| local(true_us, intake_ppm).as_nanos() / 1000;
-            let relay = StreamClock::new(ClockReading { epoch: 1, micros: stamp(told) }, local(told, relay_ppm));
-            let edge = StreamClock::new(relay.read(local(passed_on, relay_ppm)), local(passed_on, edge_ppm));
-
-            let now = local(asked, edge_ppm);
-            let issued_by = now - edge.age(now, stamp(sealed));
-            prop_assert!(issued_by >= local(sealed, edge_ppm));
-            prop_assert!(issued_by - local(sealed, edge_ppm) <= Duration::from_micros((asked - sealed) / 300 + 5));
+            let (mut clock, mut local_us, mut stream_us) = (listening(), 500 * SECOND_US, 100 * SECOND_US);
+            let mut sealed = Vec::new();
+            for (true_us, percent, is_heard) in steps {
+                let erring_us = true_us * if is_fast { 100 + 10 * percent } else { percent } / 100;
+                local_us += if is_local { erring_us } else { true_us };
+                stream_us += if is_local { true_us } else { erring_us.max(1) };
+                sealed.push((at(local_us), stamp(stream_us)));
+                if is_heard {
+                    clock.observe(at(local_us), stamp(stream_us).into());
+                }
+            }
+            for (time, stamp) in sealed {
+                prop_assert!(clock.date(at(local_us), stamp) >= time);
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use crate::wire::{Digest, StreamDigest};
+use crate::wire::{Digest, StreamDigest, StreamTime};
 use crate::{
     CHUNK_FRAMES, ClockReading, Frame, FrameRef, PerIntake, Position, Positions, Span, SpanSet, Stored,
 };
@@ -21,6 +21,9 @@ const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 
 /// A frame that arrives later than this is of use only to nodes that are catching up.
 pub(crate) const FRESH: Duration = Duration::from_secs(2);
+
+/// A frame can be acknowledged this long after it was sealed, so a confirmation may lack one that old.
+const DATES_KEPT: Duration = Duration::from_secs(3);
 
 const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
 
@@ -45,7 +48,8 @@ pub(crate) struct Streams(Vec<Stream>);
 /// A frame that the node did not hold before.
 pub(crate) struct Arrival {
     pub frame: Frame,
-    pub age: Duration,
+    /// A local time no earlier than it was sealed.
+    pub issued_by: Time,
     /// Positions that it has just shown to be missing.
     pub overtook: Span,
 }
@@ -91,14 +95,15 @@ impl Streams {
             return None;
         }
         stream.held.insert(span);
-        stream.clock.observe(now, ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us });
-        let (frame, age) = (frame.owned(), stream.clock.age(now, frame.stamp_us));
-        if age < FRESH || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
+        let stamp = ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us };
+        stream.clock.observe(now, stamp.into());
+        let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
+        if now - issued_by < FRESH || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             stream.history.insert(frame.clone());
         } else {
             stream.history.raise_floor(frame.position);
         }
-        Some(Arrival { frame, age, overtook })
+        Some(Arrival { frame, issued_by, overtook })
     }
 
     /// Counts everything up to `through` as held, without having it.
@@ -108,21 +113,26 @@ impl Streams {
         stream.history.raise_floor(through);
     }
 
-    pub fn observe_clock(&mut self, now: Time, stream: u8, reading: ClockReading) {
-        self.0[usize::from(stream)].clock.observe(now, reading);
+    pub fn clock_mut(&mut self, stream: u8) -> &mut StreamClock {
+        &mut self.0[usize::from(stream)].clock
     }
 
-    pub fn observe_clocks(&mut self, now: Time, readings: impl Iterator<Item = ClockReading>) {
-        self.0.iter_mut().zip(readings).for_each(|(stream, reading)| stream.clock.observe(now, reading));
+    pub fn observe_clocks(&mut self, now: Time, times: impl Iterator<Item = StreamTime>) {
+        self.0.iter_mut().zip(times).for_each(|(stream, time)| stream.clock.observe(now, time));
     }
 
-    pub fn clocks(&self, now: Time) -> PerIntake<ClockReading> {
-        self.0.iter().map(|stream| stream.clock.read(now)).collect()
+    pub fn clocks(&self, now: Time) -> PerIntake<StreamTime> {
+        self.0.iter().map(|stream| stream.clock.time(now)).collect()
+    }
+
+    /// Every frame acknowledged before `as_of` is held, so older ones need no exact date.
+    pub fn forget_dates(&mut self, as_of: Time) {
+        self.0.iter_mut().for_each(|stream| stream.clock.forget_before(as_of - DATES_KEPT));
     }
 
     pub fn digest(&self, now: Time) -> Digest {
         let digest =
-            |stream: &Stream| StreamDigest::new(&stream.held, stream.history.floor(), stream.clock.read(now));
+            |stream: &Stream| StreamDigest::new(&stream.held, stream.history.floor(), stream.clock.time(now));
         self.0.iter().map(digest).collect()
     }
 
@@ -132,7 +142,7 @@ impl Streams {
 
     pub fn trim_history(&mut self, now: Time, keep: Duration) {
         for Stream { history, clock, .. } in &mut self.0 {
-            let expired_us = clock.read(now).micros.saturating_sub(keep.as_micros() as u64);
+            let expired_us = clock.time(now).estimate_us().saturating_sub(keep.as_micros() as u64);
             while history.len() > ALWAYS_KEPT_FRAMES
                 && history.oldest().is_some_and(|frame| frame.stamp_us < expired_us)
             {

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
+use larkspur_purge::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{CityId, Digest, Nonce};
@@ -38,6 +39,8 @@ pub(crate) struct Answer {
     pub profile: Option<Profile>,
     /// Where the newest confirmation that the sender has heard of stands.
     pub goal: Option<Positions>,
+    /// The sender's clock, for an asker that sent a [`WardReport`].
+    pub clock: Option<Nonce>,
     pub grant: Option<Grant>,
     pub placement: Option<Placement>,
 }
@@ -102,11 +105,12 @@ pub(crate) struct WardReport {
     pub wants_grant: bool,
 }
 
-/// A confirmation: these positions held every acknowledged purge as of this long ago.
+/// A confirmation: these positions hold every purge acknowledged before `as_of`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub positions: Positions,
-    pub age_us: u64,
+    /// On the sender's clock.
+    pub as_of: Time,
     pub depth: u8,
 }
 

@@ -10,14 +10,14 @@ use std::net::SocketAddr;
 use larkspur_purge::{Purge, Time};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use digest::{Digest, StreamDigest};
+pub(crate) use digest::{Digest, StreamDigest, StreamTime};
 pub(crate) use exchange::*;
 pub(crate) use outbox::Outbox;
 
 use crate::catch_up::{ChunkId, ChunkKey, Offered, Pieces};
 use crate::{City, ClockReading, Fence, FrameRef, MAX_FRAME_PURGES, PerIntake, Position, Positions, Span};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// So many spans fit a datagram, whatever their positions.
 pub(crate) const MAX_LISTED_SPANS: usize = 60;
@@ -77,7 +77,7 @@ pub(crate) enum Body {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Pull {
     pub wanted: Vec<(u8, Span)>,
-    /// The first wanted stream's clock, by which the receiver can tell a stale request.
+    /// The newest reading of the first wanted stream's clock, by which the receiver can tell a stale request.
     pub clock: ClockReading,
 }
 
@@ -140,7 +140,7 @@ pub(crate) struct Report {
     pub fences: PerIntake<Fence>,
     pub synced: Positions,
     pub discarded: Positions,
-    pub clocks: PerIntake<ClockReading>,
+    pub clocks: PerIntake<StreamTime>,
     /// Applied by every edge that holds a lease through the sender.
     pub progress: Positions,
     /// Applied by every edge whose lease rests on an answer of the sender's.
@@ -223,7 +223,7 @@ pub(crate) fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
 pub(crate) struct Nonce {
     #[serde(with = "postcard::fixint::le")]
     pub incarnation: u64,
-    /// On the asker's clock. Nobody else interprets it.
+    /// On the asker's clock. Others use it only to order events, and to check their own waits.
     pub sent: Time,
 }
 

@@ -153,7 +153,7 @@ impl Net {
         let Process::Edge(edge) = std::mem::replace(&mut machine.process, Process::Stopped) else {
             panic!("node {node} is no running edge");
         };
-        edge.leave(machine.now(), &mut machine.host);
+        edge.leave(&mut machine.host);
         self.crash(node);
         self.flush(node);
     }

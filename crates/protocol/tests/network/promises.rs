@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_protocol::{PurgeId, Refusal};
-use larkspur_purge::{STALENESS_BOUND, Time, at_least};
+use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
 
 use super::{Net, NodeId, Told};
 
@@ -61,7 +61,10 @@ impl Net {
     pub fn is_serving(&self, edge: NodeId) -> bool {
         let machine = &self[edge];
         machine.edge().is_some()
-            && machine.host.confirmed().is_some_and(|as_of| machine.now() - as_of < at_least(STALENESS_BOUND))
+            && machine
+                .host
+                .confirmed()
+                .is_some_and(|as_of| machine.now() - as_of < lease_term(STALENESS_BOUND))
     }
 
     /// Takes in what a node has newly told its host.

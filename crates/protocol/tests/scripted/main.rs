@@ -3,6 +3,7 @@
 #[path = "../network/mod.rs"]
 mod network;
 
+mod clocks;
 mod damaged_logs;
 mod framing;
 mod heuristics;

@@ -1,0 +1,137 @@
+//! One bad clock, anywhere. The network itself fails a script in which a purge is dated early, or an edge
+//! serves without a purge that is done or 10 s old.
+
+use std::time::Duration;
+
+use larkspur_purge::{STALENESS_BOUND, lease_term};
+
+use crate::network::{Net, NodeId, Told, ms, secs};
+
+/// The most that Linux lets a time daemon slew, each way, and then rates that only a fault gives.
+const SLEWED: [f64; 2] = [0.9, 1.1];
+const WILD: [f64; 3] = [0.0, 0.3, 5.0];
+
+fn network() -> (Net, [NodeId; 2], NodeId) {
+    let mut net = Net::new(3);
+    let north = net.add_city("north");
+    let [south] = net.add_city("south");
+    (net, north, south)
+}
+
+/// How long before it was applied the edge dated its newest purge.
+fn lateness(net: &Net, edge: NodeId) -> Duration {
+    let newest = net[edge].host.told.iter().rev().find_map(|(at, told)| match told {
+        Told::Apply { frame, issued_by } if frame.purges().len() > 0 => Some((*at, *issued_by)),
+        _ => None,
+    });
+    let (applied, issued_by) = newest.expect("a purge was applied");
+    net[edge].now() - (net.now() - applied) - issued_by
+}
+
+#[test]
+fn a_prompt_purge_is_dated_on_arrival_whatever_any_clock_has_done() {
+    for rate in SLEWED.into_iter().chain(WILD) {
+        for culprit in [0, 1, 3, 4] {
+            let (mut net, [head, member], south) = network();
+            net[culprit].set_clock_rate(rate);
+            net.run(if rate == 0.0 { ms(800) } else { secs(6) });
+            net[culprit].set_clock_rate(1.0);
+            net.settle();
+            net.run(secs(1));
+            let purge = net.acknowledged_purge(0);
+            net.run_until(secs(1), |net| [head, member, south].iter().all(|&edge| !net.lacks(edge, purge)));
+            for edge in [head, member, south] {
+                assert_eq!(lateness(&net, edge), Duration::ZERO, "node {culprit} at rate {rate}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_late_purge_is_never_dated_early_when_either_clock_errs_before_or_after_it() {
+    for rate in SLEWED.into_iter().chain(WILD) {
+        for (is_intake, errs_first) in [(true, true), (true, false), (false, true), (false, false)] {
+            let (mut net, _, south) = network();
+            let culprit = if is_intake { 0 } else { south };
+            net.isolate(&[south]);
+            let mut purge = None;
+            for is_erring in [errs_first, !errs_first] {
+                net[culprit].set_clock_rate(if is_erring { rate } else { 1.0 });
+                net.run(secs(5));
+                net[culprit].set_clock_rate(1.0);
+                net.run(secs(1));
+                purge = purge.or_else(|| Some(net.acknowledged_purge(0)));
+                net.excused = if culprit == south { vec![south] } else { Vec::new() };
+            }
+            // An edge with a slow clock is excused for its lease, and not for its dates.
+            net.run(secs(10));
+            net.excused.clear();
+            net.heal();
+            net.run_until(secs(5), |net| !net.lacks(south, purge.unwrap()));
+        }
+    }
+}
+
+#[test]
+fn copies_fetched_in_a_split_survive_earlier_purges_even_if_their_intake_has_died_or_restarted() {
+    for fate in [(|_| {}) as fn(&mut Net), |net| net.crash(0), |net| net.restart(0)] {
+        let mut net = Net::new(5);
+        let [edge] = net.add_city("south");
+        net.isolate(&[edge]);
+        net.run(secs(2));
+        let (issued, purge) = (net.now(), net.acknowledged_purge(0));
+        net.run(secs(2));
+        fate(&mut net);
+        net.run(secs(12));
+        net.heal();
+        net.run_until(secs(5), |net| !net.lacks(edge, purge));
+        assert!(net.now() - issued - lateness(&net, edge) < ms(400));
+    }
+}
+
+#[test]
+fn a_cut_off_edge_stops_serving_in_time_with_its_own_clock_slewed_one_way_and_all_others_the_other() {
+    let (mut net, [_, member], _) = network();
+    net.ids().for_each(|node| net[node].set_clock_rate(if node == member { 0.9 } else { 1.1 }));
+    net.run(secs(2));
+    net.isolate(&[member]);
+    let purge = net.acknowledged_purge(0);
+    net.run_until(STALENESS_BOUND, |net| net.is_done(purge));
+    assert!(!net.is_serving(member));
+}
+
+#[test]
+fn a_cut_off_head_whose_clock_crawls_cannot_keep_its_members_confirmed() {
+    let (mut net, [head, member], _) = network();
+    net.excused.push(head);
+    net[head].set_clock_rate(0.05);
+    net.isolate(&[head, member]);
+    net.acknowledged_purge(0);
+    net.run_until(lease_term(STALENESS_BOUND), |net| !net.is_serving(member));
+}
+
+#[test]
+fn one_racing_clock_cannot_end_the_wait_for_a_cut_off_edge() {
+    for culprit in 0..4 {
+        let (mut net, [_, member], _) = network();
+        net.isolate(&[member]);
+        net[culprit].set_clock_rate(5.0);
+        let purge = net.acknowledged_purge(0);
+        net.run_until(secs(11), |net| net.is_done(purge));
+        assert!(!net.is_serving(member), "node {culprit}");
+    }
+}
+
+#[test]
+fn only_clocks_that_disagree_are_counted_and_shown() {
+    let (mut net, [head, member], south) = network();
+    net.set_delay(head, member, ms(30));
+    net.run(secs(5));
+    assert!(net.ids().all(|node| net.status(node).counters.clock_disagreements == 0));
+
+    net[south].set_clock_rate(1.01);
+    net.run(secs(5));
+    assert!(net.status(south).counters.clock_disagreements > 0);
+    assert!(net.status(south).clock_disagreements[0].gained_ms < 0);
+    assert_eq!(net.status(head).clock_disagreements, []);
+}
