@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkspur_lab::Micros;
 use larkspur_protocol::{FrameRef, Position, Positions, PurgeId};
-use larkspur_purge::{STALENESS_BOUND, Time, at_least};
+use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
 
 use crate::surroundings::Host;
 
@@ -88,7 +88,7 @@ impl Beliefs {
         let overconfirmed = self.confirmed_as_of - clock.read(entry.acknowledged_ns + ROUNDING_NS);
         let served_until_ns = match self.confirmed_as_of {
             Time::ZERO => 0,
-            as_of => clock.reaches(as_of + at_least(STALENESS_BOUND)),
+            as_of => clock.reaches(as_of + lease_term(STALENESS_BOUND)),
         };
         let overrun_ns =
             served_until_ns.min(now_ns).saturating_sub(entry.done_ns.saturating_add(ROUNDING_NS));
