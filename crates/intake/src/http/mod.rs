@@ -12,7 +12,6 @@ use std::time::Duration;
 use http::header::{CONNECTION, HOST};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use larkspur_node::CancellationToken;
@@ -21,12 +20,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, interval_at, timeout};
 
 pub use self::body::Body;
-use self::tap::{Activity, Scanner, Tap};
+use self::tap::{Activity, Scanner, Sighting, Tap};
 use crate::ARRIVAL_HEADER;
 use crate::api::{self, Reply};
 use crate::service::Service;
 
-const MAX_HEAD_BYTES: usize = 64 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// When connections run short, idle and slow ones give way after this long.
 const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,14 +63,7 @@ pub async fn serve(service: Arc<Service>, Connection { mut stream, peer, closing
     {
         let tap = Tap::new(&mut stream, || service.clock.now(), Arc::clone(scanner));
         let answer = service_fn(|request| answer(service, scanner, peer.ip(), &closing, request));
-        // With half-close, a client that sends a purge and hangs up has still sent it.
-        let mut connection = pin!(
-            http1::Builder::new()
-                .half_close(true)
-                .writev(false)
-                .max_buf_size(MAX_HEAD_BYTES)
-                .serve_connection(TokioIo::new(tap), answer)
-        );
+        let mut connection = pin!(tap::server().serve_connection(TokioIo::new(tap), answer));
         let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
         loop {
             tokio::select! {
@@ -114,8 +105,7 @@ fn answer<'a>(
     request: Request<Incoming>,
 ) -> impl Future<Output = Result<Reply, Infallible>> + 'a {
     let (parts, incoming) = request.into_parts();
-    let sighting = scanner.lock().begin(service.clock.now(), incoming.size_hint().exact());
-    let target = sighting.target.unwrap_or_else(|| parts.uri.to_string().into_bytes());
+    let Sighting { arrived, target } = scanner.lock().begin(incoming.size_hint().exact());
     let head = Head { method: parts.method, target, headers: parts.headers, peer };
     async move {
         let mut body = Body::new(incoming, patience(service, service.limits.read_timeout()));
@@ -125,7 +115,7 @@ fn answer<'a>(
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         if service.reports_arrival {
-            reply.headers_mut().insert(ARRIVAL_HEADER, sighting.arrived.as_nanos().into());
+            reply.headers_mut().insert(ARRIVAL_HEADER, arrived.as_nanos().into());
         }
         scanner.lock().end(service.clock.now());
         Ok(reply)

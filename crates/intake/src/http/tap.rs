@@ -2,39 +2,43 @@
 //! and its target exactly as sent.
 //!
 //! Fastly's SDKs put URLs and tags in the target unescaped, in Latin-1 too. hyper refuses some of those
-//! bytes and cuts the target at `#`. So the tap keeps the request line and shows hyper a masked one of the
-//! same length. It never decides where a body ends: hyper tells it, and when it cannot follow, it stops masking.
+//! bytes and cuts the target at `#`. So the tap keeps the target and shows hyper a masked one of the same
+//! length. Only hyper decides where a request ends. The tap stops each read wherever one might, so that
+//! hyper never holds bytes of the next request.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, BytesMut};
+use hyper::server::conn::http1;
 use larkspur_purge::Time;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+const MAX_HEAD_BYTES: usize = 64 << 10;
+
+/// With half-close, a client that sends a purge and hangs up has still sent it. It also keeps hyper from
+/// reading between the end of a body and the reply, which the tap relies on.
+pub fn server() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.half_close(true).writev(false).max_buf_size(MAX_HEAD_BYTES);
+    builder
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     BetweenRequests,
-    RequestLine,
-    Headers {
+    Method,
+    Target,
+    /// The rest of a head, or a chunked body. Each can end only at an empty line.
+    Lines {
         line_is_empty: bool,
-    },
-    AwaitingLength {
-        bytes_passed: u64,
     },
     Body {
         bytes_left: u64,
     },
-    /// After a chunked body or a pipelined request, only hyper knows where requests start.
-    Blind,
-}
-
-impl Phase {
-    fn body(bytes_left: u64) -> Self {
-        if bytes_left == 0 { Self::BetweenRequests } else { Self::Body { bytes_left } }
-    }
 }
 
 /// What the client is to blame for, if the connection stays as it is.
@@ -48,21 +52,21 @@ pub enum Activity {
 /// What the tap saw of one request.
 pub struct Sighting {
     pub arrived: Time,
-    /// Absent if the tap was blind. Then hyper's own target is unmasked.
-    pub target: Option<Vec<u8>>,
+    pub target: Vec<u8>,
 }
 
 pub struct Scanner {
     phase: Phase,
-    /// No longer than hyper's buffer, which holds the same bytes.
-    request_line: Vec<u8>,
+    /// No longer than hyper's buffer, which holds as many bytes.
+    target: Vec<u8>,
+    arrived: Time,
     activity: Activity,
 }
 
 impl Scanner {
     pub fn new(now: Time) -> Self {
         let activity = Activity::Idle { since: now };
-        Self { phase: Phase::BetweenRequests, request_line: Vec::new(), activity }
+        Self { phase: Phase::BetweenRequests, target: Vec::new(), arrived: now, activity }
     }
 
     pub fn activity(&self) -> Activity {
@@ -70,77 +74,66 @@ impl Scanner {
     }
 
     /// hyper has parsed a head, and found a body of this length or a chunked one.
-    pub fn begin(&mut self, now: Time, body_bytes: Option<u64>) -> Sighting {
-        let bytes_left = match self.phase {
-            Phase::AwaitingLength { bytes_passed } => {
-                body_bytes.and_then(|bytes| bytes.checked_sub(bytes_passed))
-            }
-            _ => None,
-        };
-        self.phase = bytes_left.map_or(Phase::Blind, Phase::body);
-        let arrived = match std::mem::replace(&mut self.activity, Activity::BeingServed) {
-            Activity::SendingHead { since } => since,
-            _ => now,
-        };
-        let line = std::mem::take(&mut self.request_line);
-        Sighting { arrived, target: line.split(|&byte| byte == b' ').nth(1).map(<[u8]>::to_vec) }
+    pub fn begin(&mut self, body_bytes: Option<u64>) -> Sighting {
+        self.phase =
+            body_bytes.map_or(Phase::Lines { line_is_empty: false }, |bytes_left| Phase::Body { bytes_left });
+        self.activity = Activity::BeingServed;
+        Sighting { arrived: self.arrived, target: std::mem::take(&mut self.target) }
     }
 
+    /// The reply is ready. Either the whole body has been read, or the reply closes the connection.
     pub fn end(&mut self, now: Time) {
+        self.phase = Phase::BetweenRequests;
         self.activity = Activity::Idle { since: now };
     }
 
-    /// Masks `bytes` in place.
-    fn scan(&mut self, read_at: Time, bytes: &mut [u8]) {
+    /// Masks `bytes` in place, and returns how many of them hyper may have now.
+    fn scan(&mut self, read_at: Time, bytes: &mut [u8]) -> usize {
         let mut passed = 0;
         while let rest @ [_, ..] = &mut bytes[passed..] {
             match self.phase {
                 Phase::BetweenRequests if matches!(rest[0], b'\r' | b'\n') => passed += 1,
                 Phase::BetweenRequests => {
-                    self.activity = Activity::SendingHead { since: read_at };
-                    self.phase = Phase::RequestLine;
+                    if let Activity::Idle { since } = self.activity {
+                        // A pipelined request has waited for its turn, which is not the client's slowness.
+                        self.activity = Activity::SendingHead { since: since.max(read_at) };
+                    }
+                    (self.arrived, self.phase) = (read_at, Phase::Method);
                 }
-                Phase::RequestLine => {
-                    let end = memchr::memchr(b'\n', rest);
-                    let (line, _) = rest.split_at_mut(end.unwrap_or(rest.len()));
-                    self.request_line.extend_from_slice(line);
-                    line.iter_mut().filter(|byte| needs_mask(**byte)).for_each(|byte| *byte = b'_');
-                    passed += line.len();
+                Phase::Method => {
+                    let Some(space) = memchr::memchr(b' ', rest) else { break };
+                    passed += space + 1;
+                    self.phase = Phase::Target;
+                }
+                Phase::Target => {
+                    let end = memchr::memchr(b' ', rest);
+                    let (target, _) = rest.split_at_mut(end.unwrap_or(rest.len()));
+                    self.target.extend_from_slice(target);
+                    target.iter_mut().filter(|byte| needs_mask(**byte)).for_each(|byte| *byte = b'_');
+                    passed += target.len();
                     if end.is_some() {
-                        self.phase = Phase::Headers { line_is_empty: false };
+                        self.phase = Phase::Lines { line_is_empty: false };
                     }
                 }
-                Phase::Headers { line_is_empty } => {
+                Phase::Lines { line_is_empty } => {
                     let end = memchr::memchr(b'\n', rest);
                     let line_is_empty =
                         line_is_empty && matches!(rest[..end.unwrap_or(rest.len())], [] | [b'\r']);
-                    passed += end.map_or(rest.len(), |end| end + 1);
-                    self.phase = match end {
-                        Some(_) if line_is_empty => Phase::AwaitingLength { bytes_passed: 0 },
-                        _ => Phase::Headers { line_is_empty: line_is_empty || end.is_some() },
-                    };
-                }
-                Phase::AwaitingLength { bytes_passed } => {
-                    self.phase = Phase::AwaitingLength { bytes_passed: bytes_passed + rest.len() as u64 };
-                    return;
+                    self.phase = Phase::Lines { line_is_empty: line_is_empty || end.is_some() };
+                    let Some(end) = end else { break };
+                    passed += end + 1;
+                    if line_is_empty {
+                        return passed;
+                    }
                 }
                 Phase::Body { bytes_left } => {
                     let taken = bytes_left.min(rest.len() as u64);
-                    self.phase = Phase::body(bytes_left - taken);
-                    passed += taken as usize;
-                    // What follows was sent without waiting for the reply.
-                    if passed < bytes.len() {
-                        self.phase = Phase::Blind;
-                    }
-                }
-                Phase::Blind => {
-                    if let Activity::Idle { .. } = self.activity {
-                        self.activity = Activity::SendingHead { since: read_at };
-                    }
-                    return;
+                    self.phase = Phase::Body { bytes_left: bytes_left - taken };
+                    return passed + taken as usize;
                 }
             }
         }
+        bytes.len()
     }
 }
 
@@ -152,20 +145,37 @@ pub struct Tap<S, C> {
     stream: S,
     clock: C,
     scanner: Arc<Mutex<Scanner>>,
+    /// The part of the last read that hyper has not had yet.
+    held: BytesMut,
+    read_at: Time,
 }
 
 impl<S, C> Tap<S, C> {
     pub fn new(stream: S, clock: C, scanner: Arc<Mutex<Scanner>>) -> Self {
-        Self { stream, clock, scanner }
+        Self { stream, clock, scanner, held: BytesMut::new(), read_at: Time::ZERO }
     }
 }
 
 impl<S: AsyncRead + Unpin, C: Fn() -> Time + Unpin> AsyncRead for Tap<S, C> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let tap = self.get_mut();
-        let start = buf.filled().len();
-        ready!(Pin::new(&mut tap.stream).poll_read(cx, buf))?;
-        tap.scanner.lock().scan((tap.clock)(), &mut buf.filled_mut()[start..]);
+        if tap.held.is_empty() {
+            let start = buf.filled().len();
+            ready!(Pin::new(&mut tap.stream).poll_read(cx, buf))?;
+            tap.read_at = (tap.clock)();
+            let end = start + tap.scanner.lock().scan(tap.read_at, &mut buf.filled_mut()[start..]);
+            tap.held = buf.filled()[end..].into();
+            buf.set_filled(end);
+        } else {
+            let room = buf.remaining().min(tap.held.len());
+            let passed = tap.scanner.lock().scan(tap.read_at, &mut tap.held[..room]);
+            buf.put_slice(&tap.held[..passed]);
+            tap.held.advance(passed);
+            if tap.held.is_empty() {
+                // An idle connection keeps no second buffer.
+                tap.held = BytesMut::new();
+            }
+        }
         Poll::Ready(Ok(()))
     }
 }
@@ -188,48 +198,11 @@ impl<S: AsyncWrite + Unpin, C: Unpin> AsyncWrite for Tap<S, C> {
 mod tests {
     use super::*;
 
-    const FIRST_HEAD: &[u8] = b"\r\nPOST /purge/a.example/caf\xe9#x HTTP/1.1\r\nX: \xe9\r\n\r\n";
-    const BODY: &[u8] = b"POST /\xe9 HTTP/1.1\r\n\r\n";
-    const SECOND_HEAD: &[u8] = b"PURGE /<b> HTTP/1.1\n\n";
-
-    #[test]
-    fn only_request_lines_are_masked_however_the_bytes_are_cut() {
-        for piece_bytes in 1..=FIRST_HEAD.len() + BODY.len() {
-            let mut scanner = Scanner::new(Time::ZERO);
-            let mut seen = [[FIRST_HEAD, BODY].concat(), SECOND_HEAD.to_vec()];
-            let mut targets = Vec::new();
-            for (request, body_bytes) in seen.iter_mut().zip([BODY.len() as u64, 0]) {
-                for piece in request.chunks_mut(piece_bytes) {
-                    scanner.scan(Time::ZERO, piece);
-                    if let Phase::AwaitingLength { .. } = scanner.phase {
-                        targets.extend(scanner.begin(Time::ZERO, Some(body_bytes)).target);
-                    }
-                }
-            }
-            assert_eq!(targets, [&b"/purge/a.example/caf\xe9#x"[..], b"/<b>"]);
-            let first_head = b"\r\nPOST /purge/a.example/caf__x HTTP/1.1\r\nX: \xe9\r\n\r\n";
-            assert_eq!(seen.concat(), [first_head, BODY, b"PURGE /_b_ HTTP/1.1\n\n"].concat());
-        }
-    }
-
     #[test]
     fn a_request_arrives_with_its_first_byte() {
         let mut scanner = Scanner::new(Time::ZERO);
         scanner.scan(Time::from_nanos(5), &mut b"G".to_owned());
         scanner.scan(Time::from_nanos(8), &mut b"ET / HTTP/1.1\r\n\r\n".to_owned());
-        assert_eq!(scanner.begin(Time::from_nanos(9), Some(0)).arrived, Time::from_nanos(5));
-    }
-
-    #[test]
-    fn nothing_is_masked_after_a_chunked_body_or_a_pipelined_request() {
-        for (sent, body_bytes) in [(SECOND_HEAD.to_vec(), None), ([SECOND_HEAD, b"P"].concat(), Some(0))] {
-            let mut scanner = Scanner::new(Time::ZERO);
-            scanner.scan(Time::ZERO, &mut sent.clone());
-            assert!(scanner.begin(Time::ZERO, body_bytes).target.is_some());
-            let mut rest = FIRST_HEAD.to_owned();
-            scanner.scan(Time::ZERO, &mut rest);
-            assert_eq!(rest, FIRST_HEAD);
-            assert!(scanner.begin(Time::ZERO, Some(0)).target.is_none());
-        }
+        assert_eq!(scanner.begin(Some(0)).arrived, Time::from_nanos(5));
     }
 }
