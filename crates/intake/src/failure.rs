@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use http::StatusCode;
 use larkspur_protocol::Refusal;
-use larkspur_purge::KeyError;
 
 use crate::admission::MAX_BODY_BYTES;
+use crate::meaning::Unclear;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("{0}")]
     BadRequest(String),
     #[error("cannot purge the {kind} {key}: {cause}")]
-    BadKey { kind: &'static str, key: String, cause: KeyError },
+    BadKey { kind: &'static str, key: String, cause: Unclear },
     #[error("the request has no token; send it as {header}")]
     NoToken { header: &'static str },
     #[error("the token is wrong or has been revoked")]

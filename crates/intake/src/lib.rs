@@ -1,7 +1,8 @@
 //! The intake daemon: it takes purges over HTTP, saves them on a majority and gives receipts.
 //!
 //! A request passes through `http` (connections), `api` (one translation for each API), `service` (the one
-//! path that they share, with `admission` and `order`) and `machine` (the protocol thread, which drives `disk`).
+//! path that they share, with `admission`, `order` and `meaning`) and `machine` (the protocol thread, which
+//! drives `disk`).
 
 mod admission;
 mod api;
@@ -12,6 +13,7 @@ mod failure;
 mod http;
 mod id;
 mod machine;
+mod meaning;
 mod metrics;
 mod order;
 mod service;

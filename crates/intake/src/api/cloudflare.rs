@@ -1,13 +1,15 @@
 //! Cloudflare's purge API. A zone is a publisher.
 
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::json::{List, Text, parse_object};
-use super::{BEARER_HEADER, Reply, bearer_token, require_method, split_once, vendor_reply};
+use super::{BEARER_HEADER, Reply, bearer_token, headers, require_method, split_once, vendor_reply};
 use crate::failure::{Failure, quote};
 use crate::http::{Body, Head};
-use crate::order::{Kind, Order};
+use crate::meaning::Kind;
+use crate::order::Order;
 use crate::service::Service;
 
 const MAX_ITEMS: usize = 500;
@@ -26,16 +28,21 @@ struct Request<'a> {
 #[derive(Deserialize)]
 #[serde(
     untagged,
+    deny_unknown_fields,
     bound(deserialize = "'de: 'a"),
-    expecting = "each file must be a URL, or an object with a url"
+    expecting = "each file must be a URL, or an object with a url and nothing else but headers"
 )]
 enum File<'a> {
     Url(Text<'a>),
-    Object { url: Text<'a> },
+    Object {
+        url: Text<'a>,
+        #[serde(rename = "headers")]
+        _headers: Option<IgnoredAny>,
+    },
 }
 
 pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]) -> Result<Reply, Failure> {
-    let (path, _query) = split_once(rest, b'?');
+    let (path, query) = split_once(rest, b'?');
     let (zone, soft) = match path.strip_prefix(b"zones/").map(|rest| split_once(rest, b'/')) {
         Some((zone, b"purge_cache")) => (zone, false),
         Some((zone, b"invalidate_cache")) => (zone, true),
@@ -51,6 +58,13 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
         let (zone, id) = (quote(zone), &publisher.id);
         return Err(Failure::Forbidden(format!("this token's zone is {id:?}, not {zone}")));
     }
+    headers::refuse_selectors(head, &[])?;
+    if !query.is_empty() {
+        return Err(Failure::BadRequest(format!(
+            "cannot use the query {}; keys go in the body",
+            quote(query)
+        )));
+    }
     let (_, id) = service.purge(&publisher, body, |body| translate(body, soft)).await?;
     Ok(vendor_reply(&id, &json!({"success": true, "errors": [], "messages": [], "result": {"id": id}})))
 }
@@ -64,10 +78,10 @@ pub fn word(failure: &Failure) -> serde_json::Value {
 fn translate(body: &[u8], soft: bool) -> Result<Order<'_>, Failure> {
     let request: Request = parse_object(body)?;
     Order::new(soft)
-        .with(Kind::Url, request.files.0.into_iter().map(|(File::Url(url) | File::Object { url })| url))
-        .with(Kind::Tag, request.tags.0)
-        .with(Kind::Host, request.hosts.0)
-        .with(Kind::Prefix, request.prefixes.0)
+        .with(Kind::Url, request.files.0.into_iter().map(|(File::Url(url) | File::Object { url, .. })| url))?
+        .with(Kind::Tag, request.tags.0)?
+        .with(Kind::Host, request.hosts.0)?
+        .with(Kind::Prefix, request.prefixes.0)?
         .with_everything(request.purge_everything == Some(true))
         .within(MAX_ITEMS)
 }

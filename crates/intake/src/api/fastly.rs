@@ -5,15 +5,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_node::Publisher;
+use larkspur_protocol::MAX_REQUEST_PURGES;
+use larkspur_purge::Tag;
 use percent_encoding::percent_decode;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::json::{List, Text, parse_object};
-use super::{Reply, require_method, split_once, vendor_reply};
+use super::{Reply, headers, require_method, split_once, vendor_reply};
 use crate::failure::{Failure, quote};
 use crate::http::{Body, Head};
-use crate::order::{Kind, Order};
+use crate::meaning::Kind;
+use crate::order::Order;
 use crate::service::Service;
 
 pub const KEY_HEADER: &str = "Fastly-Key";
@@ -33,9 +36,10 @@ pub async fn purge_url(
     url: &[u8],
 ) -> Result<Reply, Failure> {
     let publisher = authenticate(service, head)?;
+    headers::refuse_selectors(head, &[])?;
     // Without a slash it can only be a bare host, or a URL that the client has escaped as a whole.
     let url = if url.contains(&b'/') { url.into() } else { Cow::from(percent_decode(url)) };
-    purge_keys(service, &publisher, head, body, Kind::Url, vec![url.into()]).await
+    purge_head(service, &publisher, head, body, |order| order.with(Kind::Url, [url.into_owned()])).await
 }
 
 pub async fn purge_service(
@@ -52,10 +56,15 @@ pub async fn purge_service(
     }
     match action.strip_prefix(b"purge/") {
         Some(tag) => {
-            // Clients escape some characters but never `%`, so an escape may or may not be one. Both go.
-            let mut spellings = vec![tag.to_vec(), percent_decode(tag).collect()];
-            spellings.dedup();
-            purge_keys(service, &publisher, head, body, Kind::Tag, spellings).await
+            headers::refuse_selectors(head, &[])?;
+            // A query or a final slash may be part of the tag, or a client's own addition.
+            let (path, _query) = split_once(tag, b'?');
+            let bare = path.strip_suffix(b"/").unwrap_or(path);
+            let tags = [tag].into_iter().chain((bare != tag && !bare.is_empty()).then_some(bare));
+            purge_head(service, &publisher, head, body, |order| {
+                order.with(Kind::Tag, tags.map(<[u8]>::to_vec))
+            })
+            .await
         }
         None if action == b"purge" => purge_batch(service, &publisher, head, body).await,
         None if action == b"purge_all" => {
@@ -71,24 +80,36 @@ pub fn word(failure: &Failure) -> serde_json::Value {
     json!({"msg": failure.status().canonical_reason(), "detail": failure.to_string()})
 }
 
-pub async fn purge_keys(
+/// For a request whose head names all its keys. `select` runs once the publisher's rate allows it.
+pub async fn purge_head(
     service: &Service,
     publisher: &Publisher,
     head: &Head,
     body: &mut Body,
-    kind: Kind,
-    keys: Vec<Vec<u8>>,
+    select: impl FnOnce(Order<'static>) -> Result<Order<'static>, Failure>,
 ) -> Result<Reply, Failure> {
-    let order = new_order(head)?.with(kind, keys).within(MAX_TAGS)?;
-    let (_, id) = service.purge(publisher, body, |_| Ok(order)).await?;
+    let order = new_order(head)?;
+    let (_, query) = split_once(&head.target, b'?');
+    if query.split(|&byte| byte == b'&').any(|parameter| parameter == b"wait=applied") {
+        let message =
+            "only /v1/purges takes wait=applied; if it is really part of the key, write wait=%61pplied";
+        return Err(Failure::BadRequest(message.into()));
+    }
+    let (_, id) = service
+        .purge(publisher, body, |body| {
+            if !is_blank(body) {
+                let message = "this request takes no body; to purge a list of keys, POST it to /v1/purges";
+                return Err(Failure::BadRequest(message.into()));
+            }
+            select(order)?.within(MAX_REQUEST_PURGES)
+        })
+        .await?;
     Ok(vendor_reply(&id, &json!({"status": "ok", "id": id})))
 }
 
-/// The tags in every copy of a header.
-pub fn header_tags<'a>(head: &'a Head, name: &str) -> impl Iterator<Item = Vec<u8>> + use<'a> {
-    let values = head.headers.get_all(name).into_iter();
-    let tags = values.flat_map(|value| value.as_bytes().split(|byte| b" \t,".contains(byte)));
-    tags.filter(|tag| !tag.is_empty()).map(<[u8]>::to_vec)
+/// SDKs send one of these when they have nothing to send.
+fn is_blank(body: &[u8]) -> bool {
+    matches!(body.trim_ascii(), b"" | b"null" | b"{}" | b"[]" | b"\"\"")
 }
 
 async fn purge_batch(
@@ -98,14 +119,16 @@ async fn purge_batch(
     body: &mut Body,
 ) -> Result<Reply, Failure> {
     let order = new_order(head)?;
-    let mut tags: Vec<_> = header_tags(head, "surrogate-key").collect();
+    headers::refuse_selectors(head, &["surrogate-key"])?;
+    let lines = head.headers.get_all("surrogate-key").into_iter();
+    let mut tags: Vec<_> = lines.flat_map(|line| Tag::split(line.as_bytes())).map(<[u8]>::to_vec).collect();
     let (_, id) = service
         .purge(publisher, body, |body| {
-            if !matches!(body.trim_ascii(), b"" | b"null") {
+            if !is_blank(body) {
                 let listed = parse_object::<Batch>(body)?.surrogate_keys.0;
                 tags.extend(listed.iter().map(|tag| tag.0.as_bytes().to_vec()));
             }
-            order.with(Kind::Tag, tags.clone()).within(MAX_TAGS)
+            order.with(Kind::Tag, tags.clone())?.within(MAX_TAGS)
         })
         .await?;
     // The SDKs send a header's text as Latin-1, and look for the same text in the reply.

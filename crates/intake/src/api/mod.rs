@@ -2,9 +2,11 @@
 
 mod cloudflare;
 mod fastly;
+mod headers;
 mod json;
 pub mod native;
 mod plain;
+mod selection;
 
 use bytes::Bytes;
 use http::header::{ALLOW, AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
@@ -25,17 +27,18 @@ const BEARER_HEADER: &str = "Authorization: Bearer TOKEN";
 pub async fn answer(service: &Service, head: &Head, body: &mut Body) -> Reply {
     let (host, path) = head.host_and_path();
     // The rarer APIs are boxed, so that the common request's future stays small.
-    let (outcome, word): (_, fn(&Failure) -> serde_json::Value) = if head.method == "PURGE" {
-        (Box::pin(plain::answer(service, head, body, host, path)).await, fastly::word)
-    } else if let Some(url) = path.strip_prefix(b"/purge/") {
-        (Box::pin(fastly::purge_url(service, head, body, url)).await, fastly::word)
-    } else if let Some(rest) = path.strip_prefix(b"/service/") {
-        (Box::pin(fastly::purge_service(service, head, body, rest)).await, fastly::word)
-    } else if let Some(rest) = path.strip_prefix(b"/client/v4/") {
-        (Box::pin(cloudflare::answer(service, head, body, rest)).await, cloudflare::word)
-    } else {
-        (native::answer(service, head, body, path).await, native::word)
-    };
+    let (outcome, word): (_, fn(&Failure) -> serde_json::Value) =
+        if plain::METHODS.contains(&head.method.as_str()) {
+            (Box::pin(plain::answer(service, head, body, host, path)).await, fastly::word)
+        } else if let Some(url) = path.strip_prefix(b"/purge/") {
+            (Box::pin(fastly::purge_url(service, head, body, url)).await, fastly::word)
+        } else if let Some(rest) = path.strip_prefix(b"/service/") {
+            (Box::pin(fastly::purge_service(service, head, body, rest)).await, fastly::word)
+        } else if let Some(rest) = path.strip_prefix(b"/client/v4/") {
+            (Box::pin(cloudflare::answer(service, head, body, rest)).await, cloudflare::word)
+        } else {
+            (native::answer(service, head, body, path).await, native::word)
+        };
     outcome.unwrap_or_else(|failure| {
         service.metrics.count_refusal(&failure);
         refusal(&failure, &word(&failure))

@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::json::{List, Text, parse_object};
-use super::{BEARER_HEADER, Reply, bearer_token, json_reply, require_method, split_once};
+use super::{BEARER_HEADER, Reply, bearer_token, headers, json_reply, require_method, split_once};
 use crate::failure::{Failure, quote};
 use crate::http::{Body, Head};
-use crate::order::{Kind, Order};
+use crate::meaning::Kind;
+use crate::order::Order;
 use crate::service::Service;
 
 /// Long enough for a cut-off server to be barred, which takes ten seconds.
@@ -59,6 +60,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         require_method(head, "POST")?;
         let publisher = service.authenticate(bearer_token(head), BEARER_HEADER)?;
         let wait = parse_wait(query)?;
+        headers::refuse_selectors(head, &[])?;
         let (id, text) = service.purge(&publisher, body, translate).await?;
         if wait.is_none() {
             return Ok(json_reply(StatusCode::OK, &Saved { id: text }));
@@ -88,10 +90,10 @@ pub fn word(failure: &Failure) -> serde_json::Value {
 fn translate(body: &[u8]) -> Result<Order<'_>, Failure> {
     let request: Request = parse_object(body)?;
     Order::new(request.soft == Some(true))
-        .with(Kind::Url, request.urls.0)
-        .with(Kind::Tag, request.tags.0)
-        .with(Kind::Prefix, request.prefixes.0)
-        .with(Kind::Host, request.hosts.0)
+        .with(Kind::Url, request.urls.0)?
+        .with(Kind::Tag, request.tags.0)?
+        .with(Kind::Prefix, request.prefixes.0)?
+        .with(Kind::Host, request.hosts.0)?
         .with_everything(request.all == Some(true))
         .within(MAX_REQUEST_PURGES)
 }

@@ -1,19 +1,18 @@
-//! The `PURGE` method, as Varnish and Fastly take it: the request names the URL itself.
+//! `PURGE` and its kin, as Varnish and Fastly take them: the request is addressed to the site itself.
 
 use std::sync::Arc;
 
-use http::header::AUTHORIZATION;
+use http::header::{AUTHORIZATION, HOST};
 use larkspur_node::Publisher;
 use larkspur_purge::Host;
 
-use super::{BEARER_HEADER, Reply, bearer_token, fastly};
+use super::{BEARER_HEADER, Reply, bearer_token, fastly, selection};
 use crate::failure::{Failure, quote};
 use crate::http::{Body, Head};
-use crate::order::Kind;
 use crate::service::Service;
 
-/// A request with one of these means the tags in it, and its path is only a placeholder.
-const TAG_HEADERS: [&str; 5] = ["surrogate-key", "cache-tag", "xkey", "xkey-purge", "xkey-softpurge"];
+/// The last two are FOSHttpCache's, for xkey and for Symfony's cache.
+pub const METHODS: [&str; 4] = ["PURGE", "BAN", "PURGEKEYS", "PURGETAGS"];
 
 pub async fn answer(
     service: &Service,
@@ -22,8 +21,16 @@ pub async fn answer(
     host: &[u8],
     path: &[u8],
 ) -> Result<Reply, Failure> {
-    let host =
-        Host::parse(host).map_err(|cause| Failure::BadKey { kind: "host", key: quote(host), cause })?;
+    if head.headers.get_all(HOST).iter().any(|other| Some(other) != head.headers.get(HOST)) {
+        return Err(Failure::BadRequest(
+            "the request has two Host headers; send a request for each host".into(),
+        ));
+    }
+    let host = Host::parse(host).map_err(|cause| Failure::BadKey {
+        kind: "host",
+        key: quote(host),
+        cause: cause.into(),
+    })?;
     let publisher = match head.header(fastly::KEY_HEADER) {
         Some(token) => service.authenticate(Some(token), fastly::KEY_HEADER)?,
         None if head.headers.contains_key(AUTHORIZATION) => {
@@ -31,33 +38,15 @@ pub async fn answer(
         }
         None => trusting_owner(service, head, &host)?,
     };
-    let (kind, keys) = if TAG_HEADERS.iter().any(|&name| head.headers.contains_key(name)) {
-        (Kind::Tag, TAG_HEADERS.iter().flat_map(|name| fastly::header_tags(head, name)).collect())
-    } else if let Some(name) = foreign_selector(head) {
-        return Err(Failure::BadRequest(format!(
-            "nothing was purged: the header {} is not supported; send tags in Surrogate-Key",
-            quote(name)
-        )));
-    } else if path.starts_with(b"/") || path.starts_with(b"?") || path.is_empty() {
-        (Kind::Url, vec![[host.as_str().as_bytes(), path].concat()])
-    } else {
-        return Err(Failure::BadRequest(format!("the target {} is not a path", quote(path))));
-    };
-    fastly::purge_keys(service, &publisher, head, body, kind, keys).await
-}
-
-/// A header by which other caches pick more than one URL, such as `X-Cache-Tags`. Purging only the
-/// path would pass for success.
-fn foreign_selector(head: &Head) -> Option<&str> {
-    let selects = |name: &str, value: &[u8]| {
-        name.ends_with("cache-tags")
-            || name.ends_with("tags-pattern")
-            || name == "x-purge-method" && value.eq_ignore_ascii_case(b"regex")
-    };
-    head.headers
-        .iter()
-        .find(|(name, value)| selects(name.as_str(), value.as_bytes()))
-        .map(|(name, _)| name.as_str())
+    let read = |order| selection::read(head, &publisher, &host, path, order);
+    let outcome = fastly::purge_head(service, &publisher, head, body, read).await;
+    // Charged afterwards, since a request that is over the rate by its own patterns could never pass.
+    if let cost @ 1.. = selection::cost(head)
+        && !matches!(outcome, Err(Failure::OverRate { .. }))
+    {
+        _ = service.admission.charge(&publisher, cost);
+    }
+    outcome
 }
 
 /// The host's publisher, if it lets this source address purge with no token.
@@ -67,8 +56,8 @@ fn trusting_owner(service: &Service, head: &Head, host: &Host) -> Result<Arc<Pub
     owner.filter(|owner| owner.purge_from.iter().any(|network| network.contains(&head.peer))).ok_or_else(
         || {
             Failure::Forbidden(format!(
-                "PURGE needs a token, or {} in the purge_from list of the publisher that owns {host}",
-                head.peer
+                "{} needs a token, or {} in the purge_from list of the publisher that owns {host}",
+                head.method, head.peer
             ))
         },
     )

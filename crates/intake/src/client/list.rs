@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use larkspur_node::files;
 use larkspur_protocol::MAX_REQUEST_PURGES;
-use larkspur_purge::{Host, Prefix, Tag, Url};
 use serde_json::{Value, json};
 
 use crate::admission::MAX_BODY_BYTES;
-use crate::failure::quote;
+use crate::meaning;
+use crate::order::Order;
+
+/// Each may start another column, and so gives a URL one more reading.
+const MAX_SEPARATORS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Kind {
@@ -24,19 +27,21 @@ pub enum Kind {
 pub struct Key {
     field: &'static str,
     text: String,
+    /// How many keys the intake will make of it.
+    readings: usize,
 }
 
 impl Key {
     pub fn checked(kind: Kind, text: &str) -> Result<Self> {
-        let (field, error) = match kind {
-            Kind::Url => ("urls", Url::parse(text).err()),
-            Kind::Tag => ("tags", Tag::parse(text).err()),
-            Kind::Prefix => ("prefixes", Prefix::parse(text).err()),
-            Kind::Host => ("hosts", Host::parse(text).err()),
+        let (field, kind) = match kind {
+            Kind::Url => ("urls", meaning::Kind::Url),
+            Kind::Tag => ("tags", meaning::Kind::Tag),
+            Kind::Prefix => ("prefixes", meaning::Kind::Prefix),
+            Kind::Host => ("hosts", meaning::Kind::Host),
         };
-        error.map_or(Ok(Self { field, text: text.into() }), |error| {
-            Err(anyhow!("cannot purge {}: {error}", quote(text)))
-        })
+        let order = Order::new(false).with(kind, [text.as_bytes()])?.within(1)?;
+        order.check_form()?;
+        Ok(Self { field, text: text.into(), readings: order.size() })
     }
 }
 
@@ -60,16 +65,23 @@ fn parse(text: &str, is_csv: bool, kind: Kind, keys: &mut Vec<Key>) -> Result<()
         if line.is_empty() || line.starts_with(if kind == Kind::Tag { "# " } else { "#" }) {
             continue;
         }
-        // The other columns of a table would pass as part of the key, which would then match nothing.
+        let line = &line[..meaning::without_comment(line.as_bytes()).len()];
+        let add = |text| Key::checked(kind, text).with_context(|| format!("line {number}"));
+        let cuts: Vec<_> = line.match_indices([' ', ',', ';', '|']).map(|(at, _)| at).collect();
         let has_columns = line.contains('\t')
             || line.ends_with([',', ';'])
-            || line.contains(" http")
-            || is_csv && line.contains([',', ';']);
+            || is_csv && line.contains([',', ';'])
+            || kind != Kind::Tag && cuts.len() > if kind == Kind::Url { MAX_SEPARATORS } else { 0 };
         ensure!(
             !has_columns && !line.starts_with('"'),
-            "line {number}: put one key on each line, with no quotes or other columns"
+            "line {number}: put one key on each line, with no quotes or other columns; \
+             inside a key, write a comma as %2C, a semicolon as %3B, a bar as %7C and a space as %20"
         );
-        keys.push(Key::checked(kind, line).with_context(|| format!("line {number}"))?);
+        keys.push(add(line)?);
+        // `/a,200` may be a page, or `/a` beside its status, so both go. The intake splits tags itself.
+        for cut in cuts.into_iter().filter(|_| kind == Kind::Url) {
+            keys.push(add(&line[..cut])?);
+        }
     }
     Ok(())
 }
@@ -78,14 +90,14 @@ fn parse(text: &str, is_csv: bool, kind: Kind, keys: &mut Vec<Key>) -> Result<()
 pub fn batches(mut keys: &[Key], mut all: bool, soft: bool) -> impl Iterator<Item = (Value, usize)> {
     std::iter::from_fn(move || {
         let mut lists = BTreeMap::<_, Vec<_>>::new();
-        let (mut size, mut bytes) = (usize::from(all), 0);
+        let (mut size, mut readings, mut bytes) = (usize::from(all), usize::from(all), 0);
         // Escaping can double a key's length, and the last key may run over.
         while let [key, rest @ ..] = keys
-            && size < MAX_REQUEST_PURGES
+            && readings + key.readings <= MAX_REQUEST_PURGES
             && bytes < MAX_BODY_BYTES / 4
         {
             lists.entry(key.field).or_default().push(&key.text);
-            (keys, size, bytes) = (rest, size + 1, bytes + key.text.len());
+            (keys, size, readings, bytes) = (rest, size + 1, readings + key.readings, bytes + key.text.len());
         }
         let mut body = json!(lists);
         (body["all"], body["soft"]) = (std::mem::take(&mut all).into(), soft.into());
@@ -117,6 +129,25 @@ mod tests {
             let error = parsed(&format!("https://a.example/\n\n{line}\n")).unwrap_err();
             assert!(error.to_string().starts_with("line 3"), "{error:#}");
         }
+    }
+
+    #[test]
+    fn a_comment_is_dropped_and_what_may_be_a_column_is_read_both_ways() {
+        let mut keys = Vec::new();
+        parse("a.example/x # why, and when\na.example/y,200 ok\n", false, Kind::Url, &mut keys).unwrap();
+        parse("w x # why\n#y\n", false, Kind::Tag, &mut keys).unwrap();
+        let texts: Vec<_> = keys.iter().map(|key| &key.text).collect();
+        assert_eq!(
+            texts,
+            ["a.example/x", "a.example/y,200 ok", "a.example/y", "a.example/y,200", "w x", "#y"]
+        );
+        assert!(parse("a.example/news,200", false, Kind::Prefix, &mut keys).is_err());
+    }
+
+    #[test]
+    fn a_batch_has_room_for_every_reading() {
+        let keys: Vec<_> = (0..6_000).map(|_| Key::checked(Kind::Tag, "a b").unwrap()).collect();
+        assert_eq!(batches(&keys, false, false).map(|(_, size)| size).collect::<Vec<_>>(), [5_000, 1_000]);
     }
 
     #[test]

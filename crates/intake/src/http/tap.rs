@@ -2,8 +2,8 @@
 //! and its target exactly as sent.
 //!
 //! Fastly's SDKs put URLs and tags in the target unescaped, in Latin-1 too. hyper refuses some of those
-//! bytes and cuts the target at `#`. So the tap keeps the target and shows hyper a masked one of the same
-//! length. Only hyper decides where a request ends. The tap stops each read wherever one might, so that
+//! bytes and cuts the target at `#`. So the tap keeps the target and shows hyper as many slashes.
+//! Only hyper decides where a request ends. The tap stops each read wherever one might, so that
 //! hyper never holds bytes of the next request.
 
 use std::io;
@@ -109,7 +109,10 @@ impl Scanner {
                     let end = memchr::memchr(b' ', rest);
                     let (target, _) = rest.split_at_mut(end.unwrap_or(rest.len()));
                     self.target.extend_from_slice(target);
-                    target.iter_mut().filter(|byte| needs_mask(**byte)).for_each(|byte| *byte = b'_');
+                    // Control characters stay, for hyper to refuse.
+                    target
+                        .iter_mut()
+                        .for_each(|byte| *byte = if byte.is_ascii_control() { *byte } else { b'/' });
                     passed += target.len();
                     if end.is_some() {
                         self.phase = Phase::Lines { line_is_empty: false };
@@ -135,10 +138,6 @@ impl Scanner {
         }
         bytes.len()
     }
-}
-
-fn needs_mask(byte: u8) -> bool {
-    !byte.is_ascii() || b"\"#<>\\^`{|}".contains(&byte)
 }
 
 pub struct Tap<S, C> {

@@ -42,7 +42,7 @@ fn one_key_that_cannot_match_refuses_the_whole_request() {
         ("urls", "https://p0.example@p1.example/a", 403, "not one of p0's"),
         ("urls", "https://www.p0.example/a", 403, "not one of p0's"),
         ("tags", " ", 400, "empty"),
-        ("prefixes", "p0.example/a/*", 400, "wildcards"),
+        ("prefixes", "p0.example/*/a", 400, "pattern"),
         ("prefixes", "p0.example/a?b", 400, "query"),
         ("prefixes", &too_deep, 400, "31"),
         ("prefixes", "p1.example/a", 403, "not one of p0's"),

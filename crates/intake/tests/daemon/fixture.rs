@@ -6,7 +6,7 @@ use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_node::{Config, IntakeEntry, Publisher, Secrets, new_token, publishers_file};
 use larkspur_protocol::{Position, Read, Span};
-use larkspur_purge::{Fingerprint, Fingerprinter, PublisherKeys, Purge, Tag, Time, Url};
+use larkspur_purge::{Fingerprint, Fingerprinter, Prefix, PublisherKeys, Purge, Tag, Time, Url};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -131,6 +131,25 @@ impl Fixture {
     pub fn assert_nothing_was_purged(&self) {
         self.purge(1, serde_json::json!({"all": true})).expect(200, "id");
         assert_eq!(self.saved(), hard([self.keys(1).everything()]));
+    }
+
+    /// The request must be saved as exactly these hard purges of p0's, in any order. Each is `url:KEY`,
+    /// `tag:KEY`, `prefix:KEY` or `all`.
+    #[track_caller]
+    pub fn assert_purges(&self, request: &[u8], wanted: &[&str]) {
+        let (before, keys) = (self.saved().len(), self.keys(0));
+        let reply = self.wire().send(request).reply();
+        let wanted = wanted.iter().map(|key| match key.split_once(':') {
+            Some(("url", url)) => self.url(0, url),
+            Some(("tag", tag)) => self.tag(0, tag),
+            Some(("prefix", prefix)) => keys.prefix(&Prefix::parse(prefix).unwrap()),
+            None if *key == "all" => keys.everything(),
+            _ => panic!("{key} is of no kind"),
+        });
+        let (saved, wanted) = (&self.saved()[before..], hard(wanted));
+        let is_same =
+            saved.iter().all(|one| wanted.contains(one)) && wanted.iter().all(|one| saved.contains(one));
+        assert!(reply.status == 200 && is_same, "{} saved {saved:?}: {reply:?}", request.escape_ascii());
     }
 
     pub fn keys(&self, publisher: usize) -> PublisherKeys {

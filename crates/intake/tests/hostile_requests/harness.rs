@@ -44,7 +44,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         b"POST /v1/purges HTTP/1.1\r\nContent-Length: 19\r\n\r\nGET /# HTTP/1.1\r\n\r\n",
         b"POST /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n6;x\r\n#\r\n\r\n#\r\n1\r\n\n\r\n0\r\n\r\n",
         b"POST /b HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: #\r\n\r\n",
-        b"BAN /c HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
+        b"BAN http://a.example#% HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
     ];
     let pairs = requests.iter().flat_map(|&first| requests.map(|second| [first, second].concat()));
     pairs.map(|sent| [&[1, 7, 0, 255][..], &sent].concat()).collect()

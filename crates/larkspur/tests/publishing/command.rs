@@ -55,3 +55,23 @@ fn the_command_takes_arguments_and_lists_and_fails_over() {
     });
     expect(purge(&intakes[..1], token, &["--all", "--timeout", "1"], ""), 2, "no intake took");
 }
+
+#[test]
+fn a_list_with_comments_columns_or_wildcards_purges_what_it_means() {
+    let site = Site::start();
+    let (intakes, token) = ([site.intake(0)], site.token());
+    for (kind, line, purged) in [
+        ("url", "https://p0.example/a,200", page("/a")),
+        ("url", "https://p0.example/b,c", page("/b,c")),
+        ("url", "https://p0.example/d # why", page("/d")),
+        ("url", "https://p0.example/e 200 OK", page("/e")),
+        ("url", "https://p0.example/w/*", page("/w/1")),
+        ("tag", "w x", page("/f").with("x-reply-surrogate-key", "x")),
+    ] {
+        site.check(&[purged], &[page("/other").with("x-reply-surrogate-key", "why")], || {
+            expect(purge(&intakes, token, &["--wait", "--file", "-", "--kind", kind], line), 0, "done");
+        });
+    }
+    expect(purge(&intakes, token, &["p0.example/w/*.jpg"], ""), 2, "write %2A");
+    expect(purge(&intakes, token, &["--file", "-"], "p0.example/a p0.example/b"), 2, "line 1");
+}

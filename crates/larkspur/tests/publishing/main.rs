@@ -4,5 +4,6 @@ mod command;
 #[path = "../common/mod.rs"]
 mod common;
 mod matching;
+mod meaning;
 mod receipts;
 mod site;

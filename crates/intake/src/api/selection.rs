@@ -1,0 +1,145 @@
+//! Which pages a `PURGE` or a `BAN` picks, by its target and the headers of Varnish's many clients.
+
+use larkspur_node::Publisher;
+use larkspur_purge::{Host, Tag};
+
+use super::headers;
+use crate::failure::{Failure, quote};
+use crate::http::Head;
+use crate::meaning::{Kind, Unclear, pattern};
+use crate::order::Order;
+
+const PATTERN_BYTES_PER_PURGE: usize = 32;
+
+/// What a header's value is.
+#[derive(Clone, Copy, PartialEq)]
+enum Selector {
+    Tags,
+    TagPattern,
+    PathPattern,
+    HostPattern,
+    TypePattern,
+    /// How to read the target.
+    Mode,
+    Everything,
+}
+
+fn selector(name: &str) -> Option<Selector> {
+    Some(match name {
+        "surrogate-key" | "cache-tag" | "xkey" | "xkey-purge" | "xkey-softpurge" => Selector::Tags,
+        "x-magento-tags-pattern" | "x-cache-tags-pattern" | "apiplatform-ban-regex" => Selector::TagPattern,
+        "x-url" | "x-purge-regex" => Selector::PathPattern,
+        "x-host" | "x-purge-host" | "x-vc-purge-host" => Selector::HostPattern,
+        "x-content-type" | "x-purge-content-type" => Selector::TypePattern,
+        "x-purge-method" | "x-vc-purge-method" => Selector::Mode,
+        "clear-cache" => Selector::Everything,
+        _ if Tag::is_header(name) => Selector::TagPattern,
+        _ => return None,
+    })
+}
+
+/// The work of reading the request's patterns, in purges. A pattern that is refused has cost as much.
+pub fn cost(head: &Head) -> usize {
+    let headers = head
+        .headers
+        .iter()
+        .filter(|(name, _)| selector(name.as_str()).is_some_and(|kind| kind != Selector::Tags));
+    let bytes: usize = headers.map(|(_, value)| value.len()).sum();
+    let has_regex_target = head.method == "BAN" || values(head, Selector::Mode).next().is_some();
+    (bytes + if has_regex_target { head.target.len() } else { 0 }) / PATTERN_BYTES_PER_PURGE
+}
+
+/// Adds to `order` at least the pages that the request picks.
+pub fn read(
+    head: &Head,
+    publisher: &Publisher,
+    host: &Host,
+    target: &[u8],
+    order: Order<'static>,
+) -> Result<Order<'static>, Failure> {
+    headers::refuse_unknown(head, |name| selector(name).is_some())?;
+    let (mut is_regex, mut wants_tags) =
+        (head.method == "BAN", matches!(head.method.as_str(), "PURGEKEYS" | "PURGETAGS"));
+    for mode in values(head, Selector::Mode) {
+        match &mode.to_ascii_lowercase()[..] {
+            b"default" | b"exact" => {}
+            b"regex" | b"ban-regex" => is_regex = true,
+            b"tags" => wants_tags = true,
+            _ => {
+                let message =
+                    format!("the purge method {} is not default, exact, regex or tags", quote(mode));
+                return Err(Failure::BadRequest(message));
+            }
+        }
+    }
+    let has = |wanted| values(head, wanted).next().is_some();
+    if has(Selector::Everything) {
+        return Ok(order.with_everything(true));
+    }
+    let mut patterns: Vec<_> = values(head, Selector::PathPattern).collect();
+    if wants_tags || has(Selector::Tags) || has(Selector::TagPattern) {
+        // In a `BAN`, the other headers can only narrow the tags down. Elsewhere nobody can tell.
+        if head.method != "BAN" && !patterns.is_empty() {
+            return Err(Failure::BadRequest("send tags and a path pattern in separate requests".into()));
+        }
+        return with_tags(head, order);
+    }
+    if let Some(types) = values(head, Selector::TypePattern).find(|types| !matches!(*types, b".*" | b".+")) {
+        let message = format!("cannot pick pages by the content type {}; use tags or a path", quote(types));
+        return Err(Failure::BadRequest(message));
+    }
+    if !target.is_empty() && !target.starts_with(b"/") && !target.starts_with(b"?") {
+        return Err(Failure::BadRequest(format!("the target {} is not a path", quote(target))));
+    }
+    let is_root = matches!(target, b"" | b"/");
+    if head.method == "BAN" && is_root && patterns.is_empty() && !has(Selector::HostPattern) {
+        return Ok(order.with_everything(true));
+    }
+    // Beside a pattern in a header, `/` is only a placeholder.
+    let names_target = patterns.is_empty() || !is_root;
+    patterns.extend((names_target && is_regex).then_some(if is_root { b"/" } else { target }));
+    let paths = patterns.into_iter().map(|text| pattern::paths(text).map_err(unclear(text)));
+    let (paths, mut order) = (paths.collect::<Result<Vec<_>, _>>()?.concat(), order);
+    for host in hosts(head, publisher, host)? {
+        let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
+        order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));
+        order = order.with(Kind::Url, (names_target && !is_regex).then(|| on_host(target)))?;
+    }
+    Ok(order)
+}
+
+fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, Failure> {
+    order = order.with(Kind::Tag, values(head, Selector::Tags).map(<[u8]>::to_vec))?;
+    for text in values(head, Selector::TagPattern) {
+        // Symfony's client lists tags unescaped under the name that its Varnish client uses for a pattern.
+        order = if head.method == "PURGETAGS" {
+            order.with(Kind::Tag, [text.to_vec()])?
+        } else if let Some(tags) = pattern::tags(text).map_err(unclear(text))? {
+            order.with(Kind::Tag, tags.into_iter().map(String::into_bytes))?
+        } else {
+            order.with_everything(true)
+        };
+    }
+    Ok(order)
+}
+
+fn hosts(head: &Head, publisher: &Publisher, host: &Host) -> Result<Vec<String>, Failure> {
+    let mut hosts = Vec::new();
+    for text in values(head, Selector::HostPattern) {
+        hosts.extend(pattern::hosts(text).map_err(unclear(text))?.unwrap_or_else(|| publisher.hosts.clone()));
+    }
+    // A slash would move the rest of the name into the path.
+    if let Some(name) = hosts.iter().find(|name| Host::parse(name).is_err()) {
+        return Err(unclear(name.as_bytes())(Unclear::NotHosts));
+    }
+    Ok(if hosts.is_empty() { vec![host.to_string()] } else { hosts })
+}
+
+fn values(head: &Head, wanted: Selector) -> impl Iterator<Item = &[u8]> {
+    let lines = head.headers.iter().filter(move |(name, _)| selector(name.as_str()) == Some(wanted));
+    lines.map(|(_, value)| value.as_bytes())
+}
+
+fn unclear(text: &[u8]) -> impl Fn(Unclear) -> Failure {
+    move |cause| Failure::BadKey { kind: "pattern", key: quote(text), cause }
+}

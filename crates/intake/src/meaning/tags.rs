@@ -1,0 +1,37 @@
+//! The readings of a tag. An edge indexes each word of a header, so a purge names words too.
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+
+use larkspur_protocol::MAX_REQUEST_PURGES;
+use larkspur_purge::{KeyError, Tag};
+use percent_encoding::percent_decode;
+
+use super::{Key, Kind, Unclear, visible};
+
+/// An edge takes no reply with more bytes of headers.
+pub const MAX_BYTES: usize = 400 << 10;
+
+pub fn readings(text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
+    if text.len() > MAX_BYTES {
+        return Err(Unclear::LongTag);
+    }
+    if text.contains(&b'*') {
+        return Err(Unclear::TagPattern('*'));
+    }
+    if text.starts_with(b"^") || text.starts_with(b"(") && text.contains(&b'|') {
+        return Err(Unclear::TagPattern(text[0].into()));
+    }
+    // Clients escape some characters but never `%`, so an escape may or may not be one.
+    let unescaped = Cow::from(percent_decode(text));
+    let words = Tag::split(text).chain(Tag::split(&unescaped).filter(|word| Tag::parse(word).is_ok()));
+    // `|` and `;` join tags in some clients, and are part of a tag in others.
+    let readings = words.flat_map(|word| {
+        let parts = word.split(|byte| b"|;".contains(byte)).map(visible);
+        parts.chain([word]).filter(|tag| !tag.is_empty())
+    });
+    let mut seen = HashSet::new();
+    let distinct = readings.filter(|tag| seen.insert(*tag)).take(MAX_REQUEST_PURGES + 1);
+    let keys: Vec<_> = distinct.map(|tag| (Kind::Tag, tag.to_vec().into())).collect();
+    if keys.is_empty() { Err(KeyError::EmptyTag.into()) } else { Ok(keys) }
+}

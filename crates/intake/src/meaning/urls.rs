@@ -1,0 +1,79 @@
+//! The readings of a URL or a prefix. An escaped character is always literal.
+
+use larkspur_purge::{KeyError, Url};
+
+use super::{Key, Kind, Unclear, pattern, visible, without_comment};
+
+/// Templates that each escape the same URL give `&amp;amp;`.
+const MAX_HTML_LAYERS: usize = 3;
+
+pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
+    // This also bounds the length, and with it the work below.
+    if let Err(cause @ (KeyError::TooLong | KeyError::ControlCharacter)) = Url::parse(text) {
+        return Err(cause.into());
+    }
+    let text = without_comment(text.trim_ascii());
+    let mut readings = vec![visible(text).to_vec()];
+    while readings.len() <= MAX_HTML_LAYERS
+        && let Some(Ok(escaped)) = readings.last().map(|last| str::from_utf8(last))
+        && let unescaped = html_escape::decode_html_entities(escaped)
+        && unescaped != escaped
+    {
+        readings.push(unescaped.as_bytes().to_vec());
+    }
+    let meant = readings.last().expect("there is a first reading");
+    if let Some(separator) = separator_of_keys(meant) {
+        return Err(Unclear::Several(separator.into()));
+    }
+    if let Some(sign) = pattern::sign(pattern::under(meant).unwrap_or(meant)) {
+        return Err(Unclear::UrlPattern(sign.into()));
+    }
+    let fragment = memchr::memchr(b'#', meant);
+    readings.push(match fragment {
+        Some(at) => [meant[..at].trim_ascii_end(), &meant[at..]].concat(),
+        None => {
+            // A list that was split by hand leaves a separator or a quote behind.
+            let last = meant.iter().rposition(|byte| !b",;|\"' ".contains(byte));
+            meant[..last.map_or(0, |last| last + 1)].to_vec()
+        }
+    });
+    // An invisible mark may be part of the path, but not of the scheme or the host.
+    readings.extend(text.starts_with(&readings[0]).then(|| text.to_vec()));
+    if kind == Kind::Prefix {
+        // `&#39;` would make a prefix with a fragment.
+        readings.retain(|reading| fragment.is_some() || !reading.contains(&b'#'));
+    }
+    readings.sort_unstable();
+    readings.dedup();
+    let key = |reading: Vec<u8>| match pattern::under(&reading) {
+        Some(prefix) => (Kind::Prefix, prefix.to_vec().into()),
+        None => (kind, reading.into()),
+    };
+    Ok(readings.into_iter().map(key).collect())
+}
+
+/// A blank, comma, semicolon or bar with the start of another URL after it.
+fn separator_of_keys(url: &[u8]) -> Option<u8> {
+    let query = memchr::memchr(b'?', url).unwrap_or(url.len());
+    let is_separator = |byte: &u8| b" \t,;|".contains(byte);
+    let mut at = 0;
+    url.split(is_separator).find_map(|part| {
+        let separator = url[..at].last().copied();
+        // Queries often list paths, as `?files=/a.js,/b.js` does.
+        let starts_path = part.len() > 1 && part[0] == b'/' && (at <= query || separator != Some(b','));
+        at += part.len() + 1;
+        let quotes = part.iter().take_while(|byte| b"\"'<".contains(byte)).count();
+        separator.filter(|_| starts_path || starts_url(&part[quotes..]))
+    })
+}
+
+/// Whether it starts with a scheme, or with a host and a slash.
+fn starts_url(text: &[u8]) -> bool {
+    let Some(slash) = memchr::memchr(b'/', text) else { return false };
+    let (first, is_in_name) =
+        (&text[..slash], |byte: &u8| byte.is_ascii_alphanumeric() || b"-.".contains(byte));
+    let last_label = memchr::memrchr(b'.', first).map_or(&[][..], |dot| &first[dot + 1..]);
+    first.eq_ignore_ascii_case(b"http:")
+        || first.eq_ignore_ascii_case(b"https:")
+        || first.iter().all(is_in_name) && last_label.len() > 1 && last_label[0].is_ascii_alphabetic()
+}

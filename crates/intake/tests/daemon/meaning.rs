@@ -1,0 +1,175 @@
+//! Keys that would purge nothing if they were taken literally.
+
+use serde_json::json;
+
+use crate::fixture::{Fixture, hard, tags};
+use crate::wire::request;
+
+/// The same key through Larkspur's API and through Cloudflare's.
+fn requests(intake: &Fixture, field: &str, key: &str) -> [Vec<u8>; 2] {
+    let theirs = if field == "urls" { "files" } else { field };
+    [("POST /v1/purges", field), ("POST /client/v4/zones/p0/purge_cache", theirs)]
+        .map(|(start, field)| request(start, &[&intake.bearer(0)], json!({field: [key]}).to_string()))
+}
+
+#[test]
+fn every_reading_of_a_key_is_purged() {
+    let intake = Fixture::start();
+    let cases: &[(&str, &str, &[&str])] = &[
+        ("urls", "https://p0.example/w/*", &["prefix:p0.example/w"]),
+        ("urls", "p0.example/.*", &["prefix:p0.example"]),
+        ("urls", "p0.example/a_(b)/**", &["prefix:p0.example/a_(b)"]),
+        ("prefixes", "p0.example/w/*", &["prefix:p0.example/w"]),
+        ("prefixes", "p0.example/l&#39;a/", &["prefix:p0.example/l'a"]),
+        ("urls", "p0.example/w/%2A", &["url:p0.example/w/*"]),
+        ("urls", "p0.example/a%2Chttps://b/", &["url:p0.example/a,https://b/"]),
+        ("urls", "p0.example/p?a=1&#038;b=2", &["url:p0.example/p?a=1", "url:p0.example/p?a=1&b=2"]),
+        (
+            "urls",
+            "p0.example/p?a&amp;amp;b",
+            &["url:p0.example/p?a&amp;amp;b", "url:p0.example/p?a&amp;b", "url:p0.example/p?a&b"],
+        ),
+        ("urls", "p0.example/a # see *.jpg", &["url:p0.example/a"]),
+        ("urls", "p0.example/a #why", &["url:p0.example/a", "url:p0.example/a%20"]),
+        ("urls", "p0.example/a\",", &["url:p0.example/a", "url:p0.example/a\","]),
+        ("urls", "p0.example/a\u{200b}", &["url:p0.example/a", "url:p0.example/a\u{200b}"]),
+        ("urls", "\u{feff}https://p0.example/a", &["url:p0.example/a"]),
+        ("tags", "big hat", &["tag:big", "tag:hat"]),
+        ("tags", "a,b\tc\nd", &["tag:a", "tag:b", "tag:c", "tag:d"]),
+        ("tags", "a|b;c", &["tag:a|b;c", "tag:a", "tag:b", "tag:c"]),
+        ("tags", "['a', 'b']", &["tag:['a'", "tag:'b']", "tag:a", "tag:b"]),
+        ("tags", "a\u{a0}", &["tag:a\u{a0}", "tag:a"]),
+        ("tags", "a%2A", &["tag:a%2A", "tag:a*"]),
+        ("tags", "100%0b", &["tag:100%0b"]),
+    ];
+    for (field, key, wanted) in cases {
+        requests(&intake, field, key).iter().for_each(|request| intake.assert_purges(request, wanted));
+    }
+}
+
+#[test]
+fn real_urls_with_odd_characters_are_taken_literally() {
+    let intake = Fixture::start();
+    for path in [
+        "/wiki/Rust_(language)",
+        "/wiki/US$",
+        "/music/Dr.+Dre",
+        "/chunks/[slug].js",
+        "/w_100,ar_1.5/a.jpg",
+        "/@51.5,-0.1,15z/data",
+        "/css?family=A|B&a[]=1&q={x}&copy=1",
+        "/combo?files=/a.js,/b.js",
+        "/login?next=https://p0.example/a",
+        "/2020/https://p0.example/a",
+        "/a;v=1",
+        "/annual report.pdf",
+        "/a#*",
+    ] {
+        let url = format!("https://p0.example{path}");
+        intake.assert_purges(&requests(&intake, "urls", &url)[0], &[&format!("url:{url}")]);
+    }
+}
+
+#[test]
+fn a_key_that_cannot_be_honoured_is_refused_with_the_way_to_write_it() {
+    let intake = Fixture::start();
+    let long = "x".repeat(500_000);
+    for (field, key, advice) in [
+        ("urls", "p0.example/w/*.jpg", "%2A"),
+        ("urls", "p0.example/w*", "%2A"),
+        ("urls", "p0.example/*/a/*", "%2A"),
+        ("urls", "p0.example/a?*", "%2A"),
+        ("urls", "p0.example/a?b=/*", "%2A"),
+        ("urls", "p0.example/(a|b)", "%7C"),
+        ("urls", "p0.example/[0-9]+", "%5B"),
+        ("urls", "p0.example/.+.jpg", "%2B"),
+        ("urls", "p0.example/{a,b}.jpg", "%7B"),
+        ("urls", "p0.example/${slug}", "%7B"),
+        ("urls", r"p0.example/a\.jpg", "%5C"),
+        ("urls", r"p0.example/a?b\u0026c", "%5C"),
+        ("urls", "https://p0.example/a https://p0.example/b", "%20"),
+        ("urls", "https://p0.example/a#x, https://p0.example/b", "several"),
+        ("urls", "https://p0.example/a?x,https://p0.example/b", "%2C"),
+        ("urls", "p0.example/a;p0.example/b", "%3B"),
+        ("urls", "p0.example/a|/b", "%7C"),
+        ("urls", "p0.example/a\",\"p0.example/b", "several"),
+        ("prefixes", "p0.example/a,p0.example/b", "several"),
+        ("prefixes", "p0.example/img*", "%2A"),
+        ("hosts", "p0.example p1.example", "not a valid name"),
+        ("tags", "*", "%2A"),
+        ("tags", "article-*", "%2A"),
+        ("tags", "^a$", "%5E"),
+        ("tags", "(a|b)", "%28"),
+        ("tags", " , ", "empty"),
+        ("tags", "a b\0", "control character"),
+        ("tags", &long, "no origin's header"),
+    ] {
+        for request in requests(&intake, field, key) {
+            intake.wire().send(request).reply().expect(400, advice);
+        }
+    }
+    intake.purge(0, json!({"tags": [tags(10_001).join(" ")]})).expect(413, "10000");
+    intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn keys_in_a_fastly_target_are_read_in_the_same_way() {
+    let intake = Fixture::start();
+    let key = format!("Fastly-Key: {}", intake.tokens[0]);
+    let cases: &[(&str, &[&str])] = &[
+        ("POST /purge/p0.example/w/*", &["prefix:p0.example/w"]),
+        ("POST /purge/p0.example%2Fw%2F%2A", &["prefix:p0.example/w"]),
+        ("POST /purge/p0.example/p?a&#038;b", &["url:p0.example/p?a", "url:p0.example/p?a&b"]),
+        ("POST /purge/p0.example/p?wait=%61pplied", &["url:p0.example/p?wait=applied"]),
+        ("POST /service/p0/purge/big%20hat", &["tag:big%20hat", "tag:big", "tag:hat"]),
+        ("POST /service/p0/purge/news/", &["tag:news/", "tag:news"]),
+        ("POST /service/p0/purge/news?soft=1", &["tag:news?soft=1", "tag:news"]),
+    ];
+    for (start, wanted) in cases {
+        intake.assert_purges(&request(start, &[&key], ""), wanted);
+    }
+}
+
+#[test]
+fn a_target_is_whole_after_a_chunked_or_pipelined_request() {
+    let intake = Fixture::start();
+    let key = format!("Fastly-Key: {}", intake.tokens[0]);
+    let mut wire = intake
+        .wire()
+        .send([request("GET /", &[], ""), request("POST /service/p0/purge/a#b", &[&key], "")].concat());
+    wire.reply().expect(404, "");
+    wire.reply().expect(200, "ok");
+    assert_eq!(intake.saved(), hard([intake.tag(0, "a#b")]));
+    let framing = "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
+    wire = wire.send(format!("POST /service/p0/purge/c HTTP/1.1\r\n{key}\r\n{framing}"));
+    wire.reply().expect(200, "ok");
+    wire.send(request("POST /service/p0/purge/d#e", &[&key], "")).reply().expect(200, "ok");
+    assert_eq!(intake.saved(), hard(["a#b", "c", "d#e"].map(|tag| intake.tag(0, tag))));
+}
+
+#[test]
+fn no_part_of_a_request_that_may_name_pages_is_ignored() {
+    let intake = Fixture::start();
+    let (key, bearer) = (format!("Fastly-Key: {}", intake.tokens[0]), intake.bearer(0));
+    let (zone, listed) = ("POST /client/v4/zones/p0/purge_cache", r#"{"tags": ["a"]}"#);
+    let with_query = format!("{zone}?tags=b");
+    for (start, header, body, words) in [
+        ("POST /purge/p0.example/", "Accept: */*", listed, "no body"),
+        ("POST /service/p0/purge/a", "Accept: */*", r#"{"surrogate_keys": ["b"]}"#, "no body"),
+        ("PURGE /", "Host: p0.example", listed, "no body"),
+        ("PURGE /a?wait=applied", "Host: p0.example", "", "/v1/purges"),
+        ("POST /purge/p0.example/a?wait=applied", "Accept: */*", "", "/v1/purges"),
+        ("POST /purge/p0.example/", "Surrogate-Key: a", "", "surrogate-key"),
+        ("POST /purge/p0.example/", "X-Purge-Method: regex", "", "x-purge-method"),
+        ("POST /service/p0/purge/a", "Surrogate-Key: b", "", "surrogate-key"),
+        ("POST /service/p0/purge", "Cache-Tag: b", r#"{"surrogate_keys": ["a"]}"#, "cache-tag"),
+        ("POST /v1/purges", "X-Ban-Url: /a", listed, "x-ban-url"),
+        (zone, "Cache-Tags: b", listed, "cache-tags"),
+        (&with_query, "Accept: */*", listed, "tags=b"),
+        (zone, "Accept: */*", r#"{"files": [{"url": "p0.example/a", "recursive": true}]}"#, "nothing else"),
+    ] {
+        intake.call(start, &[&key, &bearer, header], body).expect(400, words);
+    }
+    intake.assert_nothing_was_purged();
+    intake.assert_purges(&request("POST /v1/purges", &[&bearer, "X-Tenant: 7"], listed), &["tag:a"]);
+}

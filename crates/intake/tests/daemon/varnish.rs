@@ -1,0 +1,145 @@
+//! `PURGE` and `BAN`, as the clients of Varnish send them.
+
+use crate::fixture::{Fixture, tags};
+use crate::wire::request;
+
+/// `head` is a method and a target, and then a header on each line.
+fn addressed(intake: &Fixture, head: &str) -> Vec<u8> {
+    let (mut lines, bearer) = (head.lines(), intake.bearer(0));
+    let start = lines.next().unwrap();
+    request(start, &lines.chain(["Host: p0.example", &bearer]).collect::<Vec<_>>(), "")
+}
+
+#[test]
+fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
+    let intake = Fixture::start();
+    let cases: &[(&str, &[&str])] = &[
+        // W3 Total Cache, Proxy Cache Purge, Varnish Caching and WP Rocket
+        ("PURGE /.*", &["prefix:p0.example"]),
+        ("PURGE /a_(b)/.*\nX-Purge-Method: regex", &["prefix:p0.example/a_(b)"]),
+        ("PURGE /a?b\nX-Purge-Method: default", &["url:p0.example/a?b"]),
+        (
+            "PURGE /.*\nX-VC-Purge-Method: regex\nX-VC-Purge-Host: p0.example\nX-VC-Purge-Key: k",
+            &["prefix:p0.example"],
+        ),
+        ("PURGE /\nX-Purge-Regex: .*", &["prefix:p0.example"]),
+        ("PURGE /\nX-Purge-Regex: ^/a/\nX-Purge-Method: regex", &["prefix:p0.example/a"]),
+        ("PURGE /page\nX-Purge-Regex: ^/a/", &["prefix:p0.example/a", "url:p0.example/page"]),
+        ("PURGE /\nX-Purge-Method: ban-regex", &["prefix:p0.example"]),
+        // Magento
+        (
+            "PURGE /\nX-Magento-Tags-Pattern: ((^|,)cat_p_54(,|$))|((^|,)cat_c(,|$))",
+            &["tag:cat_p_54", "tag:cat_c"],
+        ),
+        ("PURGE /\nX-Magento-Tags-Pattern: .*", &["all"]),
+        // Drupal
+        ("BAN /\nCache-Tags: node:1|config:system.site", &["tag:node:1", "tag:config:system.site"]),
+        ("BAN /\nPurge-Cache-Tags: node:1 node_list", &["tag:node:1", "tag:node_list"]),
+        ("BAN /\nCache-Tags: (^|\\s)(a|b)(\\s|$)|\\bc\\b|[ ,]d[ ,]", &["tag:a", "tag:b", "tag:c", "tag:d"]),
+        ("BAN /images/.*", &["prefix:p0.example/images"]),
+        // FOSHttpCache
+        (
+            "BAN /\nX-Cache-Tags: (^|,)(a\\-1|b\\<c)(,|$)\nX-Host: .*\nX-Url: .*\nX-Content-Type: .*",
+            &["tag:a-1", "tag:b<c"],
+        ),
+        (
+            "BAN /\nX-Url: /a/.*\nX-Host: .*\nX-Content-Type: .*",
+            &["prefix:p0.example/a", "prefix:bücher.example/a"],
+        ),
+        (
+            "BAN /\nX-Url: ^/(a|b)(/.*)?$\nX-Host: ^(p0.example)$",
+            &["url:p0.example/a", "url:p0.example/b", "prefix:p0.example/a", "prefix:p0.example/b"],
+        ),
+        ("BAN /\nX-Url: ^/a\\*\\.jpg\\?v=1$", &["url:p0.example/a*.jpg?v=1"]),
+        ("BAN /\nX-Host: p0\\.example", &["prefix:p0.example"]),
+        ("PURGEKEYS /\nxkey-softpurge: a b", &["tag:a", "tag:b"]),
+        ("PURGETAGS /\nX-Cache-Tags: a+b,c(d)", &["tag:a+b", "tag:c(d)"]),
+        ("PURGE /\nClear-Cache: true", &["all"]),
+        // API Platform
+        (
+            "BAN /\nApiPlatform-Ban-Regex: (/books/1|/books\\?page\\=2)($|\\,)",
+            &["tag:/books/1", "tag:/books?page=2"],
+        ),
+        // Shopware
+        ("BAN /", &["all"]),
+        ("PURGE /\nxkey: a b\nCache-Tag: c", &["tag:a", "tag:b", "tag:c"]),
+    ];
+    for (head, wanted) in cases {
+        intake.assert_purges(&addressed(&intake, head), wanted);
+    }
+
+    let many = tags(1000);
+    let wanted: Vec<_> = many.iter().map(|tag| format!("tag:{tag}")).collect();
+    let magento: Vec<_> = many.iter().map(|tag| format!("((^|,){tag}(,|$))")).collect();
+    for pattern in [magento.join("|"), format!("(^|,)({})(,|$)", many.join("|"))] {
+        let request = addressed(&intake, &format!("BAN /\nX-Cache-Tags: {pattern}"));
+        intake.assert_purges(&request, &wanted.iter().map(String::as_str).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn any_other_pattern_or_header_is_refused() {
+    let intake = Fixture::start();
+    let doubling = format!("BAN /\nCache-Tags: {}", "(a|b)".repeat(60));
+    let deep = format!("BAN /\nCache-Tags: {}a{}", "(".repeat(20_000), ")".repeat(20_000));
+    for (head, words) in [
+        ("PURGE /w/*.jpg", "%2A"),
+        ("PURGE /([a-z0-9_\\-]*?)sitemap([a-z0-9_\\-]*)?\\.xml", "pattern"),
+        ("PURGE /news.*\nX-Purge-Method: regex", "whole segments"),
+        ("PURGE /a?b=1$\nX-Purge-Method: regex", "whole segments"),
+        ("PURGE /\nX-Purge-Regex: .*\\.css$", "whole segments"),
+        ("PURGE /\nX-Purge-Regex: ", "whole segments"),
+        ("BAN /news", "whole segments"),
+        ("BAN /\nX-Url: ^/a/.*/b/", "whole segments"),
+        ("BAN /\nX-Url: (?i)^/a/", "whole segments"),
+        ("BAN /\nX-Url: .*\nX-Content-Type: image/.*", "content type"),
+        ("BAN /\nX-Host: .*\\.example", "whole hosts"),
+        ("BAN /\nX-Host: p0.example/a", "whole hosts"),
+        ("BAN /\nCache-Tags: node:.*", "whole tags"),
+        ("BAN /\nCache-Tags: node:\\d+", "whole tags"),
+        ("BAN /\nCache-Tags: node:", "whole tags"),
+        ("BAN /\nCache-Tags: (^|,)cat", "whole tags"),
+        ("BAN /\nCache-Tags: .", "whole tags"),
+        ("BAN /\nCache-Tags: (a", "whole tags"),
+        ("BAN /\nCache-Tags: ", "whole tags"),
+        (&doubling, "whole tags"),
+        (&deep, "whole tags"),
+        ("PURGE /\nxkey: ", "empty"),
+        ("PURGE /\nxkey: a\nX-Purge-Regex: .*", "separate requests"),
+        ("PURGEKEYS /", "nothing to purge"),
+        ("PURGE /\nX-Purge-Method: tags", "nothing to purge"),
+        ("PURGE /\nX-Purge-Method: default\nX-Purge-Method: directory", "directory"),
+        ("PURGE /\nX-Shopware-Invalidates: ;a1;", "x-shopware-invalidates"),
+        ("PURGE /\nX-Made-Up: 1", "x-made-up"),
+        ("PURGE /\nCF-Purge-All: 1", "cf-purge-all"),
+        ("PURGE /\nHost: xn--bcher-kva.example", "two Host headers"),
+    ] {
+        intake.wire().send(addressed(&intake, head)).reply().expect(400, words);
+    }
+    intake
+        .wire()
+        .send(addressed(&intake, "BAN /\nX-Host: p1.example"))
+        .reply()
+        .expect(403, "not one of p0's");
+    intake.call("BAN /", &["Host: p0.example"], "").expect(403, "purge_from");
+    intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn what_clients_proxies_and_tracers_add_is_harmless() {
+    let intake = Fixture::start();
+    let head = "PURGE /a\nUser-Agent: x\nAccept-Encoding: gzip\nContent-Type: text/plain\nCookie: a=b\nVia: 1.1 x\n\
+        X-Forwarded-For: 192.0.2.1\nX-Forwarded-Prefix: /x\nX-Real-IP: 192.0.2.1\nCF-Ray: 1\nX-Request-Id: 1\n\
+        X-Amzn-Trace-Id: 1\ntraceparent: 1\nbaggage: a=b\nsentry-trace: 1\nx-datadog-tags: a=b\nX-B3-TraceId: 1\n\
+        Sec-Fetch-Mode: cors";
+    intake.assert_purges(&addressed(&intake, head), &["url:p0.example/a"]);
+}
+
+#[test]
+fn reading_a_pattern_counts_against_the_rate_even_if_it_is_refused() {
+    let intake = Fixture::start();
+    let pattern = format!("Cache-Tags: {}.*", "a".repeat(50_000));
+    let ban = || intake.call("BAN /", &["Host: p2.example", &intake.bearer(2), &pattern], "");
+    ban().expect(400, "whole tags");
+    ban().expect(429, "over its limit");
+}
