@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_gate::Gate;
 use larkspur_node::{Admin, Config, Machine, Node, Outbox, Report, TlsFiles, Trace};
-use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip};
+use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip, TableHost, TableUpdate};
 use larkspur_purge::{Fingerprinter, Time};
 
 use crate::{Proxy, Settings, workers};
@@ -94,6 +94,11 @@ impl Network for Host<'_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         self.1.send(to, message);
     }
+}
+
+// Nothing proposes a table yet.
+impl TableHost for Host<'_> {
+    fn install_table(&mut self, _: TableUpdate) {}
 }
 
 impl EdgeHost for Host<'_> {

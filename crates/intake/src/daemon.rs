@@ -78,7 +78,7 @@ impl Daemon {
         });
         let (reader, failure) = (log.reader(), DiskFailure::default());
         let disk = Disk::start(log, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
-        let intake = Intake::new(node.protocol.clone(), seat, stored, node.clock.now());
+        let intake = Intake::new(node.protocol.clone(), seat, stored, Default::default(), node.clock.now());
         tokio::spawn(sample_metrics(Arc::clone(&service), reader.clone()));
         let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
         node.run_with(

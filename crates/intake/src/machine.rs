@@ -7,6 +7,7 @@ use std::time::Duration;
 use larkspur_node::{Machine, Outbox, Report};
 use larkspur_protocol::{
     Batch, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read, Refusal,
+    TableBatch, TableHost, TableRefusal, TableUpdate,
 };
 use larkspur_purge::{Purge, Time};
 use rustc_hash::FxHashMap;
@@ -126,6 +127,11 @@ impl Network for Host<'_> {
     }
 }
 
+// Nothing proposes a table yet.
+impl TableHost for Host<'_> {
+    fn install_table(&mut self, _: TableUpdate) {}
+}
+
 // A send fails only if its receiver has gone: the writer after a disk failure, or a request at shutdown.
 impl IntakeHost for Host<'_> {
     fn write(&mut self, batch: Batch) {
@@ -141,6 +147,12 @@ impl IntakeHost for Host<'_> {
             _ = request.send(outcome);
         }
     }
+
+    fn write_table(&mut self, _: TableBatch) {}
+
+    fn settle_table(&mut self, _: u64, _: Result<u64, TableRefusal>) {}
+
+    fn confirm_table(&mut self, _: Time) {}
 }
 
 fn explain(status: &IntakeStatus) {

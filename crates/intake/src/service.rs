@@ -121,7 +121,7 @@ impl Service {
         {
             _ = timeout(wait, self.shutdown.run_until_cancelled(self.waiters.done(id))).await;
         }
-        self.protocol.call(move |machine, now| machine.intake.receipt(now, id)).await
+        self.protocol.call(move |machine, now| machine.intake.receipt(now, id, None)).await
     }
 
     async fn hold_back(&self, delay: Duration) -> Result<(), Failure> {

@@ -15,6 +15,8 @@ pub enum Error {
     UnknownFormat { file: String, found: u32 },
     #[error("{0} is not a segment of this log: move it out of the log's folder")]
     ForeignFile(String),
+    #[error("{0} is not a table of publishers that this release can read: use the release that wrote it")]
+    ForeignTable(String),
     #[error("this log belongs to intake {found}, not to intake {expected}: give each intake its own folder")]
     OtherIntake { found: u8, expected: u8 },
     #[error("this log belongs to a network of {found} intakes, but {expected} are configured")]

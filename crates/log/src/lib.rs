@@ -25,6 +25,7 @@ mod recovery;
 mod retention;
 mod segment;
 mod storage;
+mod table_store;
 mod writer;
 
 pub use error::Error;
@@ -32,4 +33,5 @@ pub use options::Options;
 pub use reader::{Reader, Stats};
 pub use recovery::Damage;
 pub use storage::{File, Folder, MemoryDisk, Storage};
+pub use table_store::TableStore;
 pub use writer::Log;

@@ -10,6 +10,9 @@ mod quorum;
 mod sampler;
 mod state;
 mod stream;
+#[path = "../../protocol/src/table/rules.rs"]
+#[allow(dead_code, reason = "the quorum needs only the registers")]
+mod table;
 mod wire;
 
 pub use bounds::{Bounds, Disk, Rule};

@@ -50,7 +50,13 @@ impl<'a> Lockstep<'a> {
 
     fn start(&self, process: &Process, state: &State) -> Quorum {
         let (fences, synced) = (self.fences(&process.disk.fences), self.synced(process, state));
-        Quorum::new(process.seat as u8, process.incarnation.into(), false, fences, synced)
+        Quorum::new(
+            process.seat as u8,
+            process.incarnation.into(),
+            false,
+            fences,
+            (synced, Default::default()),
+        )
     }
 
     fn report(&self, from: usize, seat: usize, state: &State) -> Report {
@@ -64,6 +70,7 @@ impl<'a> Lockstep<'a> {
             seat_taken: false,
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
+            table: Default::default(),
         }
     }
 

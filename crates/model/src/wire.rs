@@ -2,6 +2,7 @@
 
 use larkspur_purge::Time;
 
+use crate::table::Registers;
 use crate::{Fence, PerIntake, Positions};
 
 #[derive(Clone, Copy)]
@@ -20,4 +21,5 @@ pub struct Report {
     pub seat_taken: bool,
     pub fences: PerIntake<Fence>,
     pub synced: Positions,
+    pub table: Registers,
 }

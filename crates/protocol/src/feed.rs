@@ -98,6 +98,10 @@ impl Feed {
         self.groups.iter().map(|group| group.addresses.len()).sum()
     }
 
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.groups.iter().flat_map(|group| &group.addresses).copied().collect()
+    }
+
     pub fn subscribe(&mut self, now: Time, address: SocketAddr, ask: &Ask, pace: Pace) {
         let (streams, post) =
             (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));

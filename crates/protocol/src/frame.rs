@@ -3,7 +3,7 @@ use std::sync::Arc;
 use larkspur_purge::Purge;
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Span};
+use crate::{Position, Positions, Span};
 
 /// So that a full frame fits one datagram.
 pub const MAX_FRAME_PURGES: usize = 160;
@@ -78,4 +78,10 @@ pub struct PurgeId {
     pub frames: u8,
     /// Where it starts in the first of them.
     pub index: u8,
+}
+
+impl PurgeId {
+    pub(crate) fn is_within(&self, positions: &Positions) -> bool {
+        positions.get(usize::from(self.stream)).is_some_and(|&reached| reached >= self.position)
+    }
 }

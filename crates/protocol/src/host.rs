@@ -4,14 +4,20 @@ use std::net::SocketAddr;
 
 use larkspur_purge::Time;
 
-use crate::{Batch, FrameRef, PurgeId, Read};
+use crate::{Batch, FrameRef, PurgeId, Read, TableBatch, TableRefusal, TableUpdate};
 
 pub trait Network {
     /// Sends the same message to each address. The host seals it first, with a [`crate::PacketKey`].
     fn send(&mut self, to: &[SocketAddr], message: &[u8]);
 }
 
-pub trait EdgeHost: Network {
+pub trait TableHost: Network {
+    /// Puts the update in force, then calls `handle_table_installed`. There is one at a time. A host that
+    /// cannot read it never calls back, and so the node stays unconfirmed.
+    fn install_table(&mut self, update: TableUpdate);
+}
+
+pub trait EdgeHost: TableHost {
     /// Kills each matching copy whose fetch began at or before `issued_by`. It must have taken
     /// effect when it returns. A frame is applied once.
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time);
@@ -19,7 +25,8 @@ pub trait EdgeHost: Network {
     /// Kills every copy and every fetch in flight, because frames are being skipped.
     fn invalidate_all(&mut self, cause: Skip);
 
-    /// Every purge acknowledged before `as_of` has been applied. Copies may be served unchecked until
+    /// Every purge and every change to the table that was acknowledged before `as_of` is in force.
+    /// Copies may be served unchecked until
     /// `as_of + lease_term(STALENESS_BOUND)`, and not a moment longer: receipts count on it.
     fn confirm(&mut self, as_of: Time);
 }
@@ -34,7 +41,7 @@ pub enum Skip {
     TooSlow,
 }
 
-pub trait IntakeHost: Network {
+pub trait IntakeHost: TableHost {
     /// Appends and syncs, then calls [`crate::Intake::handle_synced`] or `handle_disk_failure`.
     fn write(&mut self, batch: Batch);
 
@@ -43,6 +50,18 @@ pub trait IntakeHost: Network {
 
     /// Ends a request from [`crate::Intake::submit`]. It is called once for each ticket.
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>);
+
+    /// Appends and syncs without delaying `write`, then calls [`crate::Intake::handle_table_synced`] or
+    /// `handle_disk_failure`.
+    fn write_table(&mut self, batch: TableBatch);
+
+    /// Ends a request from [`crate::Intake::propose_table`], once for each ticket. The version that it gives
+    /// is saved on a majority, and installed here.
+    fn settle_table(&mut self, ticket: u64, outcome: Result<u64, TableRefusal>);
+
+    /// The installed table has every change saved before `as_of`. Tokens may be taken until
+    /// `as_of + lease_term(STALENESS_BOUND)`, and not a moment longer: revocations count on it.
+    fn confirm_table(&mut self, as_of: Time);
 }
 
 /// Why a request was not acknowledged. Its purges may still take effect.

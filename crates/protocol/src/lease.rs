@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
 use rustc_hash::FxHashMap;
 
-use crate::Positions;
+use crate::position::Progress;
 use crate::streams::Streams;
 use crate::wire::{Grant, WardReport};
 
@@ -17,9 +17,9 @@ const MAX_PENDING: usize = 8;
 /// Further askers get no confirmation here until a lease runs out.
 const MAX_WARDS: usize = 1 << 16;
 
-/// These positions held every purge acknowledged before `as_of`.
+/// Whoever has come as far as `demand` has every purge and every version that was acknowledged before `as_of`.
 pub(crate) struct Confirmation {
-    pub positions: Positions,
+    pub demand: Progress,
     pub as_of: Time,
     pub depth: u8,
 }
@@ -27,7 +27,7 @@ pub(crate) struct Confirmation {
 #[derive(Default)]
 pub(crate) struct Lease {
     adopted: Option<Confirmation>,
-    /// Confirmations that wait for frames.
+    /// Confirmations that wait for frames or for the table.
     pending: Vec<Confirmation>,
 }
 
@@ -56,10 +56,10 @@ impl Lease {
         }
     }
 
-    /// Adopts the newest confirmation whose frames are all held, and returns its time.
-    pub fn adopt(&mut self, streams: &Streams) -> Option<Time> {
-        let covered =
-            self.pending.iter().enumerate().filter(|(_, pending)| streams.covers(&pending.positions));
+    /// Adopts the newest confirmation whose demand is met, and returns its time.
+    pub fn adopt(&mut self, streams: &Streams, table: u64) -> Option<Time> {
+        let is_met = |demand: &Progress| table >= demand.table && streams.covers(&demand.positions);
+        let covered = self.pending.iter().enumerate().filter(|(_, pending)| is_met(&pending.demand));
         let (index, _) = covered.max_by_key(|(_, pending)| pending.as_of)?;
         let as_of = self.adopted.insert(self.pending.remove(index)).as_of;
         self.pending.retain(|pending| pending.as_of > as_of);
@@ -81,15 +81,15 @@ impl Lease {
             ledger.record(incarnation, &ward.progress);
         }
         let adopted = granted?;
-        let mut positions = adopted.positions.clone();
-        positions.raise_to(&ledger.demanded);
-        Some(Grant { positions, as_of: adopted.as_of, depth: adopted.depth })
+        let mut demand = adopted.demand.clone();
+        demand.raise_to(&ledger.demanded);
+        Some(Grant { demand, as_of: adopted.as_of, depth: adopted.depth })
     }
 }
 
 struct Ward {
     address: SocketAddr,
-    progress: Positions,
+    progress: Progress,
     /// Its lease rests on a confirmation from this time or earlier.
     as_of: Time,
 }
@@ -99,14 +99,14 @@ pub(crate) struct Ledger {
     owner: u64,
     wards: FxHashMap<u64, Ward>,
     /// What all wards have applied. It need never fall, because of `demanded`.
-    reported: Positions,
+    reported: Progress,
     /// The most that was ever reported. A later ward must hold it before its lease is any good.
-    demanded: Positions,
+    demanded: Progress,
 }
 
 impl Ledger {
     pub fn new(owner: u64, intakes: usize) -> Self {
-        let zero = Positions::zero(intakes);
+        let zero = Progress::zero(intakes);
         Self { owner, wards: FxHashMap::default(), reported: zero.clone(), demanded: zero }
     }
 
@@ -133,7 +133,7 @@ impl Ledger {
         true
     }
 
-    pub fn record(&mut self, incarnation: u64, progress: &Positions) {
+    pub fn record(&mut self, incarnation: u64, progress: &Progress) {
         if let Some(ward) = self.wards.get_mut(&incarnation) {
             ward.progress.raise_to(progress);
         }
@@ -144,14 +144,14 @@ impl Ledger {
     }
 
     /// What this node, which holds `own`, and all its wards have applied.
-    pub fn progress(&mut self, own: Positions) -> Positions {
+    pub fn progress(&mut self, own: Progress) -> Progress {
         self.reported = self.progress_without(own, None);
         self.reported.clone()
     }
 
     /// The report for a sponsor. After a change of head that sponsor can be a ward too. It answers for
     /// itself, and is left out, or each would wait for the other until a lease ran out.
-    pub fn report(&mut self, own: Positions, sponsor: SocketAddr, wants_grant: bool) -> WardReport {
+    pub fn report(&mut self, own: Progress, sponsor: SocketAddr, wants_grant: bool) -> WardReport {
         let there = self.wards.iter().filter(|(_, ward)| ward.address == sponsor);
         let leaves_out = there.max_by_key(|(_, ward)| ward.as_of).map(|(&incarnation, _)| incarnation);
         let progress = match leaves_out {
@@ -161,7 +161,7 @@ impl Ledger {
         WardReport { progress, leaves_out, wants_grant }
     }
 
-    fn progress_without(&mut self, mut own: Positions, left_out: Option<u64>) -> Positions {
+    fn progress_without(&mut self, mut own: Progress, left_out: Option<u64>) -> Progress {
         let counted = self.wards.iter().filter(|&(&incarnation, _)| Some(incarnation) != left_out);
         counted.for_each(|(_, ward)| own.lower_to(&ward.progress));
         own.raise_to(&self.reported);
@@ -179,8 +179,8 @@ mod tests {
         Time::ZERO + Duration::from_secs(seconds)
     }
 
-    fn through(position: u64) -> Positions {
-        [Position(position)].into_iter().collect()
+    fn through(position: u64) -> Progress {
+        Progress { positions: [Position(position)].into_iter().collect(), table: 0 }
     }
 
     fn holding(position: u64) -> Streams {
@@ -190,7 +190,7 @@ mod tests {
     }
 
     fn confirmed(as_of: Time) -> Lease {
-        Lease { adopted: Some(Confirmation { positions: through(1), as_of, depth: 0 }), pending: Vec::new() }
+        Lease { adopted: Some(Confirmation { demand: through(1), as_of, depth: 0 }), pending: Vec::new() }
     }
 
     fn ward(position: u64) -> WardReport {
@@ -219,9 +219,9 @@ mod tests {
     #[test]
     fn a_confirmation_waits_for_its_frames_and_ages_meanwhile() {
         let mut lease = Lease::default();
-        lease.offer(at(101), Confirmation { positions: through(5), as_of: at(100), depth: 0 });
-        assert_eq!(lease.adopt(&holding(4)), None);
-        assert_eq!(lease.adopt(&holding(5)), Some(at(100)));
+        lease.offer(at(101), Confirmation { demand: through(5), as_of: at(100), depth: 0 });
+        assert_eq!(lease.adopt(&holding(4), 0), None);
+        assert_eq!(lease.adopt(&holding(5), 0), Some(at(100)));
         assert!(!lease.is_valid(at(120)));
     }
 
@@ -240,6 +240,6 @@ mod tests {
         let mut ledger = Ledger::new(1, 1);
         assert_eq!(ledger.progress(through(9)), through(9));
         let grant = confirmed(at(100)).sponsor(at(100), (address(7), 7), &ward(3), &mut ledger).unwrap();
-        assert_eq!(grant.positions, through(9));
+        assert_eq!(grant.demand, through(9));
     }
 }

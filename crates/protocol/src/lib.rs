@@ -23,17 +23,21 @@ mod seal;
 mod span;
 mod status;
 mod streams;
+mod table;
 mod wire;
 
 pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};
 pub use disk::{Batch, CHUNK_FRAMES, ClockReading, Fence, Marks, Read, Stored};
 pub use edge::Edge;
 pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, Payload, PurgeId};
-pub use host::{EdgeHost, IntakeHost, Network, Refusal, Skip};
-pub use intake::{Intake, MAX_REQUEST_PURGES, Seat};
+pub use host::{EdgeHost, IntakeHost, Network, Refusal, Skip, TableHost};
+pub use intake::{Intake, MAX_REQUEST_PURGES, Seat, Terms};
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions};
 pub use seal::{MAX_DATAGRAM_BYTES, PacketKey, TAG_BYTES};
 pub use span::{Span, SpanSet};
 pub use status::{
     CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,
+};
+pub use table::{
+    MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
 };

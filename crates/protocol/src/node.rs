@@ -11,13 +11,16 @@ use crate::feed::{Feed, Pace};
 use crate::lease::{Lease, Ledger};
 use crate::overlay::Overlay;
 use crate::peer_clocks::PeerClocks;
+use crate::position::Progress;
 use crate::repair::{Puller, Responder, Source};
 use crate::streams::{Arrival, FRESH, Streams};
+use crate::table::Replica;
 use crate::wire::{
     self, Answer, Ask, Body, Digest, Message, NEIGHBOURS, Nonce, Outbox, Placement, Profile, Pull,
 };
 use crate::{
     Config, Counters, FrameRef, Network, NodeStatus, Position, Positions, Role, Span, Stored, TAG_BYTES,
+    TableHost,
 };
 
 /// How often a node looks at its contacts, routes and deadlines. The push has timers of its own.
@@ -35,6 +38,7 @@ pub(crate) struct Node {
     pub streams: Streams,
     pub catch_up: CatchUp,
     pub backlog: Backlog,
+    pub table: Replica,
     pub lease: Lease,
     pub ledger: Ledger,
     pub peer_clocks: PeerClocks,
@@ -64,6 +68,7 @@ impl Node {
             streams: Streams::new(stored.unwrap_or(&Stored::empty(intakes)), now),
             catch_up: CatchUp::new(intakes, stored.is_some(), &config.tuning),
             backlog: Backlog::default(),
+            table: Replica::new(stored.is_some()),
             lease: Lease::default(),
             ledger: Ledger::new(config.incarnation, intakes),
             peer_clocks: PeerClocks::new(stored.is_some() && intakes == 1),
@@ -96,9 +101,25 @@ impl Node {
         self.counters.clock_disagreements += u64::from(self.peer_clocks.hear(now, asked, from, clock));
     }
 
-    /// Adopts the newest confirmation whose frames are all held, and returns its time.
+    pub fn progress(&self) -> Progress {
+        Progress { positions: self.streams.prefixes(), table: self.table.installed() }
+    }
+
+    /// Pushes small new changes to the table to all subscribers, and hands the host what it lacks.
+    pub fn spread_table(&mut self, host: &mut impl TableHost) {
+        if let Some((piece, bytes)) = self.table.take_news() {
+            let subscribers = self.feed.addresses();
+            self.counters.table_bytes_sent += (bytes.len() * subscribers.len()) as u64;
+            host.send(&subscribers, self.outbox.encode(&Body::TablePiece(piece), &bytes));
+        }
+        self.table.install(host);
+    }
+
+    /// Adopts the newest confirmation whose demand is met, and returns its time.
     pub fn adopt_confirmation(&mut self) -> Option<Time> {
-        self.lease.adopt(&self.streams).inspect(|&as_of| self.streams.forget_dates(as_of))
+        self.lease
+            .adopt(&self.streams, self.table.installed())
+            .inspect(|&as_of| self.streams.forget_dates(as_of))
     }
 
     /// Leases on confirmations from before this time have run out.
@@ -106,7 +127,7 @@ impl Node {
         self.peer_clocks.horizon(now, lease_wait(STALENESS_BOUND))
     }
 
-    /// Handles the messages that move frames, and ignores the rest.
+    /// Handles the messages that move frames or serve the table to edges, and ignores the rest.
     pub fn handle_transfer(
         &mut self,
         now: Time,
@@ -156,6 +177,12 @@ impl Node {
             }
             Body::ChunkMissing { request } => self.catch_up.handle_missing(now, request),
             Body::ChunkGone { stream, through } => self.catch_up.handle_gone(stream, through),
+            Body::TableRequest(request) if !request.wants_secrets => {
+                for (piece, bytes) in self.table.answer(now, (from, &request), None) {
+                    self.counters.table_bytes_sent += bytes.len() as u64;
+                    self.outbox.send_with_tail(from, &Body::TablePiece(piece), &bytes, network);
+                }
+            }
             _ => {}
         }
     }
@@ -188,7 +215,16 @@ impl Node {
     /// An ask that says nothing but the digest, for the caller to add to.
     pub fn plain_ask(&self, now: Time) -> Ask {
         let (nonce, digest) = (self.nonce(now), self.streams.digest(now));
-        Ask { nonce, digest, subscribe: 0, profile: None, wants_peers: false, ward: None, member: None }
+        Ask {
+            nonce,
+            digest,
+            table: self.table.offered(),
+            subscribe: 0,
+            profile: None,
+            wants_peers: false,
+            ward: None,
+            member: None,
+        }
     }
 
     pub fn send_ask(&mut self, to: SocketAddr, ask: Ask, network: &mut impl Network) {
@@ -220,6 +256,7 @@ impl Node {
         let answer = Answer {
             nonce: ask.nonce,
             digest: self.streams.digest(now),
+            table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),
             goal: ward.and_then(|_| self.goal_for_wards(now)),
             clock: ward.map(|_| self.nonce(now)),
@@ -358,9 +395,10 @@ impl Node {
             role: if role == Role::Leaf && subscribers > 0 { Role::Relay } else { role },
             confirmation_age_ms: self.lease.age(now).map(|age| age.as_millis() as u64),
             catching_up: self.backlog.target().is_some(),
+            table_version: self.table.installed(),
             parents,
             subscribers,
-            state_bytes: self.streams.history_bytes() + self.catch_up.bytes(),
+            state_bytes: self.streams.history_bytes() + self.catch_up.bytes() + self.table.bytes(),
             largest_digest_bytes: self.largest_digest_bytes,
             clock_disagreements: self.peer_clocks.disagreements(now),
             counters: self.counters,

@@ -79,3 +79,30 @@ impl DerefMut for Positions {
         &mut self.0
     }
 }
+
+/// How far a node has come, or must come: in every stream, and in the table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub positions: Positions,
+    pub table: u64,
+}
+
+impl Progress {
+    pub fn zero(intakes: usize) -> Self {
+        Self { positions: Positions::zero(intakes), table: 0 }
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        self.positions.covers(&other.positions) && self.table >= other.table
+    }
+
+    pub fn raise_to(&mut self, other: &Self) {
+        self.positions.raise_to(&other.positions);
+        self.table = self.table.max(other.table);
+    }
+
+    pub fn lower_to(&mut self, other: &Self) {
+        self.positions.lower_to(&other.positions);
+        self.table = self.table.min(other.table);
+    }
+}

@@ -18,6 +18,7 @@ pub struct Counters {
     pub repair_requests_dropped: u64,
     pub repair_bytes_sent: u64,
     pub catch_up_bytes_sent: u64,
+    pub table_bytes_sent: u64,
     pub last_resorts: u64,
     pub route_changes: u64,
     pub head_changes: u64,
@@ -42,10 +43,13 @@ pub struct NodeStatus {
     /// The age of the newest confirmation, if there has been one.
     pub confirmation_age_ms: Option<u64>,
     pub catching_up: bool,
+    /// The version of the table of publishers that is in force here.
+    #[serde(default)]
+    pub table_version: u64,
     /// Who pushes frames to this node.
     pub parents: Vec<SocketAddr>,
     pub subscribers: usize,
-    /// Memory held for history and catch-up.
+    /// Memory held for history, catch-up and the encoded table.
     pub state_bytes: usize,
     /// The largest whole datagram that has carried one of this node's digests.
     pub largest_digest_bytes: usize,
@@ -84,6 +88,9 @@ pub struct IntakeStatus {
     pub state: IntakeState,
     pub epoch: u32,
     pub unsaved_purges: usize,
+    /// The version of the table that is in force everywhere.
+    #[serde(default)]
+    pub table_done: u64,
     /// Every intake, this one included, in configured order.
     pub intakes: Vec<PeerStatus>,
     pub cities: Vec<CityStatus>,
@@ -94,6 +101,9 @@ pub struct PeerStatus {
     pub address: SocketAddr,
     pub epoch: u32,
     pub recovered: bool,
+    /// The newest version of the table on its disk.
+    #[serde(default)]
+    pub table_version: u64,
     pub silent_ms: Option<u64>,
 }
 
@@ -105,6 +115,9 @@ pub struct CityStatus {
     pub confirmed: u32,
     /// Servers that can no longer serve unchecked.
     pub barred: u32,
+    /// The lowest version of the table that any of its live servers has in force.
+    #[serde(default)]
+    pub table_version: u64,
     /// The age of the oldest saved purge that its live servers have not reported applied.
     pub lag_ms: u64,
     /// Of round trips to other cities, converted to one way.

@@ -7,7 +7,7 @@ use larkspur_lab::Micros;
 use larkspur_log::{Log, Options};
 use larkspur_protocol::{
     Batch, Config, Edge, EdgeHost, FrameRef, Intake, IntakeHost, Network, NodeStatus, PurgeId, Read, Refusal,
-    Seat, Skip,
+    Seat, Skip, StoredTable, TableBatch, TableHost, TableRefusal, TableUpdate,
 };
 use larkspur_purge::Time;
 
@@ -62,7 +62,8 @@ impl Process {
         }
         let (log, stored) = Log::open(disk.files.clone(), options, now)?;
         host.tell(News::Opened(stored.held.clone()));
-        let core = Intake::new(config, Seat { index, trust_disks: false }, stored, now);
+        let core =
+            Intake::new(config, Seat { index, trust_disks: false }, stored, StoredTable::default(), now);
         Ok(Self::Intake(Box::new(IntakeProcess { core, log, appended: None })))
     }
 
@@ -169,6 +170,11 @@ impl Network for CacheHost<'_, '_, '_> {
     }
 }
 
+// Nothing proposes a table yet.
+impl TableHost for CacheHost<'_, '_, '_> {
+    fn install_table(&mut self, _: TableUpdate) {}
+}
+
 impl EdgeHost for CacheHost<'_, '_, '_> {
     #[inline]
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
@@ -211,6 +217,11 @@ impl Network for DiskHost<'_, '_, '_> {
     }
 }
 
+// Nothing proposes a table yet.
+impl TableHost for DiskHost<'_, '_, '_> {
+    fn install_table(&mut self, _: TableUpdate) {}
+}
+
 impl IntakeHost for DiskHost<'_, '_, '_> {
     fn write(&mut self, batch: Batch) {
         assert!(self.appended.is_none(), "the protocol began a batch before the last one was synced");
@@ -231,4 +242,10 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
         self.host.tell(News::Settled { ticket, outcome });
     }
+
+    fn write_table(&mut self, _: TableBatch) {}
+
+    fn settle_table(&mut self, _: u64, _: Result<u64, TableRefusal>) {}
+
+    fn confirm_table(&mut self, _: Time) {}
 }

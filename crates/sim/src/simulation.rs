@@ -140,7 +140,7 @@ impl<'stage> Simulation<'stage> {
         self.publishers.receipts.ask(stage, epoch.harness_us(end_ns), |intake, id| {
             let place = stage.places[intake];
             let running = self.cities[place.shard].machines[place.machine].intake(end_ns);
-            running.is_some_and(|(intake, now)| intake.receipt(now, id).done)
+            running.is_some_and(|(intake, now)| intake.receipt(now, id, None).done)
         });
         Ok(())
     }

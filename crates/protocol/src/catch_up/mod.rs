@@ -24,6 +24,7 @@ use larkspur_purge::Time;
 pub(crate) use backlog::Backlog;
 pub(crate) use chunk::{Chunk, ChunkId, ChunkKey, Pieces};
 pub(crate) use offer::Offered;
+pub(crate) use window::{Sample, Window, stamp_us};
 
 use crate::repair::Source;
 use crate::streams::Streams;

@@ -14,7 +14,7 @@ const MAX_PIECES: usize = 4096;
 const MAX_PIECES_PER_MS: usize = 28;
 
 /// How one request began to be answered.
-pub(super) struct Sample {
+pub(crate) struct Sample {
     pub round_trip: Duration,
     /// The part of that after the source had read the request, plus the offset between the two clocks.
     pub way_back_us: u32,
@@ -30,7 +30,7 @@ struct Round {
 }
 
 /// How many pieces may be on order. It follows delay and ignores loss, which here says nothing of congestion.
-pub(super) struct Window {
+pub(crate) struct Window {
     pieces: usize,
     least_round_trip: Duration,
     least_way_back_us: Option<u32>,
@@ -96,7 +96,7 @@ impl Window {
 }
 
 /// A reading of a node's own clock that is short to send, and of use only in differences.
-pub(super) fn stamp_us(now: Time) -> u32 {
+pub(crate) fn stamp_us(now: Time) -> u32 {
     (now.as_nanos() / 1000) as u32
 }
 

@@ -126,7 +126,8 @@ impl Head {
             confirmed: node.lease.is_valid(now).into(),
             silent: 0,
             barred: 0,
-            applied: node.streams.prefixes(),
+            applied: node.progress(),
+            table_version: node.table.installed(),
             loss_percent: self.overlay.loss_percent(),
             repaired_frames_per_s: 0,
         };

@@ -191,7 +191,11 @@ impl Member {
     }
 
     fn report(&self, now: Time, node: &Node) -> MemberReport {
-        MemberReport { confirmed: node.lease.is_valid(now), frames_repaired: node.counters.frames_repaired }
+        MemberReport {
+            confirmed: node.lease.is_valid(now),
+            table_version: node.table.installed(),
+            frames_repaired: node.counters.frames_repaired,
+        }
     }
 
     fn ask(&self, now: Time, node: &Node, to: SocketAddr) -> Ask {

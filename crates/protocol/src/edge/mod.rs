@@ -15,9 +15,10 @@ use larkspur_purge::sabotage::Sabotage;
 
 use crate::lease::Confirmation;
 use crate::node::{LONG_HISTORY, Node, SHORT_HISTORY, TICK};
+use crate::position::Progress;
 use crate::repair::Source;
-use crate::wire::{Answer, Ask, Body, CityId, Grant, Message, Nonce, Placement};
-use crate::{Config, EdgeHost, Network, NodeStatus, Positions, Role, Skip};
+use crate::wire::{Answer, Ask, Body, CityId, Digest, Grant, Message, Nonce, Placement};
+use crate::{Config, EdgeHost, Network, NodeStatus, Positions, Role, Skip, TableContent};
 use head::Head;
 use member::{Change, Member};
 use silence::Silence;
@@ -96,11 +97,27 @@ impl Edge {
             (Body::Forward { intake, hops_left }, Place::Head(head)) => {
                 node.forward(now, &head.overlay, (intake, hops_left), tail, host);
             }
+            (Body::TablePiece(piece), _) => {
+                node.table.handle_piece(now, (from, &piece, tail));
+                node.spread_table(host);
+            }
             (body, _) => node.handle_transfer(now, Message { from, body, tail }, host),
         }
         for arrival in self.node.arrivals.drain(..) {
             host.apply(arrival.frame.borrowed(), arrival.issued_by);
         }
+        self.adopt_confirmation(now, host);
+    }
+
+    /// The last update is in force. `snapshot` is the whole table after it, if the update wanted that.
+    pub fn handle_table_installed(
+        &mut self,
+        now: Time,
+        snapshot: Option<TableContent>,
+        host: &mut impl EdgeHost,
+    ) {
+        self.node.table.handle_installed(now, snapshot, &mut self.node.rng);
+        self.node.spread_table(host);
         self.adopt_confirmation(now, host);
     }
 
@@ -143,7 +160,7 @@ impl Edge {
             Place::Joining { .. } => node.answer(now, (from, &ask), None, None, host),
         }
         let source = self.source(now, from, ask.profile.is_some());
-        self.node.read_digest(now, &ask.digest, source, host);
+        self.read_offers(now, (&ask.digest, ask.table), source, host);
     }
 
     fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
@@ -164,40 +181,53 @@ impl Edge {
             answer.grant.into_iter().for_each(|grant| self.handle_grant(now, clock, grant, host));
         }
         let source = self.source(now, from, is_far);
-        self.node.read_digest(now, &answer.digest, source, host);
+        self.read_offers(now, (&answer.digest, answer.table), source, host);
+    }
+
+    /// The table is fetched even before the first confirmation, since no request can be served without it.
+    fn read_offers(
+        &mut self,
+        now: Time,
+        (digest, table): (&Digest, u64),
+        source: Option<Source>,
+        network: &mut impl Network,
+    ) {
+        if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
+            self.node.table.follow(now, source, table);
+        }
+        self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()), network);
     }
 
     /// Dates a grant by the last ask that the sponsor answered before its own confirmation began. So
     /// neither delay nor the sponsor's clock can make a confirmation look newer than it is.
     fn handle_grant(&mut self, now: Time, sponsor: Nonce, grant: Grant, host: &mut impl EdgeHost) {
         if self.node.lease.age(now).is_none() {
-            self.start_from(now, grant.positions.clone(), host);
+            self.start_from(now, grant.demand.clone(), host);
         }
         if let Some(as_of) = self.node.peer_clocks.before(Nonce { sent: grant.as_of, ..sponsor }) {
             let as_of = if Sabotage::TrustDelayedConfirmation.is_active() { now } else { as_of };
             let depth = grant.depth.saturating_add(1);
-            self.node.lease.offer(now, Confirmation { positions: grant.positions, as_of, depth });
+            self.node.lease.offer(now, Confirmation { demand: grant.demand, as_of, depth });
         }
     }
 
     /// Until its first confirmation an edge has served nothing from cache, and so needs no history. But a
     /// head that is back before its members missed it first tries to get what they lack.
-    fn start_from(&mut self, now: Time, mut positions: Positions, host: &mut impl EdgeHost) {
+    fn start_from(&mut self, now: Time, mut start: Progress, host: &mut impl EdgeHost) {
         let started = *self.started.get_or_insert(now);
         if let Place::Head(head) = &self.place
             && now - started < START_FOR_MEMBERS
         {
-            head.roster.lower_to_applied(&mut positions);
+            head.roster.lower_to_applied(&mut start);
         }
-        if !self.node.streams.covers(&positions) {
-            self.skip_to(&positions, Skip::FreshStart, host);
+        if !self.node.streams.covers(&start.positions) {
+            self.skip_to(&start.positions, Skip::FreshStart, host);
         }
     }
 
     /// Only heads pull from other cities, so that a frame crosses the wide area once.
     fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
         match &self.place {
-            _ if self.started.is_none() => None,
             Place::Head(head) if is_far => head.overlay.reach(now, address).map(|(source, _)| source),
             Place::Head(_) => Some(Source { address, round_trip: Duration::from_millis(1) }),
             Place::Member(member) if !is_far => Some(member.source(address)),
@@ -243,7 +273,12 @@ impl Edge {
             Place::Member(member) => member.repair_source(tries),
             Place::Joining { .. } => None,
         };
-        self.node.poll(now, repair_source, host).min(self.next_tick).min(self.silence.due())
+        let node_due = self.node.poll(now, repair_source, host);
+        let (request, table_due) = self.node.table.fetch(now);
+        if let Some((to, request)) = request {
+            self.node.outbox.send(to, &Body::TableRequest(Box::new(request)), host);
+        }
+        node_due.min(table_due).min(self.next_tick).min(self.silence.due())
     }
 
     fn excuse_silence(&mut self, now: Time) {

@@ -5,7 +5,7 @@ use arrayvec::ArrayVec;
 use larkspur_purge::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
-use crate::Positions;
+use crate::position::Progress;
 use crate::wire::{CityRow, DEPUTIES, MemberReport};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
@@ -19,7 +19,7 @@ struct Entry {
     address: SocketAddr,
     last_heard: Time,
     report: MemberReport,
-    progress: Option<Positions>,
+    progress: Option<Progress>,
 }
 
 /// A head's list of its live members. The order of joining gives the push its tree, and that of addresses catch-up.
@@ -54,7 +54,7 @@ impl Roster {
         now: Time,
         address: SocketAddr,
         report: MemberReport,
-        progress: Option<Positions>,
+        progress: Option<Progress>,
     ) -> Option<usize> {
         let entry = Entry { address, last_heard: now, report, progress };
         if let Some(&place) = self.places.get(&address) {
@@ -151,11 +151,11 @@ impl Roster {
         self.entries.iter().filter(|entry| entry.report.confirmed)
     }
 
-    /// Lowers `positions` to what every confirmed member has applied.
-    pub fn lower_to_applied(&self, positions: &mut Positions) {
+    /// Lowers `applied` to what every confirmed member has applied.
+    pub fn lower_to_applied(&self, applied: &mut Progress) {
         self.confirmed()
             .filter_map(|entry| entry.progress.as_ref())
-            .for_each(|progress| positions.lower_to(progress));
+            .for_each(|progress| applied.lower_to(progress));
     }
 
     /// Adds the members to a row that describes the head alone, over the time since the last row.
@@ -163,6 +163,8 @@ impl Roster {
         row.live += self.entries.len() as u32;
         row.confirmed += self.confirmed().count() as u32;
         self.lower_to_applied(&mut row.applied);
+        row.table_version =
+            self.entries.iter().map(|entry| entry.report.table_version).fold(row.table_version, u64::min);
         row.barred =
             self.missing.values().filter(|&&last_heard| now - last_heard > STALENESS_BOUND).count() as u32;
         row.silent = self.missing.len() as u32 - row.barred;
@@ -185,7 +187,12 @@ mod tests {
         fastrand::Rng::with_seed(1).shuffle(&mut members);
         let mut roster = Roster::new(head, 8);
         for &member in &members {
-            roster.hear(Time::ZERO, member, MemberReport { confirmed: true, frames_repaired: 0 }, None);
+            roster.hear(
+                Time::ZERO,
+                member,
+                MemberReport { confirmed: true, table_version: 0, frames_repaired: 0 },
+                None,
+            );
         }
         members.drain(..20).for_each(|member| roster.remove(member));
 

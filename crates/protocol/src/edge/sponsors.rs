@@ -44,8 +44,7 @@ impl Sponsors {
         let is_present = self.present == Some(to);
         // A lease that it could not use would only make receipts wait for it.
         let wants_grant = is_present && (node.lease.is_valid(now) || !node.backlog.is_long());
-        (is_present || self.is_former(to))
-            .then(|| node.ledger.report(node.streams.prefixes(), to, wants_grant))
+        (is_present || self.is_former(to)).then(|| node.ledger.report(node.progress(), to, wants_grant))
     }
 
     /// Tells former sponsors of progress. `ask` builds what would be said to each anyway.

@@ -5,7 +5,7 @@ use larkspur_purge::{STALENESS_BOUND, Time};
 
 use super::receipts::Receipts;
 use crate::wire::CityRow;
-use crate::{CityStatus, PurgeId, Receipt};
+use crate::{CityStatus, Positions, PurgeId, Receipt};
 
 /// Further cities are served like any other, but go uncounted.
 const MAX_CITIES: usize = 4096;
@@ -37,15 +37,14 @@ impl Cities {
         std::mem::take(&mut self.unshared).into_values().collect()
     }
 
-    pub fn receipt(&self, now: Time, id: PurgeId, receipts: &Receipts) -> Receipt {
-        let has = |positions: &crate::Positions| {
-            positions.get(usize::from(id.stream)).is_some_and(|&reached| reached >= id.position)
-        };
+    pub fn receipt(&self, now: Time, id: PurgeId, done: &Positions, receipts: &Receipts) -> Receipt {
+        let (is_done_for_all, version) = (id.is_within(&receipts.done().positions), receipts.version_for(id));
         let mut receipt =
-            Receipt { done: has(receipts.done()), applied: 0, barred: 0, pending: 0, lagging: Vec::new() };
+            Receipt { done: id.is_within(done), applied: 0, barred: 0, pending: 0, lagging: Vec::new() };
         for (name, (row, heard)) in &self.rows {
             // Rows travel more slowly than `done`, which proves that every confirmed server has applied it.
-            let applied = if has(&row.applied) || (receipt.done && now - *heard < SILENT_AFTER) {
+            let has_applied = id.is_within(&row.applied.positions) && row.applied.table >= version;
+            let applied = if has_applied || (is_done_for_all && now - *heard < SILENT_AFTER) {
                 row.confirmed
             } else {
                 0
@@ -75,8 +74,9 @@ impl Cities {
                 } else {
                     row.silent
                 }),
+                table_version: row.table_version,
                 lag_ms: receipts
-                    .lag(if now - *heard < SILENT_AFTER { *heard } else { now }, &row.applied)
+                    .lag(if now - *heard < SILENT_AFTER { *heard } else { now }, &row.applied.positions)
                     .as_millis() as u64,
                 loss_percent: row.loss_percent,
                 repaired_frames_per_s: row.repaired_frames_per_s,

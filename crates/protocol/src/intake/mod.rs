@@ -10,6 +10,7 @@ mod receipts;
 mod reporter;
 mod status;
 mod supply;
+mod table;
 mod writer;
 
 use std::net::SocketAddr;
@@ -20,11 +21,13 @@ use larkspur_purge::{Purge, Time};
 use crate::lease::Confirmation;
 use crate::node::{LONG_HISTORY, Node, TICK};
 use crate::overlay::Overlay;
+use crate::position::Progress;
 use crate::repair::Source;
+use crate::table::Keeper;
 use crate::wire::{Ask, Body, Message, Office, Profile};
 use crate::{
-    Config, Frame, IntakeHost, IntakeState, Network, Position, Positions, PurgeId, Read, Receipt, Refusal,
-    Stored,
+    Config, Frame, IntakeHost, IntakeState, Position, Positions, PurgeId, Read, Receipt, Refusal, Stored,
+    StoredTable,
 };
 use caution::Caution;
 use cities::Cities;
@@ -32,8 +35,10 @@ use framer::Framer;
 use lobby::Lobby;
 use quorum::{IN_TOUCH, Phase, Quorum};
 use receipts::Receipts;
+pub use receipts::Terms;
 use reporter::Reporter;
 use supply::Supply;
+use table::TableLease;
 use writer::Writer;
 
 pub const MAX_REQUEST_PURGES: usize = 10_000;
@@ -61,8 +66,12 @@ pub struct Intake {
     supply: Supply,
     receipts: Receipts,
     cities: Cities,
+    keeper: Keeper,
+    table_lease: TableLease,
+    /// Whether the keeper has had input since it last ran, so that plain purges do not pay for it.
+    has_table_news: bool,
     /// What this intake's wards had applied at the last tick.
-    progress: Positions,
+    progress: Progress,
     /// How far its own stream is saved, and whether a majority is in touch. Both are read for each request.
     saved: Position,
     has_majority: bool,
@@ -72,25 +81,37 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(config: Config, seat: Seat, stored: Stored, now: Time) -> Self {
+    pub fn new(config: Config, seat: Seat, stored: Stored, table: StoredTable, now: Time) -> Self {
         let intakes = config.intakes.len();
         let mut node = Node::new(config, Some(&stored), now);
         node.catch_up.gone.raise_to(&stored.marks.discarded);
         node.streams.clock_mut(seat.index).keep_only_estimate();
         let (fences, synced) = (stored.marks.fences.clone(), node.streams.prefixes());
+        let predates_table = table.version() == 0 && fences[usize::from(seat.index)].epoch > 0;
+        let keeper =
+            Keeper::new(now, table, &mut node.table, fastrand::Rng::with_seed(!node.config.incarnation));
         Self {
             index: seat.index,
             overlay: Overlay::new(now, &node.config, Some(seat.index)),
-            quorum: Quorum::new(seat.index, node.config.incarnation, seat.trust_disks, fences, synced),
+            quorum: Quorum::new(
+                seat.index,
+                node.config.incarnation,
+                seat.trust_disks,
+                fences,
+                (synced, keeper.synced()),
+            ),
             writer: Writer::new(stored, now),
             reporter: Reporter::new(seat.index, intakes),
             framer: None,
             lobby: Lobby::default(),
             caution: Caution::new(now),
             supply: Supply::new(intakes),
-            receipts: Receipts::new(node.config.incarnation, intakes),
+            receipts: Receipts::new(node.config.incarnation, intakes, predates_table),
             cities: Cities::default(),
-            progress: Positions::zero(intakes),
+            keeper,
+            table_lease: TableLease::default(),
+            has_table_news: false,
+            progress: Progress::zero(intakes),
             saved: Position(0),
             has_majority: false,
             outbid_for: Duration::ZERO,
@@ -108,6 +129,7 @@ impl Intake {
         match body {
             Body::Report(report) => self.handle_report(now, from, &report),
             Body::Ask(ask) => {
+                self.keeper.hear_rumour(now, ask.table);
                 self.overlay.hear(now, from, ask.profile.clone(), None);
                 let office = self.profile(now).map(|profile| (&self.overlay, profile));
                 self.node.answer(now, (from, &ask), office, None, host);
@@ -126,6 +148,10 @@ impl Intake {
             Body::Forward { intake, hops_left } => {
                 self.node.forward(now, &self.overlay, (intake, hops_left), tail, host)
             }
+            Body::TableRequest(request) if request.wants_secrets => {
+                self.answer_intake(now, (from, &request), host)
+            }
+            Body::TablePiece(piece) => self.handle_table_piece(now, (from, &piece, tail)),
             Body::Push { .. } | Body::Repair | Body::ChunkPiece { .. } if self.writer.is_full() => {}
             body => self.node.handle_transfer(now, Message { from, body, tail }, host),
         }
@@ -206,6 +232,7 @@ impl Intake {
         match self.quorum.phase() {
             Phase::DiskFailed => {
                 self.framer.take().into_iter().for_each(|framer| framer.close(Refusal::DiskFailed, host));
+                self.keeper.give_up(host);
                 return now + IN_TOUCH;
             }
             Phase::Outbid | Phase::Recovering => {
@@ -231,8 +258,9 @@ impl Intake {
             self.tick(now, host);
         }
         self.use_disk(now, host);
+        let table_due = self.poll_table(now, host);
         self.send_reports(now, host);
-        seal_due.min(node_due).min(self.reporter.due()).min(self.next_tick)
+        seal_due.min(table_due).min(node_due).min(self.reporter.due()).min(self.next_tick)
     }
 
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {
@@ -250,7 +278,7 @@ impl Intake {
         }
     }
 
-    fn tick(&mut self, now: Time, network: &mut impl Network) {
+    fn tick(&mut self, now: Time, host: &mut impl IntakeHost) {
         caution::avoid_forgotten_epoch(
             now,
             self.node.streams.get(self.index),
@@ -264,13 +292,17 @@ impl Intake {
         if let Some(framer) = &mut self.framer {
             self.node.streams.clock_mut(self.index).observe(now, framer.stamp(now).into());
         }
+        self.has_table_news = true;
+        self.renew_table_lease(now, host);
         if let Some(as_of) = self.quorum.confirmed_as_of(now) {
+            let demand =
+                Progress { positions: self.quorum.synced().clone(), table: self.node.table.installed() };
             self.node
                 .lease
-                .offer(now, Confirmation { positions: self.quorum.synced().clone(), as_of, depth: 0 });
+                .offer(now, Confirmation { demand, as_of: as_of.min(self.table_lease.as_of()), depth: 0 });
             self.node.adopt_confirmation();
         }
-        self.progress = self.node.ledger.progress(self.node.streams.prefixes());
+        self.progress = self.node.ledger.progress(self.node.progress());
         self.receipts.tick(now, self.progress.clone(), &self.quorum, &self.node.peer_clocks);
 
         self.supply.tick(now, &self.quorum, &self.overlay, &mut self.node, &mut self.writer);
@@ -286,18 +318,27 @@ impl Intake {
                 wants_peers: turn.wants_peers,
                 ..self.node.plain_ask(now)
             };
-            self.node.send_ask(turn.address, ask, network);
+            self.node.send_ask(turn.address, ask, host);
         }
-        self.share_rows(now, network);
+        self.share_rows(now, host);
         self.node.keep_house(now, LONG_HISTORY);
     }
 
     /// Every acknowledged purge up to these positions has a receipt that says done. It only rises.
     pub fn done(&self) -> &Positions {
-        self.receipts.done()
+        &self.receipts.done().positions
     }
 
-    pub fn receipt(&self, now: Time, id: PurgeId) -> Receipt {
-        self.cities.receipt(now, id, &self.receipts)
+    /// The same for one publisher's purges, which is further if it has a bound of its own. It changes at each
+    /// tick, and can fall back while a change to the publisher's terms spreads.
+    pub fn done_under(&self, terms: Terms) -> Positions {
+        let is_current = terms.version >= self.node.table.installed();
+        let known_to = if is_current { self.table_lease.as_of() } else { Time::ZERO };
+        self.receipts.done_under(terms, known_to, &self.node.peer_clocks)
+    }
+
+    pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {
+        let done = terms.map_or_else(|| self.done().clone(), |terms| self.done_under(terms));
+        self.cities.receipt(now, id, &done, &self.receipts)
     }
 }

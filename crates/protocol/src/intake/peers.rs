@@ -28,10 +28,16 @@ impl Intake {
                 self.node.hear_clock(now, echo.sent, from, report.nonce);
             }
             self.overlay.place_intake(now, report.index, from, report.epoch);
+            self.hear_of_table(now, from, report);
         } else if !self.quorum.holds_seat(report) {
             self.reporter.notice_stranger(report.index, from);
         }
         self.count_votes(now);
+    }
+
+    pub(super) fn other_seats(&self) -> impl Iterator<Item = u8> + use<> {
+        let own = self.index;
+        (0..self.node.streams.count() as u8).filter(move |&index| index != own)
     }
 
     pub(super) fn share_rows(&mut self, now: Time, network: &mut impl Network) {
@@ -39,10 +45,7 @@ impl Intake {
             self.next_share = now + SHARE_ROWS_INTERVAL;
             for rows in self.cities.take_unshared(now).chunks(ROWS_IN_A_MESSAGE) {
                 let body = Body::Cities { rows: rows.to_vec(), hops_left: 0 };
-                let (own, intakes) = (self.index, self.node.streams.count() as u8);
-                (0..intakes)
-                    .filter(|&index| index != own)
-                    .for_each(|index| self.send_to_intake(now, index, &body, network));
+                self.other_seats().for_each(|index| self.send_to_intake(now, index, (&body, &[]), network));
             }
         }
     }
@@ -61,11 +64,12 @@ impl Intake {
                 fences: self.quorum.synced_fences().clone(),
                 synced: self.quorum.synced().clone(),
                 discarded: self.writer.discarded().clone(),
+                table: self.keeper.synced(),
                 clocks: self.node.streams.clocks(now),
                 progress: self.progress.clone(),
                 settled: self.receipts.settled().clone(),
             }));
-            self.send_to_intake(now, index, &report, network);
+            self.send_to_intake(now, index, (&report, &[]), network);
             if let Some(stranger) = stranger {
                 self.node.outbox.send(stranger, &report, network);
             }
@@ -73,9 +77,15 @@ impl Intake {
     }
 
     /// Sends directly, and through other cities as well if the direct path does not answer.
-    fn send_to_intake(&mut self, now: Time, index: u8, body: &Body, network: &mut impl Network) {
+    pub(super) fn send_to_intake(
+        &mut self,
+        now: Time,
+        index: u8,
+        (body, tail): (&Body, &[u8]),
+        network: &mut impl Network,
+    ) {
         let address = self.overlay.intake_address(index);
-        let message = self.node.outbox.encode(body, &[]);
+        let message = self.node.outbox.encode(body, tail);
         network.send(&[address], message);
         if self.overlay.reach(now, address).is_none() {
             let message = message.to_vec();

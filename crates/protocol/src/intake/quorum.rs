@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
+use crate::table::Registers;
 use crate::wire::Report;
 use crate::{Fence, PerIntake, Position, Positions};
 
@@ -31,6 +32,14 @@ struct Answer {
     asked: Time,
     recovered: bool,
     synced: Positions,
+    /// Only recovery needs these copied. A confirmation need not wait for a change that is only proposed.
+    table: Option<Registers>,
+}
+
+impl Answer {
+    fn is_met_by(&self, synced: &Positions, table: &Registers) -> bool {
+        synced.covers(&self.synced) && self.table.is_none_or(|theirs| table.covers(&theirs))
+    }
 }
 
 /// What a peer has said in its newest epoch.
@@ -53,6 +62,7 @@ pub(super) struct Quorum {
     /// Peers are only ever told what is on disk.
     synced_fences: PerIntake<Fence>,
     synced: Positions,
+    synced_table: Registers,
     peers: Vec<Peer>,
     seat_taken_until: Time,
 }
@@ -63,7 +73,7 @@ impl Quorum {
         incarnation: u64,
         trust_disks: bool,
         fences: PerIntake<Fence>,
-        synced: Positions,
+        (synced, synced_table): (Positions, Registers),
     ) -> Self {
         let mut quorum = Self {
             own: own.into(),
@@ -75,6 +85,7 @@ impl Quorum {
             synced_fences: fences.clone(),
             fences,
             synced,
+            synced_table,
             seat_taken_until: Time::ZERO,
         };
         quorum.claim_if_free(Time::ZERO);
@@ -116,7 +127,7 @@ impl Quorum {
             .map(|(report, _)| report)
     }
 
-    fn majority(&self) -> usize {
+    pub fn majority(&self) -> usize {
         self.peers.len() / 2 + 1
     }
 
@@ -169,9 +180,13 @@ impl Quorum {
             self.seat_taken_until = self.seat_taken_until.max(now + IN_TOUCH / 4);
         }
         if let Some(echo) = echo.filter(|_| is_fenced_for_me) {
-            let answer =
-                Answer { asked: echo.sent, recovered: report.recovered, synced: report.synced.clone() };
-            if self.synced.covers(&answer.synced) {
+            let answer = Answer {
+                asked: echo.sent,
+                recovered: report.recovered,
+                synced: report.synced.clone(),
+                table: (self.phase != Phase::Recovered).then_some(report.table),
+            };
+            if answer.is_met_by(&self.synced, &self.synced_table) {
                 (peer.met, peer.unmet) = (Some(answer), None);
             } else {
                 peer.unmet.get_or_insert(answer);
@@ -216,8 +231,19 @@ impl Quorum {
 
     pub fn handle_synced(&mut self, fences: PerIntake<Fence>, synced: Positions) {
         (self.synced_fences, self.synced) = (fences, synced);
+        self.meet_answers();
+    }
+
+    pub fn handle_table_synced(&mut self, registers: Registers) {
+        self.synced_table = registers;
+        self.meet_answers();
+    }
+
+    fn meet_answers(&mut self) {
         for peer in &mut self.peers {
-            if let Some(answer) = peer.unmet.take_if(|answer| self.synced.covers(&answer.synced)) {
+            if let Some(answer) =
+                peer.unmet.take_if(|answer| answer.is_met_by(&self.synced, &self.synced_table))
+            {
                 peer.met = Some(answer);
             }
         }
@@ -265,6 +291,34 @@ impl Quorum {
                 .unwrap_or_default()
         };
         own.iter().enumerate().map(agreed).collect()
+    }
+
+    pub fn agreed_version(&self, own: u64, theirs: impl Fn(&Report) -> u64) -> u64 {
+        self.reached_by_majority(own, self.voters().map(theirs)).unwrap_or_default()
+    }
+
+    pub fn synced_version(&self) -> u64 {
+        self.synced_table.committed.version
+    }
+
+    /// The votes on the table, this intake's included. It counts none until it has recovered.
+    pub fn table_votes(&self) -> PerIntake<Registers> {
+        let votes = self.voters().map(|report| report.table).chain([self.synced_table]);
+        votes.filter(|_| self.phase == Phase::Recovered).collect()
+    }
+
+    /// A time, and a version of the table that includes every one saved before then.
+    pub fn table_demand(&self, now: Time) -> Option<(Time, u64)> {
+        let answers = || {
+            self.voters().filter_map(|report| {
+                let echo =
+                    report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now)?;
+                Some((echo.sent, report.table.committed.version))
+            })
+        };
+        let as_of = self.reached_by_majority(now, answers().map(|(asked, _)| asked))?;
+        let versions = answers().filter(|&(asked, _)| asked >= as_of).map(|(_, version)| version);
+        Some((as_of, versions.fold(self.synced_version(), u64::max)))
     }
 
     pub fn saved(&self) -> Positions {

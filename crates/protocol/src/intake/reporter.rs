@@ -39,6 +39,11 @@ impl Reporter {
         advanced.for_each(|(line, _)| line.copies_left = VOTE_COPIES);
     }
 
+    /// Everyone counts votes on the table.
+    pub fn hurry(&mut self) {
+        self.lines.iter_mut().for_each(|line| line.copies_left = VOTE_COPIES);
+    }
+
     pub fn notice_stranger(&mut self, index: u8, address: SocketAddr) {
         self.lines[usize::from(index)].stranger = Some(address);
     }

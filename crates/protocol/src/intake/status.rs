@@ -35,6 +35,11 @@ impl Intake {
                 address,
                 epoch: fence.epoch,
                 recovered,
+                table_version: if index == self.index {
+                    self.quorum.synced_version()
+                } else {
+                    latest.map_or(0, |(report, _)| report.table.committed.version)
+                },
                 silent_ms: silent.map(|silent| silent.as_millis() as u64),
             }
         };
@@ -43,6 +48,7 @@ impl Intake {
             state: self.state(),
             epoch: self.quorum.epoch(),
             unsaved_purges: self.framer.as_ref().map_or(0, Framer::unsaved_purges),
+            table_done: self.table_done(),
             intakes: (0..).zip(self.quorum.fences()).map(peer).collect(),
             cities: self.cities.status(now, &self.receipts),
         }

@@ -7,6 +7,7 @@ use larkspur_purge::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{CityId, Digest, Nonce};
+use crate::position::Progress;
 use crate::{PerIntake, Positions};
 
 pub(crate) const MAX_TRANSIT_CITIES: usize = 6;
@@ -21,6 +22,8 @@ pub(crate) const ALL_STREAMS: StreamMask = StreamMask::MAX;
 pub(crate) struct Ask {
     pub nonce: Nonce,
     pub digest: Digest,
+    /// The version of the table that can be fetched from the sender.
+    pub table: u64,
     /// Renews the asker's subscription to the push, or with no streams ends it.
     pub subscribe: StreamMask,
     /// From heads and intakes.
@@ -36,6 +39,7 @@ pub(crate) struct Ask {
 pub(crate) struct Answer {
     pub nonce: Nonce,
     pub digest: Digest,
+    pub table: u64,
     pub profile: Option<Profile>,
     /// Where the newest confirmation that the sender has heard of stands.
     pub goal: Option<Positions>,
@@ -99,16 +103,16 @@ pub(crate) fn supply_cost_us<'a>(routes: impl Iterator<Item = &'a Route>) -> Opt
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct WardReport {
     /// Applied by the asker and by everyone who holds a lease through it.
-    pub progress: Positions,
+    pub progress: Progress,
     /// The receiver's own incarnation, if it is one of those and was not counted.
     pub leaves_out: Option<u64>,
     pub wants_grant: bool,
 }
 
-/// A confirmation: these positions hold every purge acknowledged before `as_of`.
+/// A confirmation: `demand` includes every purge and every version acknowledged before `as_of`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Grant {
-    pub positions: Positions,
+    pub demand: Progress,
     /// On the sender's clock.
     pub as_of: Time,
     pub depth: u8,
@@ -117,6 +121,7 @@ pub(crate) struct Grant {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct MemberReport {
     pub confirmed: bool,
+    pub table_version: u64,
     pub frames_repaired: u64,
 }
 
@@ -145,7 +150,7 @@ impl Ask {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
-            && self.ward.as_ref().is_none_or(|ward| ward.progress.len() == intakes)
+            && self.ward.as_ref().is_none_or(|ward| ward.progress.positions.len() == intakes)
     }
 }
 
@@ -154,7 +159,7 @@ impl Answer {
         self.digest.len() == intakes
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
             && self.goal.as_ref().is_none_or(|goal| goal.len() == intakes)
-            && self.grant.as_ref().is_none_or(|grant| grant.positions.len() == intakes)
+            && self.grant.as_ref().is_none_or(|grant| grant.demand.positions.len() == intakes)
     }
 }
 

@@ -15,6 +15,8 @@ pub(crate) use exchange::*;
 pub(crate) use outbox::Outbox;
 
 use crate::catch_up::{ChunkId, ChunkKey, Offered, Pieces};
+use crate::position::Progress;
+use crate::table::{Registers, TablePiece, TableRequest};
 use crate::{City, ClockReading, Fence, FrameRef, MAX_FRAME_PURGES, PerIntake, Position, Positions, Span};
 
 const VERSION: u8 = 2;
@@ -72,6 +74,9 @@ pub(crate) enum Body {
         stream: u8,
         through: Position,
     },
+    TableRequest(Box<TableRequest>),
+    /// The piece's bytes follow.
+    TablePiece(TablePiece),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -120,7 +125,9 @@ pub(crate) struct CityRow {
     pub silent: u32,
     pub barred: u32,
     /// What every confirmed server has applied.
-    pub applied: Positions,
+    pub applied: Progress,
+    /// The lowest that any live server has in force.
+    pub table_version: u64,
     pub loss_percent: f32,
     pub repaired_frames_per_s: u32,
 }
@@ -140,11 +147,13 @@ pub(crate) struct Report {
     pub fences: PerIntake<Fence>,
     pub synced: Positions,
     pub discarded: Positions,
+    /// As of one completed sync of the table's own store.
+    pub table: Registers,
     pub clocks: PerIntake<StreamTime>,
     /// Applied by every edge that holds a lease through the sender.
-    pub progress: Positions,
+    pub progress: Progress,
     /// Applied by every edge whose lease rests on an answer of the sender's.
-    pub settled: Positions,
+    pub settled: Progress,
 }
 
 pub(crate) struct Message<'a> {
@@ -171,9 +180,9 @@ impl Body {
             }
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),
-            Self::Cities { rows, .. } => rows
-                .iter()
-                .all(|row| row.applied.len() == intakes && row.city.name.len() <= crate::MAX_CITY_NAME_BYTES),
+            Self::Cities { rows, .. } => rows.iter().all(|row| {
+                row.applied.positions.len() == intakes && row.city.name.len() <= crate::MAX_CITY_NAME_BYTES
+            }),
             Self::Report(report) => {
                 let Report { fences, synced, discarded, clocks, progress, settled, .. } = &**report;
                 let lengths = [
@@ -181,8 +190,8 @@ impl Body {
                     synced.len(),
                     discarded.len(),
                     clocks.len(),
-                    progress.len(),
-                    settled.len(),
+                    progress.positions.len(),
+                    settled.positions.len(),
                 ];
                 exists(report.index) && lengths == [intakes; 6]
             }

@@ -41,6 +41,12 @@ fn run(net: &mut Net, steps: usize) -> Vec<Ticket> {
     let step = |_| {
         net.advance();
         let number = (net.now().as_millis() / STEP.as_millis()) as usize;
+        if number.is_multiple_of(70) {
+            net.propose(
+                number / 70 % INTAKES,
+                &vec![b'a'; if number.is_multiple_of(140) { 3000 } else { 10 }],
+            );
+        }
         number.is_multiple_of(4).then(|| net.submit(number / 4 % INTAKES, 1))
     };
     (0..steps).filter_map(step).collect()
@@ -90,7 +96,7 @@ pub fn check(mut input: &[u8]) -> BTreeSet<u8> {
     let acknowledged = tickets.iter().rev().find_map(|&ticket| net.outcome(ticket)?.ok());
     for node in net.ids() {
         net.status(node);
-        net[node].intake().zip(acknowledged).map(|(intake, id)| intake.receipt(net[node].now(), id));
+        net[node].intake().zip(acknowledged).map(|(intake, id)| intake.receipt(net[node].now(), id, None));
     }
     sent.iter().map(Packet::kind).collect()
 }

@@ -1,4 +1,4 @@
-use larkspur_protocol::{Batch, Frame, Marks, Read, SpanSet, Stored};
+use larkspur_protocol::{Batch, Frame, Marks, Read, SpanSet, Stored, StoredTable, TableBatch};
 
 /// An intake's disk. A test may hold its syncs, damage its fields, or clone it as a backup to restore.
 #[derive(Clone)]
@@ -8,6 +8,9 @@ pub struct Disk {
     pub marks: Marks,
     /// The batch that is written but not synced. A crash loses it.
     pub unsynced: Option<Batch>,
+    /// The table's records, and the one that is not synced yet.
+    pub table: Vec<Vec<u8>>,
+    pub unsynced_table: Option<TableBatch>,
     /// While set, no sync completes.
     pub is_held: bool,
     /// While set, every sync fails.
@@ -17,13 +20,33 @@ pub struct Disk {
 impl Disk {
     pub fn empty(intakes: usize) -> Self {
         let marks = Marks::empty(intakes);
-        Self { frames: Vec::new(), marks, unsynced: None, is_held: false, is_broken: false }
+        Self {
+            frames: Vec::new(),
+            marks,
+            unsynced: None,
+            table: Vec::new(),
+            unsynced_table: None,
+            is_held: false,
+            is_broken: false,
+        }
     }
 
     pub fn open(&self) -> Stored {
         let mut held: Vec<_> = self.marks.discarded.iter().copied().map(SpanSet::through).collect();
         self.frames.iter().for_each(|frame| held[usize::from(frame.stream)].insert(frame.span()));
         Stored { marks: self.marks.clone(), held }
+    }
+
+    pub fn open_table(&self) -> StoredTable {
+        StoredTable::from_records(self.table.iter().map(|record| record.clone().into()))
+            .expect("the protocol reads its own records")
+    }
+
+    pub(super) fn commit_table(&mut self, batch: &TableBatch) {
+        if batch.replaces_all {
+            self.table.clear();
+        }
+        self.table.push(batch.parts.concat());
     }
 
     pub(super) fn commit(&mut self, batch: Batch) {

@@ -3,11 +3,11 @@ use std::time::Duration;
 
 use larkspur_protocol::{
     Batch, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, Network, PurgeId, Read, Refusal, Skip,
-    TAG_BYTES,
+    TAG_BYTES, TableBatch, TableHost, TableRefusal, TableUpdate,
 };
 use larkspur_purge::Time;
 
-use super::{Disk, Ticket};
+use super::{Disk, Table, Ticket};
 
 /// One call from the protocol to its host. Times are on that node's clock.
 #[derive(Clone, Debug)]
@@ -23,6 +23,9 @@ pub struct Host {
     /// What the present process has told its host, with the true time of each.
     pub told: Vec<(Duration, Told)>,
     pub disk: Disk,
+    pub table: Table,
+    /// When the present process started, in true time.
+    pub started: Duration,
     pub(super) now: Duration,
     pub(super) outgoing: Vec<(SocketAddr, Vec<u8>)>,
     pub(super) reads: Vec<Read>,
@@ -30,7 +33,15 @@ pub struct Host {
 
 impl Host {
     pub(super) fn new(disk: Disk, now: Duration) -> Self {
-        Self { told: Vec::new(), disk, now, outgoing: Vec::new(), reads: Vec::new() }
+        Self {
+            told: Vec::new(),
+            disk,
+            table: Table::default(),
+            started: now,
+            now,
+            outgoing: Vec::new(),
+            reads: Vec::new(),
+        }
     }
 
     fn note(&mut self, told: Told) {
@@ -62,6 +73,12 @@ impl Network for Host {
     }
 }
 
+impl TableHost for Host {
+    fn install_table(&mut self, update: TableUpdate) {
+        assert!(self.table.update.replace(update).is_none(), "two updates at once");
+    }
+}
+
 impl EdgeHost for Host {
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
         self.note(Told::Apply { frame: frame.owned(), issued_by });
@@ -89,5 +106,17 @@ impl IntakeHost for Host {
 
     fn settle(&mut self, ticket: Ticket, outcome: Result<PurgeId, Refusal>) {
         self.note(Told::Settle(ticket, outcome));
+    }
+
+    fn write_table(&mut self, batch: TableBatch) {
+        assert!(self.disk.unsynced_table.replace(batch).is_none(), "two of the table's batches at once");
+    }
+
+    fn settle_table(&mut self, ticket: Ticket, outcome: Result<u64, TableRefusal>) {
+        self.table.outcomes.push((ticket, outcome));
+    }
+
+    fn confirm_table(&mut self, as_of: Time) {
+        self.table.confirmed = Some(as_of);
     }
 }

@@ -24,6 +24,8 @@ pub mod kind {
     pub const CHUNK_PIECE: u8 = 15;
     pub const CHUNK_MISSING: u8 = 16;
     pub const CHUNK_GONE: u8 = 17;
+    pub const TABLE_REQUEST: u8 = 18;
+    pub const TABLE_PIECE: u8 = 19;
 }
 
 /// The version and the sender come before the kind.

@@ -77,12 +77,19 @@ impl Machine {
 
     pub(super) fn start(&mut self, incarnation: u64) {
         self.config.incarnation = incarnation;
-        self.host = Host::new(Disk { unsynced: None, ..self.host.disk.clone() }, self.host.now);
+        self.host =
+            Host::new(Disk { unsynced: None, unsynced_table: None, ..self.host.disk.clone() }, self.host.now);
         (self.is_paused, self.due, self.reviewed) = (false, Time::ZERO, 0);
         self.inbox.clear();
         let (config, now) = (self.config.clone(), self.now());
         self.process = match self.seat {
-            Some(seat) => Process::Intake(Box::new(Intake::new(config, seat, self.host.disk.open(), now))),
+            Some(seat) => Process::Intake(Box::new(Intake::new(
+                config,
+                seat,
+                self.host.disk.open(),
+                self.host.disk.open_table(),
+                now,
+            ))),
             None => Process::Edge(Box::new(Edge::new(config, now))),
         };
     }
@@ -105,6 +112,14 @@ impl Machine {
         std::mem::take(&mut self.inbox).iter().for_each(|message| self.receive(message));
         self.finish_disk_work();
         let now = self.now();
+        if let Some(snapshot) = self.host.table.install() {
+            self.due = Time::ZERO;
+            match &mut self.process {
+                Process::Intake(intake) => intake.handle_table_installed(now, snapshot),
+                Process::Edge(edge) => edge.handle_table_installed(now, snapshot, &mut self.host),
+                Process::Stopped => {}
+            }
+        }
         if self.due <= now {
             self.due = match &mut self.process {
                 Process::Intake(intake) => intake.poll(now, &mut self.host),
@@ -124,6 +139,15 @@ impl Machine {
             } else {
                 disk.commit(batch);
                 intake.handle_synced(now, &disk.marks.discarded);
+            }
+        }
+        if let Some(batch) = disk.unsynced_table.take_if(|_| !disk.is_held) {
+            self.due = Time::ZERO;
+            if disk.is_broken {
+                intake.handle_disk_failure();
+            } else {
+                disk.commit_table(&batch);
+                intake.handle_table_synced(now);
             }
         }
         for read in self.host.reads.drain(..) {

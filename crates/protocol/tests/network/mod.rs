@@ -20,6 +20,7 @@ mod host;
 mod links;
 mod machine;
 mod promises;
+mod table;
 
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub use machine::Machine;
 use machine::Process;
 use promises::Promises;
 pub use promises::Ticket;
+pub use table::Table;
+use table::TablePromises;
 
 pub type NodeId = usize;
 
@@ -61,6 +64,7 @@ pub struct Net {
     machines: Vec<Machine>,
     links: Links,
     promises: Promises,
+    table_promises: TablePromises,
     starts: u64,
     next_ticket: Ticket,
 }
@@ -85,6 +89,7 @@ impl Net {
             machines: Vec::new(),
             links: Links::default(),
             promises: Promises::default(),
+            table_promises: TablePromises::default(),
             starts: 0,
             next_ticket: 0,
         };
@@ -180,11 +185,13 @@ impl Net {
         }
         if self.checks_promises {
             self.check_serving_edges();
+            self.check_table_done();
         }
     }
 
     fn flush(&mut self, from: NodeId) {
         self.review(from);
+        self.review_table(from);
         let nodes = self.ids();
         for (to, bytes) in self.machines[from].host.outgoing.drain(..) {
             if let Some(to) = nodes.clone().find(|&node| address(node) == to) {

@@ -9,3 +9,4 @@ mod framing;
 mod heuristics;
 mod quorum;
 mod receipts;
+mod table;

@@ -1,0 +1,117 @@
+//! What an intake keeps of the table on disk: a run of records, each with the registers and any new entries.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::entry::{Base, TableEntry};
+use super::history::History;
+use super::rules::{Registers, Revision};
+use crate::wire;
+
+/// One record to be synced. An intake has at most one in progress.
+#[derive(Clone, Debug)]
+pub struct TableBatch {
+    /// It holds everything, so that earlier records can go once it is synced.
+    pub replaces_all: bool,
+    /// The record's bytes, end to end.
+    pub parts: Vec<Bytes>,
+}
+
+/// What the records held when they were opened, all of it synced.
+#[derive(Clone, Debug, Default)]
+pub struct StoredTable {
+    pub(super) registers: Registers,
+    pub(super) history: History,
+    pub(super) accepted: Option<TableEntry>,
+}
+
+impl StoredTable {
+    /// Takes the records since the last that replaced all, oldest first. Any first few of them make a state
+    /// that the intake once had. `None` if they are not such records.
+    pub fn from_records(records: impl IntoIterator<Item = Bytes>) -> Option<Self> {
+        let (mut registers, mut entries) = (Registers::default(), FxHashMap::default());
+        for record in records {
+            let rest;
+            (registers, rest) = postcard::take_from_bytes(&record).ok()?;
+            let decoded = TableEntry::decode_all(record.slice(record.len() - rest.len()..))?;
+            entries.extend(decoded.into_iter().map(|entry| (entry.revision, entry)));
+        }
+        let accepted = match registers.accepted {
+            Some(proposal) => {
+                Some(entries.remove(&proposal.revision).filter(|entry| entry.follows(registers.committed))?)
+            }
+            None => None,
+        };
+        // Proposals that lost lie among the entries, so the way back from the newest picks the chosen ones.
+        let (mut run, mut base) = (Vec::new(), Base::Revision(registers.committed));
+        while let Base::Revision(revision) = base
+            && revision != Revision::default()
+        {
+            let entry = entries.remove(&revision)?;
+            base = entry.base;
+            run.push(entry);
+        }
+        run.reverse();
+        let mut history = History::default();
+        history.extend(run);
+        (history.newest() == registers.committed).then_some(Self { registers, history, accepted })
+    }
+
+    /// The newest version that it holds as chosen.
+    pub fn version(&self) -> u64 {
+        self.registers.committed.version
+    }
+}
+
+/// Writes what has changed, one record at a time, and knows what is synced.
+pub(super) struct Recorder {
+    /// As last handed to the disk.
+    written: Registers,
+    written_snapshot: Option<Base>,
+    synced: Registers,
+    is_writing: bool,
+}
+
+impl Recorder {
+    pub fn new(stored: &StoredTable) -> Self {
+        Self {
+            written: stored.registers,
+            written_snapshot: stored.history.snapshot().map(|snapshot| snapshot.base),
+            synced: stored.registers,
+            is_writing: false,
+        }
+    }
+
+    pub fn synced(&self) -> Registers {
+        self.synced
+    }
+
+    pub fn handle_synced(&mut self) {
+        (self.synced, self.is_writing) = (self.written, false);
+    }
+
+    pub fn next_batch(
+        &mut self,
+        registers: Registers,
+        history: &History,
+        accepted: Option<&TableEntry>,
+    ) -> Option<TableBatch> {
+        let snapshot = history.snapshot().map(|snapshot| snapshot.base);
+        let replaces_all = snapshot != self.written_snapshot;
+        if self.is_writing || (registers == self.written && !replaces_all) {
+            return None;
+        }
+        let entries: Vec<_> = if replaces_all {
+            history.whole().chain(accepted).collect()
+        } else {
+            let on_disk = self.written.accepted.map(|proposal| proposal.revision);
+            let new = history.between(self.written.committed, u64::MAX).into_iter().chain(accepted);
+            new.filter(|entry| Some(entry.revision) != on_disk).collect()
+        };
+        let mut header = Vec::new();
+        wire::append(&registers, &mut header);
+        let parts = [header.into()].into_iter().chain(entries.iter().flat_map(|entry| entry.encode(true)));
+        (self.written, self.written_snapshot, self.is_writing) = (registers, snapshot, true);
+        Some(TableBatch { replaces_all, parts: parts.collect() })
+    }
+}

@@ -1,0 +1,111 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use super::entry::TableEntry;
+use super::rules::Revision;
+
+/// A new snapshot is made after so many changes, or once they outweigh both the last one and `SMALL_BYTES`.
+const MAX_CHANGES: usize = 1024;
+/// So much of the changes below the snapshot is kept, for nodes that are only a little behind.
+const SMALL_BYTES: usize = 64 << 10;
+/// A large change brings on a snapshot at once, while other nodes are still reading the change.
+const TRIM_AFTER: Duration = Duration::from_secs(60);
+
+/// The chosen table as a node holds it: a snapshot, and a run of changes that reaches back at least to it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct History {
+    snapshot: Option<TableEntry>,
+    changes: VecDeque<TableEntry>,
+    trim_at: Option<Time>,
+}
+
+impl History {
+    pub fn newest(&self) -> Revision {
+        self.changes.back().or(self.snapshot.as_ref()).map(|entry| entry.revision).unwrap_or_default()
+    }
+
+    pub fn snapshot(&self) -> Option<&TableEntry> {
+        self.snapshot.as_ref()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.snapshot.iter().chain(&self.changes).map(|entry| entry.encoded_bytes(true)).sum()
+    }
+
+    /// Takes a run of entries, of which only the first can be a snapshot, as far as it leads to newer ones.
+    pub fn extend(&mut self, entries: Vec<TableEntry>) {
+        let is_run = entries.windows(2).all(|pair| pair[1].follows(pair[0].revision));
+        if !is_run || entries.last().is_none_or(|last| last.revision <= self.newest()) {
+            return;
+        }
+        for entry in entries {
+            if entry.is_snapshot() {
+                *self = Self { snapshot: Some(entry), ..Self::default() };
+            } else if entry.follows(self.newest()) {
+                self.changes.push_back(entry);
+            }
+        }
+    }
+
+    fn changes_above(&self, version: u64) -> std::collections::vec_deque::Iter<'_, TableEntry> {
+        self.changes.range(self.changes.partition_point(|change| change.version() <= version)..)
+    }
+
+    /// The snapshot and the changes since.
+    pub fn whole(&self) -> impl Iterator<Item = &TableEntry> + Clone {
+        self.snapshot.iter().chain(self.changes_above(self.snapshot.as_ref().map_or(0, TableEntry::version)))
+    }
+
+    /// What brings a holder of `held` up to `version`: the changes since, or else the snapshot and its changes.
+    pub fn between(&self, held: Revision, version: u64) -> Vec<&TableEntry> {
+        let changes = self.changes_above(held.version);
+        let is_wanted = |entry: &&TableEntry| entry.version() <= version;
+        let mut entries: Vec<_> = match changes.clone().next() {
+            Some(next) if next.follows(held) => changes.take_while(is_wanted).collect(),
+            _ if self.snapshot.is_some() && held < self.newest() => {
+                self.whole().take_while(is_wanted).collect()
+            }
+            _ => Vec::new(),
+        };
+        if entries.last().is_some_and(|last| last.revision <= held) {
+            entries.clear();
+        }
+        entries
+    }
+
+    pub fn wants_snapshot(&self) -> bool {
+        self.snapshot.as_ref().is_none_or(|snapshot| {
+            let since = self.changes_above(snapshot.version());
+            since.len() >= MAX_CHANGES
+                || since.map(|change| change.content.bytes()).sum::<usize>()
+                    > snapshot.content.bytes().max(SMALL_BYTES)
+        })
+    }
+
+    /// Takes the host's snapshot of a revision, unless the history has been replaced since it was asked for.
+    pub fn compact(&mut self, now: Time, snapshot: TableEntry) {
+        if self.whole().any(|entry| entry.revision == snapshot.revision) {
+            self.trim();
+            (self.snapshot, self.trim_at) = (Some(snapshot), Some(now + TRIM_AFTER));
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        if self.trim_at.take_if(|at| *at <= now).is_some() {
+            self.trim();
+        }
+    }
+
+    fn trim(&mut self) {
+        let Some(snapshot) = &self.snapshot else { return };
+        let below = self.changes.len() - self.changes_above(snapshot.version()).len();
+        let mut bytes = 0;
+        let kept = self.changes.range(..below).rev().take_while(|change| {
+            bytes += change.encoded_bytes(true);
+            bytes <= SMALL_BYTES
+        });
+        self.changes.drain(..below - kept.count());
+    }
+}

@@ -1,0 +1,23 @@
+//! The table of publishers: one line of versions, whose content is the host's own business.
+//!
+//! Intakes agree on each change by the [`rules`], and every node keeps a [`Replica`] of the result.
+
+mod disk;
+mod entry;
+mod fetcher;
+mod history;
+mod keeper;
+mod parcel;
+mod proposer;
+mod replica;
+mod rules;
+mod supplier;
+
+pub use disk::{StoredTable, TableBatch};
+pub use entry::{MAX_TABLE_BYTES, TableContent, TableEntry};
+pub(crate) use keeper::{Keeper, Voting};
+pub(crate) use parcel::{TablePiece, TableRequest};
+pub use proposer::TableRefusal;
+pub(crate) use replica::Replica;
+pub use replica::TableUpdate;
+pub(crate) use rules::{Registers, saved_version};

@@ -1,0 +1,127 @@
+//! Follows the host's proposal until it is settled, and decides when to bid for the lead.
+
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use super::entry::{Base, MAX_TABLE_BYTES, TableContent, TableEntry};
+use super::replica::Replica;
+use super::rules::Revision;
+use crate::IntakeHost;
+
+/// A proposal waits this long, and a second more for each MiB.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// A rival's bid is left alone for one or two of these, which is time for its two round trips.
+const TURN: Duration = Duration::from_millis(400);
+const MAX_DOUBLINGS: u32 = 3;
+
+/// Why a change to the table was not acknowledged. Only after `Unknown` can it still take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TableRefusal {
+    /// The newer version is installed already, so the host can check its change against that at once.
+    #[error("another change to the table came first")]
+    Conflict,
+    #[error("this intake is still making an earlier change to the table")]
+    Busy,
+    #[error("a change to the table holds at most {} MiB", MAX_TABLE_BYTES >> 20)]
+    TooLarge,
+    #[error("the change was not made, because this intake is not in touch with a majority of intakes")]
+    Unavailable,
+    /// If it does take effect, it does so directly on top of the version that it was proposed for.
+    #[error("the change was not saved in time, but may still take effect")]
+    Unknown,
+}
+
+struct Request {
+    ticket: u64,
+    base: u64,
+    content: TableContent,
+    deadline: Time,
+    /// The revision that it was proposed on, and the one that it leads to.
+    sent: Option<(Revision, Revision)>,
+}
+
+#[derive(Default)]
+pub(super) struct Proposer {
+    request: Option<Request>,
+    quiet_until: Time,
+    /// Rivals' bids since the last change was chosen.
+    rival_bids: u32,
+}
+
+impl Proposer {
+    pub fn submit(
+        &mut self,
+        now: Time,
+        ticket: u64,
+        base: u64,
+        content: TableContent,
+    ) -> Result<(), TableRefusal> {
+        if content.bytes() > MAX_TABLE_BYTES {
+            return Err(TableRefusal::TooLarge);
+        }
+        if self.request.is_some() {
+            return Err(TableRefusal::Busy);
+        }
+        let deadline = now + TIMEOUT + Duration::from_secs(content.bytes() as u64 >> 20);
+        self.request = Some(Request { ticket, base, content, deadline, sent: None });
+        Ok(())
+    }
+
+    pub fn has_change_for(&self, base: Revision) -> bool {
+        self.request.as_ref().is_some_and(|request| request.base == base.version)
+    }
+
+    /// The host's change, if it is meant for `base` and has not been proposed yet.
+    pub fn take_change(&mut self, base: Revision, revision: Revision) -> Option<TableContent> {
+        let request =
+            self.request.as_mut().filter(|request| request.base == base.version && request.sent.is_none())?;
+        request.sent = Some((base, revision));
+        Some(std::mem::take(&mut request.content))
+    }
+
+    pub fn may_bid(&self, now: Time) -> bool {
+        self.quiet_until <= now
+    }
+
+    /// Each further bid that brings no change earns a longer turn, in case round trips are long.
+    pub fn notice_rival(&mut self, now: Time, rng: &mut fastrand::Rng) {
+        let turn = TURN * (1 << (self.rival_bids / 2).min(MAX_DOUBLINGS));
+        self.quiet_until = now + turn + turn.mul_f32(rng.f32());
+        self.rival_bids = self.rival_bids.saturating_add(1);
+    }
+
+    /// An intake that has been competing sits out the leader's turn. One that has not may bid at once.
+    pub fn notice_commit(&mut self) {
+        self.rival_bids = 0;
+        if self.request.is_none() {
+            self.quiet_until = Time::ZERO;
+        }
+    }
+
+    pub fn settle(&mut self, now: Time, replica: &Replica, host: &mut impl IntakeHost) {
+        let Some(request) = &self.request else { return };
+        if replica.installed() > request.base {
+            let outcome = request.sent.map_or(Err(TableRefusal::Conflict), |(base, revision)| {
+                match replica.history.between(base, u64::MAX).first() {
+                    Some(next) if next.revision == revision => Ok(revision.version),
+                    Some(TableEntry { base: Base::Revision(_), .. }) => Err(TableRefusal::Conflict),
+                    // A snapshot has taken the place of the change that would tell.
+                    _ => Err(TableRefusal::Unknown),
+                }
+            });
+            host.settle_table(request.ticket, outcome);
+            self.request = None;
+        } else if request.deadline <= now {
+            self.give_up(host);
+        }
+    }
+
+    pub fn give_up(&mut self, host: &mut impl IntakeHost) {
+        if let Some(request) = self.request.take() {
+            let refusal =
+                if request.sent.is_some() { TableRefusal::Unknown } else { TableRefusal::Unavailable };
+            host.settle_table(request.ticket, Err(refusal));
+        }
+    }
+}
