@@ -30,7 +30,29 @@ So the edge asks again without validators, and the whole reply decides. An origi
 The same goes for a 304 with an `ETag` where the copy had none, or with an earlier `Last-Modified` after a rollback. A 304 also no longer
 replaces the `ETag`: a compressing origin sends `W/"1"` with the body and `"1"` with the 304, which let ranges of two encodings be joined.
 
+## A date cannot show a rollback
+
+I had left soft purges to rely on any validator, and trusted a 304 to give its `Last-Modified`. Python's `http.server` gives none.
+On real processes, with an older file restored and a soft purge `done`, the withdrawn page stayed. nginx did the same with a
+file rewritten in the second of its fetch, at the same length.
+
+| Option | Result |
+|---|---|
+| Ask by date, and believe only a 304 that repeats the stored date | Two requests each time for origins that leave it out. It still misses a change of template, which leaves the date alone |
+| Never ask by date | Every expiry moves a whole body, and the public suite requires the use of a date |
+| Ask by date only while the gate says `Serve` | Not enough: the copy expires, a 304 renews it, and a soft purge that arrives late is older than the renewal |
+| **That, and such a 304 answers no soft purge** | One flag in the stamp. Soft purges then go by the fetch of the body, as hard ones do |
+
+These were weighed by cases, not measured. The cost is that an unconfirmed edge moves whole bodies from an origin with no `ETag`.
+
+An `ETag` is compared for equality, so it shows a rollback. Two kinds are visibly coarse: one that holds the file's time in seconds,
+fetched in that second, and one beside a build tool's fixed date. Distrusting every `ETag` whose `Last-Modified` equals `Date` would
+have ended revalidation for applications that send the present time beside a hash.
+
+A browser has the same trouble with the edge: it holds the withdrawn page's later date, and got 304. It now gets the page, which
+costs the suite's optimal test `conditional-lm-fresh-earlier`.
+
 ## Left as it is
 
-A soft purge, and a read on an unconfirmed edge, rely on the validator: that is what they are. A reader's own `If-Modified-Since` is
-answered as an origin would, so a browser can keep a page that changed within the second.
+A soft purge, and a read on an unconfirmed edge, rely on an `ETag` that changes with the page. Without a purge, a date still renews
+an expired copy after a rollback. A browser can keep a page that changed within the second.

@@ -85,6 +85,7 @@ struct Arriving {
     object: Arc<Object>,
     fill: Arc<Fill>,
     source: Chunks,
+    has_late_headers: Arc<AtomicBool>,
     stored: bool,
 }
 
@@ -188,7 +189,8 @@ impl Job {
             return Err(Unstored::Size);
         }
         // Another edge has taken the tags off its reply.
-        let lacks_tags = reply.has_late_headers || fields::names_larkspur(&reply.headers, &CACHE_STATUS);
+        let lacks_tags = reply.has_late_headers.load(Ordering::Relaxed)
+            || fields::names_larkspur(&reply.headers, &CACHE_STATUS);
         let tags = tags::fingerprints(&reply.headers, &self.read.publisher).filter(|_| !lacks_tags);
         let variant = if storable.is_for_guests { variant.for_guests() } else { variant };
         Ok((storable, variant, tags.ok_or(Unstored::Tags)?))
@@ -237,6 +239,7 @@ impl Job {
             object: Arc::clone(&object),
             fill,
             source: reply.body,
+            has_late_headers: reply.has_late_headers,
             stored,
         });
         (Outcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
@@ -279,8 +282,13 @@ impl Job {
     }
 }
 
-async fn receive(proxy: &Proxy, read: &Read, Arriving { object, fill, mut source, stored }: Arriving) {
+async fn receive(proxy: &Proxy, read: &Read, arriving: Arriving) {
+    let Arriving { object, fill, mut source, has_late_headers, stored } = arriving;
     match fill.collect(&mut source, || stored && !object.stamp.is_dead()).await {
+        Filled::Complete(_) if has_late_headers.load(Ordering::Relaxed) => {
+            proxy.metrics.unstored(Unstored::Tags).inc();
+            proxy.store.remove(&read.key, &object);
+        }
         Filled::Complete(body) => {
             let _ = object.body.set(body);
             proxy.store.reweigh(&read.key);

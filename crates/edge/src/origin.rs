@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -43,8 +44,9 @@ pub struct Reply {
     pub headers: HeaderMap,
     pub body: Chunks,
     pub length: Option<u64>,
-    /// Its tags or caching headers will follow the body, too late to be checked.
-    pub has_late_headers: bool,
+    /// Tags or caching headers follow the body, too late to be checked. It turns true as the body ends
+    /// if the origin did not announce them.
+    pub has_late_headers: Arc<AtomicBool>,
 }
 
 pub struct Origins {
@@ -109,7 +111,8 @@ impl Origins {
         }
         let governs_caching =
             |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::governs_caching(&name));
-        let has_late_headers = fields::list(&headers, &TRAILER).any(governs_caching);
+        let has_late_headers =
+            Arc::new(AtomicBool::new(fields::list(&headers, &TRAILER).any(governs_caching)));
         if headers.contains_key(TRANSFER_ENCODING) {
             headers.remove(CONTENT_LENGTH);
         }
@@ -120,6 +123,13 @@ impl Origins {
             );
         }
         let length = body.size_hint().exact();
+        let late = Arc::clone(&has_late_headers);
+        let body = body.map_frame(move |frame| {
+            if frame.trailers_ref().is_some_and(|trailers| trailers.keys().any(fields::governs_caching)) {
+                late.store(true, Ordering::Relaxed);
+            }
+            frame
+        });
         let body =
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, slot);
         Ok(Reply { status, headers, body, length, has_late_headers })

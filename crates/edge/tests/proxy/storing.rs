@@ -132,3 +132,20 @@ async fn a_body_in_a_transfer_coding_is_refused_in_both_directions() {
     }
     assert_eq!(rig.send("POST", "/", "Transfer-Encoding: gzip, chunked").await.unwrap().status, 501);
 }
+
+#[tokio::test]
+async fn a_copy_goes_if_an_unannounced_trailer_has_tags_or_rules() {
+    let rig = Rig::new().await;
+    for (target, trailer, is_kept) in [
+        ("/a", "Surrogate-Key: late", false),
+        ("/b", "Cache-Control: private", false),
+        ("/c", "X-Sum: 1", true),
+    ] {
+        let reader = rig.get(target);
+        let mut asked = rig.asked().await;
+        asked.start(200, &format!("{FRESH}\nTransfer-Encoding: chunked")).await;
+        asked.write(&format!("4\r\npage\r\n0\r\n{trailer}\r\n\r\n")).await;
+        assert_eq!(reader.await.unwrap().body, "page");
+        assert_eq!(rig.read("", target, 200, "").await.1.is_none(), is_kept, "{trailer}");
+    }
+}
