@@ -6,7 +6,7 @@ A WordPress member's protected post reached the next guest by the same guess.
 
 Each reported case, and each other that I found by reading the code against the RFCs, became a test against the scripted
 origin: `storing.rs`, `credentials.rs`, `forwarding.rs`, `variants.rs` and `validators.rs` in `crates/edge/tests/proxy`.
-Of their 27 tests, 24 failed on the fault before its fix. The options below were weighed by such cases, and only the chosen ones were built.
+All but two of their 27 tests failed without the fix, and those two guard what already worked. The options below were weighed by such cases, and only the chosen ones were built.
 
 ## Headers that cannot be read
 

@@ -142,7 +142,7 @@ impl Miss {
                 self.waits_left -= 1;
                 Step::Join(flight.join())
             }
-            Some(flight) if !self.has_gathered && !proxy.gate.is_confirmed(now) => {
+            Some(flight) if !self.has_gathered && !self.reader.is_confirmed_for(&flight.fetch) => {
                 self.has_gathered = true;
                 Step::Gather(Arc::clone(flight))
             }

@@ -115,8 +115,10 @@ impl Proxy {
         }
         let aim = Aim::of(request)?;
         let publishers = self.publishers.current();
-        let unknown = Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host");
-        let site = publishers.by_host(aim.host.as_str()).ok_or(unknown)?;
+        let site = publishers.by_host(aim.host.as_str()).ok_or_else(|| match publishers.version() {
+            0 => Refusal(StatusCode::SERVICE_UNAVAILABLE, "this edge has no publishers yet"),
+            _ => Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),
+        })?;
 
         let is_cacheable = is_read
             && is_empty

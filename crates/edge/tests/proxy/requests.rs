@@ -30,6 +30,13 @@ async fn bad_requests_and_purges_are_refused_without_asking_the_origin() {
 }
 
 #[tokio::test]
+async fn an_edge_that_has_yet_to_get_the_publishers_disowns_no_host() {
+    let rig = Rig::new().await;
+    rig.publishers.replace(Default::default());
+    assert_eq!(rig.get("/").await.unwrap().status, 503);
+}
+
+#[tokio::test]
 async fn the_origin_sees_the_readers_host_and_no_forged_one() {
     let rig = Rig::new().await;
     let _reader =
