@@ -126,6 +126,7 @@ impl Machine {
                 Process::Edge(edge) => edge.poll(now, &mut self.host),
                 Process::Stopped => Time::NEVER,
             };
+            assert!(self.due >= now, "a deadline in the past would make the driver spin");
         }
     }
 

@@ -186,6 +186,7 @@ fn a_request_that_is_not_saved_in_two_seconds_is_refused() {
     let took = net.run_until(secs(3), |net| net.outcome(request).is_some());
     assert_eq!(net.outcome(request), Some(Err(Refusal::NoMajority)));
     assert!((secs(2)..ms(2050)).contains(&took), "{took:?}");
+    assert_eq!(net.intake_status(0).unsaved_purges, 0);
 }
 
 #[test]

@@ -289,3 +289,60 @@ fn a_gap_that_nobody_can_mend_delays_the_epoch_by_two_seconds() {
     let took = net.run_until(secs(3), |net| accepts(net, 0));
     assert!(took > secs(2), "{took:?}");
 }
+
+#[test]
+fn replayed_reports_do_not_keep_dead_intakes_in_touch() {
+    let mut net = Net::new(3);
+    let mut reports = net.record(|net| net.run(ms(100)));
+    reports.retain(|packet| packet.to == 0 && packet.kind() == kind::REPORT);
+    net.run(ms(5));
+    (1..3).for_each(|intake| net.crash(intake));
+    for _ in 0..11 {
+        reports.iter().for_each(|report| net.inject(0, &report.bytes));
+        net.run(ms(100));
+    }
+    assert_eq!(net.state(0), IntakeState::NoMajority);
+}
+
+#[test]
+fn the_process_that_recovered_in_an_epoch_is_heard_after_a_rival_with_a_later_clock() {
+    let mut net = Net::new(5);
+    let rival = net.add_intake(0);
+    net[rival].host.disk = net[0].host.disk.clone();
+    net[rival].jump_clock(secs(100_000));
+    net.isolate(&[4, rival]);
+    net.restart(rival);
+    net.restart(0);
+    net.run_until(secs(1), |net| accepts(net, 0));
+    net.crash(rival);
+    net.heal();
+    net.run_until(ms(200), |net| net.intake_status(4).intakes[0].recovered);
+    assert_eq!(net.intake_status(4).intakes[0].epoch, 2);
+}
+
+#[test]
+fn a_replaced_process_gives_its_successor_a_second_to_be_heard() {
+    let mut net = Net::new(3);
+    net.isolate(&[0]);
+    let successor = net.add_intake(0);
+    net.cut(0, successor);
+    net.run_until(secs(3), |net| accepts(net, successor));
+    net.crash(successor);
+    net.run(secs(2));
+    net.heal();
+    let took = net.run_until(secs(2), |net| net.intake_status(0).epoch > 1);
+    assert!(took >= secs(1), "{took:?}");
+}
+
+#[test]
+fn an_intake_that_has_used_its_last_epoch_stays_in_recovery() {
+    const LAST_EPOCH: u32 = (1 << 24) - 1;
+    let mut net = Net::new(3);
+    net[0].host.disk.marks.fences[0].epoch = LAST_EPOCH - 1;
+    net.restart(0);
+    net.settle();
+    let purge = net.acknowledged_purge(0);
+    assert_eq!(net.outcome(purge).unwrap().unwrap().position.epoch(), LAST_EPOCH);
+    net.restart(0);
+    net.run_while(secs(3), |net| net.state(0) == IntakeState::AwaitingPeers);
+}
