@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use larkspur_path::Paths;
 use larkspur_protocol::City;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -53,12 +54,14 @@ impl Node {
 
         let lab = config.lab.as_ref();
         let clock = lab.map_or_else(Clock::default, |_| Clock::adjustable());
+        let protocol = protocol_config(config);
         let wiring = Wiring {
             emulator: lab
                 .map(|lab| Emulator::open(lab, config.address, clock.clone()))
                 .transpose()?
                 .flatten(),
             socket: bind(config)?,
+            paths: Paths::new(protocol.address, protocol.incarnation),
             keyring: secrets.keyring(&intake_cities),
         };
         let reloader = Reloader {
@@ -81,7 +84,7 @@ impl Node {
         );
         Ok(Self {
             clock,
-            protocol: protocol_config(config),
+            protocol,
             fingerprint_key: secrets.fingerprint_key.0,
             publishers,
             shutdown,

@@ -1,5 +1,6 @@
 //! One node's machine: its clock, card and disk, the process on it, and what faults do to them.
 
+use larkspur_path::Paths;
 use larkspur_protocol::{City, Config, Intake, NodeStatus, TAG_BYTES};
 use larkspur_purge::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate};
@@ -8,7 +9,7 @@ use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::event::{Input, What};
-use crate::network::{Card, address};
+use crate::network::{Card, FIRST_PORT, address};
 use crate::process::Process;
 use crate::surroundings::{Host, News, Surroundings};
 
@@ -19,6 +20,8 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 pub struct Machine {
     pub card: Card,
+    /// Each process starts them afresh.
+    paths: Paths,
     clock: Clock,
     process: Option<Process>,
     /// When the one timer event that counts is due.
@@ -44,6 +47,7 @@ impl Machine {
     pub fn new(node: usize, around: &mut Surroundings) -> Self {
         Self {
             card: Card::new(node),
+            paths: Paths::new(address(node, FIRST_PORT), 0),
             clock: Clock::new(0, &mut around.random),
             process: None,
             timer_ns: u64::MAX,
@@ -116,9 +120,17 @@ impl Machine {
     fn run(&mut self, inputs: impl IntoIterator<Item = Input>, around: &mut Surroundings) {
         let (Some(process), None) = (&mut self.process, &self.paused) else { return };
         let now = self.clock.read(around.now_ns);
-        let host = &mut Host { around, card: &mut self.card, clock: &self.clock, life: self.life };
+        let host = &mut Host {
+            around,
+            card: &mut self.card,
+            paths: &mut self.paths,
+            clock: &self.clock,
+            life: self.life,
+        };
         for input in inputs {
-            process.handle(now, input, &self.disk, host);
+            if let Some(input) = host.take_in(now, input) {
+                process.handle(now, input, &self.disk, host);
+            }
         }
         let deadline = process.poll(now, &self.disk, host);
         let due_ns = self.clock.reaches(deadline).max(around.now_ns + TIMER_SLACK_NS);
@@ -152,6 +164,7 @@ impl Machine {
             incarnation: around.random.u64(..),
             tuning: stage.plan.tuning.clone(),
         };
+        self.paths = Paths::new(config.address, config.incarnation);
         self.process = match world.nodes()[node].role {
             Role::Edge => Some(Process::edge(
                 config,
@@ -159,7 +172,13 @@ impl Machine {
                 stage.plan.readers.servers.binary_search(&node).is_ok().then(|| Cache::new(around.now_ns)),
             )),
             Role::Intake => {
-                let host = &mut Host { around, card: &mut self.card, clock: &self.clock, life: self.life };
+                let host = &mut Host {
+                    around,
+                    card: &mut self.card,
+                    paths: &mut self.paths,
+                    clock: &self.clock,
+                    life: self.life,
+                };
                 match Process::intake(config, now, &self.disk, host) {
                     Ok(process) => Some(process),
                     // It stays down until the end of the disk's fault starts it again.
@@ -175,7 +194,13 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         let now = self.clock.read(around.now_ns);
         self.past_lives.push(process.status(now));
-        let host = &mut Host { around, card: &mut self.card, clock: &self.clock, life: self.life };
+        let host = &mut Host {
+            around,
+            card: &mut self.card,
+            paths: &mut self.paths,
+            clock: &self.clock,
+            life: self.life,
+        };
         process.stop(graceful && self.paused.is_none(), host);
         self.life += 1;
         self.timer_ns = u64::MAX;

@@ -1,9 +1,12 @@
 //! All that a city's machines act on.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
 
 use larkspur_lab::{Meter, Read, Reply, Verdict};
+use larkspur_path::Paths;
 use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, Refusal, SpanSet};
+use larkspur_purge::Time;
 use larkspur_world::{NodeFault, mix};
 
 use crate::clock::Clock;
@@ -95,6 +98,7 @@ impl<'stage> Surroundings<'stage> {
 pub struct Host<'a, 'stage> {
     pub around: &'a mut Surroundings<'stage>,
     pub card: &'a mut Card,
+    pub paths: &'a mut Paths,
     pub clock: &'a Clock,
     pub life: u32,
 }
@@ -102,6 +106,18 @@ pub struct Host<'a, 'stage> {
 impl Host<'_, '_> {
     pub fn tell(&mut self, news: News) {
         self.around.tell(self.card.node, news);
+    }
+
+    /// Passes a datagram through the path layer, as a daemon's driver does. Other inputs come back as they are.
+    #[inline]
+    pub fn take_in(&mut self, now: Time, input: Input) -> Option<Input> {
+        let Input::Message(datagram) = &input else { return Some(input) };
+        let Surroundings { now_ns, wires, agenda, .. } = self.around;
+        let wire = &mut |to: &[_], datagram: &[_]| wires.send(*now_ns, self.card, to, datagram, agenda);
+        match self.paths.receive(now, datagram, wire)? {
+            Cow::Borrowed(_) => Some(input),
+            Cow::Owned(message) => Some(Input::Message(message.into())),
+        }
     }
 
     /// Hands this process an input later, if it is still alive then.
@@ -114,6 +130,7 @@ impl Host<'_, '_> {
 impl Network for Host<'_, '_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         let Surroundings { now_ns, wires, agenda, .. } = self.around;
-        wires.send(*now_ns, self.card, to, message, agenda);
+        let wire = &mut |to: &[_], datagram: &[_]| wires.send(*now_ns, self.card, to, datagram, agenda);
+        self.paths.send(self.clock.read(*now_ns), to, message, wire);
     }
 }

@@ -6,12 +6,14 @@ mod socket;
 
 use std::time::Duration;
 
+use larkspur_path::Paths;
 use larkspur_purge::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
 pub use mailbox::Protocol;
 use mailbox::{Job, Sleep};
+use outbox::Wire;
 pub use outbox::{Outbox, Traffic};
 use socket::Inbox;
 pub(crate) use socket::{Batch, Socket, WANTED_BUFFER_BYTES};
@@ -63,6 +65,7 @@ impl<M: Machine> Drop for Closer<M> {
 pub(crate) struct Wiring {
     pub socket: Socket,
     pub keyring: Keyring,
+    pub paths: Paths,
     pub emulator: Option<Emulator>,
 }
 
@@ -70,14 +73,15 @@ pub(crate) fn spawn<M: Machine>(
     protocol: Protocol<M>,
     machine: M,
     clock: Clock,
-    Wiring { socket, keyring, emulator }: Wiring,
+    Wiring { socket, keyring, paths, emulator }: Wiring,
     shutdown: CancellationToken,
     trace: Option<Trace>,
 ) -> std::io::Result<()> {
     let thread = std::thread::Builder::new().name("protocol".into());
     let run = move || {
         let closer = Closer(protocol, shutdown);
-        Driver { machine, clock, outbox: Outbox::new(socket, keyring, emulator) }.run(&closer.0);
+        let outbox = Outbox { paths, wire: Wire::new(socket, keyring, emulator) };
+        Driver { machine, clock, outbox }.run(&closer.0);
         trace.inspect(Trace::flush);
     };
     thread.spawn(run).map(drop)
@@ -85,18 +89,19 @@ pub(crate) fn spawn<M: Machine>(
 
 impl<M: Machine> Driver<M> {
     pub fn traffic(&self) -> Traffic {
-        Traffic { receive_drops: self.outbox.socket.kernel_drops(), ..self.outbox.traffic }
+        let Outbox { paths, wire } = &self.outbox;
+        Traffic { receive_drops: wire.socket.kernel_drops(), paths: paths.counters(), ..wire.traffic }
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {
-        self.outbox.keyring = keyring;
+        self.outbox.wire.keyring = keyring;
     }
 
     fn run(mut self, protocol: &Protocol<M>) {
         let (mut inbox, mut jobs) = (Inbox::new(), Vec::new());
         let (mut readable, mut nap_until) = (false, Time::ZERO);
         loop {
-            self.outbox.traffic.protocol_wakeups += 1;
+            self.outbox.wire.traffic.protocol_wakeups += 1;
             protocol.take(&mut jobs);
             if readable {
                 self.receive(&mut inbox);
@@ -115,17 +120,17 @@ impl<M: Machine> Driver<M> {
                 }
             }
             let deadline = self.machine.poll(self.clock.now(), &mut self.outbox);
-            self.outbox.flush();
+            self.outbox.wire.flush();
             readable = self.wait(protocol, deadline, nap_until);
         }
     }
 
     /// Takes one batch, so that a flood cannot hold up timers and commands.
     fn receive(&mut self, inbox: &mut Inbox) {
-        self.outbox.socket.receive(inbox);
+        self.outbox.wire.socket.receive(inbox);
         let real = boot_time();
         for datagram in inbox.datagrams() {
-            let datagram = match &mut self.outbox.emulator {
+            let datagram = match &mut self.outbox.wire.emulator {
                 Some(emulator) => emulator.receive(real, datagram),
                 None => Some(datagram),
             };
@@ -136,28 +141,33 @@ impl<M: Machine> Driver<M> {
     }
 
     fn deliver_delayed(&mut self) {
-        let Some(emulator) = &mut self.outbox.emulator else { return };
+        let Some(emulator) = &mut self.outbox.wire.emulator else { return };
         let real = boot_time();
         emulator.follow_faults(real);
-        while let Some(datagram) = self.outbox.emulator.as_mut().and_then(|lab| lab.release_incoming(real)) {
+        while let Some(datagram) =
+            self.outbox.wire.emulator.as_mut().and_then(|lab| lab.release_incoming(real))
+        {
             self.deliver(real, &datagram);
         }
     }
 
     fn deliver(&mut self, real: Time, datagram: &[u8]) {
-        let Some(message) = self.outbox.keyring.open(datagram) else {
-            self.outbox.traffic.datagrams_rejected += 1;
+        let Outbox { paths, wire } = &mut self.outbox;
+        let Some(opened) = wire.keyring.open(datagram) else {
+            wire.traffic.datagrams_rejected += 1;
             return;
         };
-        self.outbox.traffic.datagrams_received += 1;
-        self.outbox.traffic.bytes_received += datagram.len() as u64;
-        self.machine.handle_message(self.clock.at(real), message, &mut self.outbox);
+        wire.traffic.datagrams_received += 1;
+        wire.traffic.bytes_received += datagram.len() as u64;
+        if let Some(message) = paths.receive(real, opened, &mut |to, echo| wire.send(to, echo)) {
+            self.machine.handle_message(self.clock.at(real), &message, &mut self.outbox);
+        }
     }
 
     /// Sleeps until there is something to do, and tells whether datagrams are waiting.
     fn wait(&self, protocol: &Protocol<M>, deadline: Time, nap_until: Time) -> bool {
         let real = boot_time();
-        let emulator_deadline = self.outbox.emulator.as_ref().map_or(Time::NEVER, Emulator::deadline);
+        let emulator_deadline = self.outbox.wire.emulator.as_ref().map_or(Time::NEVER, Emulator::deadline);
         let (sleep, longest) =
             if real < nap_until { (Sleep::Nap, nap_until - real) } else { (Sleep::Deep, LONGEST_SLEEP) };
         let timeout = if protocol.begin_sleep(sleep) {
@@ -165,8 +175,10 @@ impl<M: Machine> Driver<M> {
         } else {
             Duration::ZERO
         };
-        let mut sources =
-            [PollFd::new(&self.outbox.socket, PollFlags::IN), PollFd::new(protocol.bell(), PollFlags::IN)];
+        let mut sources = [
+            PollFd::new(&self.outbox.wire.socket, PollFlags::IN),
+            PollFd::new(protocol.bell(), PollFlags::IN),
+        ];
         // An interruption is one more early wake-up.
         let _ = poll(&mut sources, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));
         let [readable, rung] = sources.map(|source| !source.revents().is_empty());
@@ -178,9 +190,9 @@ impl<M: Machine> Driver<M> {
 
     fn stop(mut self) {
         self.machine.stop(self.clock.now(), &mut self.outbox);
-        if let Some(emulator) = &mut self.outbox.emulator {
+        if let Some(emulator) = &mut self.outbox.wire.emulator {
             emulator.stop_holding();
         }
-        self.outbox.flush();
+        self.outbox.wire.flush();
     }
 }

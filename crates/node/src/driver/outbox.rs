@@ -1,5 +1,6 @@
 use std::net::SocketAddr;
 
+use larkspur_path::{PathCounters, Paths};
 use larkspur_protocol::Network;
 use serde::{Deserialize, Serialize};
 
@@ -26,10 +27,24 @@ pub struct Traffic {
     pub send_failures: u64,
     /// Turns of the protocol thread's loop.
     pub protocol_wakeups: u64,
+    #[serde(flatten)]
+    pub paths: PathCounters,
 }
 
-/// Seals messages and sends them, by the end of the loop's turn at the latest.
+/// Fits messages to their paths and sends them, by the end of the loop's turn at the latest.
 pub struct Outbox {
+    pub(super) paths: Paths,
+    pub(super) wire: Wire,
+}
+
+impl Network for Outbox {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.paths.send(boot_time(), to, message, &mut |to, datagram| self.wire.send(to, datagram));
+    }
+}
+
+/// Seals datagrams and sends them in batches.
+pub(super) struct Wire {
     pub(super) socket: Socket,
     pub(super) keyring: Keyring,
     pub(super) emulator: Option<Emulator>,
@@ -38,7 +53,7 @@ pub struct Outbox {
     sealed: Vec<u8>,
 }
 
-impl Outbox {
+impl Wire {
     pub(super) fn new(socket: Socket, keyring: Keyring, emulator: Option<Emulator>) -> Self {
         Self {
             socket,
@@ -56,10 +71,8 @@ impl Outbox {
         }
         self.traffic.send_failures += self.socket.send(&mut self.batch);
     }
-}
 
-impl Network for Outbox {
-    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+    pub(super) fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         if to.is_empty() {
             return;
         }

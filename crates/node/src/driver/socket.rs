@@ -57,25 +57,43 @@ impl Socket {
     /// Sends and empties `batch`. Returns how many datagrams the kernel refused; they are lost like any other.
     pub fn send(&self, batch: &mut Batch) -> u64 {
         batch.write_headers();
+        // SAFETY: the headers point into the batch's other lists, which stay untouched until it returns.
+        let refused = unsafe { self.send_all(&mut batch.headers) };
+        batch.clear();
+        refused
+    }
+
+    /// # Safety
+    ///
+    /// All that the headers point to must be alive, and not borrowed elsewhere.
+    unsafe fn send_all(&self, headers: &mut [libc::mmsghdr]) -> u64 {
         let (mut done, mut refused) = (0, 0);
-        while done < batch.headers.len() {
-            let rest = &mut batch.headers[done..];
-            // SAFETY: the headers point into the batch's other lists, which stay untouched until it returns.
+        while done < headers.len() {
+            let rest = &mut headers[done..];
+            // SAFETY: the caller vouches for the headers.
             let sent = unsafe { libc::sendmmsg(self.0.as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0) };
             if sent > 0 {
                 done += sent as usize;
                 continue;
             }
             // One unreachable peer must not hold up those behind it.
-            let datagrams = rest[0].msg_hdr.msg_iovlen as u64;
             done += 1;
-            refused += datagrams;
+            let train = rest[0].msg_hdr;
             // A route with a small MTU, or through IPsec, refuses trains but takes their datagrams singly.
             let error = io::Error::last_os_error().raw_os_error();
-            batch.trains_refused |=
-                datagrams > 1 && matches!(error, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
+            if train.msg_iovlen == 1 || !matches!(error, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE)) {
+                refused += train.msg_iovlen as u64;
+                continue;
+            }
+            // SAFETY: the train's header points to this many vectors.
+            let vectors = unsafe { std::slice::from_raw_parts_mut(train.msg_iov, train.msg_iovlen as _) };
+            let mut singles: Vec<_> = vectors.chunks_mut(1).map(header_for).collect();
+            for libc::mmsghdr { msg_hdr: single, .. } in &mut singles {
+                (single.msg_name, single.msg_namelen) = (train.msg_name, train.msg_namelen);
+            }
+            // SAFETY: they point to nothing but what the train's header did.
+            refused += unsafe { self.send_all(&mut singles) };
         }
-        batch.clear();
         refused
     }
 }
@@ -131,7 +149,6 @@ pub struct Batch {
     pub bytes: Vec<u8>,
     pieces: Vec<Range<usize>>,
     trains: Vec<Train>,
-    trains_refused: bool,
     vectors: Vec<libc::iovec>,
     headers: Vec<libc::mmsghdr>,
 }
@@ -158,8 +175,7 @@ impl Batch {
                 if train.to == to
                     && usize::from(train.control.bytes) == last_bytes
                     && bytes.len() <= last_bytes
-                    && train.datagrams < LONGEST_TRAIN
-                    && !self.trains_refused =>
+                    && train.datagrams < LONGEST_TRAIN =>
             {
                 train.datagrams += 1;
             }

@@ -12,8 +12,8 @@ async fn messages_reach_every_address_whole_and_in_order() {
     let [sender, mut first, mut second] = [(); 3].map(|()| Running::start(&files.config()));
     // The kernel refuses port 0, and that must not hold up the address behind it.
     let refused = "127.0.0.1:0".parse().unwrap();
-    let messages: Vec<_> =
-        (0..70).map(|index| vec![index as u8; MAX_DATAGRAM_BYTES - TAG_BYTES - index * 19]).collect();
+    // Each is too short for fragments or probes, and so is one datagram.
+    let messages: Vec<_> = (0..70).map(|index| vec![index as u8; 512 - index * 7]).collect();
     for message in &messages {
         sender.protocol.try_send((vec![first.address, refused, second.address], message.clone())).unwrap();
     }
@@ -27,7 +27,7 @@ async fn messages_reach_every_address_whole_and_in_order() {
 async fn a_train_to_one_peer_arrives_as_the_datagrams_that_were_sent() {
     let files = Files::new();
     let [sender, mut receiver] = [(); 2].map(|()| Running::start(&files.config()));
-    let sizes = [1384; 50].into_iter().chain([700, 700, 300, 300, 900, 0, 0, 1384]);
+    let sizes = [512; 50].into_iter().chain([400, 400, 300, 300, 500, 0, 0, 512, 1384, 8192]);
     let messages: Vec<_> = sizes.enumerate().map(|(index, size)| vec![index as u8; size]).collect();
     // Queued from the thread itself, so that they all go in one turn.
     let (protocol, to, queued) = (sender.protocol.clone(), receiver.address, messages.clone());
@@ -36,6 +36,21 @@ async fn a_train_to_one_peer_arrives_as_the_datagrams_that_were_sent() {
     for message in messages {
         assert_eq!(receiver.hear().await, message);
     }
+}
+
+#[tokio::test]
+async fn a_full_message_is_one_datagram_once_its_path_has_answered_a_probe() {
+    let files = Files::new();
+    let [sender, mut receiver] = [(); 2].map(|()| Running::start(&files.config()));
+    let message = vec![1; MAX_DATAGRAM_BYTES - TAG_BYTES];
+    for sent in 1..=1000 {
+        sender.say(&receiver, &message);
+        assert_eq!(receiver.hear().await, message);
+        if sender.status_when(|_| true).await.traffic.paths.messages_fragmented < sent {
+            return assert!(sent > 1, "the first went whole on a path that was not proven");
+        }
+    }
+    panic!("every message went in fragments");
 }
 
 #[tokio::test]

@@ -83,8 +83,8 @@ async fn a_bandwidth_cap_paces_what_enters_a_city() {
     lab.schedule(&format!(r#"{{"fault": "bandwidth", "where": "{city}", "mbit_s": 1, "for_ms": 1e9}}"#));
     let [sender, mut receiver] = [0, 1].map(|node| lab.start(node));
     let sent = boot_time();
-    (0..4).for_each(|_| sender.say(&receiver, &[0; 1250]));
-    for count in 1..=4 {
-        assert!(receiver.hear_at().await.0 >= sent + lab.one_way(0, 1) + count * Duration::from_millis(10));
+    (0..10).for_each(|_| sender.say(&receiver, &[0; 500]));
+    for count in 1..=10 {
+        assert!(receiver.hear_at().await.0 >= sent + lab.one_way(0, 1) + count * Duration::from_millis(4));
     }
 }
