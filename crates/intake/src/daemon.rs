@@ -129,7 +129,7 @@ fn open_log(
         .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
     let damage = log.damage();
     if damage.is_corruption() {
-        tracing::error!(%damage, "the log is damaged; what is missing will be copied from the other intakes");
+        tracing::error!(%damage, "the log is damaged; what is missing will be copied from the other intakes, and if none has it, edges that missed it will empty their caches");
     } else if damage.torn_bytes > 0 {
         tracing::info!(%damage, "the log's last write was cut short");
     }

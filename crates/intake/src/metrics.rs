@@ -89,8 +89,7 @@ impl Metrics {
         self.waiters.set(waiters as i64);
         self.fair_share.set(fair_share_per_s.into());
         self.log_bytes.set(log.disk_bytes as i64);
-        self.log_damage
-            .set((log.damage.corrupt_stretches + log.damage.missing_segments + log.damaged_reads) as i64);
+        self.log_damage.set((log.damage.places() + log.damaged_reads) as i64);
         self.log_dropped_early.set(log.segments_dropped_early as i64);
     }
 }

@@ -16,6 +16,8 @@
 //! # Ok::<(), larkspur_log::Error>(())
 //! ```
 
+mod checkpoint;
+mod damage;
 mod error;
 mod index;
 mod options;
@@ -28,10 +30,10 @@ mod storage;
 mod table_store;
 mod writer;
 
+pub use damage::Damage;
 pub use error::Error;
 pub use options::Options;
 pub use reader::{Reader, Stats};
-pub use recovery::Damage;
 pub use storage::{File, Folder, MemoryDisk, Storage};
 pub use table_store::TableStore;
 pub use writer::Log;

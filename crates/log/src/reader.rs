@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use crate::index::Extent;
 use crate::record::{self, Record};
 use crate::segment::{Segment, SegmentName};
-use crate::{Damage, Storage};
+use crate::{Damage, Storage, checkpoint};
 
 /// What the writer and the readers have in common.
 pub struct Shared {
@@ -57,7 +57,8 @@ impl Reader {
         let segments = self.0.segments.read();
         Stats {
             segments: segments.len() as u64,
-            disk_bytes: segments.iter().map(|segment| segment.file_bytes).sum(),
+            disk_bytes: segments.iter().map(|segment| segment.file_bytes).sum::<u64>()
+                + checkpoint::FILE_BYTES as u64,
             index_bytes: segments.iter().map(|segment| segment.index.memory_bytes()).sum(),
             damage: self.0.damage,
             damaged_reads: self.0.damaged_reads.load(Ordering::Relaxed),

@@ -11,6 +11,8 @@ use larkspur_protocol::{Frame, FrameRef, Marks};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::checkpoint::Checkpoint;
+
 const HEADER_BYTES: usize = 10;
 
 /// Room for any frame that fits a datagram. A low limit keeps the hunt after damage quick.
@@ -25,6 +27,10 @@ pub enum Record<'a> {
     State(Box<State>),
     /// Recovery has already reported the holes in this commit as a torn write.
     Torn,
+    /// Says that the folder has a checkpoint file, which a log written by release 0.1.0 lacks.
+    HasCheckpoint,
+    /// Only in the checkpoint file, with its serial number.
+    Checkpoint(u64, Box<Checkpoint>),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.

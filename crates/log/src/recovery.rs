@@ -1,52 +1,28 @@
 //! Opening a log: find every intact record, explain the rest, and make sure that all of it is on disk.
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{Marks, Position, Span, Stored};
+use larkspur_protocol::{Fence, Marks, Position, Span, SpanSet, Stored};
 
-use crate::record::{self, Encoder, Record, State};
+use crate::checkpoint::Checkpoint;
+use crate::record::{self, Encoder, Record};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
-use crate::{Error, Options, Storage};
+use crate::{Damage, Error, Options, Storage, retention};
 
-/// What was unreadable when the log was opened. Either way the frames are fetched again from peers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
-pub struct Damage {
-    /// Bytes lost from the last commit, as is normal after a power cut.
-    pub torn_bytes: u64,
-    /// Stretches of damage in data that had been synced: the disk is at fault.
-    pub corrupt_stretches: u64,
-    pub corrupt_bytes: u64,
-    /// Files that are missing between the oldest and the newest.
-    pub missing_segments: u64,
-}
-
-impl Damage {
-    /// Whether synced data was lost, which an operator should hear about.
-    pub fn is_corruption(&self) -> bool {
-        self.corrupt_stretches > 0 || self.missing_segments > 0
-    }
-}
-
-impl fmt::Display for Damage {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { torn_bytes, corrupt_stretches, corrupt_bytes, missing_segments } = self;
-        write!(
-            formatter,
-            "{torn_bytes} bytes torn from the last write, {corrupt_bytes} corrupt bytes in \
-             {corrupt_stretches} places, {missing_segments} missing segments"
-        )
-    }
-}
+/// With the checkpoint lost, so may be the segments that named the latest epochs. Edges would drop the
+/// frames of a reused epoch as duplicates, so this many are passed over.
+const FORGOTTEN_EPOCHS: u32 = 1000;
 
 pub struct Recovered {
+    /// Never empty.
     pub segments: VecDeque<Segment>,
     pub stored: Stored,
     pub uptime: Duration,
     pub previous_segment_end: u64,
     pub damage: Damage,
+    expects_checkpoint: bool,
 }
 
 /// The last commit that a scan has seen so far in a segment.
@@ -56,7 +32,14 @@ struct Tail {
     holes: Vec<Range<u64>>,
 }
 
-pub fn recover(storage: &dyn Storage, options: &Options) -> Result<Recovered, Error> {
+pub fn recover(
+    storage: &dyn Storage,
+    options: &Options,
+    checkpoint: Option<&Checkpoint>,
+) -> Result<Recovered, Error> {
+    if let Some(checkpoint) = checkpoint {
+        check_owner(checkpoint.index, Some(checkpoint.once_held.len()), options)?;
+    }
     let names = segment_names(storage)?;
     let mut recovered = Recovered {
         segments: VecDeque::new(),
@@ -64,6 +47,7 @@ pub fn recover(storage: &dyn Storage, options: &Options) -> Result<Recovered, Er
         uptime: Duration::ZERO,
         previous_segment_end: 0,
         damage: Damage::default(),
+        expects_checkpoint: false,
     };
     let mut bytes = Vec::new();
     for (name, is_last) in names.iter().map(|&name| (name, Some(&name) == names.last())) {
@@ -76,7 +60,10 @@ pub fn recover(storage: &dyn Storage, options: &Options) -> Result<Recovered, Er
         file.read_at(0, &mut bytes)?;
         let (mut segment, mut tail) = recovered.scan(name, &bytes, options)?;
         if is_last {
-            recovered.damage.torn_bytes = torn_bytes(&segment, &tail, &bytes);
+            let synced_end = checkpoint.filter(|it| it.newest_segment == name.number).map_or(0, |it| it.end);
+            let synced_holes = tail.holes.extract_if(.., |hole| hole.start < synced_end);
+            recovered.count_corruption(synced_holes.chain(std::iter::once(segment.end..synced_end)));
+            recovered.damage.torn_bytes = torn_bytes(segment.end.max(synced_end), &tail, &bytes);
             settle(storage, &mut segment, &tail, &bytes)?;
         } else {
             recovered.count_corruption(tail.holes.drain(..));
@@ -89,17 +76,16 @@ pub fn recover(storage: &dyn Storage, options: &Options) -> Result<Recovered, Er
     for segment in &mut recovered.segments {
         segment.began = segment.began.min(recovered.uptime);
     }
-    let Stored { marks, held } = &mut recovered.stored;
-    if options.intakes == 1 && recovered.damage.is_corruption() {
-        // No peer has what was lost, and the next epoch would pass over it as never acknowledged. Calling
-        // the whole stream discarded makes every edge invalidate its cache instead.
-        let epoch = marks.fences[0].epoch.max(held[0].highest().epoch());
-        let epoch_end = Position::new(epoch.saturating_add(1), 0).previous();
-        marks.discarded[0] = marks.discarded[0].max(epoch_end);
+    match checkpoint {
+        Some(checkpoint) => recovered.compare_with(checkpoint, options),
+        None => recovered.judge_without_checkpoint(options),
     }
-    for (held, &through) in held.iter_mut().zip(marks.discarded.iter()) {
+    let Stored { marks, held, once_held } = &mut recovered.stored;
+    for ((held, &through), once_held) in held.iter_mut().zip(marks.discarded.iter()).zip(once_held.iter()) {
         held.insert(Span { after: Position(0), through });
+        recovered.damage.incomplete_streams += u64::from(held.prefix() < *once_held);
     }
+    once_held.raise_to(&held.iter().map(SpanSet::prefix).collect());
     Ok(recovered)
 }
 
@@ -116,6 +102,53 @@ fn segment_names(storage: &dyn Storage) -> Result<Vec<SegmentName>, Error> {
 }
 
 impl Recovered {
+    fn compare_with(&mut self, checkpoint: &Checkpoint, options: &Options) {
+        let numbers = self.segments.front().zip(self.segments.back());
+        let numbers = numbers.map(|(oldest, newest)| (oldest.name.number, newest.name.number));
+        let after_newest = checkpoint.newest_segment.saturating_add(1);
+        let (oldest, newest) = numbers.unwrap_or((after_newest, checkpoint.newest_segment));
+        self.damage.missing_segments += oldest.saturating_sub(checkpoint.oldest_segment);
+        self.damage.missing_segments += checkpoint.newest_segment.saturating_sub(newest);
+        if numbers.is_none() || newest < checkpoint.newest_segment {
+            // A fresh number, so that the lost files can be put back.
+            self.begin_segment(after_newest, options);
+        }
+        self.stored.once_held = checkpoint.once_held.clone();
+        self.raise_own_epoch(checkpoint.epoch, options);
+    }
+
+    /// Nothing says what damage has cost, so any of it may have cost every frame up to the next epoch.
+    fn judge_without_checkpoint(&mut self, options: &Options) {
+        let own = usize::from(options.index);
+        let mut epoch = self.stored.marks.fences[own].epoch.max(self.stored.held[own].highest().epoch());
+        if self.expects_checkpoint {
+            self.damage.lost_checkpoint = true;
+            epoch = epoch.saturating_add(FORGOTTEN_EPOCHS);
+            self.raise_own_epoch(epoch, options);
+        }
+        let has_lost_start = self.segments.front().is_some_and(|oldest| oldest.name.number > 1)
+            && !retention::explains_start(&self.segments, self.uptime, options);
+        self.damage.missing_segments += u64::from(has_lost_start);
+        if self.damage.is_corruption() {
+            self.stored.once_held[own] = Position::new(epoch.saturating_add(1), 0).previous();
+        }
+        if self.segments.is_empty() {
+            self.begin_segment(1, options);
+        }
+    }
+
+    fn begin_segment(&mut self, number: u64, options: &Options) {
+        let name = SegmentName::new(number, options.seed);
+        self.segments.push_back(Segment::empty(name, self.uptime, options.intakes));
+    }
+
+    fn raise_own_epoch(&mut self, epoch: u32, options: &Options) {
+        let fence = &mut self.stored.marks.fences[usize::from(options.index)];
+        if fence.epoch < epoch {
+            *fence = Fence { epoch, claimant: None };
+        }
+    }
+
     fn scan(&mut self, name: SegmentName, bytes: &[u8], options: &Options) -> Result<(Segment, Tail), Error> {
         let mut segment = Segment::empty(name, Duration::MAX, options.intakes);
         segment.file_bytes = bytes.len() as u64;
@@ -135,6 +168,8 @@ impl Recovered {
                     tail.start = place.start;
                 }
                 Record::Torn => tail.holes.clear(),
+                Record::HasCheckpoint => self.expects_checkpoint = true,
+                Record::Checkpoint(..) => {}
                 Record::Frame(frame) => {
                     // Otherwise the log is of a larger network, and its next state says so.
                     if let Some(held) = self.stored.held.get_mut(usize::from(frame.stream)) {
@@ -143,7 +178,7 @@ impl Recovered {
                     }
                 }
                 Record::State(state) => {
-                    check_owner(&state, options)?;
+                    check_owner(state.index, other_network_size(&state.marks, options.intakes), options)?;
                     segment.began = state.segment_began;
                     self.previous_segment_end = state.previous_segment_end;
                     self.uptime = self.uptime.max(state.uptime);
@@ -168,12 +203,12 @@ impl Recovered {
     }
 }
 
-fn check_owner(state: &State, options: &Options) -> Result<(), Error> {
-    if let Some(found) = other_network_size(&state.marks, options.intakes) {
+fn check_owner(index: u8, network_size: Option<usize>, options: &Options) -> Result<(), Error> {
+    if let Some(found) = network_size.filter(|&size| size != options.intakes) {
         return Err(Error::OtherNetworkSize { found, expected: options.intakes });
     }
-    if state.index != options.index {
-        return Err(Error::OtherIntake { found: state.index, expected: options.index });
+    if index != options.index {
+        return Err(Error::OtherIntake { found: index, expected: options.index });
     }
     Ok(())
 }
@@ -182,9 +217,9 @@ pub fn other_network_size(marks: &Marks, intakes: usize) -> Option<usize> {
     [marks.fences.len(), marks.clocks.len(), marks.discarded.len()].into_iter().find(|&size| size != intakes)
 }
 
-fn torn_bytes(segment: &Segment, tail: &Tail, bytes: &[u8]) -> u64 {
+fn torn_bytes(end: u64, tail: &Tail, bytes: &[u8]) -> u64 {
     let trailing =
-        bytes[segment.end as usize..].iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        bytes[bytes.len().min(end as usize)..].iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
     trailing as u64 + tail.holes.iter().map(|hole| hole.end - hole.start).sum::<u64>()
 }
 

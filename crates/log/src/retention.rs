@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use larkspur_protocol::{Frame, Positions, Read, Span, SpanSet};
 
-use crate::Options;
 use crate::reader::Shared;
 use crate::record::bytes_at_most;
 use crate::segment::Segment;
+use crate::{Options, checkpoint};
 
 /// A byte of index counts as this many against the disk cap, if that is more than its segment's size.
 /// So the index stays under this share of the cap, in whatever order frames arrive.
@@ -32,7 +32,8 @@ pub fn weight(segment: &Segment) -> u64 {
 pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) -> Expiry {
     // The newest segment counts as full, so that it has room to grow.
     let sealed = segments.range(..segments.len() - 1);
-    let mut total = sealed.clone().map(weight).sum::<u64>() + options.segment_bytes();
+    let mut total =
+        sealed.clone().map(weight).sum::<u64>() + options.segment_bytes() + checkpoint::FILE_BYTES as u64;
     let mut expiry = Expiry::default();
     for (segment, next) in sealed.zip(segments.range(1..)) {
         if uptime.saturating_sub(next.began) < options.retention {
@@ -45,6 +46,13 @@ pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) ->
         expiry.segments += 1;
     }
     expiry
+}
+
+/// Whether either limit could have removed the segment before the oldest of these.
+pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) -> bool {
+    let is_old = |oldest: &Segment| uptime.saturating_sub(oldest.began) >= options.retention;
+    segments.front().is_some_and(is_old)
+        || segments.iter().map(weight).sum::<u64>() > options.max_disk_bytes / 2
 }
 
 /// Raises `discarded` over the expiring segments, and returns the frames that must be written again.

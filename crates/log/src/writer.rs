@@ -5,6 +5,7 @@ use std::time::Duration;
 use larkspur_protocol::{Batch, Frame, MAX_DATAGRAM_BYTES, Position, Positions, Span, SpanSet, Stored};
 use larkspur_purge::Time;
 
+use crate::checkpoint::{self, Checkpoint, CheckpointFile};
 use crate::index::Extent;
 use crate::reader::Shared;
 use crate::record::{self, Encoder, Record, State};
@@ -25,8 +26,10 @@ pub struct Log {
     shared: Arc<Shared>,
     /// The newest segment.
     file: Box<dyn File>,
+    checkpoint_file: CheckpointFile,
     state: State,
     held: Vec<SpanSet>,
+    once_held: Positions,
     opened: (Time, Duration),
     phase: Phase,
 }
@@ -52,11 +55,10 @@ impl Log {
         now: Time,
     ) -> Result<(Self, Stored), Error> {
         options.check()?;
-        let Recovered { mut segments, stored, uptime, previous_segment_end, damage } =
-            recovery::recover(&storage, &options)?;
-        if segments.is_empty() {
-            segments.push_back(Segment::empty(SegmentName::new(1, options.seed), uptime, options.intakes));
-        }
+        let found = checkpoint::Found::read(&storage)?;
+        let Recovered { segments, stored, uptime, previous_segment_end, damage, .. } =
+            recovery::recover(&storage, &options, found.checkpoint())?;
+        let checkpoint_file = found.settle(&storage)?;
         let newest = &segments[segments.len() - 1];
         let (is_unwritten, segment_began) = (newest.end == 0, newest.began);
         let file = storage.open_to_write(&newest.name.to_string())?;
@@ -73,11 +75,14 @@ impl Log {
                 segments_dropped_early: 0.into(),
             }),
             file,
+            checkpoint_file,
             state: State { index: options.index, marks, uptime, segment_began, previous_segment_end },
             held: stored.held.clone(),
+            once_held: stored.once_held.clone(),
             opened: (now, uptime),
             phase: Phase::Synced,
         };
+        log.save_checkpoint(0)?;
         if is_unwritten {
             // The folder belongs to this intake from now on.
             let commit = log.write(Vec::new(), true, Expiry::default())?;
@@ -202,6 +207,7 @@ impl Log {
         encoder.push(&Record::Commit);
         if with_state {
             encoder.push(&Record::State(Box::new(self.state.clone())));
+            encoder.push(&Record::HasCheckpoint);
         }
         let place = |frame: Frame| {
             let extent = encoder.push(&Record::Frame(frame.borrowed())).into();
@@ -212,12 +218,23 @@ impl Log {
         Ok(Commit { frames, end: encoder.end(), expiry })
     }
 
+    /// Call it when all is synced, and before the oldest `expiring` segments are deleted.
+    fn save_checkpoint(&mut self, expiring: usize) -> Result<(), Error> {
+        self.once_held.raise_to(&self.held.iter().map(SpanSet::prefix).collect());
+        let oldest_segment = self.shared.segments.read()[expiring].name.number;
+        let (newest_segment, end) = self.with_newest(|newest| (newest.name.number, newest.end));
+        let (index, once_held) = (self.options.index, self.once_held.clone());
+        let epoch = self.state.marks.fences[usize::from(index)].epoch;
+        self.checkpoint_file.save(Checkpoint { index, epoch, oldest_segment, newest_segment, end, once_held })
+    }
+
     fn finish(&mut self, commit: Commit) -> Result<(), Error> {
         self.file.sync()?;
         self.with_newest(|newest| {
             (newest.end, newest.file_bytes) = (commit.end, commit.end);
             commit.frames.iter().for_each(|(frame, extent)| newest.index.add(&frame.borrowed(), *extent));
         });
+        self.save_checkpoint(commit.expiry.segments)?;
         let expired: Vec<Segment> = self.shared.segments.write().drain(..commit.expiry.segments).collect();
         self.shared.segments_dropped_early.fetch_add(commit.expiry.early, Ordering::Relaxed);
         for segment in expired {

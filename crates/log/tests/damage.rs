@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use larkspur_log::{Damage, Log, MemoryDisk, Options, Storage};
-use larkspur_protocol::{Batch, Frame, Position};
+use larkspur_protocol::{Batch, Frame};
 use proptest::prelude::*;
 
 /// Frames 1 to 9 of stream 0, in three commits.
@@ -14,7 +14,7 @@ fn three_commits() -> (MemoryDisk, Log, String) {
     for first in [1, 4, 7] {
         log.commit(at(0), &batch(0, first..first + 3)).unwrap();
     }
-    let name = disk.list().unwrap().remove(0);
+    let name = segment_names(&disk).remove(0);
     (disk, log, name)
 }
 
@@ -26,22 +26,33 @@ fn several_segments() -> (MemoryDisk, Vec<String>) {
         let frames = batch(0, commit * 10 + 1..=commit * 10 + 10).frames;
         log.commit(at(0), &Batch { frames, marks: Some(marks(commit as u32)) }).unwrap();
     }
-    let names = disk.list().unwrap();
+    let names = segment_names(&disk);
     assert!(names.len() > 3);
     (disk, names)
 }
 
+/// How long the record of a frame of stream 0 is.
+fn record_bytes(position: u64) -> u64 {
+    let growth = |batch| {
+        let disk = MemoryDisk::default();
+        open(&disk, options()).0.commit(at(0), &batch).unwrap();
+        disk.used_bytes()
+    };
+    growth(batch(0, [position])) - growth(batch(0, []))
+}
+
 #[test]
-fn a_hole_in_the_last_commit_is_a_tear_and_is_reported_once() {
-    let (disk, _, name) = three_commits();
-    damage_frame(&disk, &name, &frame(0, 8));
+fn a_hole_in_an_unfinished_commit_is_a_tear_and_is_reported_once() {
+    let (disk, mut log, name) = three_commits();
+    log.append(at(0), &batch(0, 10..=12)).unwrap();
+    damage_frame(&disk, &name, &frame(0, 11));
     let (mut log, _) = open(&disk, options());
-    assert!(log.damage().torn_bytes > 0 && !log.damage().is_corruption());
-    log.commit(at(0), &batch(0, [10])).unwrap();
+    assert_eq!(log.damage(), Damage { torn_bytes: record_bytes(11), ..Damage::default() });
+    log.commit(at(0), &batch(0, [13])).unwrap();
 
     let (log, _) = open(&disk, options());
     assert_eq!(log.damage(), Damage::default());
-    assert_eq!(read(&log, 0, span(0, 256)), [1, 2, 3, 4, 5, 6, 7, 9, 10]);
+    assert_eq!(read(&log, 0, span(0, 256)), [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13]);
 }
 
 #[test]
@@ -58,16 +69,24 @@ fn a_hole_before_the_last_commit_is_corruption_and_a_new_copy_mends_it() {
 }
 
 #[test]
-fn a_lone_intake_reports_its_stream_as_gone_after_corruption_but_not_after_a_tear() {
-    let (options, first) = (Options::new(0, 1, 1), Position::new(3, 0).0);
-    for (damaged, discarded) in [(first, Position::new(4, 0).previous()), (first + 1, Position(0))] {
-        let disk = MemoryDisk::default();
-        let (mut log, _) = open(&disk, options);
-        log.commit(at(0), &batch(0, [first])).unwrap();
-        log.commit(at(0), &batch(0, [first + 1])).unwrap();
-        damage_frame(&disk, &disk.list().unwrap()[0], &frame(0, damaged));
-        assert_eq!(open(&disk, options).1.marks.discarded[0], discarded);
+fn a_hole_anywhere_in_a_finished_commit_is_corruption_even_in_the_last() {
+    for position in 1..=9 {
+        let (disk, _, name) = three_commits();
+        damage_frame(&disk, &name, &frame(0, position));
+        let (log, stored) = open(&disk, options());
+        let Damage { corrupt_stretches, corrupt_bytes, torn_bytes, .. } = log.damage();
+        assert_eq!((corrupt_stretches, corrupt_bytes, torn_bytes), (1, record_bytes(position), 0));
+        assert_eq!((stored.held[0].prefix().0, stored.once_held[0].0), (position - 1, 9));
     }
+}
+
+#[test]
+fn what_follows_the_last_record_is_torn_up_to_its_last_byte_that_is_not_zero() {
+    let (disk, _, name) = three_commits();
+    let intact = contents(&disk, &name);
+    replace(&disk, &name, &[&intact[..], &[0, 0, 7, 0, 7, 0, 0]].concat());
+    assert_eq!(open(&disk, options()).0.damage(), Damage { torn_bytes: 5, ..Damage::default() });
+    assert_eq!(contents(&disk, &name), intact);
 }
 
 #[test]
@@ -103,7 +122,7 @@ fn a_shortened_or_missing_segment_is_corruption() {
 
     disk.remove(&names[1]).unwrap();
     let (log, stored) = open(&disk, small());
-    assert_eq!(log.damage(), Damage { missing_segments: 1, ..Damage::default() });
+    assert_eq!(log.damage(), Damage { missing_segments: 1, incomplete_streams: 1, ..Damage::default() });
     assert_eq!((stored.held[0].above().len(), stored.held[0].highest().0), (1, 400));
 }
 
@@ -114,10 +133,11 @@ fn the_newest_intact_marks_win() {
     for epoch in 1..=3 {
         log.commit(at(0), &only_marks(epoch)).unwrap();
     }
-    let name = disk.list().unwrap().remove(0);
+    let name = segment_names(&disk).remove(0);
     let mut bytes = contents(&disk, &name);
     assert_eq!(open(&disk, options()).1.marks, marks(3));
-    *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 0x40;
+    // The last state, which only a record of 11 bytes follows.
+    *bytes.iter_mut().nth_back(11).unwrap() ^= 0x40;
     replace(&disk, &name, &bytes);
     assert_eq!(open(&disk, options()).1.marks, marks(2));
 }
@@ -130,7 +150,7 @@ fn records_inside_a_damaged_payload_are_not_believed() {
         let donor = MemoryDisk::default();
         let (mut log, _) = open(&donor, Options { seed, ..options() });
         log.commit(at(0), &batch(2, 1..=9)).unwrap();
-        let records = contents(&donor, &donor.list().unwrap()[0]);
+        let records = contents(&donor, &segment_names(&donor)[0]);
 
         let write_carrier = |payload: &[u8]| {
             let disk = MemoryDisk::default();
@@ -139,7 +159,7 @@ fn records_inside_a_damaged_payload_are_not_believed() {
                 .0
                 .commit(at(0), &Batch { frames: vec![carrier.clone()], marks: None })
                 .unwrap();
-            let name = disk.list().unwrap().remove(0);
+            let name = segment_names(&disk).remove(0);
             let offset = find_payload(&contents(&disk, &name), &carrier);
             damage_frame(&disk, &name, &carrier);
             (disk, offset)

@@ -94,13 +94,18 @@ fn a_reader_keeps_up_while_segments_are_added_and_deleted() {
 }
 
 /// The files were written by release 0.1.0. Never regenerate them: users have logs like this.
-#[test]
-fn format_1_still_opens() {
+fn copy_of_format_1() -> tempfile::TempDir {
     let folder = tempfile::tempdir().unwrap();
     for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1")).unwrap() {
         let entry = entry.unwrap();
         fs::copy(entry.path(), folder.path().join(entry.file_name())).unwrap();
     }
+    folder
+}
+
+#[test]
+fn format_1_still_opens() {
+    let folder = copy_of_format_1();
     let (mut log, stored) = open_folder(&folder, options()).unwrap();
     assert_eq!(log.damage(), Damage::default());
 
@@ -118,4 +123,20 @@ fn format_1_still_opens() {
     assert_eq!(log.reader().read(Read { stream: 0, span: span(0, 256) }), frames);
     assert_eq!(Vec::from_iter(stored.held.iter().map(|held| held.highest().0)), [opening.0, 9, 40]);
     log.commit(at(0), &batch(1, [1])).unwrap();
+}
+
+/// Release 0.1.0 kept no checkpoint, so only the limits can tell retention from loss.
+#[test]
+fn a_log_of_release_0_1_0_that_lacks_its_oldest_segment_is_damaged_unless_the_cap_was_near() {
+    for (padding_bytes, missing_segments) in [(0, 1), (30 << 10, 1), (33 << 10, 0)] {
+        let folder = copy_of_format_1();
+        fs::remove_file(folder.path().join("v1-0000000001-44d244b2afca8d59.segment")).unwrap();
+        let newest = folder.path().join("v1-0000000002-6d0a8791d62e6dbc.segment");
+        fs::write(&newest, [fs::read(&newest).unwrap(), vec![0; padding_bytes]].concat()).unwrap();
+        // An empty newest segment, since opening would cut the padding from the last one.
+        fs::write(folder.path().join("v1-0000000003-0000000000000000.segment"), "").unwrap();
+        let (log, stored) = open_folder(&folder, small()).unwrap();
+        assert_eq!((log.damage().missing_segments, log.damage().lost_checkpoint), (missing_segments, false));
+        assert_eq!(stored.once_held[1] > stored.held[1].highest(), missing_segments > 0);
+    }
 }

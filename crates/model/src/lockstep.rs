@@ -68,6 +68,7 @@ impl<'a> Lockstep<'a> {
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
             echo: quorum.latest(seat as u8).map(|(report, _)| report.nonce),
             seat_taken: false,
+            lacks_frames: false,
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
             table: Default::default(),

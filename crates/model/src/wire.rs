@@ -19,6 +19,7 @@ pub struct Report {
     pub nonce: Nonce,
     pub echo: Option<Nonce>,
     pub seat_taken: bool,
+    pub lacks_frames: bool,
     pub fences: PerIntake<Fence>,
     pub synced: Positions,
     pub table: Registers,

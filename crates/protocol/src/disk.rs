@@ -55,11 +55,17 @@ pub struct Stored {
     pub marks: Marks,
     /// For each stream: everything through `marks.discarded`, and the span of each intact frame.
     pub held: Vec<SpanSet>,
+    /// The furthest that each stream may ever have been held without a gap. Beyond `held` after damage.
+    pub once_held: Positions,
 }
 
 impl Stored {
     pub fn empty(intakes: usize) -> Self {
-        Self { marks: Marks::empty(intakes), held: vec![SpanSet::default(); intakes] }
+        Self {
+            marks: Marks::empty(intakes),
+            held: vec![SpanSet::default(); intakes],
+            once_held: Positions::zero(intakes),
+        }
     }
 }
 

@@ -62,6 +62,14 @@ pub fn read(log: &Log, stream: u8, span: Span) -> Vec<u64> {
     positions
 }
 
+/// Oldest first.
+pub fn segment_names(disk: &impl Storage) -> Vec<String> {
+    let mut names = disk.list().unwrap();
+    names.retain(|name| name.ends_with(".segment"));
+    names.sort();
+    names
+}
+
 pub fn contents(disk: &impl Storage, name: &str) -> Vec<u8> {
     let file = disk.open(name).unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];

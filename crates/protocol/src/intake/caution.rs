@@ -6,36 +6,69 @@ use larkspur_purge::Time;
 use larkspur_purge::sabotage::Sabotage;
 
 use super::framer::Framer;
-use super::quorum::{IN_TOUCH, Quorum};
+use super::quorum::{IN_TOUCH, Phase, Quorum};
 use crate::streams::Stream;
+use crate::{Position, Positions, Stored};
 
 const MENDING_LULL: Duration = Duration::from_secs(2);
 
+/// An acknowledged frame was on a majority of disks. If it is on none now, that whole majority lacks frames
+/// it once held. Nobody recovers while that is so, since an opening or a confirmation would pass over the
+/// frame. Those that cannot mend each other call the frames discarded, so an edge without them empties its cache.
 pub(super) struct Caution {
+    own: usize,
     /// With nothing on record an intake listens first: edges may remember a network whose disks are all lost.
     first_epoch_from: Time,
-    /// A sum of everyone's prefixes of this intake's stream, and until when it may yet rise.
+    started_empty: bool,
+    once_held: Positions,
+    /// A sum of everyone's prefixes, and until when it may yet rise.
     mended: u64,
     mending_until: Time,
 }
 
 impl Caution {
-    pub fn new(now: Time) -> Self {
-        Self { first_epoch_from: now + IN_TOUCH / 2, mended: u64::MAX, mending_until: now }
+    pub fn new(now: Time, own: u8, stored: &Stored) -> Self {
+        Self {
+            own: own.into(),
+            first_epoch_from: now + IN_TOUCH / 2,
+            started_empty: stored.marks.fences[usize::from(own)].epoch == 0,
+            once_held: stored.once_held.clone(),
+            mended: u64::MAX,
+            mending_until: now,
+        }
     }
 
-    /// Damage in different places on many disks shortens every prefix. A new epoch would skip what lies
-    /// beyond, so while a gap shows, it waits as long as the intakes are still mending each other.
-    pub fn allows_opening(&mut self, now: Time, (index, own): (u8, &Stream), quorum: &Quorum) -> bool {
-        let has_gap = own.held.highest() > own.held.prefix();
-        if has_gap {
-            let theirs = quorum.in_touch(now).map(|report| report.synced[usize::from(index)].0);
-            let mended = theirs.fold(own.held.prefix().0, u64::wrapping_add);
-            if std::mem::replace(&mut self.mended, mended) != mended {
-                self.mending_until = now + MENDING_LULL;
-            }
+    /// The most that this seat can have voted for. An empty disk may have held any of its earlier epochs.
+    fn once_held(&self, quorum: &Quorum) -> Positions {
+        let mut once_held = self.once_held.clone();
+        if self.started_empty && quorum.epoch() > 1 {
+            once_held[self.own] = Position::new(quorum.epoch(), 0).previous();
         }
-        (!has_gap || now >= self.mending_until) && (quorum.epoch() > 1 || now >= self.first_epoch_from)
+        once_held
+    }
+
+    pub fn lacks_frames(&self, quorum: &Quorum) -> bool {
+        quorum.phase() != Phase::Recovered && !quorum.synced().covers(&self.once_held(quorum))
+    }
+
+    pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
+        !quorum.majority_lacks_frames(self.lacks_frames(quorum))
+            && (quorum.epoch() > 1 || now >= self.first_epoch_from)
+    }
+
+    /// How far to give each stream up, once everyone has answered and the logs have stopped mending each other.
+    pub fn beyond_mending(&mut self, now: Time, quorum: &Quorum) -> Option<Positions> {
+        let is_stuck =
+            self.lacks_frames(quorum) && quorum.majority_lacks_frames(true) && quorum.has_enough_answers();
+        let prefixes = quorum.in_touch(now).map(|report| &report.synced).chain([quorum.synced()]);
+        let mended =
+            prefixes.flat_map(|synced| synced.iter()).fold(0, |sum, prefix| prefix.0.wrapping_add(sum));
+        if std::mem::replace(&mut self.mended, mended) != mended || !is_stuck {
+            self.mending_until = now + MENDING_LULL;
+        }
+        let lost = |(&once, &held): (&Position, &Position)| if once > held { once } else { Position(0) };
+        (now >= self.mending_until)
+            .then(|| self.once_held(quorum).iter().zip(quorum.synced().iter()).map(lost).collect())
     }
 }
 

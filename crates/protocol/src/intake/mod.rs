@@ -100,11 +100,11 @@ impl Intake {
                 fences,
                 (synced, keeper.synced()),
             ),
+            caution: Caution::new(now, seat.index, &stored),
             writer: Writer::new(stored, now),
             reporter: Reporter::new(seat.index, intakes),
             framer: None,
             lobby: Lobby::default(),
-            caution: Caution::new(now),
             supply: Supply::new(intakes),
             receipts: Receipts::new(node.config.incarnation, intakes, predates_table),
             cities: Cities::default(),
@@ -241,7 +241,7 @@ impl Intake {
             Phase::Recovered => {}
         }
         if self.quorum.phase() == Phase::Recovering
-            && self.caution.allows_opening(now, (self.index, self.node.streams.get(self.index)), &self.quorum)
+            && self.caution.allows_opening(now, &self.quorum)
             && self.quorum.try_recover()
         {
             self.framer = Some(Framer::open(now, self.index, self.quorum.epoch(), &mut self.node));
@@ -306,6 +306,9 @@ impl Intake {
         self.receipts.tick(now, self.progress.clone(), &self.quorum, &self.node.peer_clocks);
 
         self.supply.tick(now, &self.quorum, &self.overlay, &mut self.node, &mut self.writer);
+        if let Some(lost) = self.caution.beyond_mending(now, &self.quorum) {
+            self.supply.give_up(&lost);
+        }
 
         self.node.counters.route_changes +=
             self.overlay.revise(now, &self.node.config.tuning, self.node.sparse);

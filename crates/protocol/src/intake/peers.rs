@@ -61,6 +61,7 @@ impl Intake {
                 echo: theirs.map(|(report, _)| report.nonce),
                 seat_taken: theirs
                     .is_some_and(|(report, _)| self.quorum.answers_within(now, report, IN_TOUCH)),
+                lacks_frames: self.caution.lacks_frames(&self.quorum),
                 fences: self.quorum.synced_fences().clone(),
                 synced: self.quorum.synced().clone(),
                 discarded: self.writer.discarded().clone(),

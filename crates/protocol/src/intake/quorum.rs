@@ -31,6 +31,7 @@ pub(super) enum Phase {
 struct Answer {
     asked: Time,
     recovered: bool,
+    lacks_frames: bool,
     synced: Positions,
     /// Only recovery needs these copied. A confirmation need not wait for a change that is only proposed.
     table: Option<Registers>,
@@ -183,6 +184,7 @@ impl Quorum {
             let answer = Answer {
                 asked: echo.sent,
                 recovered: report.recovered,
+                lacks_frames: report.lacks_frames,
                 synced: report.synced.clone(),
                 table: (self.phase != Phase::Recovered).then_some(report.table),
             };
@@ -260,6 +262,12 @@ impl Quorum {
 
     pub fn has_enough_answers(&self) -> bool {
         self.suffices(self.peers.iter().filter_map(|peer| peer.unmet.as_ref().or(peer.met.as_ref())))
+    }
+
+    /// Whether so many logs lack frames they once held that an acknowledged one may be in none.
+    pub fn majority_lacks_frames(&self, own_lacks_frames: bool) -> bool {
+        let lacks = |peer: &&Peer| peer.met.iter().chain(&peer.unmet).any(|answer| answer.lacks_frames);
+        self.peers.iter().filter(lacks).count() + usize::from(own_lacks_frames) >= self.majority()
     }
 
     /// Returns whether recovery has just ended.

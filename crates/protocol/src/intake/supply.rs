@@ -11,18 +11,31 @@ use crate::node::Node;
 use crate::overlay::Overlay;
 use crate::repair::Source;
 use crate::wire::{self, LogStanding};
-use crate::{Frame, Positions, Read};
+use crate::{Frame, Position, Positions, Read};
 
 /// A supplier that completes no chunk for this long is passed over.
 const STALLED: Duration = Duration::from_secs(2);
 const LOG_SETTLES_AFTER: Duration = Duration::from_secs(20);
 const MAX_DAMAGED_CHUNKS: usize = 1024;
 
+/// Time enough for a reader to try every supplier. An unreadable chunk that is wanted for longer is given up.
+fn patience(node: &Node) -> Duration {
+    STALLED * 3 / 2 * node.streams.count() as u32
+}
+
+/// A chunk that the log could not supply, to be written again when a peer has.
+struct Damaged {
+    key: ChunkKey,
+    /// When the present run of failed reads began and was last added to.
+    failed: (Time, Time),
+    /// The stream's prefix when it began. The extent of the damage is unknown, but ends there.
+    held: Position,
+}
+
 pub(super) struct Supply {
     /// Frames that this intake lacks and that no peer keeps any longer.
     given_up: Positions,
-    /// Chunks that the log could not supply, to be written again when a peer has.
-    damaged: Vec<ChunkKey>,
+    damaged: Vec<Damaged>,
     stalls: usize,
     settles: Time,
 }
@@ -36,6 +49,10 @@ impl Supply {
         &self.given_up
     }
 
+    pub fn give_up(&mut self, through: &Positions) {
+        self.given_up.raise_to(through);
+    }
+
     pub fn standing(&self, now: Time) -> LogStanding {
         if now < self.settles { LogStanding::JustComplete } else { LogStanding::Settled }
     }
@@ -43,8 +60,16 @@ impl Supply {
     pub fn handle_read(&mut self, now: Time, read: Read, frames: &[Frame], node: &mut Node) {
         let key = ChunkKey::after(read.stream, read.span.after);
         let is_whole = node.catch_up.handle_log_read(now, read, frames, &node.streams);
-        if !is_whole && !self.damaged.contains(&key) && self.damaged.len() < MAX_DAMAGED_CHUNKS {
-            self.damaged.push(key);
+        if is_whole {
+            return;
+        }
+        let fresh = Damaged { key, failed: (now, now), held: node.streams.get(read.stream).held.prefix() };
+        let has_room = self.damaged.len() < MAX_DAMAGED_CHUNKS;
+        match self.damaged.iter_mut().find(|damaged| damaged.key == key) {
+            Some(known) if now - known.failed.1 < patience(node) => known.failed.1 = now,
+            Some(known) => *known = fresh,
+            None if has_room => self.damaged.push(fresh),
+            None => {}
         }
     }
 
@@ -74,8 +99,20 @@ impl Supply {
                 discarded_by_all.filter(|&discarded| is_stuck && discarded > own).unwrap_or_default();
         }
 
-        self.damaged.retain(|&key| {
-            let Some(chunk) = node.catch_up.cached(key) else { return true };
+        // Otherwise a starting intake would wait for frames that this one claims and nobody can read.
+        let can_ask_around = quorum.in_touch(now).count() >= node.streams.count() / 2;
+        self.damaged.retain_mut(|Damaged { key, failed: (first, last), held }| {
+            let Some(chunk) = node.catch_up.cached(*key) else {
+                if !can_ask_around {
+                    *first = now;
+                }
+                let is_lost = *last - *first > patience(node);
+                if is_lost {
+                    self.given_up[usize::from(key.stream)] =
+                        self.given_up[usize::from(key.stream)].max(*held);
+                }
+                return key.whole().after.next() > writer.discarded()[usize::from(key.stream)];
+            };
             wire::frames(&chunk.bytes, node.streams.count())
                 .flatten()
                 .for_each(|frame| writer.add(frame.owned()));

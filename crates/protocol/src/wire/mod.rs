@@ -143,6 +143,8 @@ pub(crate) struct Report {
     pub echo: Option<Nonce>,
     /// Whether the process that holds the receiver's seat is in touch.
     pub seat_taken: bool,
+    /// Whether the sender has yet to recover, and `synced` lacks frames that it may have voted for.
+    pub lacks_frames: bool,
     /// `fences` and `synced` are both as of one completed sync.
     pub fences: PerIntake<Fence>,
     pub synced: Positions,

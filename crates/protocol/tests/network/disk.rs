@@ -1,4 +1,4 @@
-use larkspur_protocol::{Batch, Frame, Marks, Read, SpanSet, Stored, StoredTable, TableBatch};
+use larkspur_protocol::{Batch, Frame, Marks, Positions, Read, SpanSet, Stored, StoredTable, TableBatch};
 
 /// An intake's disk. A test may hold its syncs, damage its fields, or clone it as a backup to restore.
 #[derive(Clone)]
@@ -6,6 +6,8 @@ pub struct Disk {
     pub frames: Vec<Frame>,
     /// Raise `marks.discarded` to have retention drop frames at the next sync.
     pub marks: Marks,
+    /// What the log's checkpoint records. Damage to `frames` leaves it alone.
+    pub once_held: Positions,
     /// The batch that is written but not synced. A crash loses it.
     pub unsynced: Option<Batch>,
     /// The table's records, and the one that is not synced yet.
@@ -23,6 +25,7 @@ impl Disk {
         Self {
             frames: Vec::new(),
             marks,
+            once_held: Positions::zero(intakes),
             unsynced: None,
             table: Vec::new(),
             unsynced_table: None,
@@ -34,7 +37,7 @@ impl Disk {
     pub fn open(&self) -> Stored {
         let mut held: Vec<_> = self.marks.discarded.iter().copied().map(SpanSet::through).collect();
         self.frames.iter().for_each(|frame| held[usize::from(frame.stream)].insert(frame.span()));
-        Stored { marks: self.marks.clone(), held }
+        Stored { marks: self.marks.clone(), held, once_held: self.once_held.clone() }
     }
 
     pub fn open_table(&self) -> StoredTable {
@@ -55,6 +58,7 @@ impl Disk {
             marks.discarded.raise_to(&self.marks.discarded);
             self.marks = marks;
         }
+        self.once_held.raise_to(&self.open().held.iter().map(SpanSet::prefix).collect());
     }
 
     pub(super) fn read(&self, read: Read) -> Vec<Frame> {

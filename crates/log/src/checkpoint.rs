@@ -1,0 +1,84 @@
+//! A small file that says how much the segments must hold. They cannot show that an end of the log is missing.
+//!
+//! It is saved after each commit is synced and before the commit counts. So it never claims more than was
+//! on disk, and never less than was voted for.
+
+use larkspur_protocol::Positions;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{self, Encoder, Record};
+use crate::{Error, File, Storage};
+
+const FILE_NAME: &str = "checkpoint";
+
+/// Two slots of one sector take turns, so that a torn write leaves the other.
+const SLOT_BYTES: usize = 512;
+pub const FILE_BYTES: usize = 2 * SLOT_BYTES;
+
+/// The file holds nothing that a publisher wrote, so it needs no secret.
+const SALT: u64 = 0;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: u8,
+    /// The newest epoch that this intake has claimed, which it must never claim again.
+    pub epoch: u32,
+    pub oldest_segment: u64,
+    pub newest_segment: u64,
+    /// Where the newest segment's records end.
+    pub end: u64,
+    /// The furthest that each stream has ever been held without a gap.
+    pub once_held: Positions,
+}
+
+/// The file as it was found.
+pub struct Found {
+    bytes: [u8; FILE_BYTES],
+    /// The newest intact checkpoint, and how many were saved before it.
+    newest: Option<(u64, Checkpoint)>,
+}
+
+impl Found {
+    pub fn read(storage: &dyn Storage) -> Result<Self, Error> {
+        let mut bytes = [0; FILE_BYTES];
+        if storage.list()?.iter().any(|name| name == FILE_NAME) {
+            let file = storage.open(FILE_NAME)?;
+            file.read_at(0, &mut bytes[..file.size()?.min(FILE_BYTES as u64) as usize])?;
+        }
+        let checkpoints = record::decode(SALT, 0, &bytes).filter_map(|(_, record)| match record {
+            Record::Checkpoint(serial, checkpoint) => Some((serial, *checkpoint)),
+            _ => None,
+        });
+        let newest = checkpoints.max_by_key(|&(serial, _)| serial);
+        Ok(Self { bytes, newest })
+    }
+
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.newest.as_ref().map(|(_, checkpoint)| checkpoint)
+    }
+
+    /// Writes the file again, since a failed sync may have left it only in the kernel's cache.
+    pub fn settle(self, storage: &dyn Storage) -> Result<CheckpointFile, Error> {
+        let file = storage.open_to_write(FILE_NAME)?;
+        file.write_at(0, &self.bytes)?;
+        file.sync()?;
+        Ok(CheckpointFile { file, next_serial: self.newest.map_or(0, |(serial, _)| serial.wrapping_add(1)) })
+    }
+}
+
+pub struct CheckpointFile {
+    file: Box<dyn File>,
+    next_serial: u64,
+}
+
+impl CheckpointFile {
+    pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
+        let offset = self.next_serial % 2 * SLOT_BYTES as u64;
+        let mut encoder = Encoder::new(SALT, offset);
+        encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
+        self.file.write_at(offset, &encoder.bytes)?;
+        self.file.sync()?;
+        self.next_serial = self.next_serial.wrapping_add(1);
+        Ok(())
+    }
+}

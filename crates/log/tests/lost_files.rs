@@ -1,0 +1,179 @@
+//! Whichever files are lost, shortened or put back from an old copy, the log knows what it once held.
+
+mod common;
+
+use common::*;
+use larkspur_log::{Damage, MemoryDisk, Options, Storage};
+use larkspur_protocol::{Batch, Position, Stored};
+
+const CHECKPOINT: &str = "checkpoint";
+/// The log's own stream.
+const OWN: usize = 1;
+
+/// A log of several segments, and an old copy of each, taken while it was being written.
+struct Written {
+    disk: MemoryDisk,
+    names: Vec<String>,
+    old_copies: Vec<Vec<u8>>,
+    /// The last frame, and the last epoch.
+    last: u64,
+}
+
+impl Written {
+    /// One log that retention has shortened, and one that it has not.
+    fn both() -> [Self; 2] {
+        let logs = [Self::new(370), Self::new(2000)];
+        assert_eq!(logs.each_ref().map(|log| log.names[0].contains("0000000001-")), [true, false]);
+        logs
+    }
+
+    fn new(last: u64) -> Self {
+        let disk = MemoryDisk::default();
+        let (mut log, _) = open(&disk, small());
+        let mut copies = std::collections::BTreeMap::new();
+        for through in (10..=last).step_by(10) {
+            let mut marks = marks(0);
+            marks.fences[OWN].epoch = through as u32;
+            let name = segment_names(&disk).pop().unwrap();
+            let before = contents(&disk, &name);
+            log.commit(at(0), &Batch { marks: Some(marks), ..batch(0, through - 9..=through) }).unwrap();
+            if contents(&disk, &name) != before {
+                copies.insert(name, before);
+            }
+        }
+        let names = segment_names(&disk);
+        let old_copies = names.iter().map(|name| copies.remove(name).unwrap_or_default()).collect();
+        assert!(names.len() >= 4);
+        Self { disk, names, old_copies, last }
+    }
+
+    /// Opens a damaged copy three times, since no restart may make the log forget its loss.
+    fn open_damaged(&self, damage: impl FnOnce(&MemoryDisk)) -> (Damage, Stored) {
+        let disk = self.disk.snapshot();
+        damage(&disk);
+        let (log, stored) = open(&disk, small());
+        for _ in 0..2 {
+            disk.lose_power(0);
+            let (again, stored_again) = open(&disk, small());
+            assert_eq!(stored_again, stored);
+            assert!(again.damage().is_corruption());
+        }
+        assert!(u64::from(stored.marks.fences[OWN].epoch) >= self.last, "an epoch would be used again");
+        (log.damage(), stored)
+    }
+
+    fn assert_knows_its_loss(&self, stored: &Stored) {
+        assert!(stored.held[0].prefix().0 < self.last);
+        assert_eq!(stored.once_held[0].0, self.last);
+    }
+
+    /// Every choice of segments but the empty one.
+    fn choices(&self) -> impl Iterator<Item = Vec<&String>> {
+        let choose = |bits: u32| (0..).zip(&self.names).filter(move |(bit, _)| bits >> bit & 1 == 1);
+        (1..1 << self.names.len()).map(move |bits| choose(bits).map(|(_, name)| name).collect())
+    }
+}
+
+#[test]
+fn any_choice_of_missing_segments_is_counted() {
+    for written in Written::both() {
+        for lost in written.choices() {
+            let (damage, stored) =
+                written.open_damaged(|disk| lost.iter().for_each(|name| disk.remove(name).unwrap()));
+            let missing_segments = lost.len() as u64;
+            assert_eq!(damage, Damage { missing_segments, incomplete_streams: 1, ..Damage::default() });
+            assert_eq!(damage.places(), missing_segments);
+            written.assert_knows_its_loss(&stored);
+        }
+    }
+}
+
+#[test]
+fn any_segment_that_is_shortened_or_an_old_copy_is_corrupt() {
+    for written in Written::both() {
+        for (name, old_copy) in written.names.iter().zip(&written.old_copies) {
+            let whole = contents(&written.disk, name);
+            for bytes in [old_copy, &whole[..whole.len() - 1], &whole[..whole.len() / 2], &[]] {
+                let (damage, stored) = written.open_damaged(|disk| replace(disk, name, bytes));
+                assert_eq!((damage.corrupt_stretches, damage.places(), damage.torn_bytes), (1, 1, 0));
+                written.assert_knows_its_loss(&stored);
+            }
+        }
+    }
+}
+
+#[test]
+fn without_its_checkpoint_a_log_may_have_held_any_frame_of_any_earlier_epoch() {
+    for written in Written::both() {
+        // The log's epochs go up by less than a thousand.
+        let leaving_one = written.choices().filter(|lost| lost.len() < written.names.len());
+        for lost in leaving_one.chain([Vec::new()]) {
+            let (damage, stored) = written.open_damaged(|disk| {
+                lost.iter().for_each(|name| disk.remove(name).unwrap());
+                match lost.len() % 2 {
+                    0 => disk.remove(CHECKPOINT).unwrap(),
+                    _ => replace(disk, CHECKPOINT, b"rubbish"),
+                }
+            });
+            assert!(damage.lost_checkpoint && damage.to_string().contains("no checkpoint"));
+            assert!(!lost.is_empty() || damage.places() == 1);
+            let next_epoch = stored.marks.fences[OWN].epoch + 1;
+            assert_eq!(stored.once_held[OWN].next(), Position::new(next_epoch, 0));
+        }
+    }
+}
+
+#[test]
+fn a_loss_is_reported_until_the_frames_are_back_or_given_up() {
+    let written = Written::new(370);
+    let mut given_up = marks(0);
+    given_up.discarded[0] = Position(written.last);
+    for cure in [batch(0, 1..=100), Batch { frames: Vec::new(), marks: Some(given_up) }] {
+        let disk = written.disk.snapshot();
+        disk.remove(&written.names[0]).unwrap();
+        drop(open(&disk, options()));
+        let (mut log, _) = open(&disk, options());
+        assert_eq!(log.damage(), Damage { incomplete_streams: 1, ..Damage::default() });
+        log.commit(at(0), &cure).unwrap();
+        let (log, stored) = open(&disk, options());
+        assert_eq!((log.damage(), stored.held[0].prefix()), (Damage::default(), stored.once_held[0]));
+    }
+}
+
+#[test]
+fn lost_newest_segments_can_be_put_back_later() {
+    let written = Written::new(370);
+    let (disk, lost) = (written.disk.snapshot(), &written.names[2..]);
+    lost.iter().for_each(|name| disk.remove(name).unwrap());
+    let restarted = Options { seed: 2, ..small() };
+    open(&disk, restarted).0.commit(at(0), &batch(2, 1..=100)).unwrap();
+    lost.iter().for_each(|name| replace(&disk, name, &contents(&written.disk, name)));
+    let (_, stored) = open(&disk, restarted);
+    assert_eq!((stored.held[0].prefix().0, stored.held[2].prefix().0), (written.last, 100));
+}
+
+#[test]
+fn a_checkpoint_alone_shows_whose_folder_it_is() {
+    let written = Written::new(370);
+    written.names.iter().for_each(|name| written.disk.remove(name).unwrap());
+    for (options, cause) in
+        [(Options { index: 2, ..small() }, "intake 1"), (Options { intakes: 5, ..small() }, "of 3 intakes")]
+    {
+        let refusal = larkspur_log::Log::open(written.disk.clone(), options, at(0)).err().unwrap();
+        assert!(refusal.to_string().contains(cause), "{refusal}");
+    }
+}
+
+#[test]
+fn any_one_changed_byte_of_the_checkpoint_does_no_harm() {
+    let written = Written::new(370);
+    let (intact, (_, expected)) =
+        (contents(&written.disk, CHECKPOINT), open(&written.disk.snapshot(), small()));
+    for offset in 0..intact.len() {
+        let (disk, mut bytes) = (written.disk.snapshot(), intact.clone());
+        bytes[offset] ^= 0x10;
+        replace(&disk, CHECKPOINT, &bytes);
+        let (log, stored) = open(&disk, small());
+        assert_eq!((log.damage(), &stored), (Damage::default(), &expected), "byte {offset}");
+    }
+}
