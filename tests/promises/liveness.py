@@ -8,7 +8,7 @@ from record import Phase, Status
 from safety import STALENESS_BOUND_S
 
 CATCH_UP_S = 30
-DATAGRAM_BYTES = 1400
+DATAGRAM_BYTES = 1232
 PURGE_STATE_BYTES = 64 << 20
 
 

@@ -2,8 +2,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use larkspur_protocol::{Batch, Frame, MAX_DATAGRAM_BYTES, Position, Positions, Span, SpanSet, Stored};
-use larkspur_purge::Time;
+use larkspur_protocol::{Batch, Frame, MAX_STORED_FRAME_PURGES, Position, Positions, Span, SpanSet, Stored};
+use larkspur_purge::{Purge, Time};
 
 use crate::checkpoint::{self, Checkpoint, CheckpointFile};
 use crate::index::Extent;
@@ -159,8 +159,12 @@ impl Log {
         let Options { intakes, .. } = self.options;
         let problem = if batch.frames.iter().any(|frame| usize::from(frame.stream) >= intakes) {
             "a frame is of an unknown stream"
-        } else if batch.frames.iter().any(|frame| frame.payload.len() > MAX_DATAGRAM_BYTES) {
-            "a frame is larger than a datagram"
+        } else if batch
+            .frames
+            .iter()
+            .any(|frame| frame.payload.len() > MAX_STORED_FRAME_PURGES * Purge::BYTES)
+        {
+            "a frame holds too many purges"
         } else if batch.frames.iter().map(record::bytes_at_most).sum::<u64>() > MAX_BATCH_BYTES {
             "it is over 256 MiB"
         } else if batch

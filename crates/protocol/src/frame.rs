@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Position, Positions, Span};
 
-/// So that a full frame fits one datagram.
-pub const MAX_FRAME_PURGES: usize = 160;
+/// An intake seals a frame at this many purges, so that it fits one datagram.
+pub const MAX_FRAME_PURGES: usize = 140;
+/// Logs may hold frames this large, which travel in fragments.
+pub const MAX_STORED_FRAME_PURGES: usize = 160;
 
 /// The purges that one intake took in a millisecond or two.
 ///

@@ -7,7 +7,8 @@ use larkspur_purge::Time;
 use crate::{Batch, FrameRef, PurgeId, Read, TableBatch, TableRefusal, TableUpdate};
 
 pub trait Network {
-    /// Sends the same message to each address. The host seals it first, with a [`crate::PacketKey`].
+    /// Sends the same message to each address. The host cuts it into fragments if it is too large for a
+    /// datagram or a path, and seals each with a [`crate::PacketKey`].
     fn send(&mut self, to: &[SocketAddr], message: &[u8]);
 }
 

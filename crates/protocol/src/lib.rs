@@ -29,7 +29,7 @@ mod wire;
 pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};
 pub use disk::{Batch, CHUNK_FRAMES, ClockReading, Fence, Marks, Read, Stored};
 pub use edge::Edge;
-pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, Payload, PurgeId};
+pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PurgeId};
 pub use host::{EdgeHost, IntakeHost, Network, Refusal, Skip, TableHost};
 pub use intake::{Intake, MAX_REQUEST_PURGES, Seat, Terms};
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions};

@@ -1,9 +1,10 @@
 use aws_lc_rs::{constant_time, hmac};
 
-/// The largest UDP payload that a node sends.
-pub const MAX_DATAGRAM_BYTES: usize = 1400;
+/// The largest UDP payload that a node sends. With its headers it fits the least MTU that IPv6 allows.
+pub const MAX_DATAGRAM_BYTES: usize = 1280 - 48;
 pub const TAG_BYTES: usize = 16;
-pub(crate) const MAX_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
+/// The longest message that fits one datagram.
+pub(crate) const MAX_WHOLE_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 
 /// Authenticates datagrams with HMAC-SHA256, cut to 128 bits. Replays are harmless, so it needs no nonces.
 #[derive(Clone)]

@@ -338,13 +338,13 @@ fn digests_and_memory_are_bounded() {
     let mut story = Story::new(&[]);
     let cost = NodeCost {
         node: story.node(NEAR),
-        largest_digest_bytes: 1400,
+        largest_digest_bytes: 1232,
         peak_state_bytes: 64 << 20,
         ..NodeCost::default()
     };
     story.record.nodes.push(cost);
     assert_eq!(story.verdict("bounded-cost"), (1, 0));
-    story.record.nodes.push(NodeCost { largest_digest_bytes: 1401, ..cost });
+    story.record.nodes.push(NodeCost { largest_digest_bytes: 1233, ..cost });
     story.record.nodes.push(NodeCost { peak_state_bytes: 65 << 20, ..cost });
     assert_eq!(story.verdict("bounded-cost"), (3, 2));
 }

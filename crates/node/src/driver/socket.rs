@@ -1,5 +1,6 @@
 //! A non-blocking UDP socket that moves many datagrams in each system call.
 
+use std::ffi::c_int;
 use std::io;
 use std::mem::zeroed;
 use std::net::SocketAddr;
@@ -25,7 +26,20 @@ impl Socket {
         socket.set_recv_buffer_size(WANTED_BUFFER_BYTES)?;
         socket.set_send_buffer_size(WANTED_BUFFER_BYTES)?;
         socket.bind(&address.into())?;
-        Ok(Self(socket))
+        let socket = Self(socket);
+        // "Don't fragment" on every IPv4 packet, whatever ICMP has said. By default Linux leaves it off a train,
+        // so probes that left as one would cross a path on which single datagrams are lost.
+        socket.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        Ok(socket)
+    }
+
+    fn set_option(&self, level: c_int, name: c_int, value: c_int) -> io::Result<()> {
+        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as _);
+        // SAFETY: the kernel reads `length` bytes of `value`.
+        match unsafe { libc::setsockopt(self.0.as_raw_fd(), level, name, pointer, length) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 
     /// Linux reports twice what it granted, the rest being for its own records.
@@ -79,7 +93,7 @@ impl Socket {
             // One unreachable peer must not hold up those behind it.
             done += 1;
             let train = rest[0].msg_hdr;
-            // A route with a small MTU, or through IPsec, refuses trains but takes their datagrams singly.
+            // A route through IPsec refuses trains, and a small MTU refuses one whole although its last would fit.
             let error = io::Error::last_os_error().raw_os_error();
             if train.msg_iovlen == 1 || !matches!(error, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE)) {
                 refused += train.msg_iovlen as u64;
@@ -221,5 +235,31 @@ impl Batch {
         self.trains.clear();
         self.vectors.clear();
         self.headers.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_train_that_the_kernel_refuses_goes_as_single_datagrams() {
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let sender = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        // Without checksums the kernel refuses trains, as it does on a route through IPsec.
+        sender.set_option(libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
+
+        let mut batch = Batch { bytes: (0..9).collect(), ..Batch::default() };
+        [0..3, 3..6, 6..9].into_iter().for_each(|bytes| batch.push(receiver.local_addr().unwrap(), bytes));
+        assert_eq!((batch.trains.len(), sender.send(&mut batch)), (1, 0));
+        for expected in [[0, 1, 2], [3, 4, 5], [6, 7, 8]] {
+            let mut datagram = [0; 9];
+            let length = receiver.recv(&mut datagram).unwrap();
+            assert_eq!(datagram[..length], expected);
+        }
     }
 }

@@ -1,12 +1,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::ranges::Ranges;
+use crate::seal::MAX_WHOLE_BYTES;
 use crate::streams::{Stream, Streams};
 use crate::wire::append;
 use crate::{CHUNK_FRAMES, Frame, Position, Span};
 
-pub(super) const PIECE_BYTES: usize = 1320;
-const MAX_PIECES: usize = 256;
+/// Leaves room in a datagram for the longest header that a piece can have.
+pub(super) const PIECE_BYTES: usize = MAX_WHOLE_BYTES - 64;
+const MAX_PIECES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ChunkKey {
@@ -56,7 +58,7 @@ impl ChunkId {
         (1..=MAX_PIECES).contains(&self.pieces())
     }
 
-    pub fn piece_range(self, piece: u8) -> std::ops::Range<usize> {
+    pub fn piece_range(self, piece: u16) -> std::ops::Range<usize> {
         let start = (usize::from(piece) * PIECE_BYTES).min(self.length());
         start..(start + PIECE_BYTES).min(self.length())
     }
@@ -134,13 +136,13 @@ pub(super) fn cuttable(
 
 /// A set of a chunk's pieces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Pieces([u64; MAX_PIECES / 64]);
+pub(crate) struct Pieces([u128; MAX_PIECES / 128]);
 
 impl Pieces {
     pub fn first(count: usize) -> Self {
-        Self(std::array::from_fn(|word| match count.saturating_sub(64 * word) {
-            bits @ 0..64 => (1 << bits) - 1,
-            _ => u64::MAX,
+        Self(std::array::from_fn(|word| match count.saturating_sub(128 * word) {
+            bits @ 0..128 => (1 << bits) - 1,
+            _ => u128::MAX,
         }))
     }
 
@@ -152,8 +154,8 @@ impl Pieces {
         self == Self::default()
     }
 
-    pub fn insert(&mut self, piece: u8) {
-        self.0[usize::from(piece / 64)] |= 1 << (piece % 64);
+    pub fn insert(&mut self, piece: u16) {
+        self.0[usize::from(piece / 128)] |= 1 << (piece % 128);
     }
 
     pub fn union(self, other: Self) -> Self {
@@ -168,11 +170,11 @@ impl Pieces {
         self.without(self.without(Self::first(count)))
     }
 
-    pub fn pop(&mut self) -> Option<u8> {
+    pub fn pop(&mut self) -> Option<u16> {
         let word = self.0.iter().position(|&word| word != 0)?;
         let bit = self.0[word].trailing_zeros();
         self.0[word] &= !(1 << bit);
-        Some((64 * word as u32 + bit) as u8)
+        Some((128 * word as u32 + bit) as u16)
     }
 
     pub fn lowest(mut self, count: usize) -> Self {
@@ -185,7 +187,7 @@ impl Pieces {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MAX_FRAME_PURGES;
+    use crate::MAX_STORED_FRAME_PURGES;
 
     fn frame(position: Position, skipped: u64, purges: usize) -> Frame {
         Frame { stream: 0, position, skipped, stamp_us: u64::MAX, payload: vec![7; 8 * purges].into() }
@@ -195,7 +197,7 @@ mod tests {
     fn the_largest_chunk_fits_its_pieces() {
         let start = Position::new(1 << 23, 0);
         let frames: Vec<_> =
-            (1..=CHUNK_FRAMES).map(|n| frame(Position(start.0 + n), 0, MAX_FRAME_PURGES)).collect();
+            (1..=CHUNK_FRAMES).map(|n| frame(Position(start.0 + n), 0, MAX_STORED_FRAME_PURGES)).collect();
         assert!(
             Chunk::cut(ChunkKey::after(0, start), Position(0), Position(u64::MAX), frames.iter().rev())
                 .is_some()

@@ -11,7 +11,7 @@ const IN_A_CITY: Duration = Duration::from_millis(3);
 const INITIAL_PIECES: usize = 128;
 const MAX_PIECES: usize = 4096;
 /// About 300 Mbit/s. A window with room for more would only let pieces pile up ahead of the push.
-const MAX_PIECES_PER_MS: usize = 28;
+const MAX_PIECES_PER_MS: usize = 32;
 
 /// How one request began to be answered.
 pub(crate) struct Sample {

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{Base, MAX_TABLE_BYTES, TableEntry};
 use super::rules::{Ballot, Revision};
-use crate::seal::MAX_MESSAGE_BYTES;
+use crate::seal::MAX_WHOLE_BYTES;
 
 /// Leaves room for the piece's own header, and for a second one when it is forwarded.
-pub(super) const PIECE_BYTES: usize = MAX_MESSAGE_BYTES - 160;
+pub(super) const PIECE_BYTES: usize = MAX_WHOLE_BYTES - 160;
 pub(super) const PIECES_IN_A_REQUEST: usize = 16;
 /// A snapshot, changes that weigh as much, and the change that tipped the balance.
 const MAX_PARCEL_BYTES: usize = 3 * MAX_TABLE_BYTES + (1 << 20);

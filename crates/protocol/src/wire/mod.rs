@@ -17,11 +17,13 @@ pub(crate) use outbox::Outbox;
 use crate::catch_up::{ChunkId, ChunkKey, Offered, Pieces};
 use crate::position::Progress;
 use crate::table::{Registers, TablePiece, TableRequest};
-use crate::{City, ClockReading, Fence, FrameRef, MAX_FRAME_PURGES, PerIntake, Position, Positions, Span};
+use crate::{
+    City, ClockReading, Fence, FrameRef, MAX_STORED_FRAME_PURGES, PerIntake, Position, Positions, Span,
+};
 
 const VERSION: u8 = 2;
 
-/// So many spans fit a datagram, whatever their positions.
+/// So many spans fit a datagram, unless their epochs run to millions.
 pub(crate) const MAX_LISTED_SPANS: usize = 60;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -111,7 +113,7 @@ pub(crate) struct ChunkPiece {
     /// When the source read the request, on its own clock.
     pub asked_us: u32,
     pub chunk: ChunkId,
-    pub piece: u8,
+    pub piece: u16,
     /// Whether it ends the request.
     pub last: bool,
 }
@@ -218,7 +220,7 @@ pub(crate) fn frames(mut bytes: &[u8], intakes: usize) -> impl Iterator<Item = O
             let length = frame.payload.0.len();
             usize::from(frame.stream) < intakes
                 && length.is_multiple_of(Purge::BYTES)
-                && length <= MAX_FRAME_PURGES * Purge::BYTES
+                && length <= MAX_STORED_FRAME_PURGES * Purge::BYTES
         });
         bytes = decoded.map_or(&[], |(_, rest)| rest);
         Some(decoded.map(|(frame, _)| frame))

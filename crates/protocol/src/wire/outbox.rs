@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use super::{Body, VERSION, append};
-use crate::seal::MAX_MESSAGE_BYTES;
+use crate::seal::MAX_WHOLE_BYTES;
 use crate::{Frame, Network};
 
 /// Encodes a node's messages in one reused buffer.
@@ -12,7 +12,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(from: SocketAddr) -> Self {
-        Self { from, bytes: Vec::with_capacity(2 * MAX_MESSAGE_BYTES) }
+        Self { from, bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES) }
     }
 
     pub fn encode(&mut self, body: &Body, tail: &[u8]) -> &[u8] {
@@ -35,10 +35,7 @@ impl Outbox {
         network: &mut impl Network,
     ) -> usize {
         let message = self.encode(body, tail);
-        // Our own messages are sized to fit. One that we only pass on may not be.
-        if message.len() <= MAX_MESSAGE_BYTES {
-            network.send(&[to], message);
-        }
+        network.send(&[to], message);
         message.len()
     }
 
@@ -66,9 +63,9 @@ impl<N: Network> FramePacker<'_, N> {
     /// Adds the frame only if the open datagram has room.
     pub fn offer(&mut self, frame: &Frame) -> bool {
         let before = self.bytes.len();
-        if before + frame.payload.len() <= MAX_MESSAGE_BYTES {
+        if before + frame.payload.len() <= MAX_WHOLE_BYTES {
             append(&frame.borrowed(), self.bytes);
-            if self.bytes.len() <= MAX_MESSAGE_BYTES {
+            if self.bytes.len() <= MAX_WHOLE_BYTES {
                 return true;
             }
             self.bytes.truncate(before);
@@ -76,10 +73,11 @@ impl<N: Network> FramePacker<'_, N> {
         false
     }
 
+    /// A frame too large for any datagram gets a message of its own.
     pub fn add(&mut self, frame: &Frame) {
         if !self.offer(frame) {
             self.flush();
-            self.offer(frame);
+            append(&frame.borrowed(), self.bytes);
         }
     }
 
@@ -99,5 +97,35 @@ impl<N: Network> FramePacker<'_, N> {
             self.sent_bytes += self.bytes.len();
             self.bytes.truncate(self.header_bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv6Addr;
+
+    use super::*;
+    use crate::{MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Position};
+
+    impl Network for Vec<usize> {
+        fn send(&mut self, _: &[SocketAddr], message: &[u8]) {
+            self.push(message.len());
+        }
+    }
+
+    #[test]
+    fn a_new_frame_always_fits_a_datagram_and_a_larger_one_is_sent_alone() {
+        let (address, position) = ((Ipv6Addr::LOCALHOST, u16::MAX).into(), Position(u64::MAX));
+        let (mut outbox, to, mut sizes) = (Outbox::new(address), [address], Vec::new());
+        let mut packer = outbox.pack(&to, &Body::Push { stream: 12, newest: position }, &mut sizes);
+        for purges in [MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, 1] {
+            let payload = vec![0; 8 * purges].into();
+            packer.add(&Frame { stream: 12, position, skipped: 0, stamp_us: u64::MAX, payload });
+        }
+        packer.finish();
+        assert_eq!(
+            sizes.iter().map(|&size| size <= MAX_WHOLE_BYTES).collect::<Vec<_>>(),
+            [true, false, true]
+        );
     }
 }

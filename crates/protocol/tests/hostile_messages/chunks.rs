@@ -28,9 +28,9 @@ fn encode(fields: impl Serialize) -> Vec<u8> {
 
 /// A chunk of one piece with a true checksum, or the first piece of a longer one.
 fn piece(random: &mut Rng, (stream, after): (u8, u64)) -> Vec<u8> {
-    let length = random.choice([1, 40, 1320]).unwrap();
+    let length = random.choice([1, 40, 1152]).unwrap();
     let bytes: Vec<u8> = std::iter::repeat_with(|| random.u8(..4)).take(length).collect();
-    let claimed = random.choice([length as u32, length as u32, 256 * 1320, u32::MAX]).unwrap();
+    let claimed = random.choice([length as u32, length as u32, 512 * 1152, u32::MAX]).unwrap();
     let through = random.choice([u64::MAX, after.saturating_add(CHUNK_FRAMES), after]).unwrap();
     let id = (stream, after / CHUNK_FRAMES, random.u8(..), through, claimed, crc32fast::hash(&bytes));
     [encode((CHUNK_PIECE, random.u32(..8), random.u32(..), id, 0u8, random.bool())), bytes].concat()

@@ -7,6 +7,7 @@ mod clocks;
 mod damaged_logs;
 mod framing;
 mod heuristics;
+mod large_frames;
 mod quorum;
 mod receipts;
 mod table;

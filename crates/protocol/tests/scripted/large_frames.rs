@@ -1,0 +1,49 @@
+//! Logs may hold frames that are larger than an intake now makes them, and larger than a datagram.
+
+use std::collections::BTreeSet;
+
+use larkspur_protocol::{MAX_FRAME_PURGES, MAX_REQUEST_PURGES, MAX_STORED_FRAME_PURGES, Position};
+use larkspur_purge::Purge;
+
+use crate::network::{Disk, Net, Told, ms, secs};
+
+const STORED_BYTES: usize = MAX_STORED_FRAME_PURGES * Purge::BYTES;
+
+fn large_frames(disk: &Disk) -> BTreeSet<Position> {
+    let large = disk.frames.iter().filter(|frame| frame.payload.len() == STORED_BYTES);
+    large.map(|frame| frame.position).collect()
+}
+
+#[test]
+fn whole_chunks_of_them_reach_a_new_disk_and_an_edge_that_was_away() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[edge]);
+    // So that the edge has stopped serving, and is owed nothing at each step.
+    net.run(secs(10));
+    let mut tickets = Vec::new();
+    for _ in 0..9 {
+        tickets.push(net.submit(0, MAX_REQUEST_PURGES));
+        net.run(ms(100));
+    }
+    (0..3).for_each(|intake| net.crash(intake));
+    for intake in 0..2 {
+        let frames = net[intake].host.disk.frames.iter_mut();
+        for frame in frames.filter(|frame| frame.payload.len() == MAX_FRAME_PURGES * Purge::BYTES) {
+            frame.payload = frame.payload.iter().copied().cycle().take(STORED_BYTES).collect();
+        }
+    }
+    net[2].host.disk = Disk::empty(3);
+    let stored = large_frames(&net[0].host.disk);
+    assert!(stored.len() > 600);
+
+    (0..3).for_each(|intake| net.restart(intake));
+    net.heal();
+    net.run_until(secs(20), |net| net.is_serving(edge) && large_frames(&net[2].host.disk) == stored);
+    let applied = net[edge].host.told.iter().filter_map(|(_, told)| match told {
+        Told::Apply { frame, .. } if frame.payload.len() == STORED_BYTES => Some(frame.position),
+        _ => None,
+    });
+    assert_eq!(applied.collect::<BTreeSet<_>>(), stored);
+    net.run_until(secs(20), |net| tickets.iter().all(|&ticket| net.is_done(ticket)));
+}
