@@ -13,4 +13,4 @@ pub use fingerprinter::{Fingerprinter, PublisherKeys};
 pub use host::Host;
 pub use key::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES, Prefix, Tag, Url};
 pub use purge::{Fingerprint, Purge};
-pub use time::{LEAST_STALENESS_BOUND, MAX_DRIFT_PPM, STALENESS_BOUND, Time, lease_term, lease_wait};
+pub use time::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term, lease_wait};

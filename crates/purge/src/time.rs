@@ -8,9 +8,6 @@ pub const STALENESS_BOUND: Duration = Duration::from_secs(10);
 /// The lowest bound that a publisher may choose instead.
 pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 
-/// How far any node's monotonic clock may run from true time. It is the most that NTP slews.
-pub const MAX_DRIFT_PPM: u64 = 500;
-
 /// How long a confirmation lets an edge serve unchecked, on its own clock, under a staleness bound.
 ///
 /// It falls short of the bound so that [`lease_wait`] fits inside it too, with time to hear from a peer.

@@ -3,14 +3,18 @@
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use larkspur_protocol::MAX_INTAKES;
-use larkspur_purge::MAX_DRIFT_PPM;
-use larkspur_world::{Fault, NodeFault, World, mix};
+use larkspur_world::{Fault, NodeFault, STOPPED_PPM, World, mix};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Load, Scenario, place_intakes};
 use crate::args::{MAX_PURGES_PER_S, MAX_SECONDS, check_range};
 use crate::{Args, Schedule, ScheduledFault};
+
+/// The most that a sound oscillator errs.
+const DRIFT_PPM: f64 = 500.0;
+/// How fast chrony slews a clock by default.
+const SLEW_PPM: f64 = 83_333.0;
 
 /// Each list holds equally likely choices.
 #[derive(Clone, Debug, Deserialize)]
@@ -23,11 +27,14 @@ pub(super) struct Chaos {
     batch: Vec<u32>,
     faults: Vec<u8>,
     kinds: Vec<String>,
+    /// How many times clocks go badly wrong, on top of the faults above.
+    #[serde(default)]
+    clock_faults: Vec<u8>,
 }
 
 impl Chaos {
     pub fn check(&self) -> Result<()> {
-        let Self { servers, intakes, seconds, purges_per_s, batch, faults, kinds } = self;
+        let Self { servers, intakes, seconds, purges_per_s, batch, faults, kinds, .. } = self;
         let lengths =
             [servers.len(), intakes.len(), seconds.len(), purges_per_s.len(), batch.len(), faults.len()];
         ensure!(!lengths.contains(&0) && !kinds.is_empty(), "a list under [chaos] is empty");
@@ -70,6 +77,14 @@ impl Chaos {
                 break;
             }
         }
+        // With a generator of their own, so that they leave a seed's other faults as they are.
+        draw.random = Rng::with_seed(mix(args.seed, 0xc10c));
+        for _ in 0..draw.random.choice(&self.clock_faults).copied().unwrap_or(0) {
+            let more = [faults.clone(), draw.bad_clock(&faults)?].concat();
+            if is_allowed(&Schedule::new(&world, &more, args.seed)?) {
+                faults = more;
+            }
+        }
         for fault in faults {
             scenario.faults.push(serde_json::from_str(&fault.to_string())?);
         }
@@ -81,12 +96,12 @@ fn pick<'a, T>(random: &mut Rng, choices: &'a [T]) -> &'a T {
     &choices[random.u32(..choices.len() as u32) as usize]
 }
 
-/// Besides sparing a majority of disks, it stops no process twice at once and adds up no drifts.
+/// Besides sparing a majority of disks, it stops no process twice at once.
 fn is_allowed(schedule: &Schedule) -> bool {
     let stops = |fault: &ScheduledFault| fault.restarts() || fault.action() == Some(NodeFault::Pause);
-    let drifts = |fault: &ScheduledFault| matches!(fault.action(), Some(NodeFault::ClockRate { .. }));
     let clash = |a: &ScheduledFault, b: &ScheduledFault| {
-        ((stops(a) && stops(b)) || (drifts(a) && drifts(b)))
+        stops(a)
+            && stops(b)
             && a.overlaps(b.start_us - 1, b.end_us)
             && a.victims.iter().any(|victim| b.victims.contains(victim))
     };
@@ -123,7 +138,7 @@ impl Draw<'_> {
         };
         match kind {
             "clock_step" => fields["ms"] = (self.sign() * self.between(100.0, 1e8)).into(),
-            "clock_rate" => fields["ppm"] = (self.sign() * MAX_DRIFT_PPM as f64).into(),
+            "clock_rate" => fields["ppm"] = (self.sign() * DRIFT_PPM).into(),
             "slow_disk" => fields["ms"] = self.between(5.0, 3e3).into(),
             _ => {}
         }
@@ -141,6 +156,38 @@ impl Draw<'_> {
         fields["at_ms"] = at_ms.into();
         fields["for_ms"] = for_ms.min(self.load_ms + 5e3 - at_ms).into();
         Ok(fields.to_string().parse()?)
+    }
+
+    /// A `clock_rate` fault, and for a freeze the pause that goes with it.
+    fn bad_clock(&mut self, others: &[Fault]) -> Result<Vec<Fault>> {
+        let (ppm, is_freeze) = match self.random.u8(..10) {
+            0..3 => (self.sign() * SLEW_PPM, false),
+            3 => (self.sign() * 1e4, false),
+            4 => (self.between(2e5, 3e7), false),
+            5 => (-self.between(2e5, 999e3), false),
+            6 => (STOPPED_PPM, false),
+            _ => (STOPPED_PPM, true),
+        };
+        let mut fields = match self.random.u8(..3) {
+            0 if !is_freeze => self.victims("clock_rate"),
+            1 => json!({"where": self.world.nodes()[self.random.usize(..self.world.intakes().len())].name}),
+            _ => json!({"where": pick(&mut self.random, self.world.nodes()).name}),
+        };
+        // Clocks matter most while purges are late and confirmations run out.
+        let splits: Vec<_> = others.iter().filter(|fault| fault.name() == "partition").collect();
+        let at_ms = match self.random.choice(splits).filter(|_| self.random.bool()) {
+            Some(split) => split.at_ms + self.random.f64() * split.for_ms,
+            None => self.random.f64() * self.load_ms * 0.8,
+        };
+        let at_ms = (at_ms % self.load_ms).round();
+        let is_brief = ppm.abs() > SLEW_PPM && self.random.bool();
+        let for_ms = if is_brief { self.between(100.0, 3e3) } else { self.between(3e3, 60e3) };
+        fields["at_ms"] = at_ms.into();
+        fields["for_ms"] = for_ms.min(self.load_ms + 5e3 - at_ms).into();
+        let mut pause = fields.clone();
+        (pause["fault"], fields["fault"], fields["ppm"]) = ("pause".into(), "clock_rate".into(), ppm.into());
+        let faults = [fields].into_iter().chain(is_freeze.then_some(pause));
+        faults.map(|fields| Ok(fields.to_string().parse()?)).collect()
     }
 
     fn victims(&mut self, kind: &str) -> Value {

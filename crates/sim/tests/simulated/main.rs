@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod chaos;
+mod clocks;
 mod edges;
 mod recovery;
 mod scenarios;

@@ -1,0 +1,58 @@
+//! One clock that is slewed, wild or stopped. None of it may need the checker's excuses.
+
+use std::ops::Range;
+
+use crate::trial::{Run, Trial};
+
+const SLEW: i32 = 83_333;
+const STOPPED: i32 = -1_000_000;
+
+fn bent(trial: Trial, node: &str, during: Range<f64>, ppm: i32) -> Trial {
+    trial.fault("clock_rate", during, &format!("where = '{node}', ppm = {ppm}"))
+}
+
+fn frozen(trial: Trial, node: &str, during: Range<f64>) -> Trial {
+    bent(trial, node, during.clone(), STOPPED).fault("pause", during, &format!("where = '{node}'"))
+}
+
+fn small(seconds: u32) -> Trial {
+    Trial::lasting(seconds).args(|args| args.servers = Some(16))
+}
+
+#[track_caller]
+fn assert_never_stale(run: &Run) {
+    run.recovers();
+    let mut checks = run.report.checks.iter().filter(|(name, _)| **name != "no-over-purge");
+    assert!(checks.all(|(_, verdict)| verdict.excused == 0), "{}", run.report);
+}
+
+#[test]
+fn an_edge_that_chrony_slews_harms_nobody() {
+    assert_never_stale(&bent(small(18), "frankfurt-0", 1.0..13.0, SLEW).run());
+}
+
+#[test]
+fn nor_does_a_slow_intake_or_a_long_gentle_slew() {
+    assert_never_stale(&bent(small(18), "washington-intake", 1.0..13.0, -SLEW).run());
+    assert_never_stale(&bent(small(56), "frankfurt-0", 1.0..51.0, 10_000).run());
+}
+
+#[test]
+fn an_intake_that_was_frozen_with_its_clock_stopped_harms_nobody() {
+    assert_never_stale(&frozen(small(8), "washington-intake", 2.0..2.8).run());
+}
+
+#[test]
+fn late_purges_and_confirmations_survive_a_clock_that_errs_during_a_split() {
+    let split = || small(22).cut_off(2.0..18.0, &["eu"]);
+    for (node, ppm) in [
+        ("frankfurt-0", SLEW),
+        ("frankfurt-0", -SLEW),
+        ("washington-intake", SLEW),
+        ("washington-intake", -SLEW),
+        ("washington-intake", 4_000_000),
+    ] {
+        assert_never_stale(&bent(split(), node, 1.0..16.0, ppm).run());
+    }
+    assert_never_stale(&frozen(split(), "washington-intake", 8.0..11.0).run());
+}
