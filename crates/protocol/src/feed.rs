@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use crate::wire::{Ask, Body, CityId, Outbox, StreamMask};
+use crate::wire::{Ask, Body, CityId, Lateness, Outbox, StreamMask};
 use crate::{Frame, Network, Position, Tuning};
 
 const SUBSCRIPTION: Duration = Duration::from_millis(1500);
@@ -77,7 +77,7 @@ struct Group {
     addresses: Vec<SocketAddr>,
     subscriptions: Vec<Subscription>,
     /// Oldest first, each with the number of sends since it was queued.
-    queue: VecDeque<(Frame, u8)>,
+    queue: VecDeque<(Frame, Lateness, u8)>,
     /// The newest frame queued of each stream, in the order that datagrams will name them.
     newest: VecDeque<(u8, Position)>,
     last_sent: Time,
@@ -140,9 +140,9 @@ impl Feed {
         });
     }
 
-    pub fn push(&mut self, frame: &Frame) {
+    pub fn push(&mut self, frame: &Frame, late: Lateness) {
         for group in self.groups.iter_mut().filter(|group| group.streams >> frame.stream & 1 == 1) {
-            group.queue.push_back((frame.clone(), 0));
+            group.queue.push_back((frame.clone(), late, 0));
             match group.newest.iter_mut().find(|(stream, _)| *stream == frame.stream) {
                 Some((_, newest)) => *newest = frame.position.max(*newest),
                 None => group.newest.push_back((frame.stream, frame.position)),
@@ -196,21 +196,21 @@ impl Group {
 
     fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {
         let mut bytes = 0;
-        let newest_sends = self.queue.back().map_or(0, |&(_, sends)| sends);
+        let newest_sends = self.queue.back().map_or(0, |&(_, _, sends)| sends);
         if newest_sends == 0 {
-            while self.queue.pop_front_if(|(_, sends)| *sends >= self.pace.copies.max(1)).is_some() {}
+            while self.queue.pop_front_if(|(_, _, sends)| *sends >= self.pace.copies.max(1)).is_some() {}
         }
         if let Some(&(stream, newest)) = self.newest.front().filter(|_| !self.addresses.is_empty()) {
             self.newest.rotate_left(1);
             let mut packer = outbox.pack(&self.addresses, &Body::Push { stream, newest }, network);
-            let sure = self.queue.partition_point(|&(_, sends)| sends >= self.pace.sure_copies);
-            self.queue.range(sure..).for_each(|(frame, _)| packer.add(frame));
-            for (frame, _) in self.queue.range(..sure).rev() {
-                packer.offer(frame);
+            let sure = self.queue.partition_point(|&(_, _, sends)| sends >= self.pace.sure_copies);
+            self.queue.range(sure..).for_each(|(frame, late, _)| packer.add(frame, *late));
+            for (frame, late, _) in self.queue.range(..sure).rev() {
+                packer.offer(frame, *late);
             }
             bytes = packer.finish() * self.addresses.len();
         }
-        self.queue.iter_mut().for_each(|(_, sends)| *sends = sends.saturating_add(1));
+        self.queue.iter_mut().for_each(|(_, _, sends)| *sends = sends.saturating_add(1));
         self.last_sent = now;
         self.due = if newest_sends + 1 < self.pace.tail_copies {
             now + self.pace.repeat_after * (1 << newest_sends)

@@ -16,7 +16,7 @@ use crate::repair::{Puller, Responder, Source};
 use crate::streams::{Arrival, FRESH, Streams};
 use crate::table::Replica;
 use crate::wire::{
-    self, Answer, Ask, Body, Digest, Message, NEIGHBOURS, Nonce, Outbox, Placement, Profile, Pull,
+    self, Answer, Ask, Body, Digest, Lateness, Message, NEIGHBOURS, Nonce, Outbox, Placement, Profile, Pull,
 };
 use crate::{
     Config, Counters, FrameRef, Network, NodeStatus, Position, Positions, Role, Span, Stored, TAG_BYTES,
@@ -137,7 +137,8 @@ impl Node {
         match body {
             Body::Push { stream, newest } => {
                 let first = self.arrivals.len();
-                self.counters.frames_pushed += self.accept_all(now, tail);
+                self.counters.frames_pushed +=
+                    self.accept_all(now, wire::prefixed_frames(tail, self.streams.count()));
                 for arrival in &self.arrivals[first..] {
                     self.puller.notice_push(now, arrival.frame.stream, arrival.overtook);
                 }
@@ -148,7 +149,7 @@ impl Node {
                 );
             }
             Body::Repair => {
-                let repaired = self.accept_all(now, tail);
+                let repaired = self.accept_all(now, wire::prefixed_frames(tail, self.streams.count()));
                 self.counters.frames_repaired += repaired;
                 self.puller.notice_waste(now, if repaired == 0 { tail.len() } else { 0 });
             }
@@ -172,7 +173,10 @@ impl Node {
             Body::ChunkPiece(piece) => {
                 if let Some(chunk) = self.catch_up.handle_piece(now, piece, tail) {
                     self.backlog.notice_chunk(chunk.bytes.len());
-                    self.counters.frames_caught_up += self.accept_all(now, &chunk.bytes);
+                    // The answer that set the goal has already told of a later reading.
+                    let frames = wire::frames(&chunk.bytes, self.streams.count());
+                    let frames = frames.map(|frame| Some((Lateness::default(), frame?)));
+                    self.counters.frames_caught_up += self.accept_all(now, frames);
                 }
             }
             Body::ChunkMissing { request } => self.catch_up.handle_missing(now, request),
@@ -187,11 +191,15 @@ impl Node {
         }
     }
 
-    fn accept_all(&mut self, now: Time, bytes: &[u8]) -> u64 {
+    fn accept_all<'a>(
+        &mut self,
+        now: Time,
+        frames: impl Iterator<Item = Option<(Lateness, FrameRef<'a>)>>,
+    ) -> u64 {
         let mut accepted = 0;
-        for frame in wire::frames(bytes, self.streams.count()) {
+        for frame in frames {
             match frame {
-                Some(frame) => accepted += u64::from(self.accept(now, frame)),
+                Some((late, frame)) => accepted += u64::from(self.accept(now, frame, late)),
                 None => self.counters.malformed_messages += 1,
             }
         }
@@ -199,14 +207,14 @@ impl Node {
     }
 
     /// Returns whether the frame was new.
-    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>) -> bool {
-        let Some(arrival) = self.streams.accept(now, frame) else {
+    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, late: Lateness) -> bool {
+        let Some(arrival) = self.streams.accept(now, frame, late) else {
             self.counters.frames_duplicated += 1;
             return false;
         };
         self.counters.purges_received += frame.purges().len() as u64;
         if now - arrival.issued_by < FRESH {
-            self.feed.push(&arrival.frame);
+            self.feed.push(&arrival.frame, Lateness::new(now - arrival.issued_by));
         }
         self.arrivals.push(arrival);
         true

@@ -8,7 +8,7 @@ use larkspur_purge::Time;
 
 use crate::budget::Budget;
 use crate::streams::Streams;
-use crate::wire::{Body, Digest, Outbox, Pull};
+use crate::wire::{Body, Digest, Lateness, Outbox, Pull};
 use crate::{Counters, MAX_INTAKES, Network, Position, Positions, Span, SpanSet, Tuning};
 
 const MAX_WANTS: usize = 512;
@@ -252,7 +252,8 @@ impl Responder {
             if packer.total_bytes() >= MAX_REPLY_BYTES {
                 break;
             }
-            packer.add(frame);
+            let now_us = streams.get(frame.stream).clock.time(now).estimate_us();
+            packer.add(frame, Lateness::new(Duration::from_micros(now_us.saturating_sub(frame.stamp_us))));
         }
         let bytes = packer.finish();
         self.total.spend(now, bytes);

@@ -5,6 +5,7 @@ use larkspur_purge::sabotage::Sabotage;
 use larkspur_purge::{Purge, Time};
 
 use crate::node::Node;
+use crate::wire::Lateness;
 use crate::{ClockReading, Frame, IntakeHost, MAX_FRAME_PURGES, Payload, Position, PurgeId, Refusal};
 
 /// About a second of the fastest load.
@@ -123,6 +124,7 @@ impl Framer {
                 stamp_us,
                 payload: Payload(&self.open),
             },
+            Lateness::default(),
         );
         self.open.clear();
         (self.next, self.last_sealed) = (self.next.next(), now);

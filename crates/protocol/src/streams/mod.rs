@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use crate::wire::{Digest, StreamDigest, StreamTime};
+use crate::wire::{Digest, Lateness, StreamDigest, StreamTime};
 use crate::{
     CHUNK_FRAMES, ClockReading, Frame, FrameRef, PerIntake, Position, Positions, Span, SpanSet, Stored,
 };
@@ -84,7 +84,7 @@ impl Streams {
         self.0.iter().zip(positions.iter()).all(|(stream, &position)| stream.held.prefix() >= position)
     }
 
-    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>) -> Option<Arrival> {
+    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, late: Lateness) -> Option<Arrival> {
         let stream = &mut self.0[usize::from(frame.stream)];
         let span = frame.span();
         if stream.held.contains(span) {
@@ -96,7 +96,7 @@ impl Streams {
         }
         stream.held.insert(span);
         let stamp = ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us };
-        stream.clock.observe(now, stamp.into());
+        stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
         let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
         if now - issued_by < FRESH || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             stream.history.insert(frame.clone());

@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use super::{Body, VERSION, append};
+use super::{Body, Lateness, VERSION, append};
 use crate::seal::MAX_WHOLE_BYTES;
 use crate::{Frame, Network};
 
@@ -61,10 +61,10 @@ pub(crate) struct FramePacker<'a, N: Network> {
 
 impl<N: Network> FramePacker<'_, N> {
     /// Adds the frame only if the open datagram has room.
-    pub fn offer(&mut self, frame: &Frame) -> bool {
+    pub fn offer(&mut self, frame: &Frame, late: Lateness) -> bool {
         let before = self.bytes.len();
         if before + frame.payload.len() <= MAX_WHOLE_BYTES {
-            append(&frame.borrowed(), self.bytes);
+            append(&(late, frame.borrowed()), self.bytes);
             if self.bytes.len() <= MAX_WHOLE_BYTES {
                 return true;
             }
@@ -74,10 +74,10 @@ impl<N: Network> FramePacker<'_, N> {
     }
 
     /// A frame too large for any datagram gets a message of its own.
-    pub fn add(&mut self, frame: &Frame) {
-        if !self.offer(frame) {
+    pub fn add(&mut self, frame: &Frame, late: Lateness) {
+        if !self.offer(frame, late) {
             self.flush();
-            append(&frame.borrowed(), self.bytes);
+            append(&(late, frame.borrowed()), self.bytes);
         }
     }
 
@@ -120,7 +120,10 @@ mod tests {
         let mut packer = outbox.pack(&to, &Body::Push { stream: 12, newest: position }, &mut sizes);
         for purges in [MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, 1] {
             let payload = vec![0; 8 * purges].into();
-            packer.add(&Frame { stream: 12, position, skipped: 0, stamp_us: u64::MAX, payload });
+            packer.add(
+                &Frame { stream: 12, position, skipped: 0, stamp_us: u64::MAX, payload },
+                Lateness::new(std::time::Duration::MAX),
+            );
         }
         packer.finish();
         assert_eq!(

@@ -135,3 +135,15 @@ fn only_clocks_that_disagree_are_counted_and_shown() {
     assert!(net.status(south).clock_disagreements[0].gained_ms < 0);
     assert_eq!(net.status(head).clock_disagreements, []);
 }
+
+#[test]
+fn a_late_frame_that_overtakes_every_digest_is_not_taken_for_a_prompt_one() {
+    let (mut net, [head, member], _) = network();
+    net.isolate(&[head, member]);
+    let (issued, purge) = (net.now(), net.acknowledged_purge(0));
+    net.run(ms(1500));
+    net.heal();
+    net.drop_if(move |packet| packet.to == member && !packet.carries_frames());
+    net.run_until(ms(100), |net| !net.lacks(member, purge));
+    assert!(net.now() - issued - lateness(&net, member) < ms(700));
+}
