@@ -114,7 +114,7 @@ impl Replica {
         }
         let entries = self.history.between(self.announced, self.released);
         self.announced = entries.last()?.revision;
-        whole_piece(&entries, None).filter(|_| false)
+        whole_piece(&entries, None)
     }
 
     pub fn install(&mut self, host: &mut impl TableHost) {
