@@ -1,0 +1,65 @@
+# The publishers as replicated state
+
+**Problem.** `publishers.jsonl` was copied to each machine by hand, and nothing knew who had missed it. An edge without the
+newest file still counted towards a receipt that said `done`, and an intake without it still took a revoked token. A purge's
+meaning depends on who owns the host, so the table is part of "I hold every purge".
+
+## What orders the changes
+
+This was decided by argument. Only the last row was built.
+
+| Option | For | Against |
+|---|---|---|
+| Changes as frames in the purge streams | Saving, the push, repair and receipts come free | Seven streams have no common order, so two intakes can give one host to two owners. Frames are pushed before they are saved, expire in an hour, and are skipped by new edges and by the last resort. Token hashes would reach edges |
+| A CRDT, merged by gossip | No majority needed, and no duels | "A host has one owner" is not something that merging can keep, so one of two acknowledged changes would lose silently. A confirmation would need a vector in place of a number |
+| Raft beside the present protocol | Well known, with libraries | It trusts its disk, and ours may be wiped or rolled back. It would need its own recovery, elections and transport, and would survive other faults than a purge does |
+| Paxos on registers that ride in the reports | Epochs, recovery, loss and detours are handled already. One number joins the confirmations | A change needs a majority, and one or two round trips to it |
+
+A report says everything again every 25 ms, and the registers only rise, so there are no prepare, accept or commit messages and
+nothing to retransmit. The rules are about 60 lines in `crates/protocol/src/table/rules.rs`.
+
+## What the first design had, and the built one does not
+
+- **The version inside a purge's ID.** It would have changed the IDs' text, and the logs do not hold it. But a version is on a
+  majority before any purge is authorised under it, so one of the votes that save the purge shows it. The receipt waits for the
+  highest version among those votes.
+- **Operations that the protocol validates.** A proposal names the version that it was checked against, and is refused if another
+  came first. So the protocol never reads the content.
+
+One wrong guess: that the same highest version would show that no longer bound could matter to a receipt. It does not. The votes are
+sent at different times, so an edge can learn the longer bound, and then get a confirmation from an intake that has yet to sync the purge.
+So the short timer also waits until the intake's own table is confirmed as of after the save.
+
+## Measurements
+
+These come from the scripted network in `crates/protocol/tests/scripted/table/`, in virtual time, with the counts below in place of
+the tests' own. Its links have delay and loss but no limit on bandwidth, and its hosts install a table at once. Each is one seed.
+
+**Push or hints.** Five intakes and 36 edges lie along a line of 125 ms. 200 changes are made at each intake in turn, at 10% loss.
+The time runs from the proposal until the last node has the change in force. Pieces were counted for one change without loss.
+
+| Spreading | Median | Worst | Pieces for 41 nodes |
+|---|---|---|---|
+| Hints in the gossip, then a request (74c8a2c) | 463 ms | 1,167 ms | 40 |
+| The same, and a change that fits one datagram goes to all subscribers | 249 ms | 497 ms | 122 |
+
+The push won, since the promise is a second. Most of its extra pieces go to heads and intakes, which have several parents.
+
+**Readers of a large table.** 60 edges of one city start at once and read 16 MiB, at 10% loss.
+
+| Readers for each source | All confirmed after | Copies sent by the busiest edge |
+|---|---|---|
+| Any number | 2.7 s | 61 |
+| Three | 5.6 s | 8.9 |
+
+The first row is quicker only because these links are unlimited: 61 copies take a 1 Gbit/s link over 8 s, and that link is the head's.
+
+**Duels.** Five intakes, 40 to 100 ms apart, each propose without pause for 40 s at 10% loss. When an outbid intake bids again at once, the
+first intake made no change at all. When it leaves its rival 400 to 800 ms, they made 13, 40, 32, 48 and 46. So turns are not equal,
+but nobody starves.
+
+## Do the tests bite?
+
+Sixteen rules were broken one at a time. The tests caught fifteen. The other was "in force only once a majority has synced it as chosen",
+which now has its own test. Two rules of a new leader, fetching and finishing what its backers hold, are caught only by the rules' unit tests:
+the random faults never reached a state where they matter.
