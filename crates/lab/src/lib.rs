@@ -18,6 +18,7 @@ mod scenario;
 mod schedule;
 #[cfg(test)]
 mod story;
+mod table;
 mod workload;
 
 pub use args::{Args, tuning};
@@ -26,10 +27,16 @@ pub use latency::{Histogram, Ledger, Meter, Tally};
 pub use plan::{ATTEMPT_TIMEOUT_US, MAX_ATTEMPTS, Plan};
 pub use progress::Progress;
 pub use readers::{Object, PlannedRead, Readers};
-pub use record::{Attempt, NodeCost, Outcome, Read, Receipt, Record, Reply, SavedId, Served, Traffic};
+pub use record::{
+    Attempt, ChangeRecord, NodeCost, Outcome, Read, Receipt, Record, Reply, Save, SavedId, Served, Sighting,
+    TokenTry, Traffic,
+};
 pub use report::{Figure, Harness, Quantiles, Report};
 pub use scenario::Scenario;
 pub use schedule::{Schedule, ScheduledFault};
+pub use table::{
+    CHANGE_TIMEOUT_US, Change, Content, Edit, OPERATOR_GAP_US, Owner, Table, Tenure, Tokens, Wish,
+};
 pub use workload::{PUBLISHERS, Request, Requests};
 
 /// A time on the harness's clock, or a length of time, in microseconds. The load starts at zero.

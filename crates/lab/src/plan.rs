@@ -9,7 +9,7 @@ use crate::readers::{STALE_AFTER_US, SWEEP_US, Survey};
 use crate::scenario::{DRAIN_US, Places, place_intakes};
 use crate::schedule::CATCH_UP_US;
 use crate::workload::{Workload, read_faults};
-use crate::{Args, Micros, Readers, Requests, SECOND, Scenario, Schedule, ms_to_us, seconds};
+use crate::{Args, Micros, Readers, Requests, SECOND, Scenario, Schedule, Table, ms_to_us, seconds};
 
 /// A publisher gives up on an intake after this long, and tries the next nearest.
 pub const ATTEMPT_TIMEOUT_US: Micros = 2 * SECOND;
@@ -28,6 +28,7 @@ pub struct Plan {
     pub tuning: Tuning,
     pub schedule: Schedule,
     pub readers: Readers,
+    pub table: Table,
     /// The first read, before zero. Every node is up and confirmed by then.
     pub start_us: Micros,
     /// No request is due from here on.
@@ -60,7 +61,7 @@ impl Plan {
         let until_us = ms_to_us(args.seconds.unwrap_or(MAX_SECONDS + 1.0) * 1e3);
         let workload = Workload::Folder { folder: folder.clone(), until_us };
         let faults = read_faults(folder, &world)?;
-        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, args.seed)?;
+        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, &[], args.seed)?;
         ensure!(survey.purges > 0, "{} has no purges to send", folder.join("purges.jsonl").display());
         let load_us = args.seconds.map_or((survey.last_us / SECOND + 1) * SECOND, |_| until_us);
         let mut notes = Vec::new();
@@ -77,6 +78,7 @@ impl Plan {
         let places = Places::find(&world, &scenario)?;
         let load_us = ms_to_us(args.seconds.unwrap_or(scenario.seconds) * 1e3);
         let faults = scenario.faults(&places, load_us)?;
+        let table = scenario.table(&world, &places, load_us)?;
         scenario.stretch_phases(load_us);
         for place in ["@burst", "@neighbour", "@transit", "@region"] {
             scenario.about = scenario.about.replace(place, &places.resolve(place)?);
@@ -84,8 +86,10 @@ impl Plan {
         let region = world.select(&places.region)?;
         let workload =
             Workload::Generated { sources: scenario.sources(&world, &places, args)?, until_us: load_us };
-        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, args.seed)?;
+        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, &table.sites, args.seed)?;
         let mut plan = Self::assemble(args, scenario, world, workload, &faults, survey, load_us)?;
+        plan.publishers = table.members().map(|site| site + 1).fold(plan.publishers, u32::max);
+        plan.table = table;
         region.into_iter().for_each(|node| plan.in_region[plan.world.nodes()[node].city] = true);
         if let Some(rate) = args.rate {
             plan.notes.push(format!("The load is scaled to {rate} purges a second."));
@@ -124,6 +128,7 @@ impl Plan {
             tuning: crate::tuning(&args.tune)?,
             schedule,
             readers,
+            table: Table::default(),
             start_us: -WARM_UP_US,
             load_us,
             end_us: sweep_us + SWEEP_US + SECOND,

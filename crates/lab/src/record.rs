@@ -3,7 +3,7 @@
 use larkspur_protocol::PurgeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Micros, Request, Tally};
+use crate::{Content, Micros, Request, Tally};
 
 /// Entries may be in any order. Each shard or machine keeps a record of its own, and they are merged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -11,6 +11,9 @@ pub struct Record {
     pub attempts: Vec<Attempt>,
     pub reads: Vec<Read>,
     pub receipts: Vec<Receipt>,
+    pub changes: Vec<ChangeRecord>,
+    pub sightings: Vec<Sighting>,
+    pub token_tries: Vec<TokenTry>,
     pub nodes: Vec<NodeCost>,
     pub traffic: Vec<Traffic>,
     pub tally: Tally,
@@ -23,6 +26,9 @@ impl Record {
         self.attempts.extend(other.attempts);
         self.reads.extend(other.reads);
         self.receipts.extend(other.receipts);
+        self.changes.extend(other.changes);
+        self.sightings.extend(other.sightings);
+        self.token_tries.extend(other.token_tries);
         self.nodes.extend(other.nodes);
         self.traffic.extend(other.traffic);
         self.tally.merge(other.tally);
@@ -135,6 +141,48 @@ pub struct Receipt {
     pub request: u64,
     /// When the first reply that said `done` arrived, if one did.
     pub done_us: Option<Micros>,
+}
+
+/// One change to the table, which its operator sends again and again until it is acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChangeRecord {
+    /// A place in [`crate::Table::changes`].
+    pub change: usize,
+    /// The first time.
+    pub sent_us: Micros,
+    pub saved: Option<Save>,
+    /// When an intake first said that it was in force everywhere.
+    pub done_us: Option<Micros>,
+}
+
+/// The try that was acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Save {
+    pub intake: usize,
+    pub sent_us: Micros,
+    pub at_us: Micros,
+    /// The version that the change made.
+    pub version: u64,
+}
+
+/// A node had this version of the table in force.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub node: usize,
+    pub at_us: Micros,
+    pub version: u64,
+    /// If the harness can see it.
+    pub content: Option<Content>,
+}
+
+/// One use, at one intake, of the token that a change revokes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TokenTry {
+    pub change: usize,
+    pub intake: usize,
+    pub started_us: Micros,
+    pub ended_us: Micros,
+    pub was_taken: bool,
 }
 
 /// One process's worst figures. A node that was restarted may have several entries.

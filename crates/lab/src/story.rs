@@ -24,9 +24,14 @@ pub struct Story {
 impl Story {
     /// Each fault is the inside of a TOML table.
     pub fn new(faults: &[&str]) -> Self {
+        Self::with("", faults)
+    }
+
+    /// `settings` are further lines of the scenario.
+    pub fn with(settings: &str, faults: &[&str]) -> Self {
         let faults: Vec<String> = faults.iter().map(|fault| format!("{{{fault}}}")).collect();
         let text = format!(
-            "seconds = 100\nregion = 'eu'\nload = [{{purges_per_s = 1}}]\nfault = [{}]",
+            "{settings}\nseconds = 100\nregion = 'eu'\nload = [{{purges_per_s = 1}}]\nfault = [{}]",
             faults.join(",")
         );
         let intakes = ["washington", "chicago", "frankfurt"].map(String::from).into();

@@ -11,6 +11,7 @@ use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
 
 use crate::surroundings::Host;
 
+const BOUND_US: Micros = STALENESS_BOUND.as_micros() as Micros;
 /// The harness's clock counts whole microseconds, and turning a reading into true time rounds too.
 const ROUNDING_NS: u64 = 2000;
 
@@ -96,10 +97,8 @@ impl Beliefs {
 
         let misdating_us = || plan.schedule.misdating_us(server, frame.stream.into(), arrived_us);
         let overrun_us = || {
-            plan.schedule.lease_overrun_us(server, epoch.harness_us(served_until_ns.min(now_ns)))
-                + plan.schedule.haste_us(
-                    arrived_us - STALENESS_BOUND.as_micros() as Micros..epoch.harness_us(entry.done_ns),
-                )
+            plan.schedule.lease_overrun_us(server, epoch.harness_us(served_until_ns.min(now_ns)), BOUND_US)
+                + plan.schedule.haste_us(arrived_us - BOUND_US..epoch.harness_us(entry.done_ns))
         };
         let rules: [(Duration, &dyn Fn() -> Micros, &str); 3] = [
             (misdated, &misdating_us, "it dated the frame before a request in it arrived"),

@@ -1,7 +1,6 @@
 //! An intake's disk: how long it takes, and what faults do to it.
 
 use larkspur_log::MemoryDisk;
-use larkspur_protocol::Batch;
 use larkspur_world::{NodeFault, ms_to_ns};
 use rustc_hash::FxHashMap;
 
@@ -14,44 +13,51 @@ pub const READ_NS: std::ops::Range<u64> = 100_000..500_000;
 
 #[derive(Default)]
 pub struct Disk {
-    pub files: MemoryDisk,
+    pub log: MemoryDisk,
+    pub table: MemoryDisk,
     /// By the number of the fault that will restore them.
-    backups: FxHashMap<u32, MemoryDisk>,
+    backups: FxHashMap<u32, (MemoryDisk, MemoryDisk)>,
     extra_sync_ns: u64,
 }
 
 impl Disk {
-    pub fn sync_ns(&self, batch: &Batch, random: &mut fastrand::Rng) -> u64 {
-        let bytes: usize = batch.frames.iter().map(|frame| frame.payload.len()).sum();
+    pub fn sync_ns(&self, bytes: usize, random: &mut fastrand::Rng) -> u64 {
         let range = if random.f64() < SLOW_SYNC_CHANCE { SLOW_SYNC_NS } else { SYNC_NS };
         random.u64(range) + bytes as u64 * WRITE_NS_PER_BYTE + self.extra_sync_ns
     }
 
     pub fn back_up(&mut self, fault: u32) {
-        self.backups.insert(fault, self.files.snapshot());
+        self.backups.insert(fault, (self.log.snapshot(), self.table.snapshot()));
     }
 
     /// For a fault that stops the process, call it once the process is gone.
     pub fn strike(&mut self, fault: u32, action: NodeFault, random: &mut fastrand::Rng) {
         match action {
-            NodeFault::Kill => self.files.lose_power(random.u64(..)),
-            NodeFault::Wipe | NodeFault::Replace => self.files = MemoryDisk::default(),
-            NodeFault::Rollback => self.files = self.backups.remove(&fault).unwrap_or_default(),
-            NodeFault::Corrupt => {
-                self.files.lose_power(random.u64(..));
-                for _ in 0..random.u32(1..=8) {
-                    self.files.corrupt(random.u64(..), 1 << random.u32(..=12));
-                }
+            NodeFault::Wipe | NodeFault::Replace => (self.log, self.table) = Default::default(),
+            NodeFault::Rollback => (self.log, self.table) = self.backups.remove(&fault).unwrap_or_default(),
+            NodeFault::Kill | NodeFault::Corrupt => {
+                let seed = random.u64(..);
+                self.log.lose_power(seed);
+                self.table.lose_power(seed);
             }
             _ => {}
+        }
+        if action == NodeFault::Corrupt {
+            for _ in 0..random.u32(1..=8) {
+                let (seed, bytes) = (random.u64(..), 1 << random.u32(..=12));
+                let files = if seed.is_multiple_of(4) { &self.table } else { &self.log };
+                files.corrupt(seed, bytes);
+            }
         }
     }
 
     /// Makes the disk as sick as the faults in force say.
     pub fn set_health(&mut self, faults: impl Iterator<Item = NodeFault> + Clone) {
         let has = |action| faults.clone().any(|fault| fault == action);
-        self.files.set_capacity(has(NodeFault::DiskFull).then(|| self.files.used_bytes()));
-        self.files.set_syncs_fail(has(NodeFault::SyncFailure));
+        for files in [&self.log, &self.table] {
+            files.set_capacity(has(NodeFault::DiskFull).then(|| files.used_bytes()));
+            files.set_syncs_fail(has(NodeFault::SyncFailure));
+        }
         let delay_ns = |fault| if let NodeFault::SlowDisk { ms } = fault { ms_to_ns(ms) } else { 0 };
         self.extra_sync_ns = faults.clone().map(delay_ns).sum();
     }

@@ -4,9 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use larkspur_protocol::Read;
-use larkspur_purge::Purge;
+use larkspur_lab::Micros;
+use larkspur_protocol::{Read, TableBatch, TableUpdate};
 use larkspur_world::NodeFault;
+
+use crate::intake::Submission;
+use crate::operators::Errand;
 
 pub struct Event {
     pub at_ns: u64,
@@ -75,12 +78,17 @@ pub enum Input {
     OriginReply {
         fetch: u64,
     },
-    Submit {
-        ticket: u64,
-        purges: Vec<Purge>,
-    },
+    Submit(Box<Submission>),
     Synced,
     DiskRead(Read),
+    Edit(Errand),
+    WriteTable(Box<TableBatch>),
+    TableSynced,
+    Install(Box<TableUpdate>),
+    /// Each token that the plan revokes.
+    TryTokens {
+        started_us: Micros,
+    },
 }
 
 /// Events in order of time and rank.

@@ -10,8 +10,10 @@ mod city;
 mod clock;
 mod disk;
 mod event;
+mod intake;
 mod machine;
 mod network;
+mod operators;
 mod process;
 mod publishers;
 mod receipts;
@@ -21,6 +23,7 @@ mod simulation;
 mod stage;
 mod surroundings;
 mod sweep;
+mod table;
 mod watch;
 
 pub use census::Summary;

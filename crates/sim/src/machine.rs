@@ -1,7 +1,7 @@
 //! One node's machine: its clock, card and disk, the process on it, and what faults do to them.
 
 use larkspur_path::Paths;
-use larkspur_protocol::{City, Config, Intake, NodeStatus, TAG_BYTES};
+use larkspur_protocol::{City, Config, NodeStatus, TAG_BYTES};
 use larkspur_purge::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate};
 
@@ -9,6 +9,7 @@ use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::event::{Input, What};
+use crate::intake::IntakeProcess;
 use crate::network::{Card, FIRST_PORT, address};
 use crate::process::Process;
 use crate::surroundings::{Host, News, Surroundings};
@@ -110,7 +111,10 @@ impl Machine {
     fn turn_away(&mut self, input: Input, around: &mut Surroundings) {
         match input {
             Input::Read(read) => around.end_read(read, None),
-            Input::Submit { ticket, .. } => around.tell(self.card.node, News::Unreachable { ticket }),
+            Input::Submit(submission) => {
+                around.tell(self.card.node, News::Unreachable { ticket: submission.ticket })
+            }
+            Input::Edit(errand) => around.tell(self.card.node, News::Edited { errand, version: None }),
             _ => {}
         }
     }
@@ -179,8 +183,8 @@ impl Machine {
                     clock: &self.clock,
                     life: self.life,
                 };
-                match Process::intake(config, now, &self.disk, host) {
-                    Ok(process) => Some(process),
+                match IntakeProcess::open(config, now, &self.disk, host) {
+                    Ok(process) => Some(Process::Intake(Box::new(process))),
                     // It stays down until the end of the disk's fault starts it again.
                     Err(larkspur_log::Error::Disk(_)) if self.has_fault(fails_disk) => None,
                     Err(error) => panic!("{} cannot open its log: {error}", world.nodes()[node].name),
@@ -255,7 +259,7 @@ impl Machine {
         } else if let Some(Backlog { mut inputs, .. }) = self.paused.take() {
             // The worst order for a cache is reads first, and for a confirmation, old datagrams first.
             if around.random.bool() {
-                inputs.sort_by_key(|input| !matches!(input, Input::Read(_)));
+                inputs.sort_by_key(|input| !matches!(input, Input::Read(_) | Input::TryTokens { .. }));
             }
             self.run(inputs, around);
         }
@@ -274,9 +278,9 @@ impl Machine {
     }
 
     /// The intake that runs here and is not paused, with its own time.
-    pub fn intake(&self, now_ns: u64) -> Option<(&Intake, Time)> {
+    pub fn intake(&self, now_ns: u64) -> Option<(&IntakeProcess, Time)> {
         match (&self.process, &self.paused) {
-            (Some(Process::Intake(process)), None) => Some((&process.core, self.clock.read(now_ns))),
+            (Some(Process::Intake(process)), None) => Some((process, self.clock.read(now_ns))),
             _ => None,
         }
     }

@@ -1,20 +1,20 @@
 //! The production state machines, with simulated hosts in place of the daemons.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_lab::Micros;
-use larkspur_log::{Log, Options};
 use larkspur_protocol::{
-    Batch, Config, Edge, EdgeHost, FrameRef, Intake, IntakeHost, Network, NodeStatus, PurgeId, Read, Refusal,
-    Seat, Skip, StoredTable, TableBatch, TableHost, TableRefusal, TableUpdate,
+    Config, Edge, EdgeHost, FrameRef, Network, NodeStatus, Skip, TableHost, TableUpdate,
 };
+use larkspur_publishers::Publishers;
 use larkspur_purge::Time;
 
 use crate::cache::Cache;
-use crate::disk::{Disk, READ_NS};
+use crate::disk::Disk;
 use crate::event::Input;
-use crate::surroundings::{Host, News};
+use crate::intake::IntakeProcess;
+use crate::surroundings::Host;
+use crate::table;
 
 pub enum Process {
     Edge(Box<EdgeProcess>),
@@ -24,6 +24,7 @@ pub enum Process {
 pub struct EdgeProcess {
     core: Edge,
     server: Server,
+    table: Publishers,
 }
 
 /// What surrounds the protocol in an edge.
@@ -34,37 +35,13 @@ struct Server {
     skipped_us: Option<Micros>,
 }
 
-pub struct IntakeProcess {
-    pub core: Intake,
-    log: Log,
-    /// The batch that awaits its sync, unless appending it failed.
-    appended: Option<Batch>,
-}
-
 impl Process {
     pub fn edge(config: Config, now: Time, cache: Option<Cache>) -> Self {
         Self::Edge(Box::new(EdgeProcess {
             core: Edge::new(config, now),
             server: Server { cache, skipped_us: None },
+            table: Publishers::default(),
         }))
-    }
-
-    pub fn intake(
-        config: Config,
-        now: Time,
-        disk: &Disk,
-        host: &mut Host,
-    ) -> Result<Self, larkspur_log::Error> {
-        let index = host.card.node as u8;
-        let mut options = Options::new(index, config.intakes.len(), config.incarnation);
-        if let Some(retention_us) = host.around.stage.plan.retention_us {
-            options.retention = Duration::from_micros(retention_us as u64);
-        }
-        let (log, stored) = Log::open(disk.files.clone(), options, now)?;
-        host.tell(News::Opened(stored.held.clone()));
-        let core =
-            Intake::new(config, Seat { index, trust_disks: false }, stored, StoredTable::default(), now);
-        Ok(Self::Intake(Box::new(IntakeProcess { core, log, appended: None })))
     }
 
     #[inline]
@@ -79,7 +56,7 @@ impl Process {
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
         match self {
             Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, server: &mut edge.server }),
-            Self::Intake(intake) => intake.with_host(now, disk, host, |core, host| core.poll(now, host)),
+            Self::Intake(intake) => intake.poll(now, disk, host),
         }
     }
 
@@ -115,47 +92,20 @@ impl EdgeProcess {
             (Input::Message(message), _) => {
                 self.core.handle_message(now, &message, &mut CacheHost { host, server: &mut self.server });
             }
-            (Input::Read(read), Some(cache)) => cache.read(now, read, host),
+            (Input::Read(read), Some(cache)) => cache.read(now, read, &self.table, host),
             (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
+            (Input::Install(update), cache) => {
+                let old = self.table.clone();
+                let snapshot = table::install(&mut self.table, &update, host);
+                cache.iter().for_each(|cache| cache.follow_table(now, &old, &self.table, host));
+                self.core.handle_table_installed(
+                    now,
+                    snapshot,
+                    &mut CacheHost { host, server: &mut self.server },
+                );
+            }
             _ => unreachable!("an edge has no disk or publishers, and only one with a cache has readers"),
         }
-    }
-}
-
-impl IntakeProcess {
-    fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
-        match input {
-            Input::Message(message) => {
-                self.with_host(now, disk, host, |core, host| core.handle_message(now, &message, host));
-            }
-            Input::Submit { ticket, purges } => {
-                self.with_host(now, disk, host, |core, host| core.submit(now, ticket, &purges, host));
-            }
-            Input::Synced => {
-                match self.appended.take().and_then(|batch| Some((batch, self.log.sync().ok()?))) {
-                    Some((batch, discarded)) => {
-                        host.tell(News::Synced(batch.frames));
-                        self.core.handle_synced(now, &discarded);
-                    }
-                    None => self.core.handle_disk_failure(),
-                }
-            }
-            Input::DiskRead(read) => self.core.handle_read(now, read, self.log.reader().read(read)),
-            Input::Read(_) | Input::OriginReply { .. } => unreachable!("an intake has no cache"),
-        }
-    }
-
-    fn with_host<T>(
-        &mut self,
-        now: Time,
-        disk: &Disk,
-        host: &mut Host,
-        call: impl FnOnce(&mut Intake, &mut DiskHost) -> T,
-    ) -> T {
-        call(
-            &mut self.core,
-            &mut DiskHost { host, now, disk, log: &mut self.log, appended: &mut self.appended },
-        )
     }
 }
 
@@ -170,9 +120,10 @@ impl Network for CacheHost<'_, '_, '_> {
     }
 }
 
-// Nothing proposes a table yet.
 impl TableHost for CacheHost<'_, '_, '_> {
-    fn install_table(&mut self, _: TableUpdate) {}
+    fn install_table(&mut self, update: TableUpdate) {
+        table::begin_install(update, self.host);
+    }
 }
 
 impl EdgeHost for CacheHost<'_, '_, '_> {
@@ -201,51 +152,4 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
             self.host.around.meter.fresh_start(self.host.card.node, skipped_us);
         }
     }
-}
-
-struct DiskHost<'a, 'host, 'stage> {
-    host: &'a mut Host<'host, 'stage>,
-    now: Time,
-    disk: &'a Disk,
-    log: &'a mut Log,
-    appended: &'a mut Option<Batch>,
-}
-
-impl Network for DiskHost<'_, '_, '_> {
-    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
-        self.host.send(to, message);
-    }
-}
-
-// Nothing proposes a table yet.
-impl TableHost for DiskHost<'_, '_, '_> {
-    fn install_table(&mut self, _: TableUpdate) {}
-}
-
-impl IntakeHost for DiskHost<'_, '_, '_> {
-    fn write(&mut self, batch: Batch) {
-        assert!(self.appended.is_none(), "the protocol began a batch before the last one was synced");
-        let sync_ns = self.disk.sync_ns(&batch, &mut self.host.around.random);
-        *self.appended = match self.log.append(self.now, &batch) {
-            Ok(()) => Some(batch),
-            Err(error @ larkspur_log::Error::BadBatch(_)) => panic!("{error}"),
-            Err(_) => None,
-        };
-        self.host.complete(sync_ns, Input::Synced);
-    }
-
-    fn read(&mut self, read: Read) {
-        let read_ns = self.host.around.random.u64(READ_NS);
-        self.host.complete(read_ns, Input::DiskRead(read));
-    }
-
-    fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
-        self.host.tell(News::Settled { ticket, outcome });
-    }
-
-    fn write_table(&mut self, _: TableBatch) {}
-
-    fn settle_table(&mut self, _: u64, _: Result<u64, TableRefusal>) {}
-
-    fn confirm_table(&mut self, _: Time) {}
 }

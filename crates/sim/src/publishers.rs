@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 
 use anyhow::Result;
-use larkspur_lab::{ATTEMPT_TIMEOUT_US, Attempt, Ledger, MAX_ATTEMPTS, Micros, Outcome, Request, Requests};
+use larkspur_lab::{
+    ATTEMPT_TIMEOUT_US, Attempt, Ledger, MAX_ATTEMPTS, Micros, Outcome, Owner, Request, Requests,
+};
 use larkspur_protocol::{Position, PurgeId, Span, SpanSet};
 use larkspur_purge::{Purge, Tag, Url};
 
 use crate::event::{Input, What};
+use crate::intake::Submission;
+use crate::operators::Operators;
 use crate::receipts::Receipts;
 use crate::stage::{Epoch, Stage};
 use crate::surroundings::{Bulletin, News};
@@ -26,6 +30,7 @@ pub struct Publishers<'stage> {
     pub attempts: Vec<Attempt>,
     pub ledger: Ledger,
     pub receipts: Receipts,
+    pub operators: Operators<'stage>,
     pub purges_acknowledged: u64,
 }
 
@@ -36,6 +41,7 @@ struct Errand {
 
 struct Flight {
     errand: Errand,
+    owner: Owner,
     intake: usize,
     sent_us: Micros,
     arrived_us: Micros,
@@ -54,6 +60,7 @@ impl<'stage> Publishers<'stage> {
             attempts: Vec::new(),
             ledger: Ledger::new(stage.plan),
             receipts: Receipts::default(),
+            operators: Operators::new(stage.plan),
             purges_acknowledged: 0,
         })
     }
@@ -67,6 +74,8 @@ impl<'stage> Publishers<'stage> {
     ) -> Result<()> {
         let (start_us, end_us) = (epoch.harness_us(round_ns.start), epoch.harness_us(round_ns.end));
         self.time_out(start_us);
+        self.operators
+            .send(epoch, round_ns.clone(), |at_ns, intake, input| post(at_ns, intake, What::Input(input)));
         let mut post = |arrived_us, intake, input| {
             post(epoch.true_ns(arrived_us).max(round_ns.start), intake, What::Input(input));
         };
@@ -94,8 +103,11 @@ impl<'stage> Publishers<'stage> {
         let intake = plan.intakes_by_distance(city)[errand.attempts_made];
         // A retry may have been decided a part of a round too late to arrive on time.
         let arrived_us = (sent_us + one_way_us(self.stage, city, intake)).max(now_us);
-        let purges = self.fingerprint(&errand.request);
-        let flight = Flight { errand, intake, sent_us, arrived_us };
+        let owner = self.operators.owner(errand.request.publisher);
+        let purges = self.fingerprint(&errand.request, owner);
+        let claim =
+            (!errand.request.urls.is_empty() && plan.table.sites.contains(&owner.site)).then_some(owner);
+        let flight = Flight { errand, owner, intake, sent_us, arrived_us };
         match purges {
             _ if !plan.schedule.publisher_reaches(city, intake, sent_us) => {
                 self.end(flight, sent_us, Outcome::Unreachable);
@@ -104,14 +116,14 @@ impl<'stage> Publishers<'stage> {
             Some(purges) => {
                 let ticket = self.first_ticket + self.in_flight.len() as u64;
                 self.in_flight.push_back(Some(flight));
-                post(arrived_us, intake, Input::Submit { ticket, purges });
+                post(arrived_us, intake, Input::Submit(Box::new(Submission { ticket, purges, claim })));
             }
         }
     }
 
     /// What the intake's HTTP side would make of the request, unless it would refuse it.
-    fn fingerprint(&self, request: &Request) -> Option<Vec<Purge>> {
-        let keys = self.stage.publisher_keys[request.publisher as usize];
+    fn fingerprint(&self, request: &Request, owner: Owner) -> Option<Vec<Purge>> {
+        let keys = self.stage.publisher_keys[owner.site as usize][usize::from(owner.is_heir)];
         let urls = request.urls.iter().map(|url| Some(keys.url(&Url::parse(url).ok()?)));
         let tags = request.tags.iter().map(|tag| Some(keys.tag(&Tag::parse(tag).ok()?)));
         urls.chain(tags).map(|fingerprint| Some(Purge::new(fingerprint?, request.soft))).collect()
@@ -131,7 +143,7 @@ impl<'stage> Publishers<'stage> {
     }
 
     /// Takes the intakes' news in order of time.
-    pub fn hear(&mut self, epoch: Epoch, Bulletin { at_ns, intake, news }: Bulletin) {
+    pub fn hear(&mut self, epoch: Epoch, round_end_ns: u64, Bulletin { at_ns, intake, news }: Bulletin) {
         let at_us = epoch.harness_us(at_ns);
         match news {
             News::Opened(held) => {
@@ -145,9 +157,12 @@ impl<'stage> Publishers<'stage> {
                     .iter()
                     .for_each(|frame| self.synced[intake][usize::from(frame.stream)].insert(frame.span()));
             }
+            News::Edited { errand, version } => {
+                self.operators.hear(epoch, round_end_ns, intake, errand, version)
+            }
             News::Unreachable { ticket } => self.reply(ticket, at_us, |_| Outcome::Unreachable),
-            News::Settled { ticket, outcome: Err(_) } => self.reply(ticket, at_us, |_| Outcome::Refused),
-            News::Settled { ticket, outcome: Ok(id) } => {
+            News::Settled { ticket, id: None } => self.reply(ticket, at_us, |_| Outcome::Refused),
+            News::Settled { ticket, id: Some(id) } => {
                 let synced_copies = Some(self.synced_copies(id));
                 let stage = self.stage;
                 if let Some(Some(flight)) = self.slot(ticket) {
@@ -188,7 +203,7 @@ impl<'stage> Publishers<'stage> {
 
     fn end(
         &mut self,
-        Flight { mut errand, intake, sent_us, .. }: Flight,
+        Flight { mut errand, owner, intake, sent_us, .. }: Flight,
         ended_us: Micros,
         outcome: Outcome,
     ) {
@@ -200,7 +215,7 @@ impl<'stage> Publishers<'stage> {
             self.ledger.enter(&attempt);
             self.purges_acknowledged += u64::from(attempt.purges);
             if plan.readers.is_watched(attempt.request) {
-                self.receipts.watch(&attempt, id);
+                self.receipts.watch(&attempt, id, owner);
             }
         } else if errand.attempts_made < plan.world.intakes().len().min(MAX_ATTEMPTS) {
             self.waiting.insert((ended_us, attempt.request), errand);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_lab::{Attempt, MILLISECOND, Micros, Receipt, SavedId};
+use larkspur_lab::{Attempt, MILLISECOND, Micros, Owner, Receipt, SavedId};
 use larkspur_protocol::{Position, PurgeId};
 
 use crate::publishers::one_way_us;
@@ -11,8 +11,10 @@ use crate::stage::Stage;
 const LEAST_GAP_US: Micros = 10 * MILLISECOND;
 /// The gap between questions grows to this share of the time waited.
 const GAP_DIVISOR: Micros = 50;
-/// Any intake must answer truly, so after this long a publisher asks them all in turn.
-const PATIENCE_US: Micros = 2000 * MILLISECOND;
+/// It does not grow for as long as a receipt may be promised to take.
+const PROMISED_US: Micros = 10_000 * MILLISECOND;
+/// Any intake must answer truly, so after this long a publisher also asks the others in turn.
+const PATIENCE_US: Micros = 1000 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Receipts {
@@ -23,33 +25,52 @@ pub struct Receipts {
 
 struct Inquiry {
     id: PurgeId,
+    owner: Owner,
     city: usize,
+    /// The one that acknowledged it.
     intake: usize,
+    questions: usize,
     since_us: Micros,
 }
 
 impl Receipts {
-    pub fn watch(&mut self, attempt: &Attempt, SavedId { stream, position, frames, index }: SavedId) {
+    pub fn watch(
+        &mut self,
+        attempt: &Attempt,
+        SavedId { stream, position, frames, index }: SavedId,
+        owner: Owner,
+    ) {
         let id = PurgeId { stream, position: Position(position), frames, index };
-        let inquiry = Inquiry { id, city: attempt.city, intake: attempt.intake, since_us: attempt.ended_us };
+        let inquiry = Inquiry {
+            id,
+            owner,
+            questions: 0,
+            city: attempt.city,
+            intake: attempt.intake,
+            since_us: attempt.ended_us,
+        };
         self.open.insert((attempt.ended_us, attempt.request), inquiry);
     }
 
     /// `is_done` asks one intake now.
-    pub fn ask(&mut self, stage: &Stage, now_us: Micros, is_done: impl Fn(usize, PurgeId) -> bool) {
+    pub fn ask(&mut self, stage: &Stage, now_us: Micros, is_done: impl Fn(usize, PurgeId, Owner) -> bool) {
         while let Some(entry) = self.open.first_entry().filter(|entry| entry.key().0 <= now_us) {
             let ((_, request), mut inquiry) = entry.remove_entry();
-            let Inquiry { id, city, intake, since_us } = inquiry;
-            if stage.plan.schedule.publisher_reaches(city, intake, now_us) && is_done(intake, id) {
+            let Inquiry { id, owner, city, intake, questions, since_us } = inquiry;
+            let waited_us = now_us - since_us;
+            let other =
+                (waited_us > PATIENCE_US).then(|| (intake + questions) % stage.plan.world.intakes().len());
+            let says_done = |&intake: &usize| {
+                stage.plan.schedule.publisher_reaches(city, intake, now_us) && is_done(intake, id, owner)
+            };
+            if let Some(intake) = [intake].into_iter().chain(other).find(says_done) {
                 self.answered
                     .push(Receipt { request, done_us: Some(now_us + one_way_us(stage, city, intake)) });
                 continue;
             }
-            if now_us - since_us > PATIENCE_US {
-                inquiry.intake = (intake + 1) % stage.plan.world.intakes().len();
-            }
-            self.open
-                .insert((now_us + LEAST_GAP_US.max((now_us - since_us) / GAP_DIVISOR), request), inquiry);
+            inquiry.questions += 1;
+            let gap_us = if waited_us < PROMISED_US { LEAST_GAP_US } else { waited_us / GAP_DIVISOR };
+            self.open.insert((now_us + gap_us, request), inquiry);
         }
     }
 

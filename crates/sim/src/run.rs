@@ -110,13 +110,15 @@ struct Run<'stage> {
 }
 
 impl Run<'_> {
-    /// Returns when every node was confirmed.
+    /// Returns when every node was confirmed, and had the table.
     fn warm_up(&mut self) -> Result<Option<u64>> {
         while self.simulation.now_ns < nanos(LONGEST_WARM_UP_US) {
             self.step(u64::MAX, true)?;
             let now_ns = self.simulation.now_ns;
             let mut statuses = self.simulation.machines().map(|machine| machine.status(now_ns));
-            if statuses.all(|status| status.is_some_and(|status| status.confirmation_age_ms.is_some())) {
+            if self.simulation.has_table()
+                && statuses.all(|status| status.is_some_and(|status| status.confirmation_age_ms.is_some()))
+            {
                 return Ok(Some(now_ns / nanos(MILLISECOND)));
             }
         }
@@ -151,7 +153,7 @@ impl Run<'_> {
 
 fn intake_states(simulation: &Simulation, intakes: usize) -> Vec<Option<IntakeState>> {
     let state =
-        |node| simulation.machine(node).intake(simulation.now_ns).map(|(core, now)| core.status(now).state);
+        |node| simulation.machine(node).intake(simulation.now_ns).map(|(it, now)| it.core.status(now).state);
     (0..intakes).map(state).collect()
 }
 

@@ -131,22 +131,29 @@ impl<'stage> Simulation<'stage> {
             news.append(&mut around.news);
         }
         news.sort_by_key(|bulletin| bulletin.at_ns);
-        news.into_iter().for_each(|bulletin| self.publishers.hear(epoch, bulletin));
-        for (intake, _) in
-            self.machines().take(stage.plan.world.intakes().len()).filter_map(|it| it.intake(end_ns))
-        {
-            stage.book.write().mark_done(intake.done(), end_ns);
+        news.into_iter().for_each(|bulletin| self.publishers.hear(epoch, end_ns, bulletin));
+        let intakes =
+            self.machines().take(stage.plan.world.intakes().len()).filter_map(|it| it.intake(end_ns));
+        let mut done_version = 0;
+        for (intake, _) in intakes {
+            stage.book.write().mark_done(intake.core.done(), end_ns);
+            done_version = done_version.max(intake.core.table_done());
         }
-        self.publishers.receipts.ask(stage, epoch.harness_us(end_ns), |intake, id| {
+        self.publishers.operators.hear_done(epoch.harness_us(end_ns), done_version);
+        self.publishers.receipts.ask(stage, epoch.harness_us(end_ns), |intake, id, owner| {
             let place = stage.places[intake];
             let running = self.cities[place.shard].machines[place.machine].intake(end_ns);
-            running.is_some_and(|(intake, now)| intake.receipt(now, id, None).done)
+            running.is_some_and(|(intake, now)| intake.is_done(now, id, owner))
         });
         Ok(())
     }
 
     pub fn now_us(&self) -> Micros {
         self.epoch.harness_us(self.now_ns)
+    }
+
+    pub fn has_table(&self) -> bool {
+        self.publishers.operators.are_ready()
     }
 
     pub fn purges_acknowledged(&self) -> u64 {
@@ -168,17 +175,22 @@ impl<'stage> Simulation<'stage> {
     }
 
     pub fn finish(self) -> Record {
-        let Publishers { attempts, ledger, receipts, .. } = self.publishers;
+        let Publishers { attempts, ledger, receipts, operators, .. } = self.publishers;
         let close = |mut city: City| {
             city.machines.iter_mut().for_each(|machine| machine.switch_off(&mut city.around));
-            Record { reads: city.around.reads, tally: city.around.meter.finish(&ledger), ..Record::default() }
+            Record { tally: city.around.meter.finish(&ledger), ..city.around.record }
         };
         let parts: Vec<Record> = if self.is_parallel {
             self.cities.into_par_iter().map(close).collect()
         } else {
             self.cities.into_iter().map(close).collect()
         };
-        let mut record = Record { attempts, receipts: receipts.finish(), ..Record::default() };
+        let mut record = Record {
+            attempts,
+            receipts: receipts.finish(),
+            changes: operators.finish(),
+            ..Record::default()
+        };
         parts.into_iter().for_each(|part| record.merge(part));
         record
     }

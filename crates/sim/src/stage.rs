@@ -3,7 +3,7 @@
 use parking_lot::RwLock;
 
 use anyhow::{Context, Result};
-use larkspur_lab::{Micros, Object, Plan};
+use larkspur_lab::{Micros, Object, Owner, Plan};
 use larkspur_purge::{Fingerprint, Fingerprinter, PublisherKeys, Tag, Url};
 
 use crate::audit::Book;
@@ -12,9 +12,11 @@ pub struct Stage<'plan> {
     pub plan: &'plan Plan,
     /// For each node.
     pub places: Vec<Place>,
-    /// For each of the readers' objects.
-    pub object_keys: Vec<ObjectKeys>,
-    pub publisher_keys: Vec<PublisherKeys>,
+    /// For each of the readers' objects, under its first owner and under the heir.
+    pub object_keys: Vec<[ObjectKeys; 2]>,
+    /// For each site, likewise.
+    pub publisher_keys: Vec<[PublisherKeys; 2]>,
+    pub fingerprinter: Fingerprinter,
     /// Written only between rounds.
     pub book: RwLock<Book>,
 }
@@ -40,16 +42,15 @@ impl<'plan> Stage<'plan> {
         }
         let fingerprinter = Fingerprinter::new(std::array::from_fn(|byte| plan.seed.to_le_bytes()[byte % 8]));
         let publisher_keys: Vec<_> = (0..plan.publishers.max(1))
-            .map(|number| fingerprinter.publisher(&format!("p{number}")))
+            .map(|site| [false, true].map(|is_heir| fingerprinter.publisher(&Owner { site, is_heir }.id())))
             .collect();
         let keys_of = |object: &Object| {
-            let keys = publisher_keys[object.publisher as usize];
             let url = Url::parse(format!("https://{}{}", object.host(), object.path))?;
             let tag = object.tag.as_ref().map(Tag::parse).transpose()?;
-            anyhow::Ok(ObjectKeys {
+            anyhow::Ok(publisher_keys[object.publisher as usize].map(|keys: PublisherKeys| ObjectKeys {
                 implicit: keys.implicit(&url).collect(),
-                tag: tag.map(|tag| keys.tag(&tag)),
-            })
+                tag: tag.as_ref().map(|tag| keys.tag(tag)),
+            }))
         };
         let object_keys = (plan.readers.objects.iter())
             .map(|object| keys_of(object).with_context(|| format!("cannot read {}", object.path)))
@@ -59,6 +60,7 @@ impl<'plan> Stage<'plan> {
             places,
             object_keys,
             publisher_keys,
+            fingerprinter,
             book: Book::new(plan.world.intakes().len()).into(),
         })
     }

@@ -3,15 +3,16 @@
 use std::borrow::Cow;
 use std::net::SocketAddr;
 
-use larkspur_lab::{Meter, Read, Reply, Verdict};
+use larkspur_lab::{Meter, Read, Record, Reply, Verdict};
 use larkspur_path::Paths;
-use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, Refusal, SpanSet};
+use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, SpanSet};
 use larkspur_purge::Time;
 use larkspur_world::{NodeFault, mix};
 
 use crate::clock::Clock;
 use crate::event::{Agenda, Author, Input, What};
 use crate::network::{Card, FIRST_PORT, Wires};
+use crate::operators::Errand;
 use crate::stage::{Epoch, Stage};
 
 pub struct Surroundings<'stage> {
@@ -22,7 +23,8 @@ pub struct Surroundings<'stage> {
     pub wires: Wires,
     pub random: fastrand::Rng,
     pub meter: Meter,
-    pub reads: Vec<Read>,
+    /// What was seen on this city's nodes.
+    pub record: Record,
     pub audit: Verdict,
     /// For the publishers, who hear it at the end of the round.
     pub news: Vec<Bulletin>,
@@ -37,7 +39,13 @@ pub struct Bulletin {
 pub enum News {
     Settled {
         ticket: u64,
-        outcome: Result<PurgeId, Refusal>,
+        /// `None` for a refusal.
+        id: Option<PurgeId>,
+    },
+    Edited {
+        errand: Errand,
+        /// `None` for a refusal.
+        version: Option<u64>,
     },
     Unreachable {
         ticket: u64,
@@ -60,7 +68,7 @@ impl<'stage> Surroundings<'stage> {
             wires: Wires::new(city, plan.world.nodes().len(), plan.schedule.links.during(0..0), mix(seed, 1)),
             random: fastrand::Rng::with_seed(mix(seed, 2)),
             meter: Meter::new(plan, nodes.iter().copied()),
-            reads: Vec::new(),
+            record: Record::default(),
             audit: Verdict::default(),
             news: Vec::new(),
         }
@@ -73,7 +81,7 @@ impl<'stage> Surroundings<'stage> {
     pub fn end_read(&mut self, read: u32, reply: Option<Reply>) {
         let planned = self.stage.plan.readers.reads[read as usize];
         let (server, object, ended_us) = (planned.server, planned.object, self.epoch.harness_us(self.now_ns));
-        self.reads.push(Read { server, object, started_us: planned.at_us, ended_us, reply });
+        self.record.reads.push(Read { server, object, started_us: planned.at_us, ended_us, reply });
     }
 
     #[inline]

@@ -34,7 +34,7 @@ impl<'plan> Watch<'plan> {
             let machine = simulation.machine(*node);
             let mut status = json!(machine.status(simulation.now_ns));
             if let Some((intake, now)) = machine.intake(simulation.now_ns) {
-                let mut whole = json!(intake.status(now));
+                let mut whole = json!(intake.core.status(now));
                 // There is a line for each city in it, which would drown the rest.
                 whole["cities"] = whole["cities"].as_array().map_or(0, Vec::len).into();
                 whole["node"].take();

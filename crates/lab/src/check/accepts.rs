@@ -31,6 +31,8 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let until_us = from_us + SECOND;
         if plan.schedule.standing(attempt.intake).worst(from_us, until_us) == Standing::Fair
             && !excuses.iter().any(|fault| fault.overlaps(from_us, until_us))
+            // While a host moves, intakes rightly refuse whoever they do not take for its owner.
+ && evidence.tenures.has_one_owner(attempt.publisher, from_us - SECOND, until_us)
             && offered.get(&period(attempt)).is_none_or(|&purges| purges <= FLOOD_PURGES)
         {
             verdict.examine(

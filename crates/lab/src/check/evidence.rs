@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::Verdict;
 use super::copies::{Reread, rereads};
+use super::tenures::Tenures;
 use crate::latency::{FrameKey, frames_of};
 use crate::{Attempt, Micros, Plan, Read, Record, seconds};
 
@@ -12,6 +13,8 @@ pub(crate) struct Evidence<'a> {
     pub record: &'a Record,
     /// In the order of their start.
     pub reads: Vec<&'a Read>,
+    pub(super) tenures: Tenures<'a>,
+    /// Of copies that no move of their host can have ended.
     pub(super) rereads: Vec<Reread<'a>>,
     /// For each request that purges an object that is read.
     attempts: FxHashMap<u64, Vec<&'a Attempt>>,
@@ -29,7 +32,12 @@ impl<'a> Evidence<'a> {
         let mut reads: Vec<&Read> = record.reads.iter().collect();
         reads.sort_by_key(|read| (read.started_us, read.server, read.object));
         let applied = record.tally.applied.iter().map(|it| ((it.server, it.frame), it.at_us)).collect();
-        Self { plan, record, rereads: rereads(plan, &reads), reads, attempts, applied }
+        let (tenures, mut rereads) = (Tenures::new(plan, record), rereads(plan, &reads));
+        rereads.retain(|Reread { read, body_fetched_us, .. }| {
+            let site = plan.readers.objects[read.object].publisher;
+            !tenures.may_have_moved(site, read.server, *body_fetched_us, read.ended_us)
+        });
+        Self { plan, record, tenures, rereads, reads, attempts, applied }
     }
 
     pub fn attempts(&self, request: u64) -> &[&'a Attempt] {
@@ -40,18 +48,22 @@ impl<'a> Evidence<'a> {
         self.attempts(request).iter().copied().find(|attempt| attempt.saved().is_some())
     }
 
-    /// Each acknowledged purge of an object, with the version that it announces.
+    /// Each acknowledged purge of an object by its host's owner, with the version that it announces.
     pub(super) fn acknowledged_purges(&self, object: usize) -> impl Iterator<Item = (u32, &'a Attempt)> {
         let purges = (1..).zip(&self.plan.readers.objects[object].purges);
-        purges.filter_map(|(version, &(_, request))| Some((version, self.acknowledgement(request)?)))
+        let purges =
+            purges.filter_map(|(version, &(_, request))| Some((version, self.acknowledgement(request)?)));
+        purges.filter(|(_, it)| self.tenures.has_one_owner(it.publisher, it.sent_us, it.ended_us))
     }
 
-    /// When a server had applied all of a watched request.
+    /// When a server had applied all of a watched request. After a move it needs the new table too.
     pub(super) fn applied_us(&self, server: usize, attempt: &Attempt) -> Option<Micros> {
         let frames = frames_of(attempt.saved()?.0, attempt.purges);
         frames
             .map(|(frame, _)| self.applied.get(&(server, frame)))
-            .try_fold(Micros::MIN, |last, at_us| Some(last.max(*at_us?)))
+            .try_fold(self.tenures.moved_by_us(attempt.publisher, attempt.sent_us), |last, at_us| {
+                Some(last.max(*at_us?))
+            })
     }
 
     /// Whether clocks can have made the server take the copy that it gave for newer than this purge.
@@ -68,7 +80,8 @@ impl<'a> Evidence<'a> {
         let error_us = self.record.clock_error_us;
         let excuses = |read: &Read, attempt: &Attempt| {
             deadline_us(attempt).is_none_or(|deadline_us| {
-                let overrun_us = self.plan.schedule.lease_overrun_us(read.server, read.started_us);
+                let bound_us = self.tenures.bound_us(attempt.publisher, 0, read.started_us);
+                let overrun_us = self.plan.schedule.lease_overrun_us(read.server, read.started_us, bound_us);
                 let applied_us = self.applied_us(read.server, attempt).unwrap_or(Micros::MAX);
                 read.started_us <= (deadline_us + overrun_us).min(applied_us.max(deadline_us)) + error_us
                     || self.may_be_misdated(read, attempt)

@@ -9,12 +9,19 @@ mod clock_tests;
 mod copies;
 mod evidence;
 mod fast;
+mod in_force;
 mod never_lost;
 mod no_going_back;
 mod no_over_purge;
 mod not_hiding;
 mod receipt;
+mod receipt_time;
+mod revocation;
 mod saved;
+mod table;
+#[cfg(test)]
+mod table_tests;
+mod tenures;
 #[cfg(test)]
 mod tests;
 
@@ -22,9 +29,11 @@ use std::collections::BTreeMap;
 
 pub(crate) use evidence::Evidence;
 use serde::Serialize;
-pub(crate) use {no_over_purge::bystanders_kept_ratio, not_hiding::bystander_hit_ratio};
+pub(crate) use {
+    in_force::times_to_be_in_force, no_over_purge::bystanders_kept_ratio, not_hiding::bystander_hit_ratio,
+};
 
-/// A run fails if one of these has a violation.
+/// Every run is judged by these, and fails if one has a violation.
 pub const SAFETY_CHECKS: [&str; 6] =
     ["saved", "never-lost", "no-going-back", "no-over-purge", "receipt", "bounded-staleness"];
 
@@ -46,13 +55,27 @@ pub(crate) const CHECKS: [(&str, Check); 11] = [
     ("bounded-cost", bounded_cost::check),
 ];
 
+/// For runs with a table of publishers. Each is reported only if it examined something.
+const TABLE_CHECKS: [(&str, Check); 4] = [
+    ("table", table::check),
+    ("revocation", revocation::check),
+    ("in-force", in_force::check),
+    ("receipt-time", receipt_time::check),
+];
+
+/// These promise speed or thrift. A run that misses them is still safe.
+const OTHER_PROMISES: [&str; 7] =
+    ["fast", "catch-up", "not-hiding", "accepts", "bounded-cost", "in-force", "receipt-time"];
+
 /// A check that a harness adds to a report counts as one.
 pub fn is_safety_check(name: &str) -> bool {
-    SAFETY_CHECKS.contains(&name) || CHECKS.iter().all(|&(known, _)| known != name)
+    !OTHER_PROMISES.contains(&name)
 }
 
 pub(crate) fn check_all(evidence: &Evidence) -> BTreeMap<&'static str, Verdict> {
-    CHECKS.into_iter().map(|(name, check)| (name, check(evidence))).collect()
+    let judge = |(name, check): (&'static str, Check)| (name, check(evidence));
+    let of_table = TABLE_CHECKS.into_iter().map(judge).filter(|(_, verdict)| verdict.examined > 0);
+    CHECKS.into_iter().map(judge).chain(of_table).collect()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]

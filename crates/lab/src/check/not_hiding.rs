@@ -2,7 +2,10 @@
 //! bystander reads from cache.
 
 use super::{Evidence, Verdict};
-use crate::{Read, Served};
+use crate::schedule::Standing;
+use crate::{Micros, Read, SECOND, Served};
+
+const TIGHT_RECOVERY_US: Micros = 2 * SECOND;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     bystander_hits(evidence, |_| true).allowing_one_in_a_thousand()
@@ -17,8 +20,16 @@ pub(super) fn bystander_hits(evidence: &Evidence, counts: impl Fn(&Read) -> bool
     let mut verdict = Verdict::default();
     for reread in &evidence.rereads {
         let read = reread.read;
-        if evidence.plan.readers.objects[read.object].is_bystander
-            && evidence.plan.schedule.standing(read.server).is_settled(read.started_us, read.ended_us)
+        let (object, standing) =
+            (&evidence.plan.readers.objects[read.object], evidence.plan.schedule.standing(read.server));
+        // A tight bound is promised hits only on links as good as the speed promise assumes.
+        let can_keep_up = || {
+            !evidence.tenures.may_be_tight(object.publisher, read.started_us, read.ended_us)
+                || standing.worst(read.started_us - TIGHT_RECOVERY_US, read.ended_us) == Standing::Fair
+        };
+        if object.is_bystander
+            && standing.is_settled(read.started_us, read.ended_us)
+            && can_keep_up()
             && counts(read)
         {
             verdict.examine(1, reread.served() == Some(Served::Hit), || evidence.describe(read));

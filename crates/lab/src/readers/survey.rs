@@ -12,7 +12,8 @@ const SPACING_US: Micros = 50 * MILLISECOND;
 /// The first few are watched however close they are, so that a small workload is watched in full.
 const MIN_SPACED: usize = 32;
 const MAX_SPACED: usize = 2000;
-/// More are watched around the moment when an intake fails or a split starts, where purges get lost.
+/// More are watched around the moment when an intake fails or a split starts, where purges get lost,
+/// and among the purges of publishers that change.
 const RISK_SPACING_US: Micros = 20 * MILLISECOND;
 const RISK_BEFORE_US: Micros = 300 * MILLISECOND;
 const RISK_AFTER_US: Micros = 100 * MILLISECOND;
@@ -34,7 +35,8 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
-    pub fn new(requests: Requests, faults: &[Fault], seed: u64) -> Result<Self> {
+    /// `sites` are the publishers whose hosts, bounds or tokens will change.
+    pub fn new(requests: Requests, faults: &[Fault], sites: &[u32], seed: u64) -> Result<Self> {
         let is_risky = |fault: &&Fault| match &fault.kind {
             FaultKind::Node { victims, .. } => victims.role != Some(Role::Edge),
             FaultKind::Link(_) => fault.name() == "partition",
@@ -57,7 +59,8 @@ impl Survey {
             while risks.pop_if(|risk_us| *risk_us + RISK_AFTER_US < at_us).is_some() {}
             let is_at_risk = at_us >= next_at_risk_us
                 && at_risk.len() < MAX_AT_RISK
-                && risks.last().is_some_and(|risk_us| risk_us - RISK_BEFORE_US <= at_us);
+                && (sites.contains(&request.publisher) && at_us >= next_at_risk_us + SPACING_US
+                    || risks.last().is_some_and(|risk_us| risk_us - RISK_BEFORE_US <= at_us));
             if !is_at_risk && at_us < next_spaced_us && survey.watched.len() >= MIN_SPACED {
                 continue;
             }

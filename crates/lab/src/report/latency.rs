@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::floors::Floors;
 use super::{Figure, Quantiles};
-use crate::check::Evidence;
+use crate::check::{Evidence, times_to_be_in_force};
 use crate::latency::{ServerTally, frames_of};
 use crate::{Histogram, Micros, Plan, Record, ms_to_us};
 
@@ -31,6 +31,10 @@ pub struct Latency {
     pub acknowledgement_floor_ms: Quantiles,
     /// From the first byte reaching the intake to the publisher hearing `done`.
     pub receipt_ms: Quantiles,
+    /// From a change to the table being sent to its being in force on a connected node.
+    pub change_in_force_ms: Quantiles,
+    /// From its being sent to an intake's saying that it is in force everywhere.
+    pub change_confirmed_ms: Quantiles,
     pub worst_10s_ms: Quantiles,
     /// Of the servers' own figures, while the speed promise held for them.
     pub worst_server_ms: Quantiles,
@@ -85,6 +89,8 @@ impl Latency {
             acknowledgement_ms: (&acknowledgement(plan, record)).into(),
             acknowledgement_floor_ms: floors.acknowledgement,
             receipt_ms: (&receipts(evidence)).into(),
+            change_in_force_ms: (&times_to_be_in_force(evidence)).into(),
+            change_confirmed_ms: (&confirmations(record)).into(),
             worst_10s_ms: Quantiles::worst((0..=seconds.saturating_sub(WINDOW_S)).map(window)),
             worst_server_ms: Quantiles::worst(tally.servers.values().map(|server| (&server.fair).into())),
             worst_server_floor_ms: Quantiles::worst(cities.iter().map(|city| city.floor_ms)),
@@ -96,6 +102,17 @@ impl Latency {
             cities,
         }
     }
+}
+
+fn confirmations(record: &Record) -> Histogram {
+    let mut times = Histogram::default();
+    for (change, saved) in record.changes.iter().filter_map(|change| Some((change, change.saved?))) {
+        match change.done_us {
+            Some(done_us) => times.add(done_us - saved.sent_us, 1),
+            None => times.add_never(1),
+        }
+    }
+    times
 }
 
 fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency> {

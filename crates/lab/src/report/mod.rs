@@ -24,7 +24,7 @@ use serde::{Serialize, Serializer};
 use serde_json::{Map, Value};
 
 use crate::check::{Evidence, bystander_hit_ratio, bystanders_kept_ratio, check_all};
-use crate::{Args, Micros, Plan, Record, SAFETY_CHECKS, SECOND, Served, Verdict, seconds};
+use crate::{Args, Micros, Plan, Record, SECOND, Served, Verdict, Wish, is_safety_check, seconds};
 
 /// Without an outage there is nothing to catch up on, and on real processes nothing to show a lost save.
 const CHECKS_OF_FAULTS: [&str; 2] = ["catch-up", "saved"];
@@ -78,6 +78,8 @@ pub struct Report {
     pub goals: Vec<GoalResult>,
     pub phases: BTreeMap<String, Phase>,
     pub faults: Vec<Fault>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<Wish>,
     pub timeline: Vec<Step>,
 }
 
@@ -125,11 +127,16 @@ impl Report {
             bystander_hit_ratio: Figure(bystander_hit_ratio(&evidence)),
             bystanders_kept_ratio: Figure(bystanders_kept_ratio(&evidence)),
             checks_failed: checks.values().filter(|verdict| verdict.violations > 0).count(),
-            safety_violations: SAFETY_CHECKS.iter().map(|name| checks[name].violations).sum(),
+            safety_violations: checks
+                .iter()
+                .filter(|(name, _)| is_safety_check(name))
+                .map(|(_, it)| it.violations)
+                .sum(),
             checks,
             goals: Vec::new(),
             phases: phases::phases(plan, record),
             faults: plan.schedule.faults.iter().map(|scheduled| scheduled.fault.clone()).collect(),
+            changes: plan.table.changes.iter().map(|change| change.wish.clone()).collect(),
             timeline: phases::timeline(plan, record, &offered),
         };
         let (figures, warnings) = (report.to_json(), &mut report.harness.warnings);
@@ -203,9 +210,11 @@ fn catch_up_s(record: &Record) -> Figure {
 
 /// Where the record falls short of the plan, or the plan goes beyond the guarantees.
 fn doubts(plan: &Plan, record: &Record, purges_offered: u64) -> Vec<String> {
+    let changes_saved = record.changes.iter().filter(|change| change.saved.is_some()).count();
     let parts = [
         ("purges", purges_offered, plan.purges),
         ("reads", record.reads.len() as u64, plan.readers.reads.len() as u64),
+        ("acknowledged changes", changes_saved as u64, plan.table.changes.len() as u64),
         ("servers", record.tally.servers.len() as u64, plan.world.servers() as u64),
     ];
     let lacking = parts.into_iter().filter(|(_, recorded, planned)| recorded < planned);

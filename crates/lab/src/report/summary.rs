@@ -61,6 +61,10 @@ impl Report {
             row("acknowledgement", it.acknowledgement_ms, Some(it.acknowledgement_floor_ms)),
             row("receipt", it.receipt_ms, None),
         ]);
+        if !self.changes.is_empty() {
+            rows.push(row("change in force on a node", it.change_in_force_ms, None));
+            rows.push(row("change confirmed", it.change_confirmed_ms, None));
+        }
         rows
     }
 
@@ -133,7 +137,7 @@ impl Report {
         phases
     }
 
-    /// The safety checks first, and last any that the harness added.
+    /// The safety checks first, and last those that not every run has.
     pub(super) fn checks_in_order(&self) -> impl Iterator<Item = (&'static str, &Verdict)> {
         let added = self.checks.keys().copied().filter(|name| CHECKS.iter().all(|(known, _)| known != name));
         CHECKS.iter().map(|&(name, _)| name).chain(added).map(|name| (name, &self.checks[name]))

@@ -1,11 +1,13 @@
 //! The report as plain text.
 
-use std::fmt::{Display, Formatter, Result};
+use std::fmt::{Display, Error, Formatter, Result};
+
+use serde::Serialize;
 
 use super::summary::{count, outcome};
 use super::{Figure, Quantiles, Report};
 
-const MAX_FAULT_LINES: usize = 20;
+const MAX_LIST_LINES: usize = 20;
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
@@ -13,7 +15,8 @@ impl Display for Report {
         if !self.about.is_empty() {
             writeln!(out, "{}", self.about)?;
         }
-        self.write_faults(out)?;
+        write_list(out, "Faults", &self.faults)?;
+        write_list(out, "Changes", &self.changes)?;
         self.write_latency(out)?;
         writeln!(out)?;
         self.facts().into_iter().try_for_each(|(name, fact)| writeln!(out, "{name:<22}{fact}"))?;
@@ -27,18 +30,21 @@ impl Display for Report {
     }
 }
 
-impl Report {
-    fn write_faults(&self, out: &mut Formatter<'_>) -> Result {
-        if !self.faults.is_empty() {
-            writeln!(out, "\nFaults")?;
-        }
-        self.faults.iter().take(MAX_FAULT_LINES).try_for_each(|fault| writeln!(out, "  {fault}"))?;
-        match self.faults.len().saturating_sub(MAX_FAULT_LINES) {
-            0 => Ok(()),
-            more => writeln!(out, "  and {more} more"),
-        }
+/// One line of JSON for each.
+fn write_list(out: &mut Formatter<'_>, title: &str, items: &[impl Serialize]) -> Result {
+    if !items.is_empty() {
+        writeln!(out, "\n{title}")?;
     }
+    for item in items.iter().take(MAX_LIST_LINES) {
+        writeln!(out, "  {}", serde_json::to_string(item).map_err(|_| Error)?)?;
+    }
+    match items.len().saturating_sub(MAX_LIST_LINES) {
+        0 => Ok(()),
+        more => writeln!(out, "  and {more} more"),
+    }
+}
 
+impl Report {
     fn write_latency(&self, out: &mut Formatter<'_>) -> Result {
         let rows = self.latency_rows();
         let width = rows.iter().map(|(name, ..)| name.chars().count()).max().unwrap_or(0);

@@ -7,7 +7,7 @@ use larkspur_world::{Fault, NodeFault, STOPPED_PPM, World, mix};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Load, Scenario, place_intakes};
+use super::{Load, Scenario, chaos_table, place_intakes};
 use crate::args::{MAX_PURGES_PER_S, MAX_SECONDS, check_range};
 use crate::{Args, Schedule, ScheduledFault};
 
@@ -30,6 +30,11 @@ pub(super) struct Chaos {
     /// How many times clocks go badly wrong, on top of the faults above.
     #[serde(default)]
     clock_faults: Vec<u8>,
+    /// How many publishers the table starts with, and how many changes it gets.
+    #[serde(default)]
+    publishers: Vec<u32>,
+    #[serde(default)]
+    changes: Vec<u8>,
 }
 
 impl Chaos {
@@ -85,6 +90,11 @@ impl Chaos {
                 faults = more;
             }
         }
+        let mut random = Rng::with_seed(mix(args.seed, 0x7ab1e));
+        scenario.publishers = random.choice(&self.publishers).copied().unwrap_or(0);
+        if let Some(&count @ 1..) = random.choice(&self.changes) {
+            chaos_table::draw(&mut random, scenario, &world, &faults, count);
+        }
         for fault in faults {
             scenario.faults.push(serde_json::from_str(&fault.to_string())?);
         }
@@ -92,8 +102,13 @@ impl Chaos {
     }
 }
 
-fn pick<'a, T>(random: &mut Rng, choices: &'a [T]) -> &'a T {
+pub(super) fn pick<'a, T>(random: &mut Rng, choices: &'a [T]) -> &'a T {
     &choices[random.u32(..choices.len() as u32) as usize]
+}
+
+/// A whole number, with each order of magnitude equally likely.
+pub(super) fn between(random: &mut Rng, least: f64, most: f64) -> f64 {
+    (least * (most / least).powf(random.f64())).round()
 }
 
 /// Besides sparing a majority of disks, it stops no process twice at once.
@@ -238,9 +253,8 @@ impl Draw<'_> {
         self.world.cities()[*pick(&mut self.random, self.world.intakes())].id.clone()
     }
 
-    /// A whole number, with each order of magnitude equally likely.
     fn between(&mut self, least: f64, most: f64) -> f64 {
-        (least * (most / least).powf(self.random.f64())).round()
+        between(&mut self.random, least, most)
     }
 
     fn sign(&mut self) -> f64 {

@@ -1,6 +1,7 @@
 //! Scenarios: data files that describe load, faults and goals without naming any one world.
 
 mod chaos;
+mod chaos_table;
 mod places;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use serde_json::{Map, Value};
 
 use crate::args::{MAX_PURGES_PER_S, MAX_SECONDS, check_range};
 use crate::workload::Source;
-use crate::{Args, Micros, SECOND, ms_to_us};
+use crate::{Args, Micros, SECOND, Table, Wish, ms_to_us};
 
 /// Faults that last as long as the load go on for this much longer, so that its last purges meet them too.
 pub(crate) const DRAIN_US: Micros = 2 * SECOND;
@@ -27,7 +28,7 @@ macro_rules! built_in {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../scenarios/", $name, ".toml")))),*] };
 }
 
-const BUILT_IN: [(&str, &str); 9] = built_in![
+const BUILT_IN: [(&str, &str); 11] = built_in![
     "steady",
     "lossy",
     "burst",
@@ -35,6 +36,8 @@ const BUILT_IN: [(&str, &str); 9] = built_in![
     "regional-loss",
     "peak-failure",
     "long-split",
+    "tight-bound",
+    "changes",
     "chaos",
     "stretch"
 ];
@@ -54,6 +57,14 @@ pub struct Scenario {
     pub(crate) region: Option<String>,
     /// For harnesses that can shorten the intakes' retention.
     pub(crate) retention_s: Option<f64>,
+    /// The table starts with at least this many publishers.
+    #[serde(default)]
+    publishers: u32,
+    /// Of `p0`, `p1` and so on, at the start.
+    #[serde(default)]
+    staleness_bounds_s: Vec<u32>,
+    #[serde(default, rename = "change")]
+    changes: Vec<Wish>,
     chaos: Option<chaos::Chaos>,
     #[serde(default, rename = "load")]
     loads: Vec<Load>,
@@ -210,6 +221,22 @@ impl Scenario {
             Ok(fault)
         };
         self.faults.iter().enumerate().map(resolve).collect()
+    }
+
+    /// With times stretched to a load of `load_us`.
+    pub(crate) fn table(&self, world: &World, places: &Places, load_us: Micros) -> Result<Table> {
+        let resolve = |wish: &Wish| {
+            ensure!(
+                wish.at_ms <= self.seconds * 1e3,
+                "the change at {} ms is not within `seconds`",
+                wish.at_ms
+            );
+            let city = world.find_city(&places.resolve(wish.from.as_deref().unwrap_or("@burst"))?)?;
+            let at_ms = self.stretch(wish.at_ms, wish.at_ms, load_us).0;
+            Ok((Wish { at_ms, ..wish.clone() }, world.nearest_intakes(city)[0]))
+        };
+        let wishes = self.changes.iter().map(resolve).collect::<Result<_>>()?;
+        Table::new(self.publishers, self.staleness_bounds_s.clone(), wishes)
     }
 
     pub(crate) fn stretch_phases(&mut self, load_us: Micros) {

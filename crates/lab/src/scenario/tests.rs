@@ -90,9 +90,10 @@ fn chaos_draws_every_kind_within_the_guarantees() {
         assert!(!plan.schedule.spoils_too_many_disks(), "seed {seed}");
         assert!(plan.end_us > plan.schedule.faults_end_us() + 30 * SECOND);
         kinds.extend(plan.schedule.faults.iter().map(|scheduled| scheduled.fault.name()));
+        kinds.extend(plan.table.changes.iter().map(|change| format!("{:?}", change.wish.change)));
         shapes.insert((plan.world.servers(), plan.world.intakes().len()));
     }
-    assert_eq!(kinds.len(), 16, "{kinds:?}");
+    assert_eq!(kinds.len(), 19, "{kinds:?}");
     assert!(shapes.len() > 25);
 }
 
@@ -107,6 +108,9 @@ fn mistakes_in_a_scenario_are_named() {
         (format!("{load}second = 3"), "unknown field `second`"),
         (format!("{load}fault = [{{fault = 'flood'}}]"), "not `flood`"),
         (format!("{load}fault = [{{fault = 'kill', where = '@moon'}}]"), "`@moon` is not"),
+        (format!("{load}staleness_bounds_s = [1]"), "a staleness bound is from 2 to 10"),
+        (format!("{load}change = [{{change = 'set_bound', at_ms = 1, publisher = 0}}]"), "needs `seconds`"),
+        (format!("{load}change = [{{change = 'move_host', at_ms = 6e3, publisher = 0}}]"), "not within"),
         (format!("{load}phase = [{{name = 'late', from_s = 4, to_s = 9}}]"), "phase `late`"),
     ] {
         let plan = Scenario::parse("mine", &text).and_then(|it| Plan::of_scenario(it, &Args::default()));

@@ -9,8 +9,6 @@ use crate::{Micros, SECOND};
 
 /// The most that Linux lets NTP slew a clock. A clock that errs by more is called wild.
 const SLEW: f64 = 0.100_001;
-/// No confirmation lasts longer than this on its holder's clock.
-const LEASE_US: Micros = 9 * SECOND;
 /// A server that is connected for this long after a purge's arrival gets it promptly. It also has a
 /// fresh reading of the intake's clock from this near to either end of an absence.
 const PROMPT_US: Micros = SECOND;
@@ -43,9 +41,10 @@ impl Schedule {
 
     /// By how much a confirmation that a server holds at this time can have outlived its true end. Only the
     /// server's own clock counts, and only as far as it was more than 10% slow.
-    pub fn lease_overrun_us(&self, server: usize, at_us: Micros) -> Micros {
+    pub fn lease_overrun_us(&self, server: usize, at_us: Micros, bound_us: Micros) -> Micros {
         let rates = &self.rates[server];
-        let (mut left_us, mut overrun_us) = (LEASE_US as f64, 0.0);
+        // A longer confirmation would break the bound on a clock that is merely slewed.
+        let (mut left_us, mut overrun_us) = (bound_us as f64 * (1.0 - SLEW), 0.0);
         for (span, rate) in rates.stretches(0..at_us).collect::<Vec<_>>().into_iter().rev() {
             let within_us = ((span.end - span.start) as f64).min(left_us / rate);
             overrun_us += within_us * (1.0 - rate / (1.0 - SLEW)).max(0.0);

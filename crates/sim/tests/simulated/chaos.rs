@@ -8,7 +8,7 @@ fn a_quick_set_of_seeds_is_safe() {
     for scenario in ["chaos", "tests/simulated/intakes-under-fire.toml"] {
         let sweep = Sweep::run(&Args::scenario(scenario), 0..16, None).unwrap();
         assert!(sweep.is_safe(), "{scenario}: {sweep}");
-        let mut checks = SAFETY_CHECKS.iter().chain([&AUDIT]);
+        let mut checks = SAFETY_CHECKS.iter().chain(&[AUDIT, "table", "revocation"]);
         assert!(checks.all(|check| sweep.checks[check].examined > 0), "{scenario}: {sweep}");
     }
 }

@@ -8,4 +8,5 @@ mod recovery;
 mod scenarios;
 mod slow_moments;
 mod splits;
+mod table;
 mod trial;

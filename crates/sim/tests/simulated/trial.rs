@@ -13,6 +13,7 @@ pub struct Trial {
     settings: String,
     load: String,
     faults: Vec<String>,
+    changes: Vec<String>,
 }
 
 impl Trial {
@@ -22,6 +23,7 @@ impl Trial {
             settings: format!("seconds = {seconds}"),
             load: "purges_per_s = 100".to_owned(),
             faults: Vec::new(),
+            changes: Vec::new(),
         }
     }
 
@@ -32,6 +34,18 @@ impl Trial {
 
     pub fn retention_s(mut self, seconds: u32) -> Self {
         self.settings += &format!("\nretention_s = {seconds}");
+        self
+    }
+
+    /// Of `p0`, `p1` and so on.
+    pub fn bounds_s(mut self, seconds: &[u32]) -> Self {
+        self.settings += &format!("\nstaleness_bounds_s = {seconds:?}");
+        self
+    }
+
+    /// A change to the table. `fields` are TOML.
+    pub fn change(mut self, kind: &str, at_s: f64, fields: &str) -> Self {
+        self.changes.push(format!("{{change = '{kind}', at_ms = {}, {fields}}}", at_s * 1e3));
         self
     }
 
@@ -65,8 +79,11 @@ impl Trial {
     }
 
     pub fn run(self) -> Run {
-        let text =
-            format!("{}\nload = [{{{}}}]\nfault = [{}]", self.settings, self.load, self.faults.join(",\n"));
+        let [faults, changes] = [&self.faults, &self.changes].map(|items| items.join(",\n"));
+        let text = format!(
+            "{}\nload = [{{{}}}]\nfault = [{faults}]\nchange = [{changes}]",
+            self.settings, self.load
+        );
         // A failed test shows this, which `larkspur sim` takes as a scenario file.
         println!("servers = {}\n{text}\n", self.args.servers.unwrap_or_default());
         Run::of(Plan::of_scenario(Scenario::parse("trial", &text).unwrap(), &self.args).unwrap(), 1)

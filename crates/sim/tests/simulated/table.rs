@@ -1,0 +1,53 @@
+//! Hosts that move, tokens that are revoked and bounds that change, while nodes miss the news.
+
+use crate::trial::Trial;
+
+fn small(seconds: u32) -> Trial {
+    Trial::lasting(seconds).args(|args| args.servers = Some(16))
+}
+
+#[test]
+fn a_host_moves_and_moves_back_while_edges_are_frozen_or_cut_off() {
+    let trial = small(16).fault("pause", 2.0..9.0, "where = 'as', role = 'edge'").cut_off(2.0..14.0, &["eu"]);
+    let trial = trial.change("move_host", 3.0, "publisher = 0").change("move_host", 6.0, "publisher = 0");
+    trial
+        .change("move_host", 3.0, "publisher = 1, from = 'tokyo'")
+        .run()
+        .recovers()
+        .passes(&["table", "in-force"]);
+}
+
+#[test]
+fn a_revoked_token_works_at_no_intake_that_missed_it_or_has_an_old_disk() {
+    let trial = small(20).cut_off(2.0..18.0, &["eu"]).intakes("pause", 2.0..16.0, &["osaka"]);
+    let trial =
+        trial.change("revoke_token", 3.0, "publisher = 0").intakes("rollback", 19.0..20.0, &["chicago"]);
+    trial.run().is_safe().passes(&["table", "revocation"]);
+}
+
+#[test]
+fn changes_made_at_once_survive_a_power_cut_to_every_intake() {
+    let revoke =
+        |trial: Trial, city| trial.change("revoke_token", 2.0, &format!("publisher = 0, from = '{city}'"));
+    let trial = ["washington", "frankfurt", "tokyo", "san-jose"].into_iter().fold(small(8), revoke);
+    let trial =
+        trial.intakes("kill", 2.5..3.5, &["all"]).intakes("wipe", 2.5..3.0, &["washington", "chicago"]);
+    trial.lossy(0.0..8.0).run().is_safe().passes(&["table", "revocation"]);
+}
+
+#[test]
+fn a_bound_of_2_s_holds_and_ends_receipts_while_a_region_is_cut_off() {
+    let trial = small(20).bounds_s(&[2, 2, 2]).lossy(0.0..20.0).cut_off(3.0..18.0, &["eu"]);
+    trial.run().recovers().passes(&["receipt-time"]);
+}
+
+#[test]
+fn a_bound_is_lowered_and_another_raised_during_a_split() {
+    let trial = small(20).bounds_s(&[10, 2]).cut_off(3.0..19.0, &["eu"]);
+    let trial = trial.change("set_bound", 3.5, "publisher = 0, seconds = 2");
+    trial
+        .change("set_bound", 7.0, "publisher = 1, seconds = 10")
+        .run()
+        .recovers()
+        .passes(&["table", "receipt-time"]);
+}
