@@ -59,6 +59,8 @@ pub struct Scanner {
     phase: Phase,
     /// No longer than hyper's buffer, which holds as many bytes.
     target: Vec<u8>,
+    /// How much of the body went to hyper along with the head.
+    early_bytes: u64,
     arrived: Time,
     activity: Activity,
 }
@@ -66,7 +68,7 @@ pub struct Scanner {
 impl Scanner {
     pub fn new(now: Time) -> Self {
         let activity = Activity::Idle { since: now };
-        Self { phase: Phase::BetweenRequests, target: Vec::new(), arrived: now, activity }
+        Self { phase: Phase::BetweenRequests, target: Vec::new(), early_bytes: 0, arrived: now, activity }
     }
 
     pub fn activity(&self) -> Activity {
@@ -75,8 +77,11 @@ impl Scanner {
 
     /// hyper has parsed a head, and found a body of this length or a chunked one.
     pub fn begin(&mut self, body_bytes: Option<u64>) -> Sighting {
-        self.phase =
-            body_bytes.map_or(Phase::Lines { line_is_empty: false }, |bytes_left| Phase::Body { bytes_left });
+        let early_bytes = std::mem::take(&mut self.early_bytes);
+        self.phase = match body_bytes {
+            Some(bytes) => Phase::Body { bytes_left: bytes.saturating_sub(early_bytes) },
+            None => Phase::Lines { line_is_empty: false },
+        };
         self.activity = Activity::BeingServed;
         Sighting { arrived: self.arrived, target: std::mem::take(&mut self.target) }
     }
@@ -89,7 +94,7 @@ impl Scanner {
 
     /// Masks `bytes` in place, and returns how many of them hyper may have now.
     fn scan(&mut self, read_at: Time, bytes: &mut [u8]) -> usize {
-        let mut passed = 0;
+        let (mut passed, starts_request) = (0, self.phase == Phase::BetweenRequests);
         while let rest @ [_, ..] = &mut bytes[passed..] {
             match self.phase {
                 Phase::BetweenRequests if matches!(rest[0], b'\r' | b'\n') => passed += 1,
@@ -125,7 +130,12 @@ impl Scanner {
                     self.phase = Phase::Lines { line_is_empty: line_is_empty || end.is_some() };
                     let Some(end) = end else { break };
                     passed += end + 1;
-                    if line_is_empty {
+                    if line_is_empty && starts_request && passed < bytes.len() {
+                        // A second read would make hyper take a second buffer for every connection.
+                        let early_bytes = declared_length(&bytes[..passed]).min(bytes.len() - passed);
+                        self.early_bytes = early_bytes as u64;
+                        return passed + early_bytes;
+                    } else if line_is_empty {
                         return passed;
                     }
                 }
@@ -138,6 +148,26 @@ impl Scanner {
         }
         bytes.len()
     }
+}
+
+/// The length of the body that hyper will find if it takes this head, or 0 if that is not plain.
+fn declared_length(head: &[u8]) -> usize {
+    let mut length = 0;
+    for line in memchr::memchr_iter(b'\n', head).map(|end| &head[end + 1..]) {
+        let value = |name: &[u8]| {
+            line.split_at_checked(name.len())
+                .filter(|(start, _)| start.eq_ignore_ascii_case(name))
+                .map(|(_, rest)| rest)
+        };
+        if value(b"transfer-encoding:").is_some() {
+            return 0;
+        }
+        if let Some(rest) = value(b"content-length:") {
+            let digits = rest[..memchr::memchr(b'\n', rest).unwrap_or(0)].trim_ascii();
+            length = str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok()).unwrap_or(0);
+        }
+    }
+    length
 }
 
 pub struct Tap<S, C> {
