@@ -41,4 +41,4 @@ A property test types URLs, lets the `url` crate play the browser, and checks th
 | `Cache-Groups` with a strict parser | No | One missing quote would drop every tag of a copy that is still cached |
 | A prefix ending in `*`, or with a query | Refused | It would get a 200 and match nothing |
 
-The values are in logs and cross versions, so a test pins them.
+The values are in logs and cross versions, so a test pins them. The rows on spaces and `*` have [since changed](what-a-purge-means.md).

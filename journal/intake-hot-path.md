@@ -30,7 +30,8 @@ Alternately, three runs each, with the machine overloaded (load average 60 to 68
 | The same, 8,000 connections | 44, 48, 51 | 50, 50, 41 |
 | MiB resident, 8,000 connections | 281, 263, 269 | 215, 207, 210 |
 
-The time saved is within the noise. The memory is not, and the code is shorter, so the second stays.
+The time saved is within the noise. The memory is not, so the second was chosen. Fuzzing later showed that it purged wrong
+keys, and [a third](what-a-purge-means.md#the-scanner) replaced it.
 
 ## Figures
 
