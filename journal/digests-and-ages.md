@@ -25,3 +25,5 @@ transport when the push is off.
 
 The second was chosen on paper. Any fresh frame or digest dates every older frame of its stream. The trap is a new epoch, whose clock may lag the old one: a reading may date only frames of its own
 epoch or earlier ones, and an intake takes no purge until its opening is saved. The simulator's audit holds every late frame's date against true time, and found none too early in 10.7 million.
+
+That audit ran only with clocks inside 500 ppm, and the gossiped bound proved to be the first release's worst fault. [dating-without-clocks.md](dating-without-clocks.md) has what replaced it.

@@ -1,0 +1,70 @@
+# Dating purges and leases without trusting clocks
+
+## The problem
+
+An edge spares a copy from a purge if the fetch began after the purge was issued, so it needs a local time for each frame.
+The first release gossiped a lower bound on each stream's clock, which only ever rose, and allowed 500 ppm of drift.
+chrony slews by up to 83,333 ppm, and a migrating virtual machine stops its clock. One such clock raised the bound for the
+whole fleet. Every edge then dated every purge too early, and kept purged pages for good while receipts said `done`.
+
+The lab could not see it, because it clamped rates to the same 500 ppm that the design assumed. With the clamp removed and the
+protocol unchanged (d3e14b5), 16 servers at 100 purges a second gave these `never-lost` violations:
+
+| Fault | Simulated | Real processes | Reads examined |
+|---|---|---|---|
+| One edge 83,333 ppm fast for 12 s | 465 | 445 | 2,768 |
+| One intake 83,333 ppm slow for 12 s | 94 | 96 | 2,768 |
+| One edge 10,000 ppm fast for 50 s | 250 | 238 | 7,808 |
+| One intake frozen for 0.8 s | 42 | 46 | 1,424 |
+
+They are now the tests in the simulator's `clocks.rs`.
+
+## Dating a frame
+
+Only the last option was built. The others fail on paper.
+
+| Option | Why not |
+|---|---|
+| Allow 10% of drift | A stopped clock still breaks it, and a five-minute split would have a minute of doubt |
+| Read a clock that is never slewed | Done as well, but a frozen machine stops that one too |
+| Date every frame on arrival | Safe, but a heal would remove every page that was purged and fetched again during the split |
+| Intakes keep a history of what they held when, and edges read it after a split | A second catch-up protocol, which still needs one pair of clocks |
+| **Pass on raw readings. Date by first hearing, or after a gap by the greater of the edge's own two offsets** | Chosen |
+
+Three details took most of the thought.
+
+- **A stopped clock gives equal stamps**, and "I had heard this reading" then proves nothing about a later frame. Each stamp is now at least a microsecond above the last.
+- **An intake that dies during a split** leaves no fresh reading after the gap, and its last one makes the offset look minutes too great. So a reading travels with its
+  age. That age comes from other nodes' clocks, so it may only stop the offset from rising.
+- **A restarted intake's stored reading** can be newer than any that its peers heard, and would wipe out the age that they know. It keeps only its estimate.
+
+The design notes suggested widening the doubt when the two offsets disagree. That helps only if a clock errs one way and then comes back within one gap. A time daemon does
+that, but it can no longer touch the clock that nodes read. Widening would also double the doubt from any delayed datagram, so it was left out.
+
+**Wrong guess.** I assumed that after a heal a digest always arrives before the first late frame. It does not: a head pushes on what it has just repaired, and a member
+pulls without a digest when its parent is silent. Such a frame passed for a prompt one, and its stale reading made the following frames 2 s late as well. Chaos found one
+over-purge in its first 150 seeds (100027). Each pushed or repaired frame now says how late it is, in one byte. That is most of a rise from 84.0 to 87.2 bytes a purge in `lossy` on 400 servers.
+The next 400 seeds had no failure of safety.
+
+**A second one.** Merging the two oldest intervals, to bound memory, let the first interval swallow the gap. The first has no offset, so everything was dated at the end. A unit test caught it.
+
+## Leases
+
+A grant used to carry its age, as measured by each node on the way. A head with a slow clock could so keep healthy members confirmed, and one with a fast clock could stop waiting for a
+member that was still serving.
+
+| Question | Answer | Price |
+|---|---|---|
+| How old is my confirmation? | As old as my last ask that the grantor answered before its own confirmation began. No age travels | Confirmations look older by one more round trip and ask interval for each hop, and the first from a new grantor takes that long |
+| Has that lease run out? | Only when my clock and a peer's both say so | The wait ends about a round trip later, and starts again if the only such peer dies |
+| What if both clocks are slewed? | A lease lasts 7.85 s, and others wait 9.6 s. That covers a holder 10% slow and a waiter 10% fast | An edge that is cut off starts to revalidate 2 s sooner |
+
+One history of (ask, reading) pairs for each peer answers the first two questions, and also shows when two clocks disagree.
+
+A logical clock that a majority of intakes advances was the rival for the second question. Each of its ticks costs a round trip, so it runs well behind true time, and a 2 s bound could not use it.
+
+Receipts did not suffer: their p95 in `lossy` on 400 servers was 634 ms before and 608 ms after, on one seed.
+
+## What cannot be helped
+
+An edge whose own clocks all stop, and which hears nobody, cannot know that time has passed. The shorter lease absorbs a freeze of 1.7 s, which is more than a live migration takes.
