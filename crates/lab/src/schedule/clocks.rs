@@ -94,12 +94,10 @@ impl Schedule {
     pub fn misdating_us(&self, server: usize, intake: usize, arrived_us: Micros) -> Micros {
         let Some(gap) = self.gap(server, intake, arrived_us) else { return 0 };
         let (own, theirs) = (&self.rates[server], &self.rates[intake]);
-        let gain_us = |span: Range<Micros>| own.elapsed(span.clone()) - theirs.elapsed(span);
-        let stretches = own.stretches(gap.clone()).chain(theirs.stretches(gap));
-        let turns_us: Vec<Micros> = stretches.flat_map(|(span, _)| [span.start, span.end]).collect();
-        let gained_us = turns_us.iter().map(|&from_us| gain_us(from_us..arrived_us)).fold(0, Micros::max);
-        let lost_us = turns_us.iter().map(|&to_us| -gain_us(arrived_us..to_us)).fold(0, Micros::max);
-        gained_us.min(lost_us)
+        let (gain, loss) = (|rate: f64| (rate - 1.0).max(0.0), |rate: f64| (1.0 - rate).max(0.0));
+        let (before, after) = (gap.start..arrived_us, arrived_us..gap.end);
+        let gained_us = own.integrate(before.clone(), gain) + theirs.integrate(before, loss);
+        gained_us.min(own.integrate(after.clone(), loss) + theirs.integrate(after, gain))
     }
 
     /// How much later, on its own clock, a server may date a late purge because the two clocks disagree.
