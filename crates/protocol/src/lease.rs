@@ -242,4 +242,22 @@ mod tests {
         let grant = confirmed(at(100)).sponsor(at(100), (address(7), 7), &ward(3), &mut ledger).unwrap();
         assert_eq!(grant.demand, through(9));
     }
+
+    #[test]
+    fn confirmations_are_adopted_in_turn_and_never_an_older_one_after_a_newer() {
+        let mut lease = Lease::default();
+        for (position, seconds) in [(9, 100), (5, 101), (7, 102)] {
+            lease.offer(at(103), Confirmation { demand: through(position), as_of: at(seconds), depth: 0 });
+        }
+        let adopted = [5, 7, 9].map(|position| lease.adopt(&holding(position), 0));
+        assert_eq!(adopted, [Some(at(101)), Some(at(102)), None]);
+    }
+
+    #[test]
+    fn a_full_ledger_renews_leases_and_starts_none() {
+        let mut ledger = Ledger::new(1, 1);
+        assert!((0..MAX_WARDS as u64).all(|incarnation| ledger.enrol(at(100), address(7), incarnation)));
+        assert!(ledger.enrol(at(101), address(7), 0));
+        assert!(confirmed(at(101)).sponsor(at(101), (address(8), u64::MAX), &ward(3), &mut ledger).is_none());
+    }
 }

@@ -193,4 +193,52 @@ mod tests {
             assert_eq!(clocks.disagreements(at(190_000)), []);
         }
     }
+
+    fn hear(clocks: &mut PeerClocks, asked_ms: u64, clock: Nonce) -> bool {
+        clocks.hear(at(asked_ms + 40), at(asked_ms), ([127, 0, 0, 1], 7).into(), clock)
+    }
+
+    #[test]
+    fn a_late_answer_is_no_disagreement_and_changes_no_date() {
+        let (mut clocks, _) = exchange(100, 100);
+        let peer = ([127, 0, 0, 1], 7).into();
+        // One answer was delayed on its way back, and one ask on its way there.
+        assert!(!clocks.hear(at(120_100), at(90_000), peer, reading(490_020)));
+        assert!(!clocks.hear(at(120_100), at(105_000), peer, reading(520_080)));
+        assert_eq!(clocks.before(reading(520_090)), Some(at(120_000)));
+    }
+
+    #[test]
+    fn samples_reach_back_over_the_bound_on_both_clocks_unless_there_are_too_many() {
+        let samples = |own_rate, peer_rate| exchange(own_rate, peer_rate).0.peers[0].samples.len();
+        assert_eq!([samples(100, 100), samples(1000, 100), samples(100, 1000)], [102; 3]);
+
+        let mut clocks = PeerClocks::new(false);
+        for ask in 0..2 * MAX_SAMPLES as u64 {
+            hear(&mut clocks, 100 * ask, reading(ask));
+        }
+        assert_eq!(clocks.peers[0].samples.len(), MAX_SAMPLES);
+    }
+
+    #[test]
+    fn a_jump_is_counted_once_however_long_the_clocks_have_agreed() {
+        let mut clocks = PeerClocks::new(false);
+        let disagreements = (0..1000).map(|ask| 1000 * ask).filter(|&asked_ms| {
+            hear(&mut clocks, asked_ms, reading(asked_ms + if asked_ms < 900_000 { 0 } else { 200 }))
+        });
+        assert_eq!(disagreements.collect::<Vec<_>>(), [900_000]);
+    }
+
+    #[test]
+    fn the_peers_heard_last_are_remembered_and_every_intake_fits() {
+        let mut clocks = PeerClocks::new(false);
+        let peer = |incarnation, millis| Nonce { incarnation, sent: at(millis) };
+        for incarnation in 0..100 {
+            hear(&mut clocks, 100 * incarnation, peer(incarnation, 0));
+        }
+        assert_eq!(clocks.peers.len(), MAX_PEERS);
+        assert!(
+            (100 - MAX_INTAKES as u64..100).all(|incarnation| clocks.before(peer(incarnation, 1)).is_some())
+        );
+    }
 }

@@ -199,6 +199,26 @@ mod tests {
         assert_eq!(clock.date(at(6000 * SECOND_US), stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
     }
 
+    #[test]
+    fn readings_that_share_an_interval_share_the_greater_offset() {
+        let (mut clock, heal) = (listening(), at(800 * SECOND_US));
+        // One peer has an old reading. The next shows that the stream's clock has lost 100 s since.
+        clock.observe(heal, StreamTime { reading: stamp(110 * SECOND_US), age_ms: 290_000 });
+        clock.observe(heal, stamp(300 * SECOND_US).into());
+        let later = at(900 * SECOND_US);
+        assert_eq!(clock.date(later, stamp(150 * SECOND_US)), at(650 * SECOND_US) + MARGIN);
+    }
+
+    #[test]
+    fn a_busy_stream_takes_ten_intervals_a_second() {
+        let mut clock = listening();
+        let before = clock.intervals.len();
+        for micros in (SECOND_US..3 * SECOND_US).step_by(2000) {
+            clock.observe(at(500 * SECOND_US + micros), stamp(100 * SECOND_US + micros).into());
+        }
+        assert_eq!(clock.intervals.len() - before, 20);
+    }
+
     proptest! {
         /// Each step is a true duration, the percentage of it that one clock counts, and whether the
         /// reading at its end is heard at once.

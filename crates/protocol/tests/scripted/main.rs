@@ -8,6 +8,8 @@ mod damaged_logs;
 mod framing;
 mod heuristics;
 mod large_frames;
+mod leases;
+mod outages;
 mod quorum;
 mod receipts;
 mod table;

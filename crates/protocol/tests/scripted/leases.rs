@@ -1,0 +1,78 @@
+//! What keeps an edge confirmed, and what that costs.
+
+use larkspur_protocol::Terms;
+
+use crate::network::{Fate, Net, kind, ms, secs};
+
+#[test]
+fn an_edge_that_is_always_a_little_behind_stays_confirmed() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.filter(move |packet| match packet.to == edge && packet.carries_frames() {
+        true => Fate::Delay(ms(1500)),
+        false => Fate::Deliver,
+    });
+    for _ in 0..300 {
+        net.submit(0, 1);
+        net.run_while(ms(50), |net| net.is_serving(edge));
+    }
+}
+
+#[test]
+fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
+    let mut net = Net::new(3);
+    let edge = net.add_edge("north");
+    (1..3).for_each(|intake| net.set_delay(edge, intake, ms(40)));
+    net.run(secs(2));
+    (1..3).for_each(|intake| net.cut(0, intake));
+    net.drop_if(|packet| packet.kind() == kind::FORWARD);
+    net.run_while(secs(12), |net| net.is_serving(edge));
+}
+
+#[test]
+fn a_former_sponsor_is_told_ten_times_a_second_until_its_lease_has_run_out() {
+    let mut net = Net::new(3);
+    let [head, deputy] = net.add_city("north");
+    net[head].is_paused = true;
+    net.run_until(secs(1), |net| net.is_head(deputy));
+    net[head].is_paused = false;
+    net.run_until(secs(1), |net| !net.is_head(head));
+    let asks_in_five_seconds = [(); 4].map(|()| {
+        let packets = net.record(|net| net.run(secs(5)));
+        packets
+            .iter()
+            .filter(|packet| packet.from == head && packet.to < 3 && packet.kind() == kind::ASK)
+            .count()
+    });
+    assert!(matches!(asks_in_five_seconds, [45..=50, 45..=50, 0..=2, 0]), "{asks_in_five_seconds:?}");
+}
+
+#[test]
+fn a_restart_on_a_log_that_has_the_table_does_not_hold_up_a_short_bound() {
+    let mut net = Net::new(3);
+    let [_, member] = net.add_city("north");
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    net.restart(0);
+    net.settle();
+    net.isolate(&[member]);
+    let purge = net.acknowledged_purge(0);
+    let (id, terms) = (net.outcome(purge).unwrap().unwrap(), Terms { version: 1, since: 1, bound: secs(2) });
+    net.run_until(secs(2), |net| net[0].intake().unwrap().receipt(net[0].now(), id, Some(terms)).done);
+}
+
+#[test]
+fn a_done_purge_stays_applied_at_an_edge_that_lacks_a_later_version() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let purge = net.acknowledged_purge(0);
+    net.run(secs(9));
+    net[edge].host.table.is_held = true;
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    // The purge has left the timeline. With the city's row too old to go by `done`, only its version counts.
+    net.isolate(&[edge]);
+    net.run(secs(3));
+    let receipt = net[0].intake().unwrap().receipt(net[0].now(), net.outcome(purge).unwrap().unwrap(), None);
+    assert_eq!((receipt.done, receipt.applied, receipt.barred), (true, 1, 0));
+}
