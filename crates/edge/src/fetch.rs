@@ -5,17 +5,20 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CACHE_STATUS, CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
+use http::header::{
+    CACHE_STATUS, CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE, RETRY_AFTER,
+};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use larkspur_gate::{Fetch, Verdict};
+use larkspur_gate::Verdict;
 use larkspur_purge::Fingerprint;
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use crate::Proxy;
 use crate::body::{Body, Chunks};
-use crate::cache::{Content, Fill, Filled, Object, Unshared};
+use crate::cache::{Content, Fill, Filled, Object, Partial, Unshared};
+use crate::flight::{Flight, FlightKey, Outcome};
 use crate::metrics::Unstored;
-use crate::miss::FlightKey;
 use crate::origin::{Failure, Reply};
 use crate::read::Read;
 use crate::reply::{self, Response};
@@ -25,41 +28,6 @@ use crate::rules::{conditional, credentials, fields, tags};
 
 /// How long readers of a URL that could not be shared go straight to the origin, without waiting for each other.
 const UNSHARED_FOR: Duration = Duration::from_secs(30);
-
-/// A fetch as its readers see it.
-pub struct Flight {
-    pub fetch: Fetch,
-    /// Set when the reply's headers have been judged.
-    pub outcome: SetOnce<Outcome>,
-    is_joined: AtomicBool,
-}
-
-pub enum Outcome {
-    /// Each reader must still ask the gate. The fill is held so that they can open it.
-    Shared {
-        object: Arc<Object>,
-        origin_status: StatusCode,
-        stored: bool,
-        _fill: Option<Arc<Fill>>,
-    },
-    /// Only for the reader who began the fetch.
-    Unshared {
-        origin_status: StatusCode,
-        had_credentials: bool,
-    },
-    Failed(Failure),
-}
-
-impl Flight {
-    pub fn new(fetch: Fetch) -> Arc<Self> {
-        Arc::new(Self { fetch, outcome: SetOnce::new(), is_joined: AtomicBool::new(false) })
-    }
-
-    pub fn join(self: &Arc<Self>) -> Arc<Self> {
-        self.is_joined.store(true, Ordering::Relaxed);
-        Arc::clone(self)
-    }
-}
 
 pub struct Job {
     pub proxy: Arc<Proxy>,
@@ -71,6 +39,8 @@ pub struct Job {
     pub listed: Option<FlightKey>,
     /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
     pub as_sent: bool,
+    /// If not, readers who come later cannot have the reply.
+    pub is_confirmed: bool,
 }
 
 /// A whole reply. After a 304 it is the held copy with its headers brought up to date.
@@ -78,6 +48,15 @@ struct Answer {
     reply: Reply,
     origin_status: StatusCode,
     renewed_body: Option<Content>,
+}
+
+/// What it takes to store a reply.
+struct Accepted {
+    storable: Storable,
+    variant: Variant,
+    tags: Vec<Fingerprint>,
+    /// Room for a new body.
+    partial: Option<Partial>,
 }
 
 /// A body that has yet to be read into its object.
@@ -96,17 +75,26 @@ impl Job {
                 self.proxy.metrics.fetch_failures.inc();
                 (Outcome::Failed(failure), None, None)
             }
-            Ok(answer) => match self.judge(&answer.reply) {
-                Ok((storable, variant, tags)) => self.share(answer, storable, variant, tags),
+            Ok(answer) => match self.judge(&answer) {
+                Ok(accepted) => self.share(answer, accepted),
                 Err(cause) => {
                     let (outcome, own) = self.keep_to_leader(answer, cause).await;
                     (outcome, own, None)
                 }
             },
         };
-        let Self { proxy, read, flight, listed, held, .. } = self;
-        if let Some(key) = &listed {
-            proxy.flights.remove(key, &flight);
+        let Self { proxy, read, flight, listed, held, is_confirmed, .. } = self;
+        match listed {
+            // While it stays listed, readers gather for the next fetch.
+            Some(key) if outcome.is_failure() || !is_confirmed && outcome.serves_others() => {
+                let (proxy, flight) = (Arc::clone(&proxy), Arc::clone(&flight));
+                tokio::spawn(async move {
+                    sleep(flight.gather_for(proxy.clock.now())).await;
+                    proxy.flights.remove(&key, &flight);
+                });
+            }
+            Some(key) => proxy.flights.remove(&key, &flight),
+            None => {}
         }
         let _ = flight.outcome.set(outcome);
         drop((flight, held, own.map(|response| leader.send(response))));
@@ -170,38 +158,37 @@ impl Job {
 
     async fn get(&self, headers: HeaderMap) -> Result<Reply, Failure> {
         self.proxy.metrics.fetches.inc();
-        let reply = self.proxy.origins.get(&self.read, headers).await?;
+        let reply = self.proxy.origins.send(&self.read, Method::GET, headers, Body::EMPTY).await?;
         let has_fallback =
             || self.held.as_ref().is_some_and(|held| held.serves_on_error(self.proxy.clock.now()));
-        if matches!(reply.status.as_u16(), 500 | 502..=504) && has_fallback() {
+        if freshness::is_failure(reply.status) && has_fallback() {
+            reply.discard();
             Err(Failure::BadReply)
         } else {
             Ok(reply)
         }
     }
 
-    fn judge(&self, reply: &Reply) -> Result<(Storable, Variant, Vec<Fingerprint>), Unstored> {
+    fn judge(&self, Answer { reply, renewed_body, .. }: &Answer) -> Result<Accepted, Unstored> {
         let storable =
             freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
         let (storable, variant) =
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
-        if reply.length.is_some_and(|length| length > self.proxy.budget.max_object_bytes as u64) {
-            return Err(Unstored::Size);
-        }
         // Another edge has taken the tags off its reply.
         let lacks_tags = reply.has_late_headers.load(Ordering::Relaxed)
             || fields::names_larkspur(&reply.headers, &CACHE_STATUS);
         let tags = tags::fingerprints(&reply.headers, &self.read.publisher).filter(|_| !lacks_tags);
         let variant = if storable.is_for_guests { variant.for_guests() } else { variant };
-        Ok((storable, variant, tags.ok_or(Unstored::Tags)?))
+        let tags = tags.ok_or(Unstored::Tags)?;
+        let admit =
+            || self.proxy.budget.admit(self.read.publisher.everything(), reply.length).ok_or(Unstored::Size);
+        Ok(Accepted { storable, variant, tags, partial: renewed_body.is_none().then(admit).transpose()? })
     }
 
     fn share(
         &self,
         Answer { mut reply, origin_status, renewed_body }: Answer,
-        storable: Storable,
-        variant: Variant,
-        tags: Vec<Fingerprint>,
+        Accepted { storable, variant, tags, partial }: Accepted,
     ) -> (Outcome, Option<Response>, Option<Arriving>) {
         let Self { proxy, read, .. } = self;
         let renewed = self.held.as_ref().filter(|_| renewed_body.is_some());
@@ -218,7 +205,7 @@ impl Job {
         if let Some(length) = reply.length.filter(|_| reply.status != StatusCode::NO_CONTENT) {
             reply.headers.insert(CONTENT_LENGTH, length.into());
         }
-        let fill = renewed_body.is_none().then(|| Fill::new(&proxy.budget, reply.length));
+        let fill = partial.map(Fill::new);
         let object = Arc::new(Object {
             stamp,
             freshness: storable.freshness,
@@ -231,7 +218,9 @@ impl Job {
         });
         let stored = object.stamp.may_store() && proxy.store.insert(&read.key, &read.headers, &object);
         if !stored {
-            proxy.metrics.unstored(Unstored::Overtaken).inc();
+            let cause =
+                if freshness::is_failure(reply.status) { Unstored::Rules } else { Unstored::Overtaken };
+            proxy.metrics.unstored(cause).inc();
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let own = object.open().map(|body| self.for_leader(reply.status, reply.headers, body));
@@ -250,11 +239,11 @@ impl Job {
         proxy.metrics.unstored(cause).inc();
         let had_credentials = credentials::are_in(&read.headers);
         let wants_part = read.method == Method::GET && read.headers.contains_key(RANGE) && !self.as_sent;
-        if !answer.origin_status.is_server_error() {
+        if !freshness::is_failure(answer.origin_status) {
             if let Some(held) = &self.held {
                 proxy.store.remove(&read.key, held);
             }
-            if wants_part || flight.is_joined.load(Ordering::Relaxed) {
+            if wants_part || flight.is_joined() {
                 let tags = tags::fingerprints(&answer.reply.headers, &read.publisher).unwrap_or_default();
                 let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch.finish(tags, None));
                 proxy.store.mark_unshared(&read.key, Unshared { until, stamp, had_credentials });
@@ -271,10 +260,12 @@ impl Job {
         let Answer { mut reply, origin_status, renewed_body } = answer;
         fields::take_hidden(&mut reply.headers);
         let body = renewed_body.map_or(Body::Stream(reply.body), |body| Body::Whole(body.bytes));
-        (
-            Outcome::Unshared { origin_status, had_credentials },
-            Some(self.for_leader(reply.status, reply.headers, body)),
-        )
+        let outcome = if freshness::is_failure(origin_status) {
+            Outcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
+        } else {
+            Outcome::Unshared { origin_status, had_credentials }
+        };
+        (outcome, Some(self.for_leader(reply.status, reply.headers, body)))
     }
 
     fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: Body) -> Response {

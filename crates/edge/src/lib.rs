@@ -4,20 +4,21 @@
 
 mod body;
 mod cache;
-mod connector;
 mod daemon;
 mod fetch;
+mod flight;
 mod forwarding;
+mod memory;
 mod metrics;
 mod miss;
 mod origin;
 mod pass;
+mod pool;
 mod proxy;
 mod read;
 mod reply;
 mod rules;
 mod settings;
-mod slots;
 mod workers;
 
 pub use daemon::run;

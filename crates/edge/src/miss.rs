@@ -1,52 +1,32 @@
 //! A read that no fresh copy can serve: it joins a fetch or begins one, and does as the gate says.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::StatusCode;
-use http::header::CACHE_CONTROL;
+use http::header::{CACHE_CONTROL, RETRY_AFTER};
 use larkspur_gate::{Delivery, Doubt, Reader, Verdict};
 use larkspur_purge::Time;
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::Proxy;
-use crate::cache::{Key, Object, Resource};
-use crate::fetch::{Flight, Job, Outcome};
+use crate::cache::{Object, Resource};
+use crate::fetch::Job;
+use crate::flight::{Flight, FlightKey, Outcome};
 use crate::origin::Failure;
 use crate::read::Read;
 use crate::reply::{self, Forward, Reason, Refusal, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
 
-/// An unconfirmed edge cannot share a fetch with readers who come after it began. They gather this
-/// long for the next one, so a hot page costs the origin a few fetches a second, not one a reader.
-const GATHER: Duration = Duration::from_millis(50);
-
 /// After this many waits that gave it nothing, a reader fetches alone.
 const MAX_WAITS: u8 = 4;
 
-pub type FlightKey = (Key, Variant);
-
-/// The newest fetch in flight for each variant. The limit on origin requests bounds it.
-#[derive(Default)]
-pub struct Flights(Mutex<HashMap<FlightKey, Arc<Flight>>>);
-
-impl Flights {
-    pub fn remove(&self, key: &FlightKey, flight: &Arc<Flight>) {
-        let mut flights = self.0.lock();
-        if flights.get(key).is_some_and(|listed| Arc::ptr_eq(listed, flight)) {
-            flights.remove(key);
-        }
-    }
-}
-
 enum Step {
     Answer(Response),
-    Gather(Arc<Flight>),
+    Gather(Duration),
     Join(Arc<Flight>),
     Lead(Arc<Flight>, oneshot::Receiver<Response>),
 }
@@ -63,10 +43,15 @@ struct Miss {
     variant: Option<Variant>,
     waits_left: u8,
     has_gathered: bool,
+    /// The origin has declined one fetch that this reader waited for.
+    was_declined: bool,
+    /// When the reader came, or its last fetch began. A finished fetch is news only if it began later.
+    since: Time,
 }
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
-    let reader = proxy.gate.reader(proxy.clock.now());
+    let since = proxy.clock.now();
+    let reader = proxy.gate.reader(since);
     let mut miss = Miss {
         proxy,
         read,
@@ -76,13 +61,14 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
         variant: None,
         waits_left: MAX_WAITS,
         has_gathered: false,
+        was_declined: false,
+        since,
     };
     loop {
         let response = match miss.next_step() {
             Step::Answer(response) => Some(response),
-            Step::Gather(flight) => {
-                let left = flight.fetch.began() + GATHER - miss.proxy.clock.now();
-                let _ = timeout(left, flight.outcome.wait()).await;
+            Step::Gather(time) => {
+                sleep(time).await;
                 None
             }
             Step::Join(flight) => miss.take_shared(flight.outcome.wait().await),
@@ -101,7 +87,7 @@ impl Miss {
     fn next_step(&mut self) -> Step {
         let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
         // A fetch stores its copy before it leaves this table, so a look under the lock finds one or the other.
-        let mut flights = proxy.flights.0.lock();
+        let mut flights = proxy.flights.lock();
         let now = proxy.clock.now();
         let resource = proxy.store.get(&read.key).unwrap_or_default();
         self.held = resource.select(&read.headers).cloned();
@@ -137,18 +123,25 @@ impl Miss {
             let (flight, own) = self.begin(now, None, as_sent);
             return Step::Lead(flight, own);
         }
+        let is_news = |flight: &Flight| !flight.outcome.initialized() || flight.fetch.began() > self.since;
+        let is_paced = |flight: &Flight| {
+            !self.reader.is_confirmed_for(&flight.fetch)
+                || flight.outcome.get().is_some_and(Outcome::is_failure)
+        };
         match flights.get(&key) {
-            Some(flight) if self.reader.may_join(&flight.fetch) => {
+            Some(flight) if is_news(flight) && self.reader.may_join(&flight.fetch) => {
                 self.waits_left -= 1;
+                (self.since, self.has_gathered) = (self.since.max(flight.fetch.began()), false);
                 Step::Join(flight.join())
             }
-            Some(flight) if !self.has_gathered && !self.reader.is_confirmed_for(&flight.fetch) => {
+            Some(flight) if !self.has_gathered && is_paced(flight) => {
                 self.has_gathered = true;
-                Step::Gather(Arc::clone(flight))
+                Step::Gather(flight.gather_for(now))
             }
             _ => {
                 let (flight, own) = self.begin(now, Some(key.clone()), false);
                 flights.insert(key, Arc::clone(&flight));
+                self.since = now;
                 Step::Lead(flight, own)
             }
         }
@@ -171,6 +164,7 @@ impl Miss {
             held: self.held.clone(),
             listed,
             as_sent,
+            is_confirmed: self.reader.is_confirmed_for(&flight.fetch),
         };
         tokio::spawn(job.run(leader));
         (flight, own)
@@ -213,7 +207,9 @@ impl Miss {
     fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
         match *outcome {
             Outcome::Failed(failure) => Some(self.fail(failure)),
-            Outcome::Unshared { origin_status, .. } => Some(self.forward(Some(origin_status)).label(own?)),
+            Outcome::Unshared { origin_status, .. } | Outcome::Declined { origin_status, .. } => {
+                Some(self.forward(Some(origin_status)).label(own?))
+            }
             Outcome::Shared { ref object, origin_status, stored, .. } => {
                 let forward = Forward { stored, ..self.forward(Some(origin_status)) };
                 own.filter(|_| self.accepts(object)).map(|response| forward.label(response))
@@ -234,6 +230,18 @@ impl Miss {
                     return Some(self.collapsed(response, Some(origin_status)));
                 }
             }
+            Outcome::Declined { origin_status, ref retry_after } => {
+                let fallback = self.fallback();
+                // The other reader may have caused it, so the first time these readers ask again, together.
+                if fallback.is_some() || !std::mem::replace(&mut self.was_declined, true) {
+                    return fallback;
+                }
+                let mut response = Refusal(origin_status, "the origin is failing or overloaded").response();
+                if let Some(value) = retry_after {
+                    response.headers_mut().insert(RETRY_AFTER, value.clone());
+                }
+                return Some(self.collapsed(response, Some(origin_status)));
+            }
             // Guests may still share a fetch of their own.
             Outcome::Unshared { had_credentials: true, .. } if !credentials::are_in(&self.read.headers) => {}
             Outcome::Shared { .. } | Outcome::Unshared { .. } => self.waits_left = 0,
@@ -245,15 +253,14 @@ impl Miss {
         self.reader.offer(&object.stamp) == Delivery::Deliver
     }
 
+    fn fallback(&self) -> Option<Response> {
+        self.held_if(Object::serves_on_error, self.proxy.clock.now(), Some(reply::STALE_IF_ERROR))
+            .inspect(|_| _ = self.proxy.metrics.stale.inc())
+    }
+
     fn fail(&self, failure: Failure) -> Response {
-        if let Some(response) =
-            self.held_if(Object::serves_on_error, self.proxy.clock.now(), Some(reply::STALE_IF_ERROR))
-        {
-            self.proxy.metrics.stale.inc();
-            return response;
-        }
         let forward = self.forward(None);
-        forward.label(Refusal::of(failure, forward.reason).response())
+        self.fallback().unwrap_or_else(|| forward.label(Refusal::of(failure, forward.reason).response()))
     }
 }
 

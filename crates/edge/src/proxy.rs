@@ -16,21 +16,23 @@ use larkspur_purge::Fingerprinter;
 use tokio::net::TcpListener;
 
 use crate::cache::{Budget, Store};
+use crate::flight::Flights;
 use crate::forwarding::Peer;
+use crate::memory::Shares;
 use crate::metrics::Metrics;
-use crate::miss::{self, Flights};
 use crate::origin::Origins;
 use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
 use crate::rules::fields::{self, CDN_LOOP};
-use crate::{Settings, pass};
+use crate::{Settings, miss, pass};
 
 /// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
 pub struct Proxy {
     pub(crate) gate: Gate,
     pub(crate) clock: Clock,
     pub(crate) store: Store,
-    pub(crate) budget: Arc<Budget>,
+    pub(crate) budget: Budget,
+    pub(crate) shares: Shares,
     pub(crate) flights: Flights,
     pub(crate) origins: Origins,
     pub(crate) metrics: Metrics,
@@ -54,14 +56,14 @@ impl Proxy {
         fingerprinter: Fingerprinter,
         clock: Clock,
     ) -> Result<Arc<Self>> {
-        let memory_bytes = settings.memory_mib << 20;
-        let (arriving_bytes, max_object_bytes) = (memory_bytes / 4, memory_bytes / 16);
+        let shares = Shares::of(settings.memory_mib);
         Ok(Arc::new(Self {
             // A quarter more than the largest body leaves room for its headers and keys.
-            store: Store::new(memory_bytes - arriving_bytes, max_object_bytes + max_object_bytes / 4),
-            budget: Budget::new(arriving_bytes, max_object_bytes),
+            store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
+            budget: Budget::new(shares),
+            shares,
             flights: Flights::default(),
-            origins: Origins::new(settings, clock.clone())?,
+            origins: Origins::new(settings, shares, clock.clone())?,
             metrics: Metrics::default(),
             default_ttl_s: settings.default_ttl_s,
             trusted_proxies: settings.trusted_proxies.clone(),

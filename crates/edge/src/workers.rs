@@ -7,8 +7,11 @@ use larkspur_node::http;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+/// Each origin's name may hold one while its servers are dead, and must not queue behind the others.
+const MAX_LOOKUP_THREADS: usize = 16_384;
+
 pub fn runtime() -> Result<Runtime> {
-    Ok(Builder::new_current_thread().enable_all().build()?)
+    Ok(Builder::new_current_thread().max_blocking_threads(MAX_LOOKUP_THREADS).enable_all().build()?)
 }
 
 /// The caller's runtime is the first. The others last as long as the process, because a fetch begun on

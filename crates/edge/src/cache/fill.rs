@@ -7,15 +7,14 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::sync::{mpsc, watch};
 
-use super::budget::{Budget, Content, Partial};
+use super::budget::{Content, Partial};
 use crate::body::{Body, Chunks};
 
 /// A reader copies this much at a time from a body that is still growing.
-const MAX_PIECE_BYTES: usize = 64 << 10;
+const MAX_PIECE_BYTES: usize = 32 << 10;
 
 pub struct Fill {
     progress: watch::Sender<Progress>,
-    length: Option<usize>,
 }
 
 struct Progress {
@@ -40,13 +39,11 @@ pub enum Filled {
 }
 
 impl Fill {
-    pub fn new(budget: &Arc<Budget>, length: Option<u64>) -> Arc<Self> {
-        let progress = Progress { partial: Partial::new(budget), end: None, tails: Vec::new() };
-        let length = length.and_then(|length| length.try_into().ok());
-        Arc::new(Self { progress: watch::Sender::new(progress), length })
+    pub fn new(partial: Partial) -> Arc<Self> {
+        Arc::new(Self { progress: watch::Sender::new(Progress { partial, end: None, tails: Vec::new() }) })
     }
 
-    /// Collects the body for as long as the cache wants it or any reader holds this fill.
+    /// Collects the body for as long as any reader holds this fill, or the cache wants it and has room to spare.
     pub async fn collect(self: &Arc<Self>, source: &mut Chunks, is_wanted: impl Fn() -> bool) -> Filled {
         loop {
             let next = source.next().await;
@@ -57,8 +54,11 @@ impl Fill {
                         let content = progress.partial.finish();
                         (End::Complete(content.bytes.clone()), Filled::Complete(content))
                     }
-                    Some(Ok(chunk)) if is_wanted() || Arc::strong_count(self) > 1 => {
-                        if progress.partial.push(&chunk, self.length) {
+                    Some(Ok(chunk))
+                        if Arc::strong_count(self) > 1
+                            || is_wanted() && !progress.partial.is_in_the_way() =>
+                    {
+                        if progress.partial.push(&chunk) {
                             return;
                         }
                         (End::Overflowed, Filled::Overflowed(chunk))

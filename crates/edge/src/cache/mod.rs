@@ -1,11 +1,13 @@
 //! The copies in memory.
 
 mod budget;
+mod fifo;
 mod fill;
 mod object;
 mod store;
 
-pub use budget::{Budget, Content};
+pub use budget::{Budget, Content, Partial};
+pub use fifo::Key;
 pub use fill::{Fill, Filled};
 pub use object::Object;
-pub use store::{Key, Resource, Store, Unshared};
+pub use store::{Resource, Store, Unshared};

@@ -7,11 +7,9 @@ use larkspur_purge::Time;
 
 use super::{Content, Fill};
 use crate::body::Body;
+use crate::rules::fields;
 use crate::rules::freshness::Freshness;
 use crate::rules::vary::Variant;
-
-/// A header's place in its map, and the rounding of its allocations.
-const HEADER_BYTES: usize = 144;
 
 /// One version of one variant. Its headers and body never change.
 pub struct Object {
@@ -53,9 +51,9 @@ impl Object {
     }
 
     pub fn bytes(&self) -> usize {
-        let headers = self.headers.iter().chain(&self.hidden);
         size_of::<Self>()
-            + headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len()).sum::<usize>()
+            + fields::bytes(&self.headers)
+            + fields::bytes(&self.hidden)
             + self.stamp.bytes()
             + self.variant.bytes()
             + self.body.get().map_or(0, |body| body.bytes.len())

@@ -3,25 +3,17 @@ use std::sync::Arc;
 use http::HeaderMap;
 use larkspur_gate::Stamp;
 use larkspur_purge::Time;
-use parking_lot::Mutex;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 
 use super::Object;
-use crate::rules::credentials;
+use super::fifo::{Fifo, Key};
+use crate::rules::{credentials, freshness};
 
 /// Beyond this many, a URL's oldest variant goes.
 const MAX_VARIANTS: usize = 32;
 
-/// Each holds an equal share of the memory, which must exceed the largest object.
-const SHARDS: usize = 8;
-
 /// The store's own tables, for each URL.
 const ENTRY_BYTES: usize = 256;
-
-/// A request's exact spelling. Copies are never found by fingerprint, so a collision cannot swap pages.
-pub type Key = Arc<[u8]>;
 
 /// All that is held for one URL.
 #[derive(Clone, Default)]
@@ -29,8 +21,6 @@ pub struct Resource {
     /// Newest first.
     objects: SmallVec<[Arc<Object>; 1]>,
     unshared: Option<Arc<Unshared>>,
-    /// Fixed at each write, because the cache needs a weight that stays the same.
-    bytes: usize,
 }
 
 /// For a time, or until a purge, replies are expected to be of no use to other readers.
@@ -59,53 +49,42 @@ impl Resource {
     }
 }
 
-#[derive(Clone)]
-struct ByBytes;
-
-impl Weighter<Key, Arc<Resource>> for ByBytes {
-    fn weight(&self, key: &Key, resource: &Arc<Resource>) -> u64 {
-        (ENTRY_BYTES + key.len() + resource.bytes) as u64
-    }
-}
-
-/// Copies within a bound on memory. When it is full, those read least make room.
+/// Copies within a bound on memory. They are found by a request's exact spelling and never by fingerprint,
+/// so a collision cannot swap pages.
 pub struct Store {
-    cache: Cache<Key, Arc<Resource>, ByBytes>,
-    /// Makes each read, change and write of a resource one step. Hits do not take it.
-    writing: Mutex<()>,
+    cache: Fifo<Resource>,
     max_resource_bytes: usize,
 }
 
 impl Store {
     pub fn new(bytes: usize, max_resource_bytes: usize) -> Self {
-        let options = OptionsBuilder::new()
-            .weight_capacity(bytes as u64)
-            .estimated_items_capacity((bytes / 8192).max(32 * SHARDS))
-            .shards(SHARDS)
-            .build()
-            .expect("both capacities are given");
-        let cache =
-            Cache::with_options(options, ByBytes, DefaultHashBuilder::default(), DefaultLifecycle::default());
-        Self { cache, writing: Mutex::new(()), max_resource_bytes }
+        Self { cache: Fifo::new(bytes), max_resource_bytes }
+    }
+
+    pub fn set_capacity(&self, bytes: usize) {
+        self.cache.set_capacity(bytes);
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Arc<Resource>> {
         self.cache.get(key)
     }
 
-    /// Replaces the variants that `request` selects. Replies can arrive out of order, so it returns
-    /// false and changes nothing if a later fetch has already answered.
+    /// Replaces the variants that `request` selects. It returns false and changes nothing if a later fetch
+    /// has already answered, or if an origin's failure would take the place of a page.
     pub fn insert(&self, key: &Key, request: &HeaderMap, object: &Arc<Object>) -> bool {
+        let mut is_stored = false;
         self.update(key, |resource| {
-            let is_newest =
-                resource.select(request).is_none_or(|held| held.stamp.began() <= object.stamp.began());
-            if is_newest {
+            let is_page = |held: &Arc<Object>| !freshness::is_failure(held.status) && !held.stamp.is_dead();
+            is_stored =
+                resource.select(request).is_none_or(|held| held.stamp.began() <= object.stamp.began())
+                    && !(freshness::is_failure(object.status) && resource.objects.iter().any(is_page));
+            if is_stored {
                 resource.objects.retain(|held| !held.variant.matches(request));
                 resource.objects.insert(0, Arc::clone(object));
                 resource.unshared.take_if(|mark| !mark.had_credentials || !object.variant.is_for_guests());
             }
-            is_newest
-        })
+        });
+        is_stored
     }
 
     /// Counts a body that has finished arriving.
@@ -125,27 +104,24 @@ impl Store {
         self.cache.len()
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.cache.weight()
+    pub fn bytes(&self) -> usize {
+        self.cache.bytes()
     }
 
-    fn update<T>(&self, key: &Key, change: impl FnOnce(&mut Resource) -> T) -> T {
-        let _writing = self.writing.lock();
-        let mut resource = self.cache.peek(key).map(Arc::unwrap_or_clone).unwrap_or_default();
-        let result = change(&mut resource);
-        resource.objects.truncate(MAX_VARIANTS);
-        resource.bytes = resource.unshared.as_ref().map_or(0, |mark| mark.stamp.bytes());
-        resource.objects.retain(|object| {
-            let with_object = resource.bytes + object.bytes();
-            let keep = with_object <= self.max_resource_bytes && !object.stamp.is_dead();
-            resource.bytes = if keep { with_object } else { resource.bytes };
-            keep
+    fn update(&self, key: &Key, change: impl FnOnce(&mut Resource)) {
+        self.cache.update(key, |held| {
+            let mut resource = held.cloned().unwrap_or_default();
+            change(&mut resource);
+            resource.objects.truncate(MAX_VARIANTS);
+            let mut bytes = resource.unshared.as_ref().map_or(0, |mark| mark.stamp.bytes());
+            resource.objects.retain(|object| {
+                let with_object = bytes + object.bytes();
+                let keep = with_object <= self.max_resource_bytes && !object.stamp.is_dead();
+                bytes = if keep { with_object } else { bytes };
+                keep
+            });
+            let is_empty = resource.objects.is_empty() && resource.unshared.is_none();
+            (!is_empty).then_some((resource, ENTRY_BYTES + key.len() + bytes))
         });
-        if resource.objects.is_empty() && resource.unshared.is_none() {
-            self.cache.remove(key);
-        } else {
-            self.cache.insert(Arc::clone(key), Arc::new(resource));
-        }
-        result
     }
 }

@@ -15,6 +15,13 @@ pub static SURROGATE_CONTROL: HeaderName = HeaderName::from_static("surrogate-co
 pub static X_FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 pub static X_FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
 
+/// The memory that headers take.
+pub fn bytes(headers: &HeaderMap) -> usize {
+    // A header's place in its map, and the rounding of its allocations.
+    const OVERHEAD: usize = 144;
+    headers.iter().map(|(name, value)| OVERHEAD + name.as_str().len() + value.len()).sum()
+}
+
 /// What an origin says to the edge alone.
 pub fn is_hidden(name: &HeaderName) -> bool {
     Tag::is_header(name.as_str()) || name == SURROGATE_CONTROL

@@ -80,7 +80,18 @@ pub fn storable(
     let has_a_use = !freshness.is_single_use()
         || freshness.serves_on_error(Duration::ZERO)
         || conditional::validator(status, reply).is_some();
-    has_a_use.then_some(Storable { freshness, unshared_fields: said.unshared_fields, is_for_guests })
+    // Such a failure would send each of its readers to the origin alone.
+    let is_useless_failure = is_failure(status) && freshness.is_single_use();
+    (has_a_use && !is_useless_failure).then_some(Storable {
+        freshness,
+        unshared_fields: said.unshared_fields,
+        is_for_guests,
+    })
+}
+
+/// The origin is down or shedding load, which says nothing about the page.
+pub fn is_failure(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 408 | 429 | 500..)
 }
 
 /// The others answer one reader's conditions, range, headers, address or rate, none of which is in the key.

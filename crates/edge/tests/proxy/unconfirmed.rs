@@ -19,9 +19,7 @@ async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() 
     assert_eq!(got.header("cache-status"), "larkspur; fwd=stale; detail=unconfirmed; fwd-status=304; stored");
 
     let reader = rig.get("/");
-    for _attempt in 0..2 {
-        drop(rig.asked().await);
-    }
+    drop(rig.asked().await);
     assert_eq!(reader.await.unwrap().status, 503);
     assert_eq!(rig.send("GET", "/", "Cache-Control: only-if-cached").await.unwrap().status, 504);
     rig.confirm();
@@ -100,9 +98,7 @@ async fn an_expired_copy_is_no_fallback_unless_the_origin_allowed_it() {
     ] {
         rig.miss(target, &format!("{headers}\nAge: 20\nETag: \"1\""), "old").await;
         let reader = rig.get(target);
-        for _attempt in 0..2 {
-            drop(rig.asked().await);
-        }
+        drop(rig.asked().await);
         assert_eq!(reader.await.unwrap().status, 502);
     }
 }

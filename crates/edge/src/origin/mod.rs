@@ -1,34 +1,37 @@
 //! Requests to origins.
 
-use std::error::Error;
+mod connection;
+mod idle;
+mod metered;
+mod names;
+#[cfg(test)]
+mod tests;
+
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::{CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{Builder, Client};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
-use larkspur_node::{Clock, tls};
+use larkspur_node::Clock;
+use larkspur_purge::Fingerprint;
 use tokio::time::timeout;
 
+use self::connection::{Connections, Route};
 use crate::Settings;
 use crate::body::{Body, Chunks};
-use crate::connector::{Connector, connector};
+use crate::memory::Shares;
+use crate::pool::{Lease, Pool};
 use crate::read::Read;
 use crate::rules::fields;
-use crate::slots::{Slot, Slots};
 
-/// Some origins send a header line for each tag.
-const MAX_HEADER_LINES: usize = 8192;
-const MAX_IDLE_CONNECTIONS_PER_ORIGIN: usize = 64;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An unwanted body up to this size costs less to read than a new connection would.
+const MAX_DISCARDED_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Failure {
@@ -49,33 +52,39 @@ pub struct Reply {
     pub has_late_headers: Arc<AtomicBool>,
 }
 
+impl Reply {
+    /// Reads a short body to its end, so that its connection can be used again.
+    pub fn discard(self) {
+        let count = |sum: usize, chunk: bytes::Bytes| async move {
+            Some(sum + chunk.len())
+                .filter(|&sum| sum <= MAX_DISCARDED_BYTES)
+                .ok_or(io::ErrorKind::FileTooLarge.into())
+        };
+        tokio::spawn(self.body.try_fold(0, count));
+    }
+}
+
 pub struct Origins {
-    plain: Client<Connector, Body>,
-    /// Made when first needed, since loading the system's authorities takes time and memory.
-    secure: OnceLock<Client<HttpsConnector<Connector>, Body>>,
-    slots: Slots,
+    connections: Connections,
+    /// One for each request, until its reply's body has ended.
+    slots: Pool<Fingerprint>,
     timeout: Duration,
     clock: Clock,
 }
 
 impl Origins {
-    pub fn new(settings: &Settings, clock: Clock) -> Result<Self> {
-        let secure = settings.origin_ca.as_deref().map(|path| secure_client(Some(path))).transpose()?;
+    pub fn new(settings: &Settings, shares: Shares, clock: Clock) -> Result<Self> {
         Ok(Self {
-            plain: client_builder().build(connector()),
-            secure: secure.map_or_else(OnceLock::new, OnceLock::from),
-            slots: Slots::new(settings.max_fetches),
+            connections: Connections::new(shares, settings.origin_ca.as_deref(), names::system_resolver())?,
+            slots: Pool::new(settings.max_fetches),
             timeout: Duration::from_millis(settings.origin_timeout_ms),
             clock,
         })
     }
 
-    /// Asks twice if need be, because an origin may close an idle connection just as it is reused.
-    pub async fn get(&self, read: &Read, headers: HeaderMap) -> Result<Reply, Failure> {
-        match self.send(read, Method::GET, headers.clone(), Body::EMPTY).await {
-            Err(Failure::BadReply) => self.send(read, Method::GET, headers, Body::EMPTY).await,
-            result => result,
-        }
+    /// Sets the memory for requests in progress.
+    pub fn resize(&self, bytes: usize) {
+        self.connections.memory.resize(bytes);
     }
 
     pub async fn send(
@@ -85,25 +94,20 @@ impl Origins {
         headers: HeaderMap,
         body: Body,
     ) -> Result<Reply, Failure> {
-        let slot = self.slots.take(read.publisher.everything()).ok_or(Failure::Overloaded)?;
-        let uri = &read.origin_uri;
+        let (publisher, uri) = (read.publisher.everything(), &read.origin_uri);
+        let route = Route::new(uri, method.is_safe() && body.is_end_stream());
+        // The head is held by the fetch, for a second attempt, and in the connection's buffer.
+        let bytes = route.connection_bytes() + 3 * (fields::bytes(&headers) + read.key.len());
+        let leases = self.slots.lease(publisher, 1).zip(self.connections.memory.lease(publisher, bytes));
+        let leases = leases.ok_or(Failure::Overloaded)?;
         let (body, upload) = watch_upload(body);
         let mut request = Request::new(body);
-        (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, uri.clone(), headers);
-        let reply = if uri.scheme_str() == Some("https") {
-            let default = || secure_client(None).expect("only an extra authority can be invalid");
-            self.secure.get_or_init(default).request(request)
-        } else {
-            self.plain.request(request)
-        };
+        let target = uri.path_and_query().cloned().map_or_else(Uri::default, Uri::from);
+        (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, target, headers);
         let reply = tokio::select! {
-            reply = reply => reply,
+            reply = self.connections.send(route, publisher, request) => reply?,
             () = silence(upload, self.timeout) => return Err(Failure::Timeout),
         };
-        let reply = reply.map_err(|error| {
-            tracing::debug!(origin = ?uri.authority(), cause = ?error.source(), "an origin request failed");
-            if error.is_connect() { Failure::Unreachable } else { Failure::BadReply }
-        })?;
 
         let (http::response::Parts { status, mut headers, .. }, body) = reply.into_parts();
         if status.is_informational() || !body.is_end_stream() && fields::has_transfer_coding(&headers) {
@@ -131,7 +135,7 @@ impl Origins {
             frame
         });
         let body =
-            with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, slot);
+            with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
         Ok(Reply { status, headers, body, length, has_late_headers })
     }
 }
@@ -150,24 +154,9 @@ async fn silence(activity: Activity, limit: Duration) {
     while timeout(limit, activity.notified()).await.is_ok() {}
 }
 
-fn with_timeout(chunks: Chunks, limit: Duration, slot: Slot) -> Chunks {
-    let next = move |(mut chunks, slot): (Chunks, _)| async move {
-        Ok(timeout(limit, chunks.try_next()).await??.map(|chunk| (chunk, (chunks, slot))))
+fn with_timeout(chunks: Chunks, limit: Duration, leases: (Lease<Fingerprint>, Lease<Fingerprint>)) -> Chunks {
+    let next = move |(mut chunks, leases): (Chunks, _)| async move {
+        Ok(timeout(limit, chunks.try_next()).await??.map(|chunk| (chunk, (chunks, leases))))
     };
-    stream::try_unfold((chunks, slot), next).boxed()
-}
-
-fn client_builder() -> Builder {
-    let mut builder = Client::builder(TokioExecutor::new());
-    builder
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(IDLE_TIMEOUT)
-        .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_ORIGIN)
-        .http1_max_headers(MAX_HEADER_LINES);
-    builder
-}
-
-fn secure_client(extra_ca: Option<&std::path::Path>) -> Result<Client<HttpsConnector<Connector>, Body>> {
-    let builder = HttpsConnectorBuilder::new().with_tls_config(tls::client_config(extra_ca)?);
-    Ok(client_builder().build(builder.https_only().enable_http1().wrap_connector(connector())))
+    stream::try_unfold((chunks, leases), next).boxed()
 }

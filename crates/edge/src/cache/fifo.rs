@@ -1,0 +1,203 @@
+//! A map within a bound on memory, which evicts by S3-FIFO (Yang and others, SOSP 2023).
+//!
+//! A new entry waits in a short queue, and joins the main one only if it is read there or comes back soon
+//! after. So a scan passes through the short queue, and leaves the main one alone.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ahash::RandomState;
+use dashmap::DashMap;
+use parking_lot::Mutex;
+
+/// How many turns of the main queue an entry can earn by being read.
+const MAX_READS: u8 = 3;
+
+pub type Key = Arc<[u8]>;
+
+pub struct Fifo<V> {
+    entries: DashMap<Key, Entry<V>, RandomState>,
+    /// Writers hold it throughout. Readers never take it.
+    order: Mutex<Order>,
+}
+
+struct Entry<V> {
+    value: Arc<V>,
+    reads: AtomicU8,
+    place: Place,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    queue: usize,
+    number: u64,
+}
+
+const NEW: usize = 0;
+const MAIN: usize = 1;
+
+#[derive(Default)]
+struct Order {
+    capacity: usize,
+    queues: [Queue; 2],
+    last_number: u64,
+    /// The hashes of keys that left the short queue unread, oldest first.
+    ghost_order: VecDeque<u64>,
+    ghosts: HashSet<u64, RandomState>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each key with its entry's bytes, oldest first.
+    keys: BTreeMap<u64, (Key, usize)>,
+    bytes: usize,
+}
+
+impl Order {
+    fn bytes(&self) -> usize {
+        self.queues[NEW].bytes + self.queues[MAIN].bytes
+    }
+
+    fn push(&mut self, queue: usize, key: Key, bytes: usize) -> Place {
+        self.last_number += 1;
+        self.queues[queue].keys.insert(self.last_number, (key, bytes));
+        self.queues[queue].bytes += bytes;
+        Place { queue, number: self.last_number }
+    }
+
+    fn take(&mut self, Place { queue, number }: Place) -> (Key, usize) {
+        let (key, bytes) = self.queues[queue].keys.remove(&number).expect("each entry has its place");
+        self.queues[queue].bytes -= bytes;
+        (key, bytes)
+    }
+
+    fn next_to_leave(&self) -> Option<Place> {
+        let is_long = self.queues[NEW].bytes > self.capacity / 10;
+        let queue = if is_long || self.queues[MAIN].keys.is_empty() { NEW } else { MAIN };
+        self.queues[queue].keys.first_key_value().map(|(&number, _)| Place { queue, number })
+    }
+
+    fn remember(&mut self, hash: u64) {
+        self.ghosts.insert(hash);
+        self.ghost_order.push_back(hash);
+        let most = self.queues[NEW].keys.len() + self.queues[MAIN].keys.len() + 1;
+        for old in self.ghost_order.drain(..self.ghost_order.len().saturating_sub(most)) {
+            self.ghosts.remove(&old);
+        }
+    }
+}
+
+impl<V> Fifo<V> {
+    pub fn new(capacity: usize) -> Self {
+        Self { entries: DashMap::default(), order: Mutex::new(Order { capacity, ..Order::default() }) }
+    }
+
+    /// Counts as a read.
+    pub fn get(&self, key: &[u8]) -> Option<Arc<V>> {
+        let entry = self.entries.get(key)?;
+        // A hot entry is not written to, so threads do not fight over it.
+        if let reads @ ..MAX_READS = entry.reads.load(Relaxed) {
+            entry.reads.store(reads + 1, Relaxed);
+        }
+        Some(Arc::clone(&entry.value))
+    }
+
+    /// Replaces a value in one step, with one of so many bytes or with none. It does not count as a read.
+    pub fn update(&self, key: &Key, change: impl FnOnce(Option<&V>) -> Option<(V, usize)>) {
+        let mut order = self.order.lock();
+        let old =
+            self.entries.get(key).map(|old| (Arc::clone(&old.value), old.reads.load(Relaxed), old.place));
+        let key = &old.as_ref().map_or_else(|| Arc::clone(key), |&(.., place)| order.take(place).0);
+        let Some((value, bytes)) = change(old.as_ref().map(|(value, ..)| &**value)) else {
+            self.entries.remove(key);
+            return;
+        };
+        let (reads, queue) = match old {
+            Some((_, reads, place)) => (reads, place.queue),
+            None if order.ghosts.remove(&self.entries.hasher().hash_one(key)) => (0, MAIN),
+            None => (0, NEW),
+        };
+        let place = order.push(queue, Arc::clone(key), bytes);
+        self.entries.insert(Arc::clone(key), Entry { value: Arc::new(value), reads: reads.into(), place });
+        self.evict(order);
+    }
+
+    pub fn set_capacity(&self, capacity: usize) {
+        let mut order = self.order.lock();
+        order.capacity = capacity;
+        self.evict(order);
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.order.lock().bytes()
+    }
+
+    fn evict(&self, mut order: parking_lot::MutexGuard<'_, Order>) {
+        let mut evicted = Vec::new();
+        while order.bytes() > order.capacity
+            && let Some(place) = order.next_to_leave()
+        {
+            let (key, bytes) = order.take(place);
+            let mut entry = self.entries.get_mut(&key).expect("each place has its entry");
+            if let reads @ 1.. = *entry.reads.get_mut() {
+                *entry.reads.get_mut() = reads - 1;
+                entry.place = order.push(MAIN, key, bytes);
+                continue;
+            }
+            drop(entry);
+            if place.queue == NEW {
+                order.remember(self.entries.hasher().hash_one(&key));
+            }
+            evicted.push(self.entries.remove(&key));
+        }
+        // Freeing them takes longer than choosing them, and needs no lock.
+        drop(order);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(number: u32) -> Key {
+        number.to_le_bytes().into()
+    }
+
+    /// Returns whether it was a hit.
+    fn read(cache: &Fifo<()>, number: u32, bytes: usize) -> bool {
+        let is_hit = cache.get(&key(number)).is_some();
+        if !is_hit {
+            cache.update(&key(number), |_| Some(((), bytes)));
+        }
+        is_hit
+    }
+
+    #[test]
+    fn a_new_hot_set_displaces_an_old_one() {
+        let cache = Fifo::new(1000);
+        for set in [0..80, 100..180] {
+            let hits: Vec<_> =
+                (0..8).map(|_| set.clone().filter(|&page| read(&cache, page, 10)).count()).collect();
+            assert_eq!((hits[0], hits[7]), (0, 80));
+        }
+    }
+
+    #[test]
+    fn the_count_follows_every_change_and_an_entry_over_the_capacity_evicts_no_hot_one() {
+        let cache = Fifo::new(1000);
+        (0..40).for_each(|page| _ = read(&cache, page / 2, 10));
+        cache.update(&key(0), |_| Some(((), 110)));
+        cache.update(&key(1), |_| None);
+        assert_eq!((cache.len(), cache.bytes()), (19, 290));
+        read(&cache, 99, 2000);
+        assert_eq!((cache.len(), cache.bytes()), (19, 290));
+        cache.set_capacity(0);
+        assert_eq!((cache.len(), cache.bytes()), (0, 0));
+    }
+}

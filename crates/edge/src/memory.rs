@@ -1,0 +1,122 @@
+//! Keeps the process within `memory_mib`.
+//!
+//! Everything that readers or origins can make grow has a share. The shares add up to more than the whole,
+//! and none can count the allocator's holes. So the resident size is measured, and copies make the room.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Proxy;
+
+/// With less, the process itself would leave no room for work.
+const LEAST_PROCESS_BYTES: usize = 64 << 20;
+/// No load makes the process grow faster, so the further it is from the limit, the less often it is measured.
+const GROWTH_BYTES_PER_MS: usize = 2 << 20;
+const LEAST_INTERVAL_MS: usize = 5;
+const MOST_INTERVAL_MS: usize = 500;
+
+/// The most bytes for each use.
+#[derive(Clone, Copy)]
+pub struct Shares {
+    pub process: usize,
+    pub copies: usize,
+    /// What copies keep however short memory is.
+    pub least_copies: usize,
+    pub largest_body: usize,
+    pub arriving_bodies: usize,
+    pub lingering_bodies: usize,
+    pub fetches: usize,
+    pub idle_origin_connections: usize,
+    pub wide_buffers: usize,
+}
+
+impl Shares {
+    pub fn of(memory_mib: usize) -> Self {
+        let cache = memory_mib << 20;
+        let process = cache.max(LEAST_PROCESS_BYTES);
+        Self {
+            process,
+            copies: cache / 4 * 3,
+            least_copies: cache / 16,
+            largest_body: cache / 16,
+            arriving_bodies: cache / 4,
+            lingering_bodies: cache / 2,
+            fetches: process / 2,
+            idle_origin_connections: process / 4,
+            wide_buffers: process / 8,
+        }
+    }
+}
+
+/// The kernel's count of this process's pages.
+struct Resident(File);
+
+impl Resident {
+    fn open() -> io::Result<Self> {
+        File::open("/proc/self/statm").map(Self)
+    }
+
+    fn bytes(&self) -> usize {
+        let mut line = [0; 128];
+        let length = self.0.read_at(&mut line, 0).unwrap_or(0);
+        let pages =
+            str::from_utf8(&line[..length]).ok().and_then(|line| line.split(' ').nth(1)?.parse().ok());
+        pages.unwrap_or(0) * rustix::param::page_size()
+    }
+}
+
+/// Starts a thread that calls [`Proxy::fit`] for as long as the process runs.
+pub fn govern(proxy: Arc<Proxy>) -> io::Result<()> {
+    let (resident, limit) = (Resident::open()?, proxy.shares.process);
+    let watch = move || {
+        loop {
+            let mut bytes = resident.bytes();
+            let mut interval_ms = limit.saturating_sub(bytes) / GROWTH_BYTES_PER_MS;
+            if bytes > limit {
+                release_free_pages();
+                (bytes, interval_ms) = (resident.bytes(), 0);
+            }
+            proxy.fit(bytes);
+            std::thread::sleep(Duration::from_millis(
+                interval_ms.clamp(LEAST_INTERVAL_MS, MOST_INTERVAL_MS) as u64
+            ));
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// The allocator would keep them for a second, and copies would be evicted for memory that is already free.
+fn release_free_pages() {
+    // SAFETY: it takes no pointers, and may be called on any thread.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
+impl Proxy {
+    /// Gives the store what is left of `memory_mib` by a process of this size. Once it has nothing more to
+    /// give up, new work gets a quarter of its shares.
+    pub fn fit(&self, resident_bytes: usize) {
+        let Shares { process, copies, least_copies, .. } = self.shares;
+        let room = (self.store.bytes() + process).saturating_sub(resident_bytes);
+        self.store.set_capacity(room.clamp(least_copies, copies));
+        let divisor = if room < least_copies { 4 } else { 1 };
+        self.budget.arriving.resize(self.shares.arriving_bodies / divisor);
+        self.budget.lingering.resize(self.shares.lingering_bodies / divisor);
+        self.origins.resize(self.shares.fetches / divisor);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_resident_size_counts_pages_once_they_are_touched() {
+        let resident = Resident::open().unwrap();
+        let touched = std::hint::black_box(vec![1_u8; 64 << 20]);
+        let untouched = std::hint::black_box(Vec::<u8>::with_capacity(1 << 30));
+        assert!((touched.len()..untouched.capacity()).contains(&resident.bytes()));
+    }
+}

@@ -1,0 +1,87 @@
+//! Origin connections that wait for their next request.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::connection::{Connection, Route};
+use crate::pool::{Lease, Pool};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Idle {
+    state: Mutex<State>,
+    memory: Pool<Route>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The most recently used last.
+    by_route: HashMap<Route, Vec<Parked>>,
+    is_swept: bool,
+}
+
+struct Parked {
+    connection: Connection,
+    until: Instant,
+    _memory: Lease<Route>,
+}
+
+impl Parked {
+    fn is_usable(&self) -> bool {
+        !self.connection.sender.is_closed() && Instant::now() < self.until
+    }
+}
+
+impl Idle {
+    pub fn new(bytes: usize) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::default(), memory: Pool::new(bytes) })
+    }
+
+    /// Closes any that it finds to an address which the origin no longer has.
+    pub fn take(&self, route: &Route, addresses: &[IpAddr]) -> Option<Connection> {
+        let mut state = self.state.lock();
+        let parked = state.by_route.get_mut(route)?;
+        std::iter::from_fn(|| parked.pop())
+            .find(|parked| parked.is_usable() && addresses.contains(&parked.connection.address))
+            .map(|parked| parked.connection)
+    }
+
+    /// Whatever killed one connection, such as a firewall or a restart, has probably killed the older ones.
+    pub fn close_all(&self, route: &Route) {
+        self.state.lock().by_route.remove(route);
+    }
+
+    /// Keeps the connection once its reply has been read to the end.
+    pub async fn park(self: Arc<Self>, route: Route, mut connection: Connection) {
+        if connection.sender.ready().await.is_err() {
+            return;
+        }
+        let Some(memory) = self.memory.lease(route.clone(), route.connection_bytes()) else { return };
+        let parked = Parked { connection, until: Instant::now() + route.idle_timeout(), _memory: memory };
+        let mut state = self.state.lock();
+        state.by_route.entry(route).or_default().push(parked);
+        if !std::mem::replace(&mut state.is_swept, true) {
+            tokio::spawn(Arc::clone(&self).sweep());
+        }
+    }
+
+    async fn sweep(self: Arc<Self>) {
+        loop {
+            sleep(SWEEP_INTERVAL).await;
+            let mut state = self.state.lock();
+            state.by_route.retain(|_, parked| {
+                parked.retain(Parked::is_usable);
+                !parked.is_empty()
+            });
+            if state.by_route.is_empty() {
+                state.is_swept = false;
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! A bounded resource that no one owner can take all of.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+/// An owner may hold no more than it leaves free. One alone gets half, the next a quarter, and so on, so
+/// there is always room for a newcomer. Clones share the resource.
+#[derive(Clone)]
+pub struct Pool<K>(Arc<Mutex<Holdings<K>>>);
+
+struct Holdings<K> {
+    size: usize,
+    used: usize,
+    by_owner: FxHashMap<K, usize>,
+}
+
+/// Gives its amount back when dropped.
+pub struct Lease<K: Clone + Eq + Hash> {
+    pool: Pool<K>,
+    owner: K,
+    amount: usize,
+}
+
+impl<K: Clone + Eq + Hash> Pool<K> {
+    pub fn new(size: usize) -> Self {
+        Self(Arc::new(Mutex::new(Holdings { size, used: 0, by_owner: FxHashMap::default() })))
+    }
+
+    /// Leases already given stay valid.
+    pub fn resize(&self, size: usize) {
+        self.0.lock().size = size;
+    }
+
+    /// A lease of nothing, which can grow.
+    pub fn open(&self, owner: K) -> Lease<K> {
+        Lease { pool: self.clone(), owner, amount: 0 }
+    }
+
+    pub fn lease(&self, owner: K, amount: usize) -> Option<Lease<K>> {
+        let mut lease = self.open(owner);
+        lease.grow(amount).then_some(lease)
+    }
+}
+
+impl<K: Clone + Eq + Hash> Holdings<K> {
+    fn held(&self, owner: &K) -> usize {
+        self.by_owner.get(owner).copied().unwrap_or(0)
+    }
+
+    fn is_within_share(&self, owner: &K, more: usize) -> bool {
+        self.held(owner) + self.used + 2 * more <= self.size
+    }
+
+    fn add(&mut self, owner: &K, more: usize) {
+        if more > 0 {
+            self.used += more;
+            *self.by_owner.entry(owner.clone()).or_default() += more;
+        }
+    }
+}
+
+impl<K: Clone + Eq + Hash> Lease<K> {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
+    /// Whether the owner could take this much more, and still leave as much free as it holds.
+    pub fn has_room(&self, more: usize) -> bool {
+        self.pool.0.lock().is_within_share(&self.owner, more)
+    }
+
+    /// An owner that holds nothing may take whatever is free.
+    pub fn grow(&mut self, more: usize) -> bool {
+        let mut holdings = self.pool.0.lock();
+        let is_newcomer = holdings.held(&self.owner) == 0 && holdings.used + more <= holdings.size;
+        let is_granted = is_newcomer || holdings.is_within_share(&self.owner, more);
+        if is_granted {
+            holdings.add(&self.owner, more);
+            self.amount += more;
+        }
+        is_granted
+    }
+
+    /// Counts what is already in use, and so cannot be refused.
+    pub fn overdraw(&mut self, more: usize) {
+        self.pool.0.lock().add(&self.owner, more);
+        self.amount += more;
+    }
+}
+
+impl<K: Clone + Eq + Hash> Drop for Lease<K> {
+    fn drop(&mut self) {
+        if self.amount > 0 {
+            let holdings = &mut *self.pool.0.lock();
+            holdings.used -= self.amount;
+            match holdings.by_owner.get_mut(&self.owner) {
+                Some(held) if *held > self.amount => *held -= self.amount,
+                _ => _ = holdings.by_owner.remove(&self.owner),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_greedy_owner_leaves_room_for_the_next() {
+        let pool = Pool::new(64);
+        let grab = |owner| std::iter::from_fn(|| pool.lease(owner, 1)).collect::<Vec<_>>();
+        let leases = [grab("a"), grab("b"), grab("c")];
+        assert_eq!(leases.each_ref().map(Vec::len), [32, 16, 8]);
+        assert!(pool.lease("d", 9).is_none() && pool.lease("d", 8).is_some());
+        drop(leases);
+        assert!(pool.0.lock().by_owner.is_empty());
+        assert_eq!(grab("c").len(), 32);
+    }
+
+    #[test]
+    fn nothing_is_leased_while_the_pool_is_overdrawn_or_shrunk_below_its_use() {
+        let pool = Pool::new(64);
+        let mut lease = pool.open("a");
+        lease.overdraw(100);
+        assert!(pool.lease("b", 1).is_none());
+        pool.resize(101);
+        assert!(pool.lease("b", 1).is_some());
+        pool.resize(8);
+        assert!(pool.lease("b", 1).is_none());
+        drop(lease);
+        assert!(pool.lease("b", 8).is_some());
+    }
+}
