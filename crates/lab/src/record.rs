@@ -148,7 +148,7 @@ pub struct Receipt {
 pub struct ChangeRecord {
     /// A place in [`crate::Table::changes`].
     pub change: usize,
-    /// The first time.
+    /// When it was due. No try is sent earlier.
     pub sent_us: Micros,
     pub saved: Option<Save>,
     /// When an intake first said that it was in force everywhere.
@@ -161,7 +161,7 @@ pub struct Save {
     pub intake: usize,
     pub sent_us: Micros,
     pub at_us: Micros,
-    /// The version that the change made.
+    /// The version that the change made. A harness that sees only the last version's content may give a later one.
     pub version: u64,
 }
 

@@ -1,7 +1,7 @@
 //! The table of publishers that a run starts with, and the changes that operators make to it.
 //!
 //! A *site* is the host `pN.example`. It belongs to `pN` or, after an odd number of moves, to `pN-heir`.
-//! The load purges it as whichever of the two was last acknowledged to own it.
+//! The load purges it as whichever of the two the plan means to own it at the time.
 
 use std::time::Duration;
 
@@ -14,9 +14,7 @@ use url::Url;
 use crate::args::{MAX_SECONDS, check_range};
 use crate::{Micros, PUBLISHERS, SECOND, ms_to_us};
 
-/// An operator gives up on an intake after this long, and sends the same change to the next.
-pub const CHANGE_TIMEOUT_US: Micros = 3 * SECOND;
-/// The pause before that, and between two tries of a token that is to be revoked.
+/// The pause before a refused change goes to the next intake, and between two tries of revoked tokens.
 pub const OPERATOR_GAP_US: Micros = SECOND / 10;
 
 const MAX_CHANGES: usize = 1000;
@@ -167,6 +165,12 @@ impl Table {
     pub fn tenures(&self, site: u32) -> impl Iterator<Item = (usize, Tenure)> {
         let tenures = self.changes.iter().enumerate().filter_map(|(number, it)| Some((number, it.tenure?)));
         tenures.filter(move |(_, tenure)| tenure.owner.site == site)
+    }
+
+    /// Who the plan means to own a site, whether or not the move has been made yet.
+    pub fn owner_at(&self, site: u32, at_us: Micros) -> Owner {
+        let due = self.tenures(site).take_while(|&(change, _)| self.changes[change].at_us <= at_us);
+        due.last().map_or(Owner { site, is_heir: false }, |(_, tenure)| tenure.owner)
     }
 
     pub fn revocations(&self) -> impl Iterator<Item = usize> {

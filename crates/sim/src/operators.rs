@@ -3,10 +3,13 @@
 
 use std::ops::Range;
 
-use larkspur_lab::{CHANGE_TIMEOUT_US, ChangeRecord, Micros, OPERATOR_GAP_US, Owner, Plan, Save};
+use larkspur_lab::{Change, ChangeRecord, Micros, OPERATOR_GAP_US, Plan, Save};
 
 use crate::event::Input;
 use crate::stage::Epoch;
+
+/// An operator gives up on an intake after this long, and sends the same change to the next.
+const TIMEOUT_NS: u64 = 3_000_000_000;
 
 /// A request to change the table. Its number is the same in every retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,13 +27,13 @@ struct Operator {
     tried_ns: Option<u64>,
     retry_ns: u64,
     version: Option<u64>,
-    record: Option<ChangeRecord>,
 }
 
 pub struct Operators<'plan> {
     plan: &'plan Plan,
     /// One for each change, and last the one that prepares the table.
     operators: Vec<Operator>,
+    records: Vec<ChangeRecord>,
     /// The highest version that an intake has said is in force everywhere.
     done: u64,
     next_theft_us: Micros,
@@ -40,29 +43,22 @@ impl<'plan> Operators<'plan> {
     pub fn new(plan: &'plan Plan) -> Self {
         let changes =
             plan.table.changes.iter().enumerate().map(|(number, it)| (Errand::Change(number), it.intake));
-        let operators = changes.chain((!plan.table.is_empty()).then_some((Errand::Prepare, 0))).map(
-            |(errand, intake)| Operator {
-                errand,
-                intake,
-                tried_ns: None,
-                retry_ns: 0,
-                version: None,
-                record: None,
-            },
-        );
-        Self { plan, operators: operators.collect(), done: 0, next_theft_us: plan.start_us }
+        let operators = changes
+            .chain((!plan.table.is_empty()).then_some((Errand::Prepare, 0)))
+            .map(|(errand, intake)| Operator { errand, intake, tried_ns: None, retry_ns: 0, version: None });
+        let record = |(change, it): (usize, &Change)| ChangeRecord {
+            change,
+            sent_us: it.at_us,
+            saved: None,
+            done_us: None,
+        };
+        let records = plan.table.changes.iter().enumerate().map(record).collect();
+        Self { plan, operators: operators.collect(), records, done: 0, next_theft_us: plan.start_us }
     }
 
     /// Whether the first table is in force everywhere.
     pub fn are_ready(&self) -> bool {
         self.operators.last().is_none_or(|last| last.version.is_some_and(|version| version <= self.done))
-    }
-
-    /// Who a site's publisher believes it to be.
-    pub fn owner(&self, site: u32) -> Owner {
-        let tenures = self.plan.table.tenures(site);
-        let known = tenures.take_while(|&(change, _)| self.operators[change].version.is_some()).last();
-        known.map_or(Owner { site, is_heir: false }, |(_, tenure)| tenure.owner)
     }
 
     /// Sends all that is due in the coming round.
@@ -80,11 +76,8 @@ impl<'plan> Operators<'plan> {
             }
             if operator.tried_ns.replace(at_ns).is_some() {
                 operator.intake = (operator.intake + 1) % intakes;
-            } else if change.is_some() {
-                let sent_us = epoch.harness_us(at_ns);
-                operator.record = Some(ChangeRecord { change: number, sent_us, saved: None, done_us: None });
             }
-            operator.retry_ns = at_ns + CHANGE_TIMEOUT_US as u64 * 1000;
+            operator.retry_ns = at_ns + TIMEOUT_NS;
             post(at_ns, operator.intake, Input::Edit(operator.errand));
         }
 
@@ -103,18 +96,17 @@ impl<'plan> Operators<'plan> {
             |it: &&mut Operator| it.errand == errand && it.intake == intake && it.version.is_none();
         let Some(operator) = self.operators.iter_mut().find(is_waiting) else { return };
         (operator.version, operator.retry_ns) = (version, now_ns + OPERATOR_GAP_US as u64 * 1000);
-        if let (Some(record), Some(version), Some(tried_ns)) =
-            (&mut operator.record, version, operator.tried_ns)
+        if let (Errand::Change(change), Some(version), Some(tried_ns)) = (errand, version, operator.tried_ns)
         {
             let [sent_us, at_us] = [tried_ns, now_ns].map(|true_ns| epoch.harness_us(true_ns));
-            record.saved = Some(Save { intake, sent_us, at_us, version });
+            self.records[change].saved = Some(Save { intake, sent_us, at_us, version });
         }
     }
 
     /// An intake says that this version is in force everywhere.
     pub fn hear_done(&mut self, now_us: Micros, version: u64) {
         self.done = self.done.max(version);
-        for record in self.operators.iter_mut().flat_map(|operator| &mut operator.record) {
+        for record in &mut self.records {
             if record.saved.is_some_and(|saved| saved.version <= version) {
                 record.done_us.get_or_insert(now_us);
             }
@@ -122,6 +114,6 @@ impl<'plan> Operators<'plan> {
     }
 
     pub fn finish(self) -> Vec<ChangeRecord> {
-        self.operators.into_iter().filter_map(|operator| operator.record).collect()
+        self.records
     }
 }
