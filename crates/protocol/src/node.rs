@@ -17,6 +17,7 @@ use crate::streams::{Arrival, FRESH, Streams};
 use crate::table::Replica;
 use crate::wire::{
     self, Answer, Ask, Body, Digest, Lateness, Message, NEIGHBOURS, Nonce, Outbox, Placement, Profile, Pull,
+    Undecodable,
 };
 use crate::{
     Config, Counters, FrameRef, Network, NodeStatus, Position, Positions, Role, Span, Stored, TAG_BYTES,
@@ -88,8 +89,8 @@ impl Node {
 
     pub fn decode<'a>(&mut self, bytes: &'a [u8]) -> Option<Message<'a>> {
         let message = Message::decode(bytes, self.streams.count());
-        self.counters.malformed_messages += u64::from(message.is_none());
-        message
+        self.counters.malformed_messages += u64::from(matches!(message, Err(Undecodable::Malformed)));
+        message.ok()
     }
 
     pub fn nonce(&self, now: Time) -> Nonce {

@@ -13,7 +13,7 @@ const MAX_PIECES: usize = 512;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ChunkKey {
     pub stream: u8,
-    index: u64,
+    pub index: u64,
 }
 
 impl ChunkKey {
@@ -38,11 +38,11 @@ impl ChunkKey {
 pub(crate) struct ChunkId {
     pub key: ChunkKey,
     /// How many of the chunk's first positions are past retention.
-    discarded: u8,
+    pub discarded: u8,
     /// It has no gap from those to here.
     pub through: Position,
-    length: u32,
-    checksum: u32,
+    pub length: u32,
+    pub checksum: u32,
 }
 
 impl ChunkId {

@@ -21,3 +21,5 @@ pub use proposer::TableRefusal;
 pub(crate) use replica::Replica;
 pub use replica::TableUpdate;
 pub(crate) use rules::{Registers, saved_version};
+#[cfg(test)]
+pub(crate) use {entry::Base, parcel::Parcel, rules::Ballot, rules::Proposal, rules::Revision};

@@ -20,7 +20,7 @@ pub(crate) struct Parcel {
     pub base: Base,
     pub through: Revision,
     pub has_secrets: bool,
-    bytes: u32,
+    pub bytes: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,9 @@
-//! Messages as they travel: a version byte, the sender and a body in postcard, then for some bodies a tail
-//! of raw bytes.
+//! Messages as they travel. [`envelope`] has their layout, and the rule by which later releases add to them.
 
+#[cfg(test)]
+mod compatibility;
 mod digest;
+mod envelope;
 mod exchange;
 mod outbox;
 
@@ -12,6 +14,8 @@ use larkspur_purge::{Purge, Time};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use digest::{Digest, StreamDigest, StreamTime};
+use envelope::Envelope;
+pub(crate) use envelope::{Undecodable, append};
 pub(crate) use exchange::*;
 pub(crate) use outbox::Outbox;
 
@@ -21,8 +25,6 @@ use crate::table::{Registers, TablePiece, TableRequest};
 use crate::{
     City, ClockReading, Fence, FrameRef, MAX_STORED_FRAME_PURGES, PerIntake, Position, Positions, Span,
 };
-
-const VERSION: u8 = 2;
 
 /// So many spans fit a datagram, unless their epochs run to millions.
 pub(crate) const MAX_LISTED_SPANS: usize = 60;
@@ -80,6 +82,9 @@ pub(crate) enum Body {
     TableRequest(Box<TableRequest>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),
+    /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
+    #[serde(other, skip_serializing)]
+    Unknown,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -168,11 +173,11 @@ pub(crate) struct Message<'a> {
 }
 
 impl<'a> Message<'a> {
-    /// `None` unless it is well formed for a network with this many intakes.
-    pub fn decode(bytes: &'a [u8], intakes: usize) -> Option<Self> {
-        let ((from, body), tail) =
-            postcard::take_from_bytes::<(_, Body)>(bytes.strip_prefix(&[VERSION])?).ok()?;
-        body.fits(intakes).then_some(Self { from, body, tail })
+    /// Takes only what is well formed for a network with this many intakes.
+    pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<Self, Undecodable> {
+        let Envelope { from, body, tail, appended: _ } =
+            Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
+        if body.fits(intakes) { Ok(Self { from, body, tail }) } else { Err(Undecodable::Malformed) }
     }
 }
 
@@ -250,10 +255,6 @@ pub(crate) fn prefixed_frames<'a, Prefix: Deserialize<'a> + Copy>(
         bytes = decoded.map_or(&[], |(_, rest)| rest);
         Some(decoded.map(|(entry, _)| entry))
     })
-}
-
-pub(crate) fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("a Vec takes any write");
 }
 
 /// Ties a reply to a request without the asker keeping any state.

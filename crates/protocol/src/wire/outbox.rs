@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use super::{Body, Lateness, VERSION, append};
+use super::{Body, Envelope, Lateness, append};
 use crate::seal::MAX_WHOLE_BYTES;
 use crate::{Frame, Network};
 
@@ -17,8 +17,7 @@ impl Outbox {
 
     pub fn encode(&mut self, body: &Body, tail: &[u8]) -> &[u8] {
         self.bytes.clear();
-        append(&(VERSION, self.from, body), &mut self.bytes);
-        self.bytes.extend_from_slice(tail);
+        Envelope { from: self.from, body, appended: &[], tail }.encode(&mut self.bytes);
         &self.bytes
     }
 

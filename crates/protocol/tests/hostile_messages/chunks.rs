@@ -26,6 +26,11 @@ fn encode(fields: impl Serialize) -> Vec<u8> {
     postcard::to_io(&fields, Vec::new()).unwrap()
 }
 
+/// A body, to which no later release has appended anything.
+fn body(fields: impl Serialize) -> Vec<u8> {
+    encode((fields, 0u8))
+}
+
 /// A chunk of one piece with a true checksum, or the first piece of a longer one.
 fn piece(random: &mut Rng, (stream, after): (u8, u64)) -> Vec<u8> {
     let length = random.choice([1, 40, 1152]).unwrap();
@@ -33,7 +38,7 @@ fn piece(random: &mut Rng, (stream, after): (u8, u64)) -> Vec<u8> {
     let claimed = random.choice([length as u32, length as u32, 512 * 1152, u32::MAX]).unwrap();
     let through = random.choice([u64::MAX, after.saturating_add(CHUNK_FRAMES), after]).unwrap();
     let id = (stream, after / CHUNK_FRAMES, random.u8(..), through, claimed, crc32fast::hash(&bytes));
-    [encode((CHUNK_PIECE, random.u32(..8), random.u32(..), id, 0u8, random.bool())), bytes].concat()
+    [body((CHUNK_PIECE, random.u32(..8), random.u32(..), id, 0u8, random.bool())), bytes].concat()
 }
 
 /// Makes one node want some spans for a reader, and then plays its source.
@@ -45,20 +50,20 @@ fn conversation(random: &mut Rng) -> Vec<u8> {
     };
     let wanted = spans(random);
     let hops = random.choice([0, 0, 47, u8::MAX]).unwrap();
-    send(0, random.usize(..NODES), &encode((CHUNK_WANTS, &wanted, spans(random), hops)));
+    send(0, random.usize(..NODES), &body((CHUNK_WANTS, &wanted, spans(random), hops)));
     let runs: Vec<_> = wanted.iter().map(|&span| (span, random.choice([0, 1, u8::MAX]).unwrap())).collect();
     for from in 0..NODES {
-        send(if from == 0 { 3 } else { 0 }, from, &encode((CHUNK_OFFER, &runs)));
+        send(if from == 0 { 3 } else { 0 }, from, &body((CHUNK_OFFER, &runs)));
     }
     for (turn, &(stream, after, through)) in wanted.iter().enumerate() {
         let pieces = [(); 4].map(|()| random.choice([0, 1, u64::MAX]).unwrap());
-        let body = match random.u8(..8) {
-            0 => encode((CHUNK_MISSING, random.u32(..8))),
-            1 => encode((CHUNK_GONE, stream, through)),
-            2 | 3 => encode((CHUNK_REQUEST, random.u32(..), stream, after / CHUNK_FRAMES, through, pieces)),
+        let step = match random.u8(..8) {
+            0 => body((CHUNK_MISSING, random.u32(..8))),
+            1 => body((CHUNK_GONE, stream, through)),
+            2 | 3 => body((CHUNK_REQUEST, random.u32(..), stream, after / CHUNK_FRAMES, through, pieces)),
             _ => piece(random, (stream, after)),
         };
-        send(u8::from(turn % 8 == 0), random.usize(..NODES), &body);
+        send(u8::from(turn % 8 == 0), random.usize(..NODES), &step);
     }
     input
 }

@@ -9,6 +9,7 @@ mod framing;
 mod heuristics;
 mod large_frames;
 mod leases;
+mod newer_releases;
 mod outages;
 mod quorum;
 mod receipts;

@@ -1,0 +1,275 @@
+//! Holds the wire to its golden bytes, and to the rule by which later releases add to it.
+
+use super::*;
+use crate::table::{Ballot, Base, Parcel, Proposal, Revision};
+use crate::{Frame, Payload, SpanSet};
+
+/// One message on each line, for a network of two intakes. Once released, lines are only ever added.
+const GOLDEN: &str = include_str!("golden.txt");
+const INTAKES: usize = 2;
+
+const NONCE: Nonce = Nonce { incarnation: 0x1122_3344_5566_7788, sent: Time::from_nanos(1_000_001) };
+const ECHO: Nonce = Nonce { incarnation: 0x0102_0304_0506_0708, sent: Time::from_nanos(2_000_002) };
+const SPAN: Span = Span { after: Position::new(1, 300), through: Position::new(1, 310) };
+const READING: ClockReading = ClockReading { epoch: 3, micros: 4_000_000 };
+const TIME: StreamTime = StreamTime { reading: READING, age_ms: 17 };
+const KEY: ChunkKey = ChunkKey { stream: 1, index: 77 };
+const BALLOT: Ballot = Ballot { round: 9, intake: 1, epoch: 4 };
+const REVISION: Revision = Revision { version: 21, id: 0xa1a2 };
+const NEXT_REVISION: Revision = Revision { version: 22, id: 0xb1b2 };
+const FRAME: FrameRef = Frame {
+    stream: 1,
+    position: SPAN.through,
+    skipped: 2,
+    stamp_us: 5_000_000,
+    payload: Payload(b"a purge!"),
+};
+
+fn address(host: u8) -> SocketAddr {
+    ([192, 0, 2, host], 7400).into()
+}
+
+fn positions(first: u64) -> Positions {
+    [Position(first), Position(first + 1)].into_iter().collect()
+}
+
+fn progress(first: u64) -> Progress {
+    Progress { positions: positions(first), table: first + 2 }
+}
+
+fn city() -> City {
+    City { name: "oslo".into(), location: Some((59.5, 10.75)) }
+}
+
+/// Has one window of each form.
+fn digest() -> Digest {
+    let stream = |after| {
+        let mut held = SpanSet::through(Position(50));
+        held.insert(Span { after: Position(after), through: Position(after + 2) });
+        StreamDigest::new(&held, Position(10), TIME)
+    };
+    [stream(52), stream(900)].into_iter().collect()
+}
+
+fn profile(office: Office, log: LogStanding) -> Option<Profile> {
+    let route = Route { cost_us: 40_000, transit: [[1, 2], [3, 4]].into_iter().collect(), log: Some(log) };
+    Some(Profile {
+        city: CityId::of(&city()),
+        office,
+        routes: [Some(route), None].into_iter().collect(),
+        depth: Some(2),
+    })
+}
+
+fn ask() -> Body {
+    Body::Ask(Box::new(Ask {
+        nonce: NONCE,
+        digest: digest(),
+        table: 21,
+        subscribe: 3,
+        profile: profile(Office::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
+        wants_peers: true,
+        ward: Some(WardReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),
+        member: Some(MemberReport { confirmed: true, table_version: 20, frames_repaired: 12 }),
+    }))
+}
+
+fn answer(placement: Placement) -> Body {
+    Body::Answer(Box::new(Answer {
+        nonce: ECHO,
+        digest: digest(),
+        table: 21,
+        profile: profile(Office::Intake { index: 1, epoch: 4 }, LogStanding::JustComplete),
+        goal: Some(positions(40)),
+        clock: Some(NONCE),
+        grant: Some(Grant { demand: progress(30), as_of: Time::from_nanos(999), depth: 5 }),
+        placement: Some(placement),
+    }))
+}
+
+fn view() -> Placement {
+    Placement::View(Box::new(CityView {
+        term: 6,
+        parents: [2, 3].map(address).into(),
+        catch_up_source: address(4),
+        gossip_peer: address(5),
+        deputies: [address(6)].into_iter().collect(),
+        neighbours: [address(7)].into_iter().collect(),
+    }))
+}
+
+fn report(recovered: bool, seat_taken: bool) -> Body {
+    let accepted = Some(Proposal { ballot: Ballot { round: 8, ..BALLOT }, revision: NEXT_REVISION });
+    Body::Report(Box::new(Report {
+        index: 1,
+        epoch: 4,
+        recovered,
+        nonce: NONCE,
+        echo: Some(ECHO),
+        seat_taken,
+        lacks_frames: false,
+        fences: [Fence { epoch: 3, claimant: None }, Fence { epoch: 4, claimant: Some(5) }]
+            .into_iter()
+            .collect(),
+        synced: positions(10),
+        discarded: positions(20),
+        table: Registers { promised: BALLOT, committed: REVISION, accepted },
+        clocks: [TIME, READING.into()].into_iter().collect(),
+        progress: progress(30),
+        settled: progress(40),
+    }))
+}
+
+fn row() -> CityRow {
+    CityRow {
+        city: city(),
+        live: 9,
+        confirmed: 8,
+        silent: 2,
+        barred: 1,
+        applied: progress(30),
+        table_version: 20,
+        loss_percent: 1.5,
+        repaired_frames_per_s: 12,
+    }
+}
+
+fn encoded(value: impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&value).unwrap()
+}
+
+/// Every kind with its tail, and every variant of the types inside them.
+fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
+    let (late_frame, frame) = (encoded((Lateness::new(Duration::from_millis(700)), FRAME)), encoded(FRAME));
+    let chunk = ChunkId { key: KEY, discarded: 2, through: SPAN.through, length: 23, checksum: 0xc0ffee };
+    let parcel = |base| Parcel { base, through: NEXT_REVISION, has_secrets: true, bytes: 3000 };
+    let table_request = TableRequest {
+        held: REVISION,
+        wants_secrets: false,
+        parcel: Some(parcel(Base::Nothing { edition: 6 })),
+        pieces: [0, 2].into_iter().collect(),
+        sent: NONCE.sent,
+    };
+    let (ballot, timing) = (Some(BALLOT), Some((NONCE.sent, 55)));
+    let table_piece = TablePiece { parcel: parcel(Base::Revision(REVISION)), index: 2, ballot, timing };
+    let ipv6 = (std::net::Ipv6Addr::LOCALHOST, 7400).into();
+    let plain = [
+        ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)], clock: READING })),
+        ("ask", ask()),
+        ("answer_with_view", answer(view())),
+        ("answer_with_redirect", answer(Placement::Redirect(address(2)))),
+        ("join", Body::Join(CityId::of(&city()))),
+        ("welcome", Body::Welcome(address(2))),
+        ("leave", Body::Leave { incarnation: 7, has_wards: true }),
+        ("peers", Body::Peers(vec![address(2), ipv6])),
+        ("cities", Body::Cities { rows: vec![row()], hops_left: 6 }),
+        ("report", report(true, false)),
+        ("report_to_a_rival", report(false, true)),
+        (
+            "chunk_wants",
+            Body::ChunkWants(ChunkWants { spans: vec![(0, SPAN)], begun: vec![(1, SPAN)], hops: 3 }),
+        ),
+        ("chunk_offer", Body::ChunkOffer(vec![Offered { stream: 1, span: SPAN, pieces: 5 }])),
+        (
+            "chunk_request",
+            Body::ChunkRequest(ChunkRequest {
+                id: 4,
+                key: KEY,
+                goal: SPAN.through,
+                pieces: Pieces::first(130),
+            }),
+        ),
+        ("chunk_missing", Body::ChunkMissing { request: 4 }),
+        ("chunk_gone", Body::ChunkGone { stream: 1, through: SPAN.through }),
+        ("table_request", Body::TableRequest(Box::new(table_request))),
+    ];
+    let with_tails = [
+        ("push", Body::Push { stream: 1, newest: SPAN.through }, late_frame.clone()),
+        ("repair", Body::Repair, late_frame),
+        ("forward", Body::Forward { intake: 1, hops_left: 6 }, b"a message".to_vec()),
+        (
+            "chunk_piece",
+            Body::ChunkPiece(ChunkPiece { request: 4, asked_us: 55, chunk, piece: 0, last: true }),
+            frame,
+        ),
+        ("table_piece", Body::TablePiece(table_piece), b"entries".to_vec()),
+    ];
+    plain.into_iter().map(|(name, body)| (name, body, Vec::new())).chain(with_tails).collect()
+}
+
+fn message(body: impl Serialize, appended: &[u8], tail: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Envelope { from: address(1), body, appended, tail }.encode(&mut bytes);
+    bytes
+}
+
+/// What this release makes of a message, written out again.
+fn understood(bytes: &[u8]) -> Result<Vec<u8>, Undecodable> {
+    let Message { from, body, tail } = Message::decode(bytes, INTAKES)?;
+    Ok(Outbox::new(from).encode(&body, tail).to_vec())
+}
+
+fn kind(body: &Body) -> u8 {
+    encoded(body)[0]
+}
+
+#[test]
+fn every_message_has_its_golden_bytes() {
+    let mut lines = String::new();
+    for (name, body, tail) in messages() {
+        let bytes = Outbox::new(address(1)).encode(&body, &tail).to_vec();
+        lines += &format!("{name} {}\n", bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>());
+        assert_eq!(understood(&bytes), Ok(bytes), "{name}");
+    }
+    assert!(lines.lines().eq(GOLDEN.lines()), "the messages are now:\n{lines}");
+}
+
+#[test]
+fn a_kind_without_golden_bytes_is_a_later_releases_and_not_malformed() {
+    let known: Vec<_> = messages().iter().map(|(_, body, _)| u32::from(kind(body))).collect();
+    for kind in (0..300).filter(|kind| !known.contains(kind)) {
+        let newer = message((kind, u64::MAX, "a field"), &[], b"a tail");
+        assert_eq!(understood(&newer), Err(Undecodable::UnknownKind), "kind {kind}");
+    }
+}
+
+#[test]
+fn fields_that_a_later_release_appends_leave_every_message_as_it_was() {
+    for (name, body, tail) in messages() {
+        for appended in [encoded(7u8), encoded((u64::MAX, vec![NONCE; 20]))] {
+            assert_eq!(
+                understood(&message(&body, &appended, &tail)),
+                Ok(message(&body, &[], &tail)),
+                "{name}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_later_release_reads_its_own_fields_and_does_without_them_from_this_one() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Newer {
+        Push { stream: u8, newest: Position },
+    }
+    let read = |bytes: &[u8]| {
+        let Envelope::<Newer> { body, appended, tail, .. } = Envelope::decode(bytes, |_| true).unwrap();
+        (body, postcard::from_bytes::<u32>(appended).ok(), tail.to_vec())
+    };
+    let push = || Newer::Push { stream: 1, newest: Position(9) };
+    let older = message(Body::Push { stream: 1, newest: Position(9) }, &[], b"frames");
+    assert_eq!(read(&older), (push(), None, b"frames".to_vec()));
+    assert_eq!(read(&message(push(), &encoded(500u32), b"frames")), (push(), Some(500), b"frames".to_vec()));
+}
+
+#[test]
+fn a_message_that_is_cut_short_or_of_another_version_is_malformed() {
+    for (name, body, _) in messages() {
+        let mut bytes = message(&body, b"appended", &[]);
+        for length in 0..bytes.len() {
+            assert_eq!(understood(&bytes[..length]), Err(Undecodable::Malformed), "{name} at {length}");
+        }
+        bytes[0] += 1;
+        assert_eq!(understood(&bytes), Err(Undecodable::Malformed), "{name}");
+    }
+}
