@@ -69,6 +69,8 @@ impl Receipts {
 
     pub fn recovered(&mut self, now: Time, epoch: u32) {
         self.took_over = (epoch > 1).then_some(now);
+        // A process that gets its seat back has been counting without the leases that another gave meanwhile.
+        self.settled = Progress::zero(self.settled.positions.len());
     }
 
     /// `answered` says whether this intake will answer the report's ask.

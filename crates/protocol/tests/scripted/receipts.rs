@@ -1,5 +1,6 @@
 //! When a receipt may say `done`. The network fails any script in which it says so too early.
 
+use larkspur_protocol::IntakeState;
 use larkspur_purge::STALENESS_BOUND;
 
 use crate::network::{Net, NodeId, Ticket, address, kind, ms, secs};
@@ -186,4 +187,39 @@ fn reports_to_former_sponsors_keep_receipts_prompt_after_a_change_of_head() {
         assert_receipts_are_prompt(&mut net);
         net.run(ms(500));
     }
+}
+
+#[test]
+fn a_replaced_intake_that_gets_its_seat_back_waits_out_the_leases_on_its_successors_answers() {
+    let mut net = Net::new(3);
+    let no_detours = |net: &mut Net| net.drop_if(|packet| packet.kind() == kind::FORWARD);
+    no_detours(&mut net);
+    net.cut(0, 2);
+    net.run(ms(500));
+    net.isolate(&[0]);
+    let (successor, edge) = (net.add_intake(0), net.add_edge("north"));
+    net.cut(0, successor);
+    [0, 1, successor].into_iter().for_each(|intake| net.cut(edge, intake));
+    net.run(secs(3));
+    // The edge's lease comes to rest on intake 2 and the successor alone.
+    net.cut(1, 2);
+    net.run(secs(11));
+    net.drop_if(|packet| packet.to == 2 && packet.carries_frames());
+    let purge = net.acknowledged_purge(1);
+    net.run(ms(200));
+    net.crash(successor);
+
+    let keep_from_the_edge = |net: &mut Net| {
+        net.heal();
+        no_detours(net);
+        net.drop_if(|packet| packet.to == 2 && packet.carries_frames());
+        [(edge, 0), (edge, 1), (1, 2)].into_iter().for_each(|(a, b)| net.cut(a, b));
+    };
+    // The old process copies the purge from intake 1 before it hears of intake 2.
+    keep_from_the_edge(&mut net);
+    net.cut(0, 2);
+    net.run(secs(3));
+    keep_from_the_edge(&mut net);
+    assert_waits_for(&mut net, edge, purge);
+    assert_eq!((net.state(0), net.intake_status(0).epoch), (IntakeState::Accepting, 3));
 }
