@@ -98,14 +98,25 @@ impl Blueprint {
         }
     }
 
+    pub fn publishers_path(&self) -> PathBuf {
+        self.folder.join("publishers.jsonl")
+    }
+
     pub fn faults_path(&self) -> PathBuf {
         self.folder.join("faults.json")
     }
 
     pub fn write(&self) -> Result<()> {
-        let [secrets, publishers, map] =
-            ["secrets.toml", "publishers.jsonl", "map.json"].map(|name| self.folder.join(name));
-        self.write_credentials(&secrets, &publishers)?;
+        let [secrets, map] = ["secrets.toml", "map.json"].map(|name| self.folder.join(name));
+        let publishers = self.publishers_path();
+        self.secrets().write(&secrets)?;
+        // An earlier run's file goes with the table that its intakes have saved.
+        if !publishers.exists() {
+            publishers_file::generate(
+                &publishers,
+                (0..self.publishers).map(|number| self.publisher(number)),
+            )?;
+        }
         let nodes = self.addresses.iter().map(|addresses| addresses.service).collect();
         Map { world: self.world.clone(), addresses: nodes }.write(&map)?;
         Faults::default().write(&self.faults_path())?;
@@ -137,16 +148,17 @@ impl Blueprint {
         }
     }
 
-    fn write_credentials(&self, secrets: &Path, publishers: &Path) -> Result<()> {
+    pub fn secrets(&self) -> Secrets {
         let [fingerprint_key, packet_key] =
             ["fingerprints", "packets"].map(|purpose| Key(self.key.derive(purpose)));
         Secrets { fingerprint_key, packet_key, next_packet_key: None, previous_packet_key: None }
-            .write(secrets)?;
-        let publisher = |number| Publisher {
+    }
+
+    pub fn publisher(&self, number: usize) -> Publisher {
+        Publisher {
             tokens: vec![TokenHash::of(self.key.token(&publisher_id(number)).as_bytes())],
             ..Publisher::new(publisher_id(number), vec![publisher_host(number)], self.origin.clone())
-        };
-        publishers_file::generate(publishers, (0..self.publishers).map(publisher))
+        }
     }
 
     fn config(

@@ -11,6 +11,7 @@ mod manifest;
 mod origin;
 mod ports;
 mod process;
+mod publishers;
 mod supervisor;
 mod testbed;
 mod up;

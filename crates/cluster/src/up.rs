@@ -24,7 +24,7 @@ use crate::fleet::{Fleet, unsupported};
 use crate::manifest::{self, Control, Manifest, NodeEntry, PublisherEntry};
 use crate::ports::Reservation;
 use crate::supervisor::State;
-use crate::{origin, process};
+use crate::{origin, process, publishers};
 
 /// Long enough for every node to have read the file of faults again.
 const FAULT_TAKES_HOLD: Duration = Duration::from_millis(100);
@@ -32,7 +32,7 @@ const SERVERS_BY_DEFAULT: usize = 60;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct UpArgs {
-    /// Where cluster.json and each node's config, log and data go. A later run keeps the tokens and saved purges
+    /// Where cluster.json and each node's config, log and data go. A later run keeps the publishers, tokens and saved purges
     #[arg(long, value_name = "FOLDER")]
     pub dir: PathBuf,
     /// A folder with cities.csv and perhaps rtt_ms.csv [default: the built-in world]
@@ -45,7 +45,7 @@ pub struct UpArgs {
     #[arg(long, value_name = "CITIES", value_delimiter = ',')]
     pub intakes: Vec<String>,
     /// Publisher pN, from p0, owns the host pN.example
-    #[arg(long, value_name = "P", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    #[arg(long, value_name = "P", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub publishers: u32,
     /// Every publisher's origin [default: a built-in one, where a POST to a page changes it]
     #[arg(long, value_name = "URL")]
@@ -122,9 +122,13 @@ fn load_key(path: &Path) -> Result<RootKey> {
 pub async fn serve_on_loopback(router: Router) -> Result<SocketAddr> {
     let listener: TcpListener = larkspur_node::http::listen((Ipv4Addr::LOCALHOST, 0).into())?;
     let address = listener.local_addr()?;
+    serve(listener, router);
+    Ok(address)
+}
+
+pub fn serve(listener: TcpListener, router: Router) {
     let listener = axum::serve::ListenerExt::tap_io(listener, |stream| drop(stream.set_nodelay(true)));
     tokio::spawn(axum::serve(listener, router).into_future());
-    Ok(address)
 }
 
 /// Applies a fault from now on, and says what it did.
@@ -206,6 +210,7 @@ async fn attend(fleet: &Arc<Fleet>, dir: &Path) -> Result<()> {
     let mut manifest = describe(&fleet.blueprint, serve_control(Arc::clone(fleet)).await?);
     let mut states = fleet.states.clone();
     fleet.start(|_| true).await?;
+    publishers::bring_up_to_date(fleet).await?;
     let (mut announced, mut reported) = (false, HashSet::new());
     loop {
         for (node, state) in manifest.nodes.iter_mut().zip(states.borrow_and_update().iter()) {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_gate::Gate;
-use larkspur_node::{Admin, Config, Machine, Node, Outbox, Report, TlsFiles, Trace};
-use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip, TableHost, TableUpdate};
+use larkspur_node::{Admin, Config, Installer, Machine, Node, Outbox, Protocol, Report, TlsFiles, Trace};
+use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate};
 use larkspur_purge::{Fingerprinter, Time};
 
-use crate::{Proxy, Settings, workers};
+use crate::{Proxy, Settings, publishers, workers};
 
 /// Runs an edge until SIGINT or SIGTERM.
 pub fn run(config: &Config<Settings>) -> Result<()> {
@@ -34,10 +34,22 @@ async fn serve(config: &Config<Settings>) -> Result<()> {
     proxy.register(&mut node.registry);
     crate::memory::govern(Arc::clone(&proxy)).context("cannot measure this process's memory")?;
     let core = Edge::new(node.protocol.clone(), node.clock.now());
-    let machine = EdgeMachine { core, effects: Effects { gate, trace: node.trace.clone() } };
+    let protocol = Protocol::new();
+    let installer = {
+        let (gate, clock, protocol) = (gate.clone(), node.clock.clone(), protocol.clone());
+        let fingerprinter = Fingerprinter::new(node.fingerprint_key);
+        Installer::start(
+            node.publishers.clone(),
+            move |old, new| publishers::prepare(&gate, &fingerprinter, old, new, clock.now()),
+            move |snapshot| protocol.send(TableInstalled(snapshot)),
+        )?
+    };
+    let machine =
+        EdgeMachine { core, effects: Effects { gate: gate.clone(), installer, trace: node.trace.clone() } };
     let reported = Arc::clone(&proxy);
-    let protocol =
-        node.run(machine, Admin { details: Box::new(move || reported.status()), ..Admin::default() })?;
+    let admin = Admin { details: Box::new(move || reported.status()), ..Admin::default() };
+    let protocol = node.run_with(protocol, machine, admin)?;
+    publishers::await_first(&node, &gate, &config.publishers).await?;
 
     let mut serving = Vec::new();
     for (listeners, tls) in ports {
@@ -62,18 +74,22 @@ struct EdgeMachine {
 
 struct Effects {
     gate: Gate,
+    installer: Installer,
     trace: Option<Trace>,
 }
 
+/// With a snapshot, if the protocol asked for one.
+struct TableInstalled(Option<TableContent>);
+
 impl Machine for EdgeMachine {
-    type Command = std::convert::Infallible;
+    type Command = TableInstalled;
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
         self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
     }
 
-    fn handle_command(&mut self, _: Time, command: Self::Command, _: &mut Outbox) {
-        match command {}
+    fn handle_command(&mut self, now: Time, TableInstalled(snapshot): TableInstalled, outbox: &mut Outbox) {
+        self.core.handle_table_installed(now, snapshot, &mut Host(&self.effects, outbox));
     }
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
@@ -97,9 +113,10 @@ impl Network for Host<'_> {
     }
 }
 
-// Nothing proposes a table yet.
 impl TableHost for Host<'_> {
-    fn install_table(&mut self, _: TableUpdate) {}
+    fn install_table(&mut self, update: TableUpdate) {
+        self.0.installer.install(update);
+    }
 }
 
 impl EdgeHost for Host<'_> {

@@ -15,6 +15,7 @@ mod origin;
 mod pass;
 mod pool;
 mod proxy;
+mod publishers;
 mod read;
 mod reply;
 mod rules;

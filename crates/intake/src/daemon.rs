@@ -1,14 +1,16 @@
 //! Starts an intake's parts, and stops them in order.
 
+use std::fs::Permissions;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use larkspur_log::{Folder, Log, Options, Reader, Storage};
-use larkspur_node::{Admin, CancellationToken, Config, Node, Protocol, TlsFiles, http};
-use larkspur_protocol::{Intake, Seat, Stored};
+use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
+use larkspur_node::{Admin, CancellationToken, Config, Installer, Node, Protocol, TlsFiles, http};
+use larkspur_protocol::{Intake, Seat, Stored, StoredTable};
 use larkspur_purge::Fingerprinter;
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
@@ -17,21 +19,33 @@ use tokio::task::JoinHandle;
 use crate::admission::Admission;
 use crate::disk::{Disk, DiskFailure};
 use crate::id::IdKey;
-use crate::machine::IntakeMachine;
+use crate::machine::{Command, IntakeMachine, Table};
 use crate::metrics::Metrics;
+use crate::publishers::admin::Port;
+use crate::publishers::{Confirmation, Editor, Watcher};
 use crate::service::Service;
 use crate::waiters::Waiters;
 use crate::{Limits, Settings};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
+/// Inside the data folder.
+const TABLE_FOLDER: &str = "table";
+const BASELINE_FILE: &str = "last-file";
 
 /// Runs the intake that a config file describes, until SIGINT or SIGTERM.
 pub fn run(config: &Path, trust_disks: bool) -> Result<()> {
     let config = Config::<Settings>::load(config)?;
     larkspur_node::init_logging();
     let folder = Folder::lock(&config.role.data)?;
-    config.runtime()?.block_on(async { Daemon::start(&config, folder, trust_disks)?.stopped().await })
+    let table_path = config.role.data.join(TABLE_FOLDER);
+    let table_folder = Folder::lock(&table_path)?;
+    // It holds the hashes of tokens.
+    std::fs::set_permissions(&table_path, Permissions::from_mode(0o700))
+        .with_context(|| format!("cannot make {} private", table_path.display()))?;
+    config
+        .runtime()?
+        .block_on(async { Daemon::start(&config, folder, table_folder, trust_disks)?.stopped().await })
 }
 
 pub struct Daemon {
@@ -47,6 +61,7 @@ impl Daemon {
     pub fn start(
         config: &Config<Settings>,
         storage: impl Storage + 'static,
+        table_storage: impl Storage + 'static,
         trust_disks: bool,
     ) -> Result<Self> {
         let settings = &config.role;
@@ -55,6 +70,8 @@ impl Daemon {
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config)?;
         let (log, stored) = open_log(storage, settings, seat, &node)?;
+        let started_empty = table_storage.list()?.is_empty();
+        let (store, stored_table) = open_table(table_storage, settings)?;
         let listener = http::listen(settings.listen)?;
         let address = listener.local_addr()?;
         if trust_disks {
@@ -63,11 +80,13 @@ impl Daemon {
 
         let limits = Limits { connections: affordable(settings.limits.connections), ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
+        let confirmation = Arc::<Confirmation>::default();
         let service = Arc::new(Service {
             limits: limits.clone(),
             reports_arrival: config.lab.is_some(),
             clock: node.clock.clone(),
             publishers: node.publishers.clone(),
+            confirmation: Arc::clone(&confirmation),
             fingerprinter: Fingerprinter::new(node.fingerprint_key),
             ids: IdKey::derive(&node.fingerprint_key),
             admission: Admission::new(&limits, node.clock.clone()),
@@ -77,14 +96,19 @@ impl Daemon {
             shutdown: node.shutdown.clone(),
         });
         let (reader, failure) = (log.reader(), DiskFailure::default());
-        let disk = Disk::start(log, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
-        let intake = Intake::new(node.protocol.clone(), seat, stored, Default::default(), node.clock.now());
+        let disk = Disk::start(log, store, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
+        let intake = Intake::new(node.protocol.clone(), seat, stored, stored_table, node.clock.now());
         tokio::spawn(sample_metrics(Arc::clone(&service), reader.clone()));
         let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
+        let results = protocol.clone();
+        let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
+        let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
+        let table = Table { publishers: node.publishers.clone(), installer, confirmation };
+        let admin = Admin { details, ..take_changes(config, seat, &node, &service, started_empty) };
         node.run_with(
             protocol.clone(),
-            IntakeMachine::new(intake, disk, waiters, node.clock.now()),
-            Admin { details, ..Admin::default() },
+            IntakeMachine::new(intake, disk, table, waiters, node.clock.now()),
+            admin,
         )?;
 
         tracing::info!(%address, tls = tls.is_some(), "listening for purges");
@@ -102,6 +126,41 @@ impl Daemon {
         tracing::info!("stopped");
         Ok(())
     }
+}
+
+/// Starts to follow the publishers file, and gives the admin port the commands' paths.
+fn take_changes(
+    config: &Config<Settings>,
+    seat: Seat,
+    node: &Node,
+    service: &Service,
+    started_empty: bool,
+) -> Admin {
+    let editor = Arc::new(Editor {
+        publishers: node.publishers.clone(),
+        confirmation: Arc::clone(&service.confirmation),
+        clock: node.clock.clone(),
+        protocol: service.protocol.clone(),
+        turn: Default::default(),
+    });
+    let baseline = config.role.data.join(TABLE_FOLDER).join(BASELINE_FILE);
+    let watcher = Arc::new(Watcher::new(Arc::clone(&editor), seat.index, &config.publishers, baseline));
+    tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(Arc::clone(&watcher).run()));
+    let port =
+        Port { editor, watcher: Arc::clone(&watcher), verifier: Arc::clone(&node.verifier), started_empty };
+    Admin { routes: port.routes(), file_error: Box::new(move || watcher.error()), ..Admin::default() }
+}
+
+fn open_table(storage: impl Storage + 'static, settings: &Settings) -> Result<(TableStore, StoredTable)> {
+    let (store, stored) = TableStore::open(storage)
+        .with_context(|| format!("cannot open the table of publishers in {}", settings.data.display()))?;
+    if store.damaged_bytes() > 0 {
+        tracing::warn!(
+            bytes = store.damaged_bytes(),
+            "the table of publishers is damaged or cut short; what is missing will be copied from the other intakes"
+        );
+    }
+    Ok((store, stored))
 }
 
 /// If clients could use up the descriptors, the log would fail to open its next segment, and voting would end.

@@ -1,19 +1,20 @@
-//! The log's two threads. Reads have their own, so that catch-up never delays an acknowledgement.
+//! The disk's threads. Reads and the table of publishers have their own, so that neither delays an acknowledgement.
 
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
-use larkspur_log::{Log, Reader};
+use larkspur_log::{Log, Reader, TableStore};
 use larkspur_node::{Clock, Protocol};
-use larkspur_protocol::{Batch, Read};
+use larkspur_protocol::{Batch, Read, TableBatch};
 
 use crate::machine::{Command, IntakeMachine};
 
-/// The protocol bounds both queues: one batch at a time, and a few reads. The threads end when this is dropped.
+/// The protocol bounds the queues: one batch of each kind at a time, and a few reads. The threads end when this is dropped.
 pub struct Disk {
     pub writes: Sender<Batch>,
     pub reads: Sender<Read>,
+    pub table_writes: Sender<TableBatch>,
 }
 
 /// The error that ended voting, if one has.
@@ -22,6 +23,7 @@ pub type DiskFailure = Arc<OnceLock<String>>;
 impl Disk {
     pub fn start(
         log: Log,
+        store: TableStore,
         clock: Clock,
         protocol: Protocol<IntakeMachine>,
         failure: DiskFailure,
@@ -29,10 +31,15 @@ impl Disk {
         let ((writes, batches), (reads, requests)) = (mpsc::channel(), mpsc::channel());
         let (reader, results) = (log.reader(), protocol.clone());
         thread::Builder::new().name("log-reader".into()).spawn(move || read(&reader, &requests, &results))?;
+        let (table_writes, table_batches) = mpsc::channel();
+        let (results, table_failure) = (protocol.clone(), Arc::clone(&failure));
+        thread::Builder::new()
+            .name("table-writer".into())
+            .spawn(move || write_table(store, &table_batches, &results, &table_failure))?;
         thread::Builder::new()
             .name("log-writer".into())
             .spawn(move || write(log, &clock, &batches, &protocol, &failure))?;
-        Ok(Self { writes, reads })
+        Ok(Self { writes, reads, table_writes })
     }
 }
 
@@ -46,13 +53,29 @@ fn write(
     for batch in batches {
         match log.commit(clock.now(), &batch) {
             Ok(discarded) => protocol.send(Command::Synced { discarded }),
-            Err(error) => {
-                tracing::error!(%error, "cannot save to the log");
-                failure.get_or_init(|| error.to_string());
-                return protocol.send(Command::DiskFailed);
-            }
+            Err(error) => return fail("the log", &error, protocol, failure),
         }
     }
+}
+
+fn write_table(
+    mut store: TableStore,
+    batches: &Receiver<TableBatch>,
+    protocol: &Protocol<IntakeMachine>,
+    failure: &DiskFailure,
+) {
+    for batch in batches {
+        match store.write(&batch) {
+            Ok(()) => protocol.send(Command::TableSynced),
+            Err(error) => return fail("the table of publishers", &error, protocol, failure),
+        }
+    }
+}
+
+fn fail(what: &str, error: &larkspur_log::Error, protocol: &Protocol<IntakeMachine>, failure: &DiskFailure) {
+    tracing::error!(%error, "cannot save to {what}");
+    failure.get_or_init(|| error.to_string());
+    protocol.send(Command::DiskFailed);
 }
 
 fn read(reader: &Reader, requests: &Receiver<Read>, protocol: &Protocol<IntakeMachine>) {

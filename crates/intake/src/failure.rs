@@ -38,6 +38,8 @@ pub enum Failure {
     Unavailable(#[from] Refusal),
     #[error("this intake is shutting down; try another")]
     ShuttingDown,
+    #[error("this publisher's tokens changed while the request was in progress; send it again")]
+    PublisherChanged,
 }
 
 impl Failure {
@@ -61,7 +63,9 @@ impl Failure {
             Self::SlowBody(_) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
             Self::BodyTooLarge | Self::TooManyKeys { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Self::OverRate { .. } | Self::TooManyUploads => (StatusCode::TOO_MANY_REQUESTS, "rate_limited"),
-            Self::Unavailable(_) | Self::ShuttingDown => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Self::Unavailable(_) | Self::ShuttingDown | Self::PublisherChanged => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
         }
     }
 
@@ -69,7 +73,9 @@ impl Failure {
     pub fn retry_after_s(&self) -> Option<u64> {
         match self {
             Self::OverRate { retry_after, .. } => Some(retry_after.as_secs_f64().ceil() as u64),
-            Self::TooManyUploads | Self::Unavailable(_) | Self::ShuttingDown => Some(1),
+            Self::TooManyUploads | Self::Unavailable(_) | Self::ShuttingDown | Self::PublisherChanged => {
+                Some(1)
+            }
             _ => None,
         }
     }

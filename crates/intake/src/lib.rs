@@ -16,6 +16,7 @@ mod machine;
 mod meaning;
 mod metrics;
 mod order;
+pub mod publishers;
 mod service;
 mod settings;
 mod waiters;

@@ -4,40 +4,72 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_node::{Machine, Outbox, Report};
+use larkspur_node::{Installer, LivePublishers, Machine, Outbox, Report};
 use larkspur_protocol::{
-    Batch, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read, Refusal,
-    TableBatch, TableHost, TableRefusal, TableUpdate,
+    Batch, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read, Receipt,
+    Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_purge::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::disk::Disk;
+use crate::publishers::Confirmation;
 use crate::waiters::Waiters;
 
 /// A healthy start waits a moment for its peers, which is no cause for a warning.
 const START_GRACE: Duration = Duration::from_secs(3);
 const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+/// As often as the protocol ticks.
+const OWN_BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
 const SILENT_AFTER_MS: u64 = 2_000;
 
 type Outcome = oneshot::Sender<Result<PurgeId, Refusal>>;
+type TableOutcome = oneshot::Sender<Result<u64, TableRefusal>>;
 
 pub enum Command {
-    Submit { purges: Vec<Purge>, outcome: Outcome },
-    Synced { discarded: Positions },
+    Submit {
+        purges: Vec<Purge>,
+        outcome: Outcome,
+    },
+    Synced {
+        discarded: Positions,
+    },
     DiskFailed,
-    Read { read: Read, frames: Vec<Frame> },
+    Read {
+        read: Read,
+        frames: Vec<Frame>,
+    },
+    /// The sender waits for its outcome before it sends another.
+    Propose {
+        base: u64,
+        change: TableContent,
+        outcome: TableOutcome,
+    },
+    TableSynced,
+    TableInstalled {
+        snapshot: Option<TableContent>,
+    },
+}
+
+/// What joins the protocol's table to the rest of the intake.
+pub struct Table {
+    pub publishers: LivePublishers,
+    pub installer: Installer,
+    pub confirmation: Arc<Confirmation>,
 }
 
 pub struct IntakeMachine {
-    pub intake: Intake,
+    intake: Intake,
     disk: Disk,
+    table: Table,
     unsettled: FxHashMap<u64, Outcome>,
+    proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
     waiters: Arc<Waiters>,
     announced_done: Positions,
+    next_own_bounds_check: Time,
     logged_state: Option<(IntakeState, Time)>,
     next_state_check: Time,
 }
@@ -45,25 +77,57 @@ pub struct IntakeMachine {
 struct Host<'a> {
     outbox: &'a mut Outbox,
     disk: &'a Disk,
+    table: &'a Table,
     unsettled: &'a mut FxHashMap<u64, Outcome>,
+    proposals: &'a mut FxHashMap<u64, TableOutcome>,
 }
 
 impl IntakeMachine {
-    pub fn new(intake: Intake, disk: Disk, waiters: Arc<Waiters>, now: Time) -> Self {
+    pub fn new(intake: Intake, disk: Disk, table: Table, waiters: Arc<Waiters>, now: Time) -> Self {
         Self {
             intake,
             disk,
+            table,
             unsettled: FxHashMap::default(),
+            proposals: FxHashMap::default(),
             last_ticket: 0,
             waiters,
             announced_done: Positions::default(),
+            next_own_bounds_check: now,
             logged_state: None,
             next_state_check: now + START_GRACE,
         }
     }
 
     fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, Host<'a>) {
-        (&mut self.intake, Host { outbox, disk: &self.disk, unsettled: &mut self.unsettled })
+        let Self { intake, disk, table, unsettled, proposals, .. } = self;
+        (intake, Host { outbox, disk, table, unsettled, proposals })
+    }
+
+    pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId) -> Receipt {
+        self.intake.receipt(now, id, self.terms(publisher))
+    }
+
+    /// `None` for a publisher with no bound of its own.
+    fn terms(&self, publisher: &str) -> Option<Terms> {
+        let table = self.table.publishers.current();
+        let entry = table.entry(publisher).filter(|entry| entry.publisher.staleness_bound_s.is_some())?;
+        Some(Terms { version: table.version(), since: entry.since, bound: entry.publisher.staleness_bound() })
+    }
+
+    fn free_waiters(&mut self, now: Time) {
+        let has_risen = self.announced_done != *self.intake.done();
+        if has_risen {
+            self.announced_done.clone_from(self.intake.done());
+            self.waiters.common.raise(&self.announced_done);
+        }
+        if has_risen || now >= self.next_own_bounds_check {
+            self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
+            self.waiters.raise_own(|publisher| match self.terms(publisher) {
+                Some(terms) => self.intake.done_under(terms),
+                None => self.announced_done.clone(),
+            });
+        }
     }
 
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
@@ -99,16 +163,22 @@ impl Machine for IntakeMachine {
             Command::Synced { discarded } => self.intake.handle_synced(now, &discarded),
             Command::DiskFailed => self.intake.handle_disk_failure(),
             Command::Read { read, frames } => self.intake.handle_read(now, read, frames),
+            Command::Propose { base, change, outcome } => {
+                self.last_ticket += 1;
+                let ticket = self.last_ticket;
+                self.proposals.insert(ticket, outcome);
+                let (intake, mut host) = self.with_host(outbox);
+                intake.propose_table(now, ticket, base, change, &mut host);
+            }
+            Command::TableSynced => self.intake.handle_table_synced(now),
+            Command::TableInstalled { snapshot } => self.intake.handle_table_installed(now, snapshot),
         }
     }
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
-        if self.announced_done != *self.intake.done() {
-            self.announced_done.clone_from(self.intake.done());
-            self.waiters.raise(&self.announced_done);
-        }
+        self.free_waiters(now);
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
             self.log_state(now);
@@ -127,9 +197,10 @@ impl Network for Host<'_> {
     }
 }
 
-// Nothing proposes a table yet.
 impl TableHost for Host<'_> {
-    fn install_table(&mut self, _: TableUpdate) {}
+    fn install_table(&mut self, update: TableUpdate) {
+        self.table.installer.install(update);
+    }
 }
 
 // A send fails only if its receiver has gone: the writer after a disk failure, or a request at shutdown.
@@ -148,11 +219,19 @@ impl IntakeHost for Host<'_> {
         }
     }
 
-    fn write_table(&mut self, _: TableBatch) {}
+    fn write_table(&mut self, batch: TableBatch) {
+        _ = self.disk.table_writes.send(batch);
+    }
 
-    fn settle_table(&mut self, _: u64, _: Result<u64, TableRefusal>) {}
+    fn settle_table(&mut self, ticket: u64, outcome: Result<u64, TableRefusal>) {
+        if let Some(editor) = self.proposals.remove(&ticket) {
+            _ = editor.send(outcome);
+        }
+    }
 
-    fn confirm_table(&mut self, _: Time) {}
+    fn confirm_table(&mut self, as_of: Time) {
+        self.table.confirmation.raise(as_of);
+    }
 }
 
 fn explain(status: &IntakeStatus) {

@@ -1,9 +1,10 @@
 //! The one path that every purge takes: authenticate, admit, fingerprint, save.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_node::{CancellationToken, Clock, LivePublishers, Protocol, Publisher};
+use larkspur_node::{CancellationToken, Clock, LivePublishers, Protocol, Publisher, Publishers};
 use larkspur_protocol::{PurgeId, Receipt, Refusal};
 use larkspur_purge::{Fingerprinter, Purge};
 use tokio::sync::oneshot;
@@ -17,16 +18,22 @@ use crate::id::IdKey;
 use crate::machine::{Command, IntakeMachine};
 use crate::metrics::Metrics;
 use crate::order::Order;
+use crate::publishers::{Confirmation, wait_until};
 use crate::waiters::Waiters;
 
 /// Reading a body is work even if it names few keys, or none. Each run of this many bytes counts as a purge.
 const BODY_BYTES_PER_PURGE: usize = 512;
+/// How long a request waits at an intake that has just started, or has just found a majority again.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
+/// A receipt under a publisher's own bound can fall back while a change to that publisher spreads.
+const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Service {
     pub limits: Limits,
     pub reports_arrival: bool,
     pub clock: Clock,
     pub publishers: LivePublishers,
+    pub confirmation: Arc<Confirmation>,
     pub fingerprinter: Fingerprinter,
     pub ids: IdKey,
     pub admission: Admission,
@@ -41,6 +48,34 @@ impl Service {
         self.metrics.connections.get() as usize >= self.limits.connections - self.limits.connections / 8
     }
 
+    /// Gives [`Service::publishers`] a moment to succeed, if it would not now.
+    pub async fn await_publishers(&self) {
+        if self.publishers().is_err() {
+            Box::pin(wait_until(CONFIRMATION_PATIENCE, || self.publishers().is_ok())).await;
+        }
+    }
+
+    /// The table, unless it may lack a revocation that has been confirmed.
+    pub fn publishers(&self) -> Result<impl Deref<Target = Arc<Publishers>>, Failure> {
+        let (is_confirmed, table) = (self.confirmation.holds(self.clock.now()), self.publishers.current());
+        match (is_confirmed, table.version()) {
+            (_, 0) => Err(Refusal::Recovering.into()),
+            (false, _) => Err(Refusal::NoMajority.into()),
+            (true, _) => Ok(table),
+        }
+    }
+
+    /// A request can take many seconds to arrive and be admitted, and must not outlive its token.
+    fn check_still_allowed(&self, publisher: &Publisher) -> Result<(), Failure> {
+        let keeps_its_rights = |now: &Arc<Publisher>| {
+            std::ptr::eq(&**now, publisher)
+                || publisher.tokens.iter().all(|token| now.tokens.contains(token))
+                    && publisher.purge_from.iter().all(|network| now.purge_from.contains(network))
+        };
+        let is_allowed = self.publishers()?.by_id(&publisher.id).is_some_and(keeps_its_rights);
+        if is_allowed { Ok(()) } else { Err(Failure::PublisherChanged) }
+    }
+
     /// `header` tells a client that sent no token where one goes.
     pub fn authenticate(
         &self,
@@ -48,7 +83,7 @@ impl Service {
         header: &'static str,
     ) -> Result<Arc<Publisher>, Failure> {
         let token = token.filter(|token| !token.is_empty()).ok_or(Failure::NoToken { header })?;
-        self.publishers.current().by_token(token).cloned().ok_or(Failure::WrongToken)
+        self.publishers()?.by_token(token).cloned().ok_or(Failure::WrongToken)
     }
 
     /// Saves what `translate` finds in the body on a majority, and returns its ID, also as text.
@@ -63,6 +98,7 @@ impl Service {
             Some(turnstile) => Some(turnstile.enter().await),
             None => None,
         };
+        self.check_still_allowed(publisher)?;
         let (count, began) = (purges.len(), self.clock.now());
         let (outcome, settled) = oneshot::channel();
         self.protocol.try_send(Command::Submit { purges, outcome }).map_err(|_| Refusal::Overloaded)?;
@@ -118,10 +154,29 @@ impl Service {
     ) -> Option<Receipt> {
         if let Some(wait) = wait
             && let Some(_place) = self.admission.park(publisher)
+            && let Ok(Some(receipt)) =
+                timeout(wait, self.shutdown.run_until_cancelled(self.done(publisher, id))).await
         {
-            _ = timeout(wait, self.shutdown.run_until_cancelled(self.waiters.done(id))).await;
+            return receipt;
         }
-        self.protocol.call(move |machine, now| machine.intake.receipt(now, id, None)).await
+        self.receipt_now(publisher, id).await
+    }
+
+    async fn done(&self, publisher: &Publisher, id: PurgeId) -> Option<Receipt> {
+        let queue = self.waiters.queue_of(publisher);
+        loop {
+            queue.done(id).await;
+            let receipt = self.receipt_now(publisher, id).await?;
+            if receipt.done {
+                return Some(receipt);
+            }
+            sleep(RECEIPT_RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn receipt_now(&self, publisher: &Publisher, id: PurgeId) -> Option<Receipt> {
+        let publisher = publisher.id.clone();
+        self.protocol.call(move |machine, now| machine.receipt(now, &publisher, id)).await
     }
 
     async fn hold_back(&self, delay: Duration) -> Result<(), Failure> {

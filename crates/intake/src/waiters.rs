@@ -1,16 +1,46 @@
 //! Requests that wait for a receipt. Raising `done` costs only the waiters that it frees.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use larkspur_node::Publisher;
 use larkspur_protocol::{Position, Positions, PurgeId};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 /// A stream, a position in it, and a number that tells apart the waiters there.
 type Place = (u8, Position, u64);
 
 #[derive(Default)]
-pub struct Waiters(Mutex<Table>);
+pub struct Waiters {
+    pub common: Arc<Queue>,
+    /// The purges of a publisher with a bound of its own are done at other times than the rest.
+    own: Mutex<FxHashMap<String, Arc<Queue>>>,
+}
+
+impl Waiters {
+    pub fn count(&self) -> usize {
+        self.common.count() + self.own.lock().values().map(|queue| queue.count()).sum::<usize>()
+    }
+
+    pub fn queue_of(&self, publisher: &Publisher) -> Arc<Queue> {
+        match publisher.staleness_bound_s {
+            Some(_) => Arc::clone(self.own.lock().entry(publisher.id.clone()).or_default()),
+            None => Arc::clone(&self.common),
+        }
+    }
+
+    /// Raises each publisher's own queue to what `done` gives for it, and drops those not in use.
+    pub fn raise_own(&self, done: impl Fn(&str) -> Positions) {
+        let mut own = self.own.lock();
+        own.retain(|_, queue| Arc::strong_count(queue) > 1);
+        own.iter().for_each(|(publisher, queue)| queue.raise(&done(publisher)));
+    }
+}
+
+#[derive(Default)]
+pub struct Queue(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
@@ -19,8 +49,8 @@ struct Table {
     issued: u64,
 }
 
-impl Waiters {
-    pub fn count(&self) -> usize {
+impl Queue {
+    fn count(&self) -> usize {
         self.0.lock().waiting.len()
     }
 
@@ -46,20 +76,20 @@ impl Waiters {
             table.issued += 1;
             let place = (id.stream, id.position, table.issued);
             table.waiting.insert(place, sender);
-            Entry { waiters: self, place }
+            Entry { queue: self, place }
         };
         _ = receiver.await;
     }
 }
 
 struct Entry<'a> {
-    waiters: &'a Waiters,
+    queue: &'a Queue,
     place: Place,
 }
 
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
-        self.waiters.0.lock().waiting.remove(&self.place);
+        self.queue.0.lock().waiting.remove(&self.place);
     }
 }
 
@@ -76,7 +106,7 @@ mod tests {
 
     #[test]
     fn a_waiter_is_freed_only_when_its_own_stream_reaches_it() {
-        let waiters = Waiters::default();
+        let waiters = Queue::default();
         let wait = |stream, at| {
             Box::pin(waiters.done(PurgeId { stream, position: Position(at), frames: 1, index: 0 }))
         };

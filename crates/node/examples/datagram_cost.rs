@@ -123,7 +123,7 @@ async fn main() -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let folder = scratch.path();
     Secrets::generate().write(&folder.join("secrets.toml"))?;
-    larkspur_node::publishers_file::generate(&folder.join("publishers.jsonl"), [])?;
+
     let world = World::open(None, Some(4000))?;
     Map { addresses: (0..world.nodes().len()).map(address).collect(), world: world.clone() }
         .write(&folder.join("map"))?;

@@ -42,6 +42,7 @@ pub struct Config<S> {
     pub admin: SocketAddr,
     #[serde(default = "default_secrets")]
     pub secrets: PathBuf,
+    /// An intake takes up edits of it. It need not exist.
     #[serde(default = "default_publishers")]
     pub publishers: PathBuf,
     /// Threads for HTTP: one for each core unless given. The protocol has another.

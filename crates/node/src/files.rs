@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tempfile::NamedTempFile;
@@ -11,6 +12,7 @@ use tempfile::NamedTempFile;
 /// The mode of a file that only its owner may read.
 pub const PRIVATE: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;
+const SETTLING_TIME: Duration = Duration::from_millis(100);
 
 pub fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
@@ -21,11 +23,17 @@ pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// Holds off other editors until it is dropped. The file itself cannot be locked, since each edit replaces it.
-pub fn lock_folder_of(path: &Path) -> Result<File> {
-    let lock = || {
-        let folder = File::open(folder_of(&fs::canonicalize(path)?))?;
-        folder.lock().map(|()| folder)
+/// Holds off other editors until it is dropped. It cannot lock the folder, which may be a running intake's.
+pub fn lock(path: &Path) -> Result<File> {
+    let lock = || -> std::io::Result<File> {
+        loop {
+            let file = File::open(path)?;
+            file.lock()?;
+            // Each edit replaces the file, and a lock on one that has been replaced holds off nobody.
+            if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+                return Ok(file);
+            }
+        }
     };
     lock().with_context(|| format!("cannot open {}", path.display()))
 }
@@ -52,7 +60,7 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
 
 /// Tells when a file has been edited, replaced or removed.
 #[derive(Debug)]
-pub(crate) struct Watch {
+pub struct Watch {
     pub path: PathBuf,
     seen: Option<[i64; 4]>,
 }
@@ -70,5 +78,15 @@ impl Watch {
             .ok()
             .map(|file| [file.ino() as i64, file.size() as i64, file.ctime(), file.ctime_nsec()]);
         std::mem::replace(&mut self.seen, stamp) != stamp
+    }
+
+    /// Like [`Watch::changed`], but it waits until writing has stopped, since half of a file can be a valid one.
+    pub async fn settled_change(&mut self) -> bool {
+        let mut changed = false;
+        while self.changed() {
+            changed = true;
+            tokio::time::sleep(SETTLING_TIME).await;
+        }
+        changed
     }
 }

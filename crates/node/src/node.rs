@@ -1,5 +1,6 @@
 //! Starts everything that a daemon has apart from its role.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -18,7 +19,8 @@ use crate::files::Watch;
 use crate::lab::Emulator;
 use crate::reload::{Loaded, Reloader};
 use crate::{
-    Admin, Clock, Config, LivePublishers, Machine, Protocol, RoleSettings, Secrets, Trace, boot_time, http,
+    Admin, Clock, Config, LivePublishers, Machine, Protocol, RoleSettings, Secrets, Trace, Verifier,
+    boot_time, http,
 };
 
 const TRACE_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,7 +32,10 @@ pub struct Node {
     pub clock: Clock,
     pub protocol: larkspur_protocol::Config,
     pub fingerprint_key: [u8; 32],
+    /// Empty until the role's [`crate::Installer`] puts the network's table in force.
     pub publishers: LivePublishers,
+    /// For the role's signed paths on the admin port.
+    pub verifier: Arc<Verifier>,
     /// Fires on SIGINT or SIGTERM.
     pub shutdown: CancellationToken,
     pub trace: Option<Trace>,
@@ -47,9 +52,9 @@ impl Node {
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         let shutdown = on_signals()?;
 
-        let (secrets_file, publishers_file) = (Watch::new(&config.secrets), Watch::new(&config.publishers));
+        let secrets_file = Watch::new(&config.secrets);
         let secrets = Secrets::load(&config.secrets)?;
-        let publishers = LivePublishers::new(crate::publishers_file::read(&config.publishers)?.publishers);
+        let verifier = Arc::new(Verifier::new(&secrets));
         let intake_cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.clone()).collect();
 
         let lab = config.lab.as_ref();
@@ -65,12 +70,11 @@ impl Node {
             keyring: secrets.keyring(&intake_cities),
         };
         let reloader = Reloader {
-            publishers_file,
-            secrets_file,
-            publishers: publishers.clone(),
+            file: secrets_file,
+            verifier: Arc::clone(&verifier),
             fingerprint_key: secrets.fingerprint_key,
             intake_cities,
-            loaded: watch::Sender::new(Loaded { packet_keys: secrets.packet_keys_id(), ..Loaded::default() }),
+            loaded: watch::Sender::new(Loaded { packet_keys: secrets.packet_keys_id(), error: None }),
         };
         let admin = http::listen(config.admin).context("for `admin`")?;
         tracing::info!(
@@ -86,7 +90,8 @@ impl Node {
             clock,
             protocol,
             fingerprint_key: secrets.fingerprint_key.0,
-            publishers,
+            publishers: LivePublishers::default(),
+            verifier,
             shutdown,
             trace: lab.and_then(|lab| lab.trace.as_deref()).map(Trace::open).transpose()?,
             registry: Registry::with_prefix(METRIC_PREFIX),
@@ -158,7 +163,7 @@ fn protocol_config<S>(config: &Config<S>) -> larkspur_protocol::Config {
         city: City { name: config.city.clone(), location: config.location },
         intakes: config.intakes.iter().map(|intake| intake.address).collect(),
         seeds: config.seeds.clone(),
-        incarnation: u64::from_le_bytes(crate::secrets::random_bytes()),
+        incarnation: crate::random_u64(),
         tuning: config.protocol.clone(),
     }
 }

@@ -26,6 +26,10 @@ pub fn new_token() -> (String, TokenHash) {
     (token, hash)
 }
 
+pub fn random_u64() -> u64 {
+    u64::from_le_bytes(random_bytes())
+}
+
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     // Straight from the kernel: AWS-LC's generator first spends tens of milliseconds gathering jitter.
@@ -110,6 +114,15 @@ impl Secrets {
             sealing: PacketKey::new(&sealing),
             also_accepted: others.map(|key| PacketKey::new(&derive(key))).collect(),
         }
+    }
+
+    /// For signed requests to the admin port. The first signs. They follow a rotation of the packet key.
+    pub(crate) fn admin_keys(&self) -> Vec<hmac::Key> {
+        let keys =
+            [&self.packet_key].into_iter().chain(&self.next_packet_key).chain(&self.previous_packet_key);
+        let derive =
+            |key: &Key| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key.0), b"larkspur admin key 1");
+        keys.map(|key| hmac::Key::new(hmac::HMAC_SHA256, derive(key).as_ref())).collect()
     }
 
     /// Names the packet keys without revealing them, to show how far a rotation has come.

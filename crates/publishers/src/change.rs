@@ -8,6 +8,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use crate::table::unknown;
 use crate::{Publisher, Publishers, TokenHash};
 
 /// A publisher's id, and its whole new record. With no record, it is removed.
@@ -167,7 +168,6 @@ impl Draft<'_> {
     }
 
     fn existing(&mut self, id: &str) -> Result<&mut Publisher> {
-        let unknown = || format!("there is no publisher {id:?}: `larkspur publisher list` shows them");
-        self.record(id).as_mut().with_context(unknown)
+        self.record(id).as_mut().with_context(|| unknown(id))
     }
 }

@@ -174,6 +174,12 @@ impl Publishers {
         Ok(())
     }
 
+    /// The public part at version zero, whose generations no table of a network has.
+    pub fn stand_in(&self) -> Result<Self> {
+        let mut table = Self::default();
+        table.apply(0, &write(&split(&self.updates_since(&table)).0), &[]).map(|()| table)
+    }
+
     pub fn snapshot(&self) -> Encoded {
         let entries = self.entries();
         let public_entries: Vec<_> = entries.iter().map(|entry| self.public_entry(entry)).collect();

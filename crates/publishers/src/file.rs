@@ -32,6 +32,17 @@ impl PublishersFile {
         Self { publishers, is_whole: revision.is_some(), revision }
     }
 
+    /// The file as the commands write it from this version.
+    pub fn of(table: &Publishers) -> Self {
+        Self::new(table.clone(), Some(Revision::new(table.id(), table.version())))
+    }
+
+    /// Whether a command wrote it from a version of `table`, and nobody has edited it since.
+    pub fn is_written_from(&self, table: &Publishers) -> bool {
+        let version = self.revision.as_ref().map_or(0, |revision| revision.version_in(table));
+        version > 0 && table.as_of(version).is_some_and(|then| then.digest() == self.publishers.digest())
+    }
+
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         ensure!(!bytes.contains(&0), "it holds zero bytes, as UTF-16 does: save it as UTF-8");
         let (mut file, mut origins) = (Self::new(Publishers::new([])?, None), FxHashSet::default());

@@ -34,7 +34,7 @@ impl Revision {
     }
 
     /// The version of `table` that the file was written from, or zero.
-    pub(crate) fn version_in(&self, table: &Publishers) -> u64 {
+    pub fn version_in(&self, table: &Publishers) -> u64 {
         if self.table == table.id() as u32 { self.version } else { 0 }
     }
 

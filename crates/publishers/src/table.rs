@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::history::{History, Step};
 use crate::shards::{Keyed, Shards};
@@ -82,6 +82,10 @@ impl Publishers {
 
     pub fn by_id(&self, id: &str) -> Option<&Arc<Publisher>> {
         self.entry(id).map(|entry| &entry.publisher)
+    }
+
+    pub fn require(&self, id: &str) -> Result<&Arc<Publisher>> {
+        self.by_id(id).with_context(|| unknown(id))
     }
 
     /// `host` is in lower case and punycode, with no port or final dot.
@@ -225,6 +229,10 @@ impl Publishers {
     pub fn is_revoked(&self, token: &TokenHash) -> bool {
         self.revoked.get(token).is_some()
     }
+}
+
+pub(crate) fn unknown(id: &str) -> String {
+    format!("there is no publisher {id:?}: `larkspur publisher list` shows them")
 }
 
 fn same_source(one: &Publisher, other: &Publisher) -> bool {

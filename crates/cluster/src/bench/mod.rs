@@ -36,7 +36,7 @@ use crate::blueprint::Blueprint;
 use crate::fleet::{Fleet, unsupported};
 use crate::machine_time::{from_us, now_us};
 use crate::process;
-use crate::up::{claim_folder, serve_on_loopback};
+use crate::up::claim_folder;
 
 /// From the last node's being ready to the first read. Routes settle, and every part hears of the start.
 const LEAD_US: Micros = 3 * SECOND;
@@ -107,12 +107,13 @@ async fn run(
         Part::join(args, &plan).await?;
     let stage = Arc::new(Stage::new(plan, clocks));
     let plan = &stage.plan;
+    let origin = origin::start(Arc::clone(&stage), number, &mut team).await?;
     let fleet = started.insert(Fleet::new(Blueprint {
         program: std::env::current_exe()?,
         world: plan.world.clone(),
         local: nodes,
         publishers: plan.publishers as usize,
-        origin: format!("http://{}", serve_on_loopback(origin::router(Arc::clone(&stage))).await?).parse()?,
+        origin: format!("http://{origin}").parse()?,
         tuning: plan.tuning.clone(),
         seed: plan.seed,
         intake_threads: (cores / 2).clamp(1, MAX_INTAKE_THREADS),

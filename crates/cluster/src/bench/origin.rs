@@ -1,15 +1,21 @@
 //! The versioned origin. Versions follow from the plan and the time, so each machine has its own.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
 use axum::Router;
 use axum::response::{IntoResponse, Response};
 use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderValue, StatusCode};
+use larkspur_node::http::listen_shared;
+use tokio::net::TcpListener;
 
 use super::stage::Stage;
+use super::team::Team;
 use crate::machine_time::now_us;
+use crate::up::serve;
 
 /// In a request: which object the reader means.
 pub const OBJECT_HEADER: &str = "lab-object";
@@ -18,7 +24,17 @@ pub const DELAY_HEADER: &str = "lab-delay-us";
 /// In a reply, a 304 too: when the request came, on this machine's clock.
 pub const STAMP_HEADER: &str = "lab-stamp-us";
 
-pub fn router(stage: Arc<Stage>) -> Router {
+/// All edges have one table of publishers, so every machine's origin takes the same loopback address.
+pub async fn start(stage: Arc<Stage>, part: usize, team: &mut Team) -> Result<SocketAddr> {
+    // An IP address of its own, on which the port that part 0 is given is free everywhere.
+    let ip = Ipv4Addr::new(127, 255, fastrand::u8(..), fastrand::u8(1..255));
+    let first = (part == 0).then(|| listen_shared((ip, 0).into())).transpose()?;
+    let address = team.spread(first.as_ref().map(TcpListener::local_addr).transpose()?).await?;
+    serve(first.map_or_else(|| listen_shared(address), Ok)?, router(stage));
+    Ok(address)
+}
+
+fn router(stage: Arc<Stage>) -> Router {
     Router::new()
         .fallback(async move |request: HeaderMap| answer(&stage, request).await.ok_or(StatusCode::NOT_FOUND))
 }

@@ -25,6 +25,7 @@ const ID_HEADER: &str = "larkspur-purge-id";
 const BEARER_HEADER: &str = "Authorization: Bearer TOKEN";
 
 pub async fn answer(service: &Service, head: &Head, body: &mut Body) -> Reply {
+    service.await_publishers().await;
     let (host, path) = head.host_and_path();
     // The rarer APIs are boxed, so that the common request's future stays small.
     let (outcome, word): (_, fn(&Failure) -> serde_json::Value) =

@@ -51,7 +51,7 @@ pub async fn answer(
 
 /// The host's publisher, if it lets this source address purge with no token.
 fn trusting_owner(service: &Service, head: &Head, host: &Host) -> Result<Arc<Publisher>, Failure> {
-    let publishers = service.publishers.current();
+    let publishers = service.publishers()?;
     let owner = publishers.by_host(host.as_str()).map(|site| Arc::clone(site.publisher));
     owner.filter(|owner| owner.purge_from.iter().any(|network| network.contains(&head.peer))).ok_or_else(
         || {

@@ -46,7 +46,8 @@ impl Fixture {
         let entries =
             (0..intakes).map(|n| IntakeEntry { city: format!("city-{n}"), address: (ip, 6400 + n).into() });
         let folder = tempfile::tempdir().unwrap();
-        let settings = Settings { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..settings };
+        let settings =
+            Settings { listen: (Ipv4Addr::LOCALHOST, 0).into(), data: folder.path().into(), ..settings };
         let mut config = Config::new((ip, 6400).into(), "city-0", entries.collect(), settings);
         (config.admin, config.threads) = ((ip, 6401).into(), Some(2));
         (config.secrets, config.publishers) =
@@ -66,7 +67,9 @@ impl Fixture {
         secrets.write(&config.secrets).unwrap();
 
         let (runtime, disk) = (config.runtime().unwrap(), MemoryDisk::default());
-        let daemon = runtime.block_on(async { Daemon::start(&config, disk.clone(), trust_disks) }).unwrap();
+        let daemon = runtime
+            .block_on(async { Daemon::start(&config, disk.clone(), MemoryDisk::default(), trust_disks) })
+            .unwrap();
         let fingerprinter = Fingerprinter::new(secrets.fingerprint_key.0);
         let address = daemon.address;
         Self {

@@ -26,7 +26,10 @@ fn with_the_override_two_of_three_accept_but_one_alone_does_not() {
     (config.address, config.city) = (config.intakes[1].address, config.intakes[1].city.clone());
     config.admin.set_port(0);
     let disk = MemoryDisk::default();
-    let second = first.runtime.block_on(async { Daemon::start(&config, disk.clone(), true) }).unwrap();
+    let second = first
+        .runtime
+        .block_on(async { Daemon::start(&config, disk.clone(), MemoryDisk::default(), true) })
+        .unwrap();
     eventually("a purge is saved", || first.purge(0, json!({"all": true})).status == 200);
     disk.set_syncs_fail(true);
     first.purge(0, json!({"all": true})).expect(503, "majority");

@@ -36,7 +36,10 @@ fn the_arrival_time_is_reported_only_in_the_lab() {
     config.intakes[0].address = config.address;
     config.lab =
         Some(LabConfig { map: None, faults: plain.folder.path().join("none"), trace: None, seed: 0 });
-    let lab = plain.runtime.block_on(async { Daemon::start(&config, MemoryDisk::default(), false) }).unwrap();
+    let lab = plain
+        .runtime
+        .block_on(async { Daemon::start(&config, MemoryDisk::default(), MemoryDisk::default(), false) })
+        .unwrap();
     let before = boot_time().as_nanos();
     let reply = Wire::open(lab.address).send(request("GET /", &[], "")).reply();
     assert!((before..boot_time().as_nanos()).contains(&reply.headers[ARRIVAL_HEADER].parse().unwrap()));

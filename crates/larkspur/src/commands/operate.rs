@@ -1,5 +1,6 @@
 mod files;
 mod init;
+mod network;
 mod publisher;
 mod status;
 mod table;
@@ -18,9 +19,9 @@ pub enum Command {
     },
     /// Show how a node is doing and, from an intake, how every city is. Exits 1 if the node is not ready
     Status(status::Args),
-    /// Add, change, list and remove publishers. Nodes follow the file without a restart
+    /// Add, change, list and remove publishers. It waits until a change is in force on every node
     Publisher(publisher::Args<publisher::PublisherAction>),
-    /// Add, list and revoke publishers' tokens. Intakes follow the file without a restart
+    /// Add, list and revoke publishers' tokens. It waits until a change is in force on every node
     Token(publisher::Args<publisher::TokenAction>),
     /// Take the next of the three steps that replace the packet key without downtime
     RotateKey {
@@ -35,8 +36,8 @@ impl Command {
             Self::Init(args) => init::run(args)?,
             Self::Check { config } => files::check(&config)?,
             Self::Status(args) => return status::run(args),
-            Self::Publisher(args) => args.action.run(&args.file)?,
-            Self::Token(args) => args.action.run(&args.file)?,
+            Self::Publisher(args) => return args.action.run(&args.network),
+            Self::Token(args) => return args.action.run(&args.network),
             Self::RotateKey { secrets } => files::rotate_key(&secrets)?,
         }
         Ok(ExitCode::SUCCESS)

@@ -21,7 +21,8 @@ impl Collector for Status {
         out.gauge("subscribers", "Nodes that this one pushes to", node.subscribers as f64)?;
         out.gauge("purge_state_bytes", "Memory for history and catch-up", node.state_bytes as f64)?;
         out.gauge("resident_bytes", "Resident memory of the process", self.resident_bytes as f64)?;
-        out.gauge("publishers", "Publishers loaded", self.publishers as f64)?;
+        out.gauge("publishers", "Publishers in force", self.publishers as f64)?;
+        out.gauge("publishers_version", "The version of the publishers in force", node.table_version as f64)?;
         out.gauge(
             "broken_files",
             "Edited files that could not be reloaded",
@@ -56,6 +57,12 @@ impl Metrics<'_> {
     fn network(&mut self, intake: &IntakeStatus, intake_cities: &[String]) -> fmt::Result {
         self.gauge("epoch", "Rises at each start of this intake", intake.epoch.into())?;
         self.gauge("unsaved_purges", "Purges that wait for a majority", intake.unsaved_purges as f64)?;
+        let everywhere = intake.table_done as f64;
+        self.gauge(
+            "publishers_version_everywhere",
+            "The version that is in force on every node",
+            everywhere,
+        )?;
         self.gauge("intakes", "Intakes configured", intake.intakes.len() as f64)?;
         let up =
             intake_cities.iter().zip(&intake.intakes).map(|(city, peer)| (&**city, flag(super::is_up(peer))));
@@ -66,6 +73,9 @@ impl Metrics<'_> {
         cities("city_servers", "Edges known", |city| city.servers.into())?;
         cities("city_confirmed_servers", "Edges that serve from cache", |city| city.confirmed.into())?;
         cities("city_barred_servers", "Edges that can no longer serve unchecked", |city| city.barred.into())?;
+        cities("city_publishers_version", "The lowest version on its live edges", |city| {
+            city.table_version as f64
+        })?;
         cities("city_lag_seconds", "Age of the oldest purge not reported applied", |city| {
             seconds(city.lag_ms)
         })?;

@@ -1,7 +1,8 @@
-//! The admin port. It only reads, and it has no authentication.
+//! The admin port. Reading needs no authentication. A role's paths that do more take only signed requests.
 
 mod metrics;
 mod page;
+mod signature;
 mod status;
 
 use std::net::SocketAddr;
@@ -25,6 +26,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+pub use signature::{Verifier, sign};
 pub use status::{Report, Status};
 
 use crate::clock::read_nanos;
@@ -45,12 +47,18 @@ pub fn is_up(peer: &PeerStatus) -> bool {
 pub struct Admin {
     /// Becomes [`Status::details`].
     pub details: Box<dyn Fn() -> serde_json::Value + Send + Sync>,
+    /// Joins [`Status::reload_errors`].
+    pub file_error: Box<dyn Fn() -> Option<String> + Send + Sync>,
     pub routes: Router,
 }
 
 impl Default for Admin {
     fn default() -> Self {
-        Self { details: Box::new(|| serde_json::Value::Null), routes: Router::new() }
+        Self {
+            details: Box::new(|| serde_json::Value::Null),
+            file_error: Box::new(|| None),
+            routes: Router::new(),
+        }
     }
 }
 
@@ -137,7 +145,7 @@ impl<M: Machine> Port<M> {
             resident_bytes: status::resident_bytes(),
             publishers: self.publishers.current().len(),
             packet_keys: loaded.packet_keys,
-            reload_errors: loaded.publishers_error.into_iter().chain(loaded.secrets_error).collect(),
+            reload_errors: (self.role.file_error)().into_iter().chain(loaded.error).collect(),
             details: (self.role.details)(),
         })
     }

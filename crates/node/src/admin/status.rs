@@ -26,6 +26,11 @@ impl Report {
 
     /// Why the node should not be sent traffic, if it should not.
     pub fn trouble(&self) -> Option<&'static str> {
+        let has_table = self.node().table_version > 0;
+        self.protocol_trouble().or((!has_table).then_some("waiting for the table of publishers"))
+    }
+
+    fn protocol_trouble(&self) -> Option<&'static str> {
         match self {
             Self::Edge(node) => match node.confirmation_age_ms {
                 None => Some("not confirmed yet"),

@@ -2,13 +2,18 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use larkspur_publishers::{Publisher, Publishers, PublishersFile};
 
 use crate::files;
 
 pub fn read(path: &Path) -> Result<PublishersFile> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        !bytes.is_empty(),
+        "{} has no bytes, as after a failed copy. A file with no publishers holds a blank line",
+        path.display()
+    );
     PublishersFile::parse(&bytes).with_context(|| format!("in {}", path.display()))
 }
 

@@ -4,8 +4,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use larkspur_node::{
-    Admin, Config, IntakeEntry, Machine, Node, Outbox, Protocol, Publisher, Report, RoleSettings, Secrets,
-    Status, publishers_file,
+    Admin, Config, IntakeEntry, Machine, Node, Outbox, Protocol, Report, RoleSettings, Secrets, Status,
 };
 use larkspur_protocol::Network;
 use larkspur_purge::Time;
@@ -35,10 +34,6 @@ pub fn free_address() -> SocketAddr {
     (ip, NEXT_PORT.fetch_add(1, Ordering::Relaxed)).into()
 }
 
-pub fn publisher(id: &str, host: &str) -> Publisher {
-    Publisher::new(id, vec![host.into()], "http://origin.example".parse().unwrap())
-}
-
 /// The files that the nodes of one network share.
 pub struct Files(pub TempDir);
 
@@ -47,7 +42,6 @@ impl Files {
         let files = Self(tempfile::tempdir().unwrap());
         let config = files.config();
         Secrets::generate().write(&config.secrets).unwrap();
-        publishers_file::generate(&config.publishers, [publisher("a", "a.example")]).unwrap();
         files
     }
 
@@ -97,7 +91,7 @@ impl Machine for Relay {
 pub fn node_status(confirmation_age_ms: Option<u64>) -> larkspur_protocol::NodeStatus {
     let status = json!({
         "role": "leaf", "confirmation_age_ms": confirmation_age_ms, "catching_up": false, "parents": [],
-        "subscribers": 0, "state_bytes": 0, "largest_digest_bytes": 0,
+        "table_version": 1, "subscribers": 0, "state_bytes": 0, "largest_digest_bytes": 0,
         "counters": larkspur_protocol::Counters::default(),
     });
     serde_json::from_value(status).unwrap()

@@ -1,33 +1,6 @@
-use larkspur_node::{Key, Secrets, new_token, publishers_file};
+use larkspur_node::{Key, Secrets};
 
-use crate::fixture::{Files, Running, publisher};
-
-#[tokio::test]
-async fn edits_to_publishers_take_effect_and_a_broken_one_keeps_the_old_table() {
-    let files = Files::new();
-    let config = files.config();
-    let node = Running::start(&config);
-    let mut added = publisher("b", "b.example");
-    let (token, hash) = new_token();
-    added.tokens.push(hash);
-    let holder = || node.node.publishers.current().by_token(token.as_bytes()).map(|holder| holder.id.clone());
-    publishers_file::generate(&config.publishers, [publisher("a", "a.example"), added]).unwrap();
-    node.status_when(|status| status.publishers == 2).await;
-    assert_eq!(holder().as_deref(), Some("b"));
-
-    std::fs::write(&config.publishers, "{\"id\": \"a\",\n").unwrap();
-    let status = node.status_when(|status| !status.reload_errors.is_empty()).await;
-    assert!(status.reload_errors[0].contains("line 1"), "{:?}", status.reload_errors);
-    assert_eq!(holder().as_deref(), Some("b"));
-
-    std::fs::write(&config.publishers, "").unwrap();
-    node.status_when(|status| status.reload_errors.concat().contains("no bytes")).await;
-    assert_eq!(holder().as_deref(), Some("b"));
-
-    publishers_file::generate(&config.publishers, []).unwrap();
-    node.status_when(|status| status.reload_errors.is_empty()).await;
-    assert_eq!(holder(), None);
-}
+use crate::fixture::{Files, Running};
 
 #[tokio::test]
 async fn the_packet_key_rotates_without_a_restart_or_a_lost_message() {

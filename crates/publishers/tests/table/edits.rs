@@ -42,8 +42,7 @@ fn by_offline_command(file: &PublishersFile, random: u16, operation: Operation) 
 
 fn by_command(network: &mut Network, operation: Operation) -> PublishersFile {
     network.run(&[operation]).unwrap();
-    let table = &network.intake;
-    PublishersFile::new(table.clone(), Some(Revision::new(table.id(), table.version())))
+    PublishersFile::of(&network.intake)
 }
 
 fn start(ids: &[&str]) -> (Network, Watcher, PublishersFile) {

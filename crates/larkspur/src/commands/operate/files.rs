@@ -19,7 +19,8 @@ fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) ->
     let config = Config::<S>::load(path)?;
     tls(&config.role).map(TlsFiles::acceptor).transpose()?;
     let keys = Secrets::load(&config.secrets)?.packet_keys_id();
-    let publishers = publishers_file::read(&config.publishers)?.publishers.len();
+    let file = config.publishers.exists().then(|| publishers_file::read(&config.publishers)).transpose()?;
+    let publishers = file.map_or("from the network".into(), |file| file.publishers.len().to_string());
     let Config { city, address, intakes, .. } = &config;
     println!(
         "ok: {} in {city} at {address}; intakes {}, publishers {publishers}, packet keys {keys}",
@@ -30,7 +31,7 @@ fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) ->
 }
 
 pub fn rotate_key(path: &Path) -> Result<()> {
-    let _lock = files::lock_folder_of(path)?;
+    let _lock = files::lock(path)?;
     let mut secrets = Secrets::load(path)?;
     secrets.rotate();
     secrets.write(path)?;

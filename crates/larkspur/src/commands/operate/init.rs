@@ -1,4 +1,4 @@
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
@@ -61,16 +61,16 @@ pub fn run(args: Args) -> Result<()> {
         .mode(0o700)
         .create(dir)
         .with_context(|| format!("cannot make {}", dir.display()))?;
-    let _lock = files::lock_folder_of(dir)?;
+    let folder = File::open(dir)?;
     ensure!(
-        dir.read_dir()?.next().is_none(),
+        folder.try_lock().is_ok() && dir.read_dir()?.next().is_none(),
         "{} is not empty, and new keys would cut off any nodes that use the old ones: choose a new folder",
         dir.display()
     );
     Secrets::generate().write(&dir.join("secrets.toml"))?;
     publishers_file::generate(&dir.join("publishers.jsonl"), [])?;
     println!("Wrote to {}:\n  secrets.toml      for every node; keep it secret", dir.display());
-    println!("  publishers.jsonl  for every node; fill it with `larkspur publisher add`");
+    println!("  publishers.jsonl  for the intakes; fill it with `larkspur publisher add`");
     for (name, text) in configs {
         files::replace(&dir.join(&name), text.as_bytes(), files::PUBLIC)?;
         println!("  {name}");

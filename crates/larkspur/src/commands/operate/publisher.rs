@@ -1,20 +1,21 @@
-//! `publisher` and `token`: edits to the publishers file.
+//! `publisher` and `token`.
 
 use std::fmt::Display;
-use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use ipnet::IpNet;
-use larkspur_node::{Publisher, TokenHash, files, new_token, publishers_file};
+use larkspur_node::new_token;
+use larkspur_publishers::{Fields, Operation, Publisher, TokenHash};
 use url::Url;
 
+use super::network::Network;
 use super::table;
 
 #[derive(clap::Args)]
 pub struct Args<Action: clap::Subcommand> {
-    /// The publishers file
-    #[arg(long, global = true, env = "LARKSPUR_PUBLISHERS", default_value = "publishers.jsonl")]
-    pub file: PathBuf,
+    #[command(flatten)]
+    pub network: Network,
     #[command(subcommand)]
     pub action: Action,
 }
@@ -23,17 +24,25 @@ pub struct Args<Action: clap::Subcommand> {
 pub enum PublisherAction {
     /// Add a publisher. It has no token until `larkspur token add`
     #[command(mut_arg("hosts", |hosts| hosts.required(true)), mut_arg("origin", |origin| origin.required(true)))]
-    Add(Fields),
+    Add(FieldArgs),
     /// Replace the fields that are given, and keep the others and the tokens
-    Set(Fields),
+    Set(FieldArgs),
     /// Show every publisher
     List,
-    /// Remove a publisher, with its hosts and tokens
+    /// Remove a publisher with its hosts, and revoke its tokens
     Remove { id: String },
+    /// Replace the file with the network's table
+    Pull,
+    /// Show how the file differs from the network's table, and with --force replace the table
+    Push {
+        /// Make the changes, however many they remove or undo. Revoked tokens stay revoked
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(clap::Args)]
-pub struct Fields {
+pub struct FieldArgs {
     /// Also its service ID in Fastly's API, and its zone in Cloudflare's
     id: String,
     /// The hosts that it owns: repeat the option, or separate them with commas
@@ -48,6 +57,9 @@ pub struct Fields {
     /// Addresses or networks that may send PURGE with no token. With no value, none may
     #[arg(long, value_name = "NETWORK", value_delimiter = ',', num_args = 0..=1, value_parser = Publisher::parse_network)]
     purge_from: Option<Vec<IpNet>>,
+    /// From 2 to 10, the default: the longest that an old copy can outlive its purge, or a receipt can take
+    #[arg(long, value_name = "SECONDS")]
+    staleness_bound_s: Option<u32>,
 }
 
 #[derive(clap::Subcommand)]
@@ -56,7 +68,7 @@ pub enum TokenAction {
     Add { publisher: String },
     /// Show the IDs of a publisher's tokens, or of everyone's, oldest first
     List { publisher: Option<String> },
-    /// Revoke a token
+    /// Revoke a token for good
     Revoke {
         /// Its ID, or the token itself
         token: String,
@@ -64,110 +76,84 @@ pub enum TokenAction {
 }
 
 impl PublisherAction {
-    pub fn run(self, file: &Path) -> Result<()> {
-        match self {
-            Self::Add(fields) => edit(file, |publishers| {
-                let origin = fields.origin.clone().context("give --origin")?;
-                fields.apply(publishers.push_mut(Publisher::new(&fields.id, Vec::new(), origin)));
-                Ok(())
-            }),
-            Self::Set(fields) => edit(file, |publishers| {
-                let place = find(publishers, &fields.id)?;
-                fields.apply(&mut publishers[place]);
-                Ok(())
-            }),
-            Self::Remove { id } => edit(file, |publishers| {
-                publishers.remove(find(publishers, &id)?);
-                Ok(())
-            }),
-            Self::List => table::print(
-                ["PUBLISHER", "HOSTS", "ORIGIN", "TOKENS", "PURGES/S", "PURGE FROM"],
-                publishers_file::read(file)?.publishers.iter().map(|publisher| {
-                    [
-                        publisher.id.clone(),
-                        joined(&publisher.hosts),
-                        publisher.origin.to_string(),
-                        publisher.tokens.len().to_string(),
-                        publisher.purges_per_s.map_or("default".into(), |rate| rate.to_string()),
-                        joined(&publisher.purge_from),
-                    ]
-                }),
-            ),
-        }
+    pub fn run(self, network: &Network) -> Result<ExitCode> {
+        let made = match self {
+            Self::Add(args) => {
+                let (id, fields) = args.split();
+                let mut publisher =
+                    Publisher::new(id, Vec::new(), fields.origin.clone().context("give --origin")?);
+                fields.apply(&mut publisher);
+                network.apply(Operation::Add(publisher))?
+            }
+            Self::Set(args) => {
+                let (id, fields) = args.split();
+                network.apply(Operation::Set { id, fields })?
+            }
+            Self::Remove { id } => network.apply(Operation::Remove { id })?,
+            Self::Push { force } => network.push(force)?,
+            Self::Pull => return network.pull().map(|()| ExitCode::SUCCESS),
+            Self::List => return list_publishers(network).map(|()| ExitCode::SUCCESS),
+        };
+        Ok(network.follow(made))
     }
 }
 
-impl Fields {
-    fn apply(&self, publisher: &mut Publisher) {
-        if !self.hosts.is_empty() {
-            publisher.hosts.clone_from(&self.hosts);
-        }
-        if let Some(origin) = &self.origin {
-            publisher.origin = origin.clone().into();
-        }
-        if let Some(rate) = self.purges_per_s {
-            publisher.purges_per_s = (rate > 0).then_some(rate);
-        }
-        if let Some(networks) = &self.purge_from {
-            publisher.purge_from.clone_from(networks);
-        }
+impl FieldArgs {
+    fn split(self) -> (String, Fields) {
+        let Self { id, hosts, origin, purges_per_s, purge_from, staleness_bound_s } = self;
+        let hosts = Some(hosts).filter(|hosts| !hosts.is_empty());
+        (id, Fields { hosts, origin, purges_per_s, purge_from, staleness_bound_s })
     }
 }
 
 impl TokenAction {
-    pub fn run(self, file: &Path) -> Result<()> {
-        match self {
+    pub fn run(self, network: &Network) -> Result<ExitCode> {
+        let made = match self {
             Self::Add { publisher } => {
-                let token = edit(file, |publishers| {
-                    let place = find(publishers, &publisher)?;
-                    let (token, hash) = new_token();
-                    publishers[place].tokens.push(hash);
-                    Ok(token)
-                })?;
-                eprintln!(
-                    "The token with ID {} follows. It cannot be shown again.",
-                    TokenHash::of(token.as_bytes()).id()
-                );
+                let (token, hash) = new_token();
+                let made = network.apply(Operation::AddToken { id: publisher, token: hash })?;
+                eprintln!("The token with ID {} follows. It cannot be shown again.", hash.id());
                 println!("{token}");
-                Ok(())
+                made
             }
-            Self::List { publisher: wanted } => {
-                let publishers = publishers_file::read(file)?.publishers;
-                let listed = match wanted {
-                    Some(id) => vec![publishers.by_id(&id).with_context(|| unknown(&id))?],
-                    None => publishers.iter().collect(),
-                };
-                let rows = listed
-                    .iter()
-                    .flat_map(|owner| owner.tokens.iter().map(|token| [token.id(), owner.id.clone()]));
-                table::print(["TOKEN ID", "PUBLISHER"], rows)
+            Self::Revoke { token } => {
+                let token = token.trim();
+                let is_id = TokenHash::parse_id(token).is_some();
+                let token_id = if is_id { token.into() } else { TokenHash::of(token.as_bytes()).id() };
+                network.apply(Operation::RevokeToken { token_id })?
             }
-            Self::Revoke { token } => edit(file, |publishers| {
-                let (hash, mut revoked) = (TokenHash::of(token.trim().as_bytes()), 0);
-                let named =
-                    |held: &mut TokenHash| *held == hash || held.id().eq_ignore_ascii_case(token.trim());
-                publishers.iter_mut().for_each(|owner| revoked += owner.tokens.extract_if(.., named).count());
-                ensure!(revoked > 0, "no publisher has that token: `larkspur token list` shows the IDs");
-                Ok(())
-            }),
-        }
+            Self::List { publisher } => return list_tokens(network, publisher).map(|()| ExitCode::SUCCESS),
+        };
+        Ok(network.follow(made))
     }
 }
 
-fn edit<T>(path: &Path, change: impl FnOnce(&mut Vec<Publisher>) -> Result<T>) -> Result<T> {
-    let _lock = files::lock_folder_of(path)?;
-    let file = publishers_file::read(path)?;
-    let mut publishers = file.publishers.iter().map(|publisher| Publisher::clone(publisher)).collect();
-    let outcome = change(&mut publishers)?;
-    publishers_file::generate(path, publishers).map(|()| outcome)
+fn list_publishers(network: &Network) -> Result<()> {
+    table::print(
+        ["PUBLISHER", "HOSTS", "ORIGIN", "TOKENS", "PURGES/S", "PURGE FROM", "BOUND"],
+        network.publishers()?.iter().map(|publisher| {
+            [
+                publisher.id.clone(),
+                joined(&publisher.hosts),
+                publisher.origin.to_string(),
+                publisher.tokens.len().to_string(),
+                publisher.purges_per_s.map_or("default".into(), |rate| rate.to_string()),
+                joined(&publisher.purge_from),
+                format!("{} s", publisher.staleness_bound().as_secs()),
+            ]
+        }),
+    )
 }
 
-fn find(publishers: &[Publisher], id: &str) -> Result<usize> {
-    publishers.iter().position(|publisher| publisher.id == id).with_context(|| unknown(id))
-}
-
-fn unknown(id: &str) -> String {
-    format!("there is no publisher {id:?}: `larkspur publisher list` shows them")
+fn list_tokens(network: &Network, wanted: Option<String>) -> Result<()> {
+    let publishers = network.publishers()?;
+    let listed = match wanted {
+        Some(id) => vec![publishers.require(&id)?],
+        None => publishers.iter().collect(),
+    };
+    let rows =
+        listed.iter().flat_map(|owner| owner.tokens.iter().map(|token| [token.id(), owner.id.clone()]));
+    table::print(["TOKEN ID", "PUBLISHER"], rows)
 }
 
 fn joined(items: &[impl Display]) -> String {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use larkspur_cluster::Manifest;
 use larkspur_node::{Report, Status, is_up};
-use larkspur_protocol::{CityStatus, IntakeStatus};
+use larkspur_protocol::{CityStatus, ClockDisagreement, IntakeStatus};
 
 use super::table;
 
@@ -42,13 +42,17 @@ pub fn run(Args { mut admins, dir, json }: Args) -> Result<ExitCode> {
     Ok(if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+pub fn admin_url(address: &str) -> String {
+    format!("http://{}", address.trim_start_matches("http://").trim_end_matches('/'))
+}
+
 fn ask_first(admins: &[String]) -> Result<(String, Status)> {
     // Admin ports have no TLS, and a minimal machine has no authorities to load.
     let client =
         reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy().timeout(PATIENCE).build()?;
     let mut failures = Vec::new();
     for admin in admins {
-        let admin = format!("http://{}", admin.trim_start_matches("http://").trim_end_matches('/'));
+        let admin = admin_url(admin);
         let ask = || -> Result<Status> {
             let reply = client.get(format!("{admin}/status")).send()?.error_for_status()?;
             reply.json().ok().context("that is not a node's admin port")
@@ -68,7 +72,12 @@ fn print_node(status: &Status) {
     let role = if matches!(status.report, Report::Edge(_)) { format!("edge ({role})") } else { role };
     let health = status.trouble.as_ref().map_or("ready".into(), |trouble| format!("NOT READY, {trouble}"));
     println!("{role} in {} at {address}: {health}", city.escape_debug());
-    println!("version {version}, up {uptime_s} s, publishers {publishers}, packet keys {packet_keys}");
+    println!("version {version}, up {uptime_s} s, packet keys {packet_keys}");
+    let everywhere = match &status.report {
+        Report::Intake(intake) => format!("; version {} is in force everywhere", intake.table_done),
+        Report::Edge(_) => String::new(),
+    };
+    println!("publishers {publishers}, at version {}{everywhere}", node.table_version);
     if let Some(age_ms) = node.confirmation_age_ms {
         println!("confirmed as of {age_ms} ms ago{}", if node.catching_up { ", catching up" } else { "" });
     }
@@ -84,6 +93,13 @@ fn print_node(status: &Status) {
             "It has heard from nobody. Check the firewall, and that its secrets and intakes are the same as theirs."
         );
     }
+    for ClockDisagreement { peer, gained_ms } in &node.clock_disagreements {
+        let way = if *gained_ms < 0 { "lost" } else { "gained" };
+        println!(
+            "CLOCKS DISAGREE: the clock of {peer} has {way} at least {} ms on this one",
+            gained_ms.abs()
+        );
+    }
     for error in &status.reload_errors {
         println!("NOT RELOADED: {error}");
     }
@@ -93,9 +109,16 @@ fn print_intakes(intake: &IntakeStatus, cities: &[String]) -> Result<()> {
     let rows = cities.iter().zip(&intake.intakes).map(|(city, peer)| {
         let heard = peer.silent_ms.map_or("never".into(), |silent_ms| format!("{silent_ms} ms ago"));
         let state = if is_up(peer) { "up" } else { "DOWN" };
-        [city.clone(), peer.address.to_string(), state.into(), peer.epoch.to_string(), heard]
+        [
+            city.clone(),
+            peer.address.to_string(),
+            state.into(),
+            peer.epoch.to_string(),
+            peer.table_version.to_string(),
+            heard,
+        ]
     });
-    table::print(["INTAKE", "ADDRESS", "STATE", "EPOCH", "HEARD"], rows)
+    table::print(["INTAKE", "ADDRESS", "STATE", "EPOCH", "VERSION", "HEARD"], rows)
 }
 
 fn print_cities(cities: &[CityStatus]) -> Result<()> {
@@ -113,11 +136,12 @@ fn print_cities(cities: &[CityStatus]) -> Result<()> {
             city.name.clone(),
             format!("{}/{}", city.confirmed, city.servers),
             city.barred.to_string(),
+            city.table_version.to_string(),
             format!("{} ms", city.lag_ms),
             format!("{:.1}%", city.loss_percent),
             city.repaired_frames_per_s.to_string(),
             format!("{} ms ago", city.silent_ms),
         ]
     });
-    table::print(["CITY", "CONFIRMED", "BARRED", "LAG", "LOSS", "REPAIRS/S", "HEARD"], rows)
+    table::print(["CITY", "CONFIRMED", "BARRED", "VERSION", "LAG", "LOSS", "REPAIRS/S", "HEARD"], rows)
 }

@@ -1,121 +1,17 @@
 //! The operator's guide, followed on loopback: no emulator, and only the commands that it names.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod machines;
+mod publishers;
+mod site;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::{Child, Command, Output};
 
-use common::{LARKSPUR, client, eventually};
-use serde_json::Value;
-use tempfile::TempDir;
-
-const CITIES: [&str; 3] = ["london", "tokyo", "chicago"];
-const NODES: [&str; 4] = ["intake-london", "intake-tokyo", "intake-chicago", "edge-lima-1"];
-
-/// A deployment whose machines are loopback addresses that no other test uses.
-struct Site {
-    folder: TempDir,
-    subnet: usize,
-}
-
-struct Daemon(Child);
-
-impl Drop for Daemon {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-impl Site {
-    /// Intakes on machines 0 to 2, and an edge on machine 3.
-    fn init(subnet: usize) -> Self {
-        let site = Self { folder: tempfile::tempdir().unwrap(), subnet };
-        site.ok(&site.init_command());
-        site
-    }
-
-    fn init_command(&self) -> String {
-        let intakes = (0..3).map(|machine| format!(" --intake {}={}", CITIES[machine], self.ip(machine)));
-        format!("init --dir . --edge Lima={}{}", self.ip(3), intakes.collect::<String>())
-    }
-
-    fn ip(&self, machine: usize) -> String {
-        let [.., high, low] = std::process::id().to_be_bytes();
-        format!("127.{}.{high}.{low}", 192 + self.subnet * 8 + machine)
-    }
-
-    fn path(&self) -> &Path {
-        self.folder.path()
-    }
-
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(LARKSPUR);
-        command.args(line.split(' ')).current_dir(self.path());
-        command.env("LARKSPUR_LOG", "error").env_remove("LARKSPUR_PUBLISHERS");
-        // As on a minimal machine, which has no certificate authorities.
-        command.env("SSL_CERT_FILE", "/dev/null").env_remove("SSL_CERT_DIR");
-        command
-    }
-
-    fn run(&self, line: &str) -> Output {
-        self.command(line).output().unwrap()
-    }
-
-    fn ok(&self, line: &str) -> String {
-        let output = self.run(line);
-        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap().trim().to_owned()
-    }
-
-    fn refused(&self, line: &str) -> String {
-        let output = self.run(line);
-        assert_eq!(output.status.code(), Some(2), "{line}");
-        String::from_utf8(output.stderr).unwrap()
-    }
-
-    fn start(&self, name: &str) -> Daemon {
-        let role = name.split('-').next().unwrap();
-        Daemon(self.command(&format!("{role} --config {name}.toml")).spawn().unwrap())
-    }
-
-    fn start_all(&self) -> Vec<Daemon> {
-        let daemons = NODES.map(|name| self.start(name)).into();
-        (0..4).for_each(|machine| self.await_status(machine, |status| status["ready"] == true));
-        daemons
-    }
-
-    fn admin(&self, machine: usize) -> String {
-        format!("{}:{}", self.ip(machine), if machine == 3 { 7411 } else { 7401 })
-    }
-
-    #[track_caller]
-    fn await_status(&self, machine: usize, wanted: impl Fn(&Value) -> bool) {
-        eventually("the node has the status wanted", || {
-            let output = self.run(&format!("status --json {}", self.admin(machine)));
-            serde_json::from_slice(&output.stdout).is_ok_and(|status| wanted(&status))
-        });
-    }
-
-    fn add_publisher(&self) -> String {
-        self.ok("publisher add news --host news.example --origin http://127.0.0.1:9");
-        self.ok("token add news")
-    }
-
-    /// The reply's status: 200 once the purge is saved and no edge can serve the old copy.
-    fn purge(&self, machine: usize, token: &str) -> u16 {
-        let url = format!("http://{}:7402/v1/purges?wait=applied", self.ip(machine));
-        let request = client().post(url).bearer_auth(token).json(&serde_json::json!({"tags": ["front"]}));
-        request.send().unwrap().status().as_u16()
-    }
-
-    fn edit(&self, name: &str, from: &str, to: &str) {
-        let path = self.path().join(name);
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace(from, to)).unwrap();
-    }
-}
+use common::{client, eventually};
+use site::{NODES, Site};
 
 #[test]
 fn init_keeps_secrets_private_and_never_overwrites() {
@@ -147,7 +43,7 @@ fn edits_at_the_same_time_are_all_kept_and_a_refused_one_changes_nothing() {
     assert_eq!(site.ok("publisher list"), listed);
 
     site.ok("publisher set news --purges-per-s 77 --purge-from 192.0.2.0/24");
-    assert!(site.ok("publisher list").ends_with("13      77        192.0.2.0/24"));
+    assert!(site.ok("publisher list").ends_with("13      77        192.0.2.0/24  10 s"));
     site.ok("publisher set news --purges-per-s 0 --purge-from");
     assert_eq!(site.ok("publisher list"), listed);
 }

@@ -1,0 +1,55 @@
+//! Gives a cluster the publishers that this run asks for, on top of those that an earlier run saved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use larkspur_intake::publishers::{Action, Endpoint, Intakes};
+use larkspur_node::publishers_file;
+use larkspur_publishers::{Fields, Operation, Publisher, Publishers, PublishersFile};
+
+use crate::blueprint::{Addresses, Blueprint};
+use crate::fleet::Fleet;
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Returns once they are in force on every node.
+pub async fn bring_up_to_date(fleet: &Arc<Fleet>) -> Result<()> {
+    let fleet = Arc::clone(fleet);
+    tokio::task::spawn_blocking(move || update(&fleet.blueprint))
+        .await?
+        .context("cannot set up the publishers")
+}
+
+fn update(blueprint: &Blueprint) -> Result<()> {
+    let endpoint =
+        |node: &Addresses| Endpoint { admin: format!("http://{}", node.admin), secrets: blueprint.secrets() };
+    let intakes =
+        Intakes::new(blueprint.addresses[..blueprint.world.intakes().len()].iter().map(endpoint).collect())?;
+    let read = || intakes.read()?.context("the intakes have stopped");
+    let (version, PublishersFile { publishers: saved, .. }) = read()?;
+    let wanted = (0..blueprint.publishers).map(|number| blueprint.publisher(number));
+    let operations: Vec<_> = wanted.filter_map(|publisher| operation(&saved, publisher)).collect();
+    if operations.is_empty() {
+        return Ok(());
+    }
+    // As a replacement, which leaves out a token that was revoked in an earlier run.
+    let wanted = saved.after(version + 1, &saved.plan(0, &operations)?)?;
+    let text = String::from_utf8(PublishersFile::new(wanted, None).to_text())?;
+    intakes.change(Action::Replace { text, version }, None)?;
+    let (version, table) = read()?;
+    publishers_file::write(&blueprint.publishers_path(), &table)?;
+    ensure!(intakes.await_version(version, PATIENCE).is_everywhere, "some nodes do not take them up");
+    Ok(())
+}
+
+fn operation(saved: &Publishers, wanted: Publisher) -> Option<Operation> {
+    match saved.by_id(&wanted.id) {
+        Some(publisher) if publisher.origin == wanted.origin => None,
+        Some(_) => {
+            let fields = Fields { origin: Some((*wanted.origin).clone()), ..Fields::default() };
+            Some(Operation::Set { id: wanted.id, fields })
+        }
+        None => saved.by_host(&wanted.hosts[0]).is_none().then_some(Operation::Add(wanted)),
+    }
+}

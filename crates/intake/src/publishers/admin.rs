@@ -1,0 +1,135 @@
+//! The admin port's signed paths, by which the commands read and change the table.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::State;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use http::header::AUTHORIZATION;
+use http::{HeaderMap, StatusCode};
+use larkspur_node::Verifier;
+use larkspur_protocol::MAX_TABLE_BYTES;
+use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile, Revision, Update};
+use tokio::task::spawn_blocking;
+
+use super::editor::EditError;
+use super::messages::{
+    Action, CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest, FileState, READ_PATH, Saved, Standing,
+};
+use super::{Editor, Watcher};
+
+/// An intake that has not heard from a majority for this long leaves commands to the others.
+const SILENCE: Duration = Duration::from_millis(1500);
+
+pub struct Port {
+    pub editor: Arc<Editor>,
+    pub watcher: Arc<Watcher>,
+    pub verifier: Arc<Verifier>,
+    /// Its disk held no table at the start.
+    pub started_empty: bool,
+}
+
+type Failure = (StatusCode, String);
+
+impl From<EditError> for Failure {
+    fn from(error: EditError) -> Self {
+        let is_final = matches!(error, EditError::Refused(_));
+        (if is_final { StatusCode::CONFLICT } else { StatusCode::SERVICE_UNAVAILABLE }, error.to_string())
+    }
+}
+
+impl Port {
+    pub fn routes(self) -> Router {
+        Router::new()
+            .route(CHALLENGE_PATH, get(Self::challenge))
+            .route(READ_PATH, post(Self::read))
+            .route(CHANGE_PATH, post(Self::change))
+            .with_state(Arc::new(self))
+    }
+
+    async fn challenge(State(port): State<Arc<Self>>) -> Json<Challenge> {
+        let standing = match port.editor.confirmation.as_of() {
+            Some(as_of) if port.editor.clock.now() - as_of < SILENCE => Standing::Ready,
+            None if port.started_empty => Standing::New,
+            _ => Standing::Unavailable,
+        };
+        Json(Challenge { challenge: port.verifier.challenge(), standing })
+    }
+
+    async fn read(State(port): State<Arc<Self>>, headers: HeaderMap, body: Body) -> Result<Vec<u8>, Failure> {
+        port.signed_body(&headers, body).await?;
+        port.watcher.catch_up().await?;
+        let table = port.editor.latest().await?;
+        // The version comes first, since an empty file has no line for its revision.
+        blocking(move || {
+            [format!("{}\n", table.version()).into_bytes(), PublishersFile::of(&table).to_text()].concat()
+        })
+        .await
+    }
+
+    async fn change(
+        State(port): State<Arc<Self>>,
+        headers: HeaderMap,
+        body: Body,
+    ) -> Result<Json<Saved>, Failure> {
+        let ChangeRequest { request, action, file } =
+            serde_json::from_slice(&port.signed_body(&headers, body).await?)
+                .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+        // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
+        let work = tokio::spawn(async move {
+            // An edit by hand that came just before the command must come before it here too.
+            let baseline = port.watcher.catch_up().await?;
+            let table = port.editor.commit(request, move |table| plan(table, request, &action)).await?;
+            if let Some(version) = table.version_made_by(request) {
+                tracing::info!(version, "saved a command's change to the publishers");
+            }
+            blocking(move || {
+                let file_updates = file.and_then(|file| file_updates(&table, &file, baseline.as_deref()));
+                Json(Saved { version: table.version(), table_id: table.id(), file_updates })
+            })
+            .await
+        });
+        work.await.map_err(|_| EditError::Unavailable)?
+    }
+
+    async fn signed_body(&self, headers: &HeaderMap, body: Body) -> Result<Bytes, Failure> {
+        let refusal =
+            || (StatusCode::UNAUTHORIZED, "the request is not signed with this intake's secrets".to_owned());
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let permit = header.and_then(|header| self.verifier.verify(header)).ok_or_else(refusal)?;
+        let too_large = |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("the limit is {MAX_TABLE_BYTES} bytes"));
+        let body = to_bytes(body, MAX_TABLE_BYTES).await.map_err(too_large)?;
+        permit.covers(&body).then_some(body).ok_or_else(refusal)
+    }
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
+    Ok(spawn_blocking(work).await.map_err(|_| EditError::Unavailable)?)
+}
+
+fn plan(table: &Publishers, request: u64, action: &Action) -> anyhow::Result<Change> {
+    match action {
+        Action::Apply(operations) => table.plan(request, operations),
+        Action::Replace { text, version } => {
+            anyhow::ensure!(table.version() == *version, "another change came first: run this again");
+            table.plan_replacement(request, &PublishersFile::parse(text.as_bytes())?.publishers)
+        }
+    }
+}
+
+/// A file has no edits of its own if this intake took it up, or if it equals a version of the table
+/// no older than the one that it was written from.
+fn file_updates(table: &Publishers, file: &FileState, baseline: Option<&Baseline>) -> Option<Vec<Update>> {
+    let taken_up = baseline.map(|baseline| &baseline.file).filter(|seen| {
+        seen.publishers.digest() == file.digest
+            && seen.revision.as_ref().map(Revision::to_string) == file.revision
+    });
+    if let Some(seen) = taken_up {
+        return Some(table.updates_since(&seen.publishers));
+    }
+    let revision: Revision = file.revision.as_deref().map(str::parse).transpose().ok()?.unwrap_or_default();
+    let version = table.version_with(file.digest).filter(|&version| version >= revision.version_in(table))?;
+    Some(table.updates_since(&table.as_of(version)?))
+}

@@ -1,0 +1,89 @@
+//! Has changes saved, one at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_node::{Clock, LivePublishers, Protocol, table_content};
+use larkspur_protocol::TableRefusal;
+use larkspur_publishers::{Change, Publishers};
+use tokio::sync::{Mutex, oneshot};
+use tokio::task::spawn_blocking;
+
+use super::Confirmation;
+use crate::machine::{Command, IntakeMachine};
+
+/// Several round trips to a majority, with loss.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub enum EditError {
+    /// It was not made, and would not be on another try.
+    #[error("{0:#}")]
+    Refused(anyhow::Error),
+    /// It may yet take effect. Trying again with the same request number is safe.
+    #[error("this intake cannot reach a majority of intakes")]
+    Unavailable,
+}
+
+pub struct Editor {
+    pub publishers: LivePublishers,
+    pub confirmation: Arc<Confirmation>,
+    pub clock: Clock,
+    pub protocol: Protocol<IntakeMachine>,
+    /// The protocol takes one proposal at a time.
+    pub turn: Mutex<()>,
+}
+
+impl Editor {
+    /// A table with every change that was saved before this call.
+    pub async fn latest(&self) -> Result<Arc<Publishers>, EditError> {
+        let is_current = self.confirmation.renew(&self.clock, CONFIRMATION_PATIENCE).await;
+        is_current.then(|| self.table()).ok_or(EditError::Unavailable)
+    }
+
+    pub fn table(&self) -> Arc<Publishers> {
+        Arc::clone(&self.publishers.current())
+    }
+
+    /// Saves the change that `plan` gives for the latest table, and returns a table that has it.
+    /// Whenever another change comes first, it plans again.
+    pub async fn commit(
+        &self,
+        request: u64,
+        plan: impl Fn(&Publishers) -> anyhow::Result<Change> + Send + Sync + 'static,
+    ) -> Result<Arc<Publishers>, EditError> {
+        let (_turn, plan) = (self.turn.lock().await, Arc::new(plan));
+        let mut is_latest = false;
+        loop {
+            let table = self.table();
+            if table.version_made_by(request).is_some() {
+                return Ok(table);
+            }
+            let (base, plan) = (Arc::clone(&table), Arc::clone(&plan));
+            // The first change is made even if it is empty, since nodes wait for a first version.
+            let is_needed =
+                move |change: &Change, base: &Publishers| !change.updates().is_empty() || base.version() == 0;
+            let encode = move || plan(&base).map(|change| is_needed(&change, &base).then(|| change.encode()));
+            let outcome = match spawn_blocking(encode).await.map_err(|_| EditError::Unavailable)? {
+                Ok(Some(change)) => match self.propose(table.version(), change).await {
+                    Ok(_) => return Ok(self.table()),
+                    Err(TableRefusal::Conflict) => continue,
+                    Err(refusal @ TableRefusal::TooLarge) => return Err(EditError::Refused(refusal.into())),
+                    Err(_) => return Err(EditError::Unavailable),
+                },
+                Ok(None) => Ok(()),
+                Err(error) => Err(EditError::Refused(error)),
+            };
+            // With no proposal, nothing has shown that the table which gave this outcome was the latest.
+            if std::mem::replace(&mut is_latest, true) || self.latest().await?.version() == table.version() {
+                return outcome.map(|()| table);
+            }
+        }
+    }
+
+    async fn propose(&self, base: u64, change: larkspur_publishers::Encoded) -> Result<u64, TableRefusal> {
+        let (outcome, settled) = oneshot::channel();
+        self.protocol.send(Command::Propose { base, change: table_content(change), outcome });
+        settled.await.unwrap_or(Err(TableRefusal::Unknown))
+    }
+}

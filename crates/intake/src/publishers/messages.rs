@@ -1,0 +1,58 @@
+//! What the commands and an intake's admin port say to each other, as JSON.
+
+use larkspur_publishers::{Operation, Update};
+use serde::{Deserialize, Serialize};
+
+pub const CHALLENGE_PATH: &str = "/publishers/challenge";
+pub const READ_PATH: &str = "/publishers/read";
+pub const CHANGE_PATH: &str = "/publishers/change";
+
+#[derive(Serialize, Deserialize)]
+pub struct Challenge {
+    pub challenge: String,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Ready,
+    /// It has never had a table, and waits for the other intakes.
+    New,
+    Unavailable,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChangeRequest {
+    /// The same in every retry.
+    pub request: u64,
+    pub action: Action,
+    pub file: Option<FileState>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Apply(Vec<Operation>),
+    /// With the text of a publishers file, if the table is still at that version.
+    Replace {
+        text: String,
+        version: u64,
+    },
+}
+
+/// Describes the command's own copy of the publishers file.
+#[derive(Serialize, Deserialize)]
+pub struct FileState {
+    pub digest: u64,
+    pub revision: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    /// A version that has the change.
+    pub version: u64,
+    pub table_id: u64,
+    /// What brings the command's file to that version. `None` if the file has edits that the table lacks.
+    pub file_updates: Option<Vec<Update>>,
+}

@@ -1,0 +1,58 @@
+//! The table of publishers, as an intake holds and changes it.
+//!
+//! A change comes from a command (`client`, then `admin`) or from an edit of the file (`watcher`).
+//! Either way `editor` has the protocol save it.
+
+pub(crate) mod admin;
+mod client;
+mod editor;
+mod messages;
+mod watcher;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use larkspur_node::Clock;
+use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
+use tokio::time::{sleep, timeout};
+
+pub use client::{Endpoint, Intakes, Outcome};
+pub(crate) use editor::Editor;
+pub use messages::{Action, FileState, Saved};
+pub(crate) use watcher::Watcher;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The time as of which a majority has shown that this intake's table lacks no change.
+#[derive(Default)]
+pub(crate) struct Confirmation(AtomicU64);
+
+impl Confirmation {
+    pub fn raise(&self, as_of: Time) {
+        self.0.fetch_max(as_of.as_nanos(), Ordering::Release);
+    }
+
+    pub fn as_of(&self) -> Option<Time> {
+        Some(Time::from_nanos(self.0.load(Ordering::Acquire))).filter(|&as_of| as_of > Time::ZERO)
+    }
+
+    /// Whether tokens may be taken. Past this, a revocation may count as confirmed without this intake.
+    pub fn holds(&self, now: Time) -> bool {
+        self.as_of().is_some_and(|as_of| now < as_of + lease_term(STALENESS_BOUND))
+    }
+
+    /// Waits until the table has every change that was saved before this call, and tells whether it does.
+    pub async fn renew(&self, clock: &Clock, patience: Duration) -> bool {
+        let began = clock.now();
+        wait_until(patience, || self.as_of() > Some(began)).await
+    }
+}
+
+pub(crate) async fn wait_until(patience: Duration, holds: impl Fn() -> bool) -> bool {
+    let poll = async {
+        while !holds() {
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    timeout(patience, poll).await.is_ok()
+}

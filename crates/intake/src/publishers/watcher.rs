@@ -1,0 +1,220 @@
+//! Follows the intake's publishers file, and turns its edits into changes.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use larkspur_node::files::{self, Watch};
+use larkspur_node::{publishers_file, random_u64};
+use larkspur_publishers::{Baseline, Publishers, PublishersFile};
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::editor::{EditError, Editor};
+use super::wait_until;
+
+const INTERVAL: Duration = Duration::from_millis(200);
+/// Intakes may all get one edit at once. Each waits for the seats before it, so that one proposes it.
+const WAIT_PER_SEAT: Duration = Duration::from_millis(40);
+/// A change to many publishers takes longer to save, and costs more to propose in vain.
+const WAIT_PER_SEAT_AND_UPDATE: Duration = Duration::from_micros(25);
+/// In a network with no table, an empty file gives another intake's file this long to come first.
+const WAIT_IF_EMPTY: Duration = Duration::from_secs(1);
+const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table, and `larkspur publisher push` does the reverse";
+
+pub struct Watcher {
+    editor: Arc<Editor>,
+    seat: u8,
+    /// Where the baseline is kept across restarts, so that an edit made meanwhile is understood.
+    baseline_path: PathBuf,
+    state: Mutex<State>,
+    error: parking_lot::Mutex<Option<String>>,
+}
+
+struct State {
+    watch: Watch,
+    task: Task,
+    /// Read from disk once there is a table to compare it with.
+    baseline: Option<Option<Arc<Baseline>>>,
+}
+
+enum Task {
+    None,
+    Read,
+    Missing,
+    TakeUp(Arc<PublishersFile>),
+    /// Refused at that version. It is accepted after all if the table comes to equal it.
+    Refused(Arc<PublishersFile>, u64),
+}
+
+impl Watcher {
+    pub fn new(editor: Arc<Editor>, seat: u8, path: &Path, baseline_path: PathBuf) -> Self {
+        let state = State { watch: Watch::new(path), task: Task::Read, baseline: None };
+        Self { editor, seat, baseline_path, state: Mutex::new(state), error: Default::default() }
+    }
+
+    /// Why the file has not been taken up, if it has not.
+    pub fn error(&self) -> Option<String> {
+        self.error.lock().clone()
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            // Without a majority, the task stays for the next round.
+            _ = self.look(self.seat).await;
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// Takes up any edit now, and gives the last file that was taken up.
+    pub async fn catch_up(&self) -> Result<Option<Arc<Baseline>>, EditError> {
+        self.look(0).await?;
+        Ok(self.state.lock().await.baseline.clone().flatten())
+    }
+
+    async fn look(&self, seats_ahead: u8) -> Result<(), EditError> {
+        let state = &mut *self.state.lock().await;
+        let path = state.watch.path.clone();
+        if state.watch.settled_change().await || matches!(state.task, Task::Read) {
+            state.task = self.read(path.clone()).await;
+        }
+        let file = match &state.task {
+            Task::TakeUp(file) => Arc::clone(file),
+            Task::Missing => {
+                self.note(None);
+                self.start_table(seats_ahead).await?;
+                state.task = Task::None;
+                return Ok(());
+            }
+            Task::Refused(file, version)
+                if self.editor.table().version_with(file.publishers.digest()) > Some(*version) =>
+            {
+                Arc::clone(file)
+            }
+            _ => return Ok(()),
+        };
+        match self.take_up(&mut state.baseline, &file, seats_ahead).await {
+            Ok(()) => {
+                state.task = Task::None;
+                self.note(None);
+            }
+            Err(EditError::Refused(error)) => {
+                state.task = Task::Refused(file, self.editor.table().version());
+                self.note(Some(format!("{} is not in force: {error:#}. {ADVICE}", path.display())));
+            }
+            Err(unavailable) => return Err(unavailable),
+        }
+        Ok(())
+    }
+
+    async fn read(&self, path: PathBuf) -> Task {
+        match spawn_blocking(move || read(&path)).await.unwrap_or_else(|error| Err(error.into())) {
+            Ok(Some(file)) => Task::TakeUp(Arc::new(file)),
+            Ok(None) => Task::Missing,
+            Err(error) => {
+                self.note(Some(format!("{error:#}")));
+                // A failure to read may pass, as when descriptors run out, and must not lose a revocation.
+                if error.is::<std::io::Error>() { Task::Read } else { Task::None }
+            }
+        }
+    }
+
+    /// Nodes wait for a first version, so a network with no publishers in any file gets an empty one.
+    async fn start_table(&self, seats_ahead: u8) -> Result<(), EditError> {
+        let has_table = || self.editor.table().version() > 0;
+        if !has_table() {
+            self.editor.latest().await?;
+        }
+        if !wait_until(WAIT_IF_EMPTY + WAIT_PER_SEAT * seats_ahead.into(), has_table).await {
+            let request = random_u64();
+            let plan =
+                move |table: &Publishers| Ok(table.merge(request, &PublishersFile::default(), None)?.change);
+            self.editor.commit(request, plan).await?;
+        }
+        Ok(())
+    }
+
+    async fn take_up(
+        &self,
+        baseline: &mut Option<Option<Arc<Baseline>>>,
+        file: &Arc<PublishersFile>,
+        seats_ahead: u8,
+    ) -> Result<(), EditError> {
+        if file.publishers.is_empty() {
+            self.start_table(seats_ahead).await?;
+        }
+        let mut table = self.editor.table();
+        if table.version() == 0 || !self.editor.confirmation.holds(self.editor.clock.now()) {
+            table = self.editor.latest().await?;
+        }
+        if baseline.is_none() {
+            let (path, table_id) = (self.baseline_path.clone(), table.id());
+            *baseline = spawn_blocking(move || load_baseline(&path, table_id).map(Arc::new)).await.ok();
+        }
+        let previous = baseline.clone().flatten();
+        if file.is_written_from(&table) {
+            // The table's history knows such a file, so no copy of it need be kept.
+            *baseline =
+                Some(Some(Arc::new(Baseline::new(PublishersFile::clone(file), &table, previous.as_deref()))));
+            return Ok(());
+        }
+        let size = file.publishers.len().abs_diff(table.len()) as u32;
+        let wait = (WAIT_PER_SEAT + WAIT_PER_SEAT_AND_UPDATE * size) * seats_ahead.into();
+        wait_until(wait, || self.editor.table().digest() == file.publishers.digest()).await;
+
+        let (request, dispute) = (random_u64(), Arc::new(parking_lot::Mutex::new(None)));
+        let plan = {
+            let (file, previous, dispute) = (Arc::clone(file), previous.clone(), Arc::clone(&dispute));
+            move |table: &Publishers| {
+                let merge = table.merge(request, &file, previous.as_deref())?;
+                *dispute.lock() = merge.dispute;
+                Ok(merge.change)
+            }
+        };
+        let table = self.editor.commit(request, plan).await?;
+        if let Some(version) = table.version_made_by(request) {
+            tracing::info!(version, "saved an edit of the publishers file");
+        }
+        if let Some(dispute) = dispute.lock().take() {
+            return Err(EditError::Refused(anyhow::anyhow!(dispute)));
+        }
+        let new = Arc::new(Baseline::new(PublishersFile::clone(file), &table, previous.as_deref()));
+        *baseline = Some(Some(Arc::clone(&new)));
+        let path = self.baseline_path.clone();
+        if let Ok(Err(error)) = spawn_blocking(move || store_baseline(&path, table.id(), &new)).await {
+            tracing::warn!(error = format!("{error:#}"), "cannot keep a copy of the publishers file");
+        }
+        Ok(())
+    }
+
+    /// Logs each failure that differs from the last.
+    fn note(&self, error: Option<String>) {
+        let mut last = self.error.lock();
+        if let Some(error) = error.as_ref().filter(|_| error != *last) {
+            tracing::error!(error, "ignoring the publishers file");
+        }
+        *last = error;
+    }
+}
+
+fn read(path: &Path) -> Result<Option<PublishersFile>> {
+    if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+        return Ok(None);
+    }
+    publishers_file::read(path).map(Some)
+}
+
+/// A line with the table's id and the baseline's version, and then the file.
+fn store_baseline(path: &Path, table_id: u64, baseline: &Baseline) -> Result<()> {
+    let heading = format!("{table_id} {}\n", baseline.version);
+    files::replace(path, &[heading.as_bytes(), &baseline.file.to_text()].concat(), files::PRIVATE)
+}
+
+/// Without it, a file that differs from every version of the table is refused.
+fn load_baseline(path: &Path, table_id: u64) -> Option<Baseline> {
+    let text = files::read_text(path).ok()?;
+    let (version, file) = text.strip_prefix(&format!("{table_id} "))?.split_once('\n')?;
+    Some(Baseline { version: version.parse().ok()?, file: PublishersFile::parse(file.as_bytes()).ok()? })
+}

@@ -1,0 +1,218 @@
+//! Where `publisher` and `token` act: on the running network, or on the file alone if there is none.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use larkspur_intake::Settings;
+use larkspur_intake::publishers::{Action, Endpoint, FileState, Intakes, Saved};
+use larkspur_node::files::{self, Watch};
+use larkspur_node::{Config, Secrets, publishers_file, random_u64};
+use larkspur_protocol::IntakeStatus;
+use larkspur_publishers::{Operation, Publishers, PublishersFile, Revision};
+
+#[derive(clap::Args)]
+pub struct Network {
+    /// The publishers file. The intakes are found by their configs, in its folder or one below
+    #[arg(long, global = true, env = "LARKSPUR_PUBLISHERS", default_value = "publishers.jsonl")]
+    pub file: PathBuf,
+    /// An intake's admin port to use instead, such as the near end of an SSH tunnel
+    #[arg(long, global = true, value_name = "ADDRESS")]
+    admin: Option<String>,
+    /// The secrets that go with --admin [default: secrets.toml beside the file]
+    #[arg(long, global = true, value_name = "FILE", requires = "admin")]
+    secrets: Option<PathBuf>,
+    /// Fail if no intake is running, instead of editing only the file
+    #[arg(long, global = true)]
+    wait: bool,
+    /// Return once the change is saved, before it is in force everywhere
+    #[arg(long, global = true, conflicts_with = "wait")]
+    no_wait: bool,
+    /// How long to wait until a saved change is in force everywhere. After that, exit 1
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 30)]
+    timeout_s: u32,
+}
+
+/// A change that the network has saved, or that only the file has.
+pub struct Made(Option<(Intakes, u64, Instant)>);
+
+impl Network {
+    /// The table, or the file if no network is running.
+    pub fn publishers(&self) -> Result<Publishers> {
+        let file = match self.required(self.intakes()?.read()?)? {
+            Some((_, file)) => file,
+            None => publishers_file::read(&self.file)?,
+        };
+        Ok(file.publishers)
+    }
+
+    pub fn apply(&self, operation: Operation) -> Result<Made> {
+        let (intakes, began) = (self.intakes()?, Instant::now());
+        let _lock = self.lock()?;
+        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read(&self.file));
+        let state = file.as_ref().ok().map(|file| FileState {
+            digest: file.publishers.digest(),
+            revision: file.revision.as_ref().map(Revision::to_string),
+        });
+        let Some(saved) = self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
+        else {
+            self.edit_file(file?, operation)?;
+            return Ok(Made(None));
+        };
+        let version = saved.version;
+        if self.file.exists()
+            && let Err(error) = file.and_then(|file| self.refresh_file(&file, saved, &mut watch))
+        {
+            eprintln!("warning: the change is saved, but the file is left as it was: {error:#}");
+        }
+        Ok(Made(Some((intakes, version, began))))
+    }
+
+    /// Says how far the change has come, having waited for it unless told not to.
+    pub fn follow(&self, Made(saved): Made) -> ExitCode {
+        let Some((intakes, version, began)) = saved else {
+            eprintln!(
+                "No intake is running here, so only {} has changed. That takes effect when an intake reads it.",
+                self.file.display()
+            );
+            return ExitCode::SUCCESS;
+        };
+        if self.no_wait {
+            eprintln!("Saved as version {version}. It may not be in force everywhere yet.");
+            return ExitCode::SUCCESS;
+        }
+        let outcome = intakes.await_version(version, Duration::from_secs(self.timeout_s.into()));
+        if !outcome.is_everywhere {
+            let lagging = outcome.status.as_ref().map(|status| lagging(status, version)).unwrap_or_default();
+            eprintln!("Saved as version {version}, but not yet known to be in force everywhere.{lagging}");
+            return ExitCode::FAILURE;
+        }
+        let barred =
+            match outcome.status.iter().flat_map(|status| &status.cities).map(|city| city.barred).sum() {
+                0u32 => String::new(),
+                count => format!(
+                    " Edges that are out of touch ({count}) serve nothing from cache until they have it."
+                ),
+            };
+        let seconds = began.elapsed().as_secs_f64();
+        eprintln!("Version {version} is in force everywhere, after {seconds:.1} s.{barred}");
+        ExitCode::SUCCESS
+    }
+
+    /// Replaces the file with the table.
+    pub fn pull(&self) -> Result<()> {
+        let _lock = self.lock()?;
+        let (version, table) = self.intakes()?.read()?.with_context(|| self.no_intake())?;
+        publishers_file::write(&self.file, &table)?;
+        eprintln!(
+            "{} now has version {version}, with {} publishers.",
+            self.file.display(),
+            table.publishers.len()
+        );
+        Ok(())
+    }
+
+    /// Replaces the table with the file, after printing what that changes.
+    pub fn push(&self, force: bool) -> Result<Made> {
+        let (intakes, began) = (self.intakes()?, Instant::now());
+        let _lock = self.lock()?;
+        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read(&self.file)?);
+        let (version, table) = intakes.read()?.with_context(|| self.no_intake())?;
+        let updates = file.publishers.updates_since(&table.publishers);
+        let rows = updates.iter().map(|(id, new)| {
+            let effect = match (table.publishers.by_id(id), new) {
+                (None, _) => "add",
+                (_, None) => "remove",
+                _ => "change",
+            };
+            [id.clone(), effect.into()]
+        });
+        super::table::print(["PUBLISHER", "EFFECT"], rows)?;
+        ensure!(force || updates.is_empty(), "nothing has changed: add --force to make these changes");
+        let text = String::from_utf8(file.to_text())?;
+        let saved =
+            intakes.change(Action::Replace { text, version }, None)?.with_context(|| self.no_intake())?;
+        // Not the file itself, whose revoked tokens the table has left out.
+        if let Some((_, table)) = intakes.read()?.filter(|_| !watch.changed()) {
+            publishers_file::write(&self.file, &table)?;
+        }
+        Ok(Made(Some((intakes, saved.version, began))))
+    }
+
+    fn lock(&self) -> Result<Option<std::fs::File>> {
+        self.file.exists().then(|| files::lock(&self.file)).transpose()
+    }
+
+    fn edit_file(&self, file: PublishersFile, operation: Operation) -> Result<()> {
+        let old = &file.publishers;
+        let new = old.after(old.version() + 1, &old.plan(0, &[operation])?)?;
+        let revision = file.revision.unwrap_or_default().edited(random_u64() as u16);
+        publishers_file::write(&self.file, &PublishersFile::new(new, Some(revision)))
+    }
+
+    fn refresh_file(&self, file: &PublishersFile, saved: Saved, watch: &mut Watch) -> Result<()> {
+        let updates = saved.file_updates.filter(|_| !watch.changed()).context(
+            "it has edits that the network lacks. `larkspur publisher push` shows them, and `pull` drops them",
+        )?;
+        let old = &file.publishers;
+        let new = old.after(saved.version, &old.plan_updates(0, updates)?)?;
+        let revision = Revision::new(saved.table_id, saved.version);
+        publishers_file::write(&self.file, &PublishersFile::new(new, Some(revision)))
+    }
+
+    fn required<T>(&self, answer: Option<T>) -> Result<Option<T>> {
+        ensure!(answer.is_some() || !self.wait && self.admin.is_none(), self.no_intake());
+        Ok(answer)
+    }
+
+    fn no_intake(&self) -> String {
+        match &self.admin {
+            Some(admin) => format!("no intake is running at {admin}"),
+            None => format!(
+                "no running intake has its config beside {}: run this on an intake's machine, or give --admin",
+                self.file.display()
+            ),
+        }
+    }
+
+    fn intakes(&self) -> Result<Intakes> {
+        let folder = files::folder_of(&self.file);
+        if let Some(admin) = &self.admin {
+            let secrets = Secrets::load(&self.secrets.clone().unwrap_or(folder.join("secrets.toml")))?;
+            return Intakes::new(vec![Endpoint { admin: super::status::admin_url(admin), secrets }]);
+        }
+        let configs = entries(folder).flat_map(|path| [path.join("config.toml"), path]);
+        let endpoints = configs
+            .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
+            .filter_map(|path| Config::<Settings>::load(&path).ok())
+            .filter(|config| real_path(&config.publishers) == real_path(&self.file))
+            .map(|config| {
+                Ok(Endpoint {
+                    admin: format!("http://{}", config.admin),
+                    secrets: Secrets::load(&config.secrets)?,
+                })
+            });
+        Intakes::new(endpoints.collect::<Result<_>>()?)
+    }
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// The file itself need not exist.
+fn real_path(path: &Path) -> Option<PathBuf> {
+    let in_real_folder = || Some(files::folder_of(path).canonicalize().ok()?.join(path.file_name()?));
+    path.canonicalize().ok().or_else(in_real_folder)
+}
+
+fn lagging(status: &IntakeStatus, version: u64) -> String {
+    let cities =
+        status.cities.iter().filter(|city| city.servers > city.barred && city.table_version < version);
+    let intakes = status.intakes.iter().filter(|peer| peer.table_version < version);
+    let names: Vec<_> = (cities.map(|city| city.name.escape_debug().to_string()))
+        .chain(intakes.map(|peer| format!("the intake at {}", peer.address)))
+        .collect();
+    if names.is_empty() { String::new() } else { format!(" Waiting for {}.", names.join(", ")) }
+}

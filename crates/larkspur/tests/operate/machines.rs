@@ -1,0 +1,134 @@
+//! A site on which each node has a folder and a publishers file of its own, as on separate machines.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use larkspur_cluster::Signal;
+use rustix::process::{Pid, kill_process};
+use serde_json::{Value, json};
+
+use crate::common::{client, eventually};
+use crate::site::{Daemon, NODES, Site};
+
+pub const EDGE: usize = 3;
+
+pub struct Machines {
+    pub site: Site,
+    pub daemons: Vec<Option<Daemon>>,
+    pub origin: String,
+    /// Of the publishers `a` and `b`.
+    pub tokens: [String; 2],
+    page: Arc<AtomicU32>,
+}
+
+impl Machines {
+    /// `a` owns a.example and moving.example, and `b` owns b.example. Then come `p0` to `p19`.
+    pub fn prepare(subnet: usize) -> Self {
+        let (site, page) = (Site::init(subnet), Arc::<AtomicU32>::default());
+        let origin = serve_pages(Arc::clone(&page));
+        site.ok(&format!("publisher add a --host a.example,moving.example --origin {origin}"));
+        site.ok(&format!("publisher add b --host b.example --origin {origin}"));
+        let tokens = ["a", "b"].map(|id| site.ok(&format!("token add {id}")));
+        let line = |n| json!({"id": format!("p{n}"), "hosts": [format!("p{n}.example")], "origin": origin});
+        let text = fs::read_to_string(site.path().join("publishers.jsonl")).unwrap()
+            + &(0..20).map(|n| format!("{}\n", line(n))).collect::<String>();
+        fs::write(site.path().join("publishers.jsonl"), text).unwrap();
+        for name in NODES {
+            fs::create_dir(site.path().join(name)).unwrap();
+            for file in [&format!("{name}.toml"), "secrets.toml", "publishers.jsonl"] {
+                fs::copy(site.path().join(file), site.path().join(name).join(file)).unwrap();
+            }
+            // The master copy is then like one on a laptop, from which no intake can be reached.
+            fs::remove_file(site.path().join(format!("{name}.toml"))).unwrap();
+        }
+        Self { site, daemons: NODES.map(|_| None).into(), origin, tokens, page }
+    }
+
+    pub fn start(subnet: usize) -> Self {
+        let mut machines = Self::prepare(subnet);
+        machines.restart(&[0, 1, 2, EDGE]);
+        machines
+    }
+
+    /// Kills the nodes if they run, starts them, and waits until they are ready.
+    pub fn restart(&mut self, machines: &[usize]) {
+        for &machine in machines {
+            self.daemons[machine] = None;
+            self.daemons[machine] = Some(self.site.start(&format!("{0}/{0}", NODES[machine])));
+        }
+        machines
+            .iter()
+            .for_each(|&machine| self.site.await_status(machine, |status| status["ready"] == true));
+    }
+
+    pub fn signal(&self, machine: usize, signal: Signal) {
+        kill_process(Pid::from_child(&self.daemons[machine].as_ref().unwrap().0), signal).unwrap();
+    }
+
+    /// A `publisher` or `token` command, as typed on that machine.
+    pub fn on(&self, machine: usize, command: &str) -> String {
+        format!("{command} --file {}/publishers.jsonl", NODES[machine])
+    }
+
+    pub fn run(&self, machine: usize, command: &str) -> String {
+        self.site.ok(&self.on(machine, command))
+    }
+
+    pub fn file(&self, machine: usize) -> String {
+        fs::read_to_string(self.site.path().join(NODES[machine]).join("publishers.jsonl")).unwrap()
+    }
+
+    /// Renames a new file into place.
+    pub fn put_file(&self, machine: usize, text: &str) {
+        let folder = self.site.path().join(NODES[machine]);
+        fs::write(folder.join("new"), text).unwrap();
+        fs::rename(folder.join("new"), folder.join("publishers.jsonl")).unwrap();
+    }
+
+    #[track_caller]
+    pub fn await_file_error(&self, machine: usize, cause: &str) {
+        self.site.await_status(machine, |status| status["reload_errors"].to_string().contains(cause));
+    }
+
+    /// Changes every page at the origin, and gives their new text.
+    pub fn change_pages(&self) -> String {
+        (self.page.fetch_add(1, Ordering::SeqCst) + 1).to_string()
+    }
+
+    /// The page's text, or else the status.
+    pub fn read(&self, host: &str) -> Result<String, u16> {
+        let request = client().get(format!("http://{}:8080/", self.site.ip(EDGE))).header("host", host);
+        let reply = request.send().unwrap();
+        if reply.status() == 200 { Ok(reply.text().unwrap()) } else { Err(reply.status().as_u16()) }
+    }
+
+    /// Purges a host's page, and gives the receipt once it is done.
+    #[track_caller]
+    pub fn purge(&self, machine: usize, token: &str, host: &str) -> Value {
+        let url = format!("http://{}:7402/v1/purges?wait=applied", self.site.ip(machine));
+        let body = json!({"urls": [format!("http://{host}/")]});
+        let mut receipt = Value::Null;
+        eventually("the purge is done", || {
+            receipt = client().post(&url).bearer_auth(token).json(&body).send().unwrap().json().unwrap();
+            receipt["done"] == true
+        });
+        receipt
+    }
+}
+
+fn serve_pages(page: Arc<AtomicU32>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let body = page.load(Ordering::SeqCst).to_string();
+            let head = "HTTP/1.1 200 OK\r\nCache-Control: max-age=3600\r\nConnection: close";
+            _ = write!(stream, "{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        }
+    });
+    url
+}

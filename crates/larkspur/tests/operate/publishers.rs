@@ -1,0 +1,242 @@
+//! The table of publishers is the same on every node, whatever happens to the files.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use larkspur_cluster::Signal;
+
+use crate::common::{client, eventually};
+use crate::machines::{EDGE, Machines};
+use crate::site::{NODES, Site};
+
+fn stderr(machines: &Machines, machine: usize, command: &str) -> (Option<i32>, String) {
+    let output = machines.site.run(&machines.on(machine, command));
+    (output.status.code(), String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn a_moved_host_is_purged_on_an_edge_that_never_got_the_file() {
+    let machines = Machines::start(6);
+    assert_eq!(machines.read("moving.example").as_deref(), Ok("0"));
+    machines.run(0, "publisher set a --host a.example");
+    machines.run(0, "publisher set b --host b.example,moving.example");
+    let new = machines.change_pages();
+    assert_eq!(machines.purge(0, &machines.tokens[1], "moving.example")["servers"]["applied"], 1);
+    assert_eq!(machines.read("moving.example"), Ok(new));
+}
+
+#[test]
+fn a_frozen_edge_drops_the_copies_of_a_host_that_moved_and_moved_back() {
+    let machines = Machines::start(7);
+    assert_eq!(machines.read("moving.example").as_deref(), Ok("0"));
+    machines.signal(EDGE, Signal::STOP);
+    machines.run(0, "publisher set a --host a.example");
+    machines.run(0, "publisher set b --host b.example,moving.example");
+    let new = machines.change_pages();
+    machines.purge(0, &machines.tokens[1], "moving.example");
+    machines.run(0, "publisher set b --host b.example");
+    machines.run(0, "publisher set a --host a.example,moving.example");
+    machines.signal(EDGE, Signal::CONT);
+    machines.site.await_status(EDGE, |status| status["ready"] == true);
+    assert_eq!(machines.read("moving.example"), Ok(new));
+}
+
+#[test]
+fn a_revoked_token_works_nowhere_and_an_old_file_does_not_bring_it_back() {
+    let mut machines = Machines::start(8);
+    let (old, token) = (machines.file(0), machines.tokens[0].clone());
+    machines.run(0, &format!("token revoke {token}"));
+    let statuses = |machines: &Machines| [0, 1, 2].map(|machine| machines.site.purge(machine, &token));
+    eventually("the first intake refuses it", || statuses(&machines)[0] == 401);
+    assert_eq!(statuses(&machines), [401; 3]);
+
+    // Listing also has the intake read its file now, so the old one that follows is news to it.
+    assert_eq!(machines.run(0, "token list a").lines().count(), 1);
+    machines.put_file(0, &old);
+    machines.await_file_error(0, "old");
+    fs::remove_dir_all(machines.site.path().join(NODES[1]).join("data")).unwrap();
+    machines.restart(&[0, 1, 2]);
+    assert_eq!(statuses(&machines), [401; 3]);
+    machines.run(0, "publisher push --force");
+    assert_eq!(statuses(&machines), [401; 3]);
+}
+
+#[test]
+fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
+    let machines = Machines::start(9);
+    let short: String = machines.file(0).split_inclusive('\n').take(10).collect();
+    (0..4).for_each(|machine| machines.put_file(machine, &short));
+    machines
+        .site
+        .await_status(0, |status| status["publishers"] == 10 || status["reload_errors"][0].is_string());
+    machines.site.await_status(EDGE, |status| status["publishers"] == 22);
+    machines.await_file_error(0, "remove 12 publishers");
+    assert!(machines.read("p19.example").is_ok());
+
+    // A command still works, and leaves the file for the operator to judge.
+    let (code, said) = stderr(&machines, 0, &format!("token revoke {}", machines.tokens[0]));
+    assert!(
+        code == Some(0) && said.contains("left as it was") && said.contains("in force everywhere"),
+        "{said}"
+    );
+    assert_eq!(machines.file(0), short);
+
+    machines.run(1, "publisher pull");
+    assert_eq!(machines.file(1).lines().count(), 22);
+    machines.site.await_status(1, |status| status["reload_errors"][0].is_null());
+
+    assert!(machines.site.refused(&machines.on(0, "publisher push")).contains("--force"));
+    assert!(machines.read("p19.example").is_ok());
+    machines.run(0, "publisher push --force");
+    assert_eq!(machines.read("p19.example"), Err(421));
+    machines.site.await_status(0, |status| status["reload_errors"][0].is_null());
+}
+
+#[test]
+fn a_confirmed_revocation_holds_at_an_intake_that_was_frozen_meanwhile() {
+    let machines = Machines::start(10);
+    let token = &machines.tokens[0];
+    let id = machines.purge(2, token, "a.example")["id"].as_str().unwrap().to_owned();
+    machines.signal(2, Signal::STOP);
+    let (code, said) = stderr(&machines, 0, &format!("token revoke {token} --timeout-s 1"));
+    assert!(code == Some(1) && said.contains(&format!("the intake at {}", machines.site.ip(2))), "{said}");
+    assert!(stderr(&machines, 0, &format!("token revoke {token}")).1.contains("is in force everywhere"));
+    [0, 1].into_iter().for_each(|machine| machines.signal(machine, Signal::STOP));
+    machines.signal(2, Signal::CONT);
+    let look_up =
+        client().get(format!("http://{}:7402/v1/purges/{id}", machines.site.ip(2))).bearer_auth(token);
+    assert_ne!(look_up.send().unwrap().status(), 200);
+}
+
+#[test]
+fn changes_made_at_once_on_every_intake_and_by_hand_are_all_kept() {
+    let machines = &Machines::start(11);
+    let tokens: Vec<_> = std::thread::scope(|scope| {
+        let adders: Vec<_> =
+            (0..6).map(|n| scope.spawn(move || machines.run(n % 2, "token add a"))).collect();
+        let line =
+            format!("{{\"id\":\"new\",\"hosts\":[\"new.example\"],\"origin\":\"{}\"}}\n", machines.origin);
+        machines.put_file(2, &(machines.file(2) + &line));
+        let by_hand = machines.run(2, "token add new");
+        adders.into_iter().map(|adder| adder.join().unwrap()).chain([by_hand]).collect()
+    });
+    for (index, token) in tokens.iter().enumerate() {
+        assert_eq!(machines.site.purge(index % 3, token), 200);
+    }
+    assert_eq!(machines.run(0, "token list a").lines().skip(1).count(), 7);
+    assert!(machines.read("new.example").is_ok());
+    (0..3).for_each(|machine| {
+        machines.site.await_status(machine, |status| status["reload_errors"][0].is_null())
+    });
+}
+
+#[test]
+fn a_master_copy_can_still_be_edited_and_copied_to_one_intake_or_all() {
+    let mut machines = Machines::start(12);
+    let copy = |machines: &Machines, to| {
+        machines.put_file(to, &fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap());
+    };
+    let output = machines.site.run("publisher set b --host b.example,new.example");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("only publishers.jsonl has changed"));
+    assert!(machines.site.refused("publisher remove b --wait").contains("no running intake"));
+    copy(&machines, 0);
+    eventually("the host is served", || machines.read("new.example").is_ok());
+
+    // An edit that an intake finds when it starts counts too.
+    machines.site.ok("publisher set b --host b.example");
+    machines.daemons[0] = None;
+    copy(&machines, 0);
+    machines.restart(&[0]);
+    eventually("the host is gone", || machines.read("new.example") == Err(421));
+    [1, 2].into_iter().for_each(|machine| copy(&machines, machine));
+
+    machines.site.ok(&format!("publisher remove p0 --admin {}", machines.site.admin(1)));
+    assert_eq!(machines.read("p0.example"), Err(421));
+    (0..3).for_each(|machine| {
+        machines.site.await_status(machine, |status| status["reload_errors"][0].is_null())
+    });
+}
+
+#[test]
+fn an_edge_needs_no_file_but_goes_by_one_while_it_has_heard_from_nobody() {
+    let mut machines = Machines::prepare(13);
+    machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
+    machines.site.await_status(EDGE, |status| status["ready"] == false);
+    assert_eq!(machines.read("a.example").as_deref(), Ok("0"));
+    let new = machines.change_pages();
+    assert_eq!(machines.read("a.example"), Ok(new.clone()));
+
+    fs::remove_file(machines.site.path().join(NODES[EDGE]).join("publishers.jsonl")).unwrap();
+    assert!(
+        machines.site.ok(&format!("check --config {0}/{0}.toml", NODES[EDGE])).contains("from the network")
+    );
+    machines.restart(&[0, 1, 2, EDGE]);
+    assert_eq!(machines.read("a.example"), Ok(new));
+    machines.run(1, "publisher remove a");
+    let version = machines.site.status(1)["intake"]["node"]["table_version"].clone();
+    assert_eq!(machines.site.status(EDGE)["edge"]["table_version"], version);
+    assert!(
+        machines
+            .site
+            .ok(&format!("status {}", machines.site.admin(EDGE)))
+            .contains(&format!("at version {version}"))
+    );
+}
+
+#[test]
+fn a_publishers_own_bound_ends_its_hits_before_anyone_elses() {
+    let machines = Machines::start(14);
+    assert!(
+        machines
+            .site
+            .refused(&machines.on(0, "publisher set a --staleness-bound-s 1"))
+            .contains("from 2 to 10")
+    );
+    assert!(machines.read("a.example").is_ok());
+    machines.run(0, "publisher set a --staleness-bound-s 2");
+    (0..3).for_each(|machine| machines.signal(machine, Signal::STOP));
+    let new = machines.change_pages();
+    sleep(Duration::from_secs(2));
+    assert_eq!(machines.read("a.example"), Ok(new));
+}
+
+#[test]
+fn a_publishers_own_bound_ends_its_receipts_before_anyone_elses() {
+    let machines = Machines::start(15);
+    machines.run(0, "publisher set a --staleness-bound-s 2");
+    machines.signal(EDGE, Signal::STOP);
+    let url = format!("http://{}:7402/v1/purges", machines.site.ip(1));
+    let earlier =
+        client().post(&url).bearer_auth(&machines.tokens[1]).body(r#"{"all": true}"#).send().unwrap();
+    let earlier = format!("{url}/{}", earlier.json::<serde_json::Value>().unwrap()["id"].as_str().unwrap());
+    assert_eq!(machines.purge(1, &machines.tokens[0], "a.example")["servers"]["barred"], 1);
+    let receipt = client().get(earlier).bearer_auth(&machines.tokens[1]).send().unwrap();
+    assert_eq!(receipt.json::<serde_json::Value>().unwrap()["done"], false);
+}
+
+#[test]
+fn a_change_needs_the_secrets_and_a_majority() {
+    let mut machines = Machines::start(16);
+    let before = machines.file(0);
+    let unsigned =
+        client().post(format!("http://{}/publishers/read", machines.site.admin(0))).send().unwrap();
+    assert_eq!(unsigned.status(), 401);
+    let other = Site::init(17);
+    let error = other.refused(&format!("publisher remove a --admin {}", machines.site.admin(0)));
+    assert!(error.contains("not signed with this intake's secrets"), "{error}");
+
+    (machines.daemons[1], machines.daemons[2]) = (None, None);
+    assert!(machines.site.refused(&machines.on(0, "token add a")).contains("majority"));
+    assert_eq!(machines.file(0), before);
+}
+
+#[test]
+fn commands_work_when_the_data_folder_holds_the_files() {
+    let site = Site::init(18);
+    site.edit("intake-london.toml", "data/intake-london", ".");
+    let _daemons = site.start_all();
+    let token = site.add_publisher();
+    site.ok("rotate-key");
+    assert_eq!(site.purge(0, &token), 200);
+}

@@ -1,0 +1,120 @@
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Output};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::common::{LARKSPUR, client, eventually};
+
+pub const CITIES: [&str; 3] = ["london", "tokyo", "chicago"];
+pub const NODES: [&str; 4] = ["intake-london", "intake-tokyo", "intake-chicago", "edge-lima-1"];
+
+/// A deployment whose machines are loopback addresses that no other test uses.
+pub struct Site {
+    folder: TempDir,
+    subnet: usize,
+}
+
+pub struct Daemon(pub Child);
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+impl Site {
+    /// Intakes on machines 0 to 2, and an edge on machine 3.
+    pub fn init(subnet: usize) -> Self {
+        let site = Self { folder: tempfile::tempdir().unwrap(), subnet };
+        site.ok(&site.init_command());
+        site
+    }
+
+    pub fn init_command(&self) -> String {
+        let intakes = (0..3).map(|machine| format!(" --intake {}={}", CITIES[machine], self.ip(machine)));
+        format!("init --dir . --edge Lima={}{}", self.ip(3), intakes.collect::<String>())
+    }
+
+    pub fn ip(&self, machine: usize) -> String {
+        let [.., high, low] = std::process::id().to_be_bytes();
+        format!("127.{}.{high}.{low}", 64 + self.subnet * 8 + machine)
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(LARKSPUR);
+        command.args(line.split(' ')).current_dir(self.path());
+        command.env("LARKSPUR_LOG", "error").env_remove("LARKSPUR_PUBLISHERS");
+        // As on a minimal machine, which has no certificate authorities.
+        command.env("SSL_CERT_FILE", "/dev/null").env_remove("SSL_CERT_DIR");
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    pub fn ok(&self, line: &str) -> String {
+        let output = self.run(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    pub fn refused(&self, line: &str) -> String {
+        let output = self.run(line);
+        assert_eq!(output.status.code(), Some(2), "{line}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    pub fn start(&self, name: &str) -> Daemon {
+        let role = name.split('-').next().unwrap();
+        Daemon(self.command(&format!("{role} --config {name}.toml")).spawn().unwrap())
+    }
+
+    pub fn start_all(&self) -> Vec<Daemon> {
+        let daemons = NODES.map(|name| self.start(name)).into();
+        (0..4).for_each(|machine| self.await_status(machine, |status| status["ready"] == true));
+        daemons
+    }
+
+    pub fn admin(&self, machine: usize) -> String {
+        format!("{}:{}", self.ip(machine), if machine == 3 { 7411 } else { 7401 })
+    }
+
+    /// Null if the node does not answer.
+    pub fn status(&self, machine: usize) -> Value {
+        serde_json::from_slice(&self.run(&format!("status --json {}", self.admin(machine))).stdout)
+            .unwrap_or_default()
+    }
+
+    #[track_caller]
+    pub fn await_status(&self, machine: usize, wanted: impl Fn(&Value) -> bool) {
+        eventually("the node has the status wanted", || {
+            let status = self.status(machine);
+            !status.is_null() && wanted(&status)
+        });
+    }
+
+    pub fn add_publisher(&self) -> String {
+        self.ok("publisher add news --host news.example --origin http://127.0.0.1:9");
+        self.ok("token add news")
+    }
+
+    /// The reply's status: 200 once the purge is saved and no edge can serve the old copy.
+    pub fn purge(&self, machine: usize, token: &str) -> u16 {
+        let url = format!("http://{}:7402/v1/purges?wait=applied", self.ip(machine));
+        let request = client().post(url).bearer_auth(token).json(&serde_json::json!({"tags": ["front"]}));
+        request.send().unwrap().status().as_u16()
+    }
+
+    pub fn edit(&self, name: &str, from: &str, to: &str) {
+        let path = self.path().join(name);
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace(from, to)).unwrap();
+    }
+}

@@ -1,0 +1,66 @@
+//! The thread that puts each version of the table in force, so that a large one delays nothing else.
+
+use std::sync::mpsc::{self, Sender};
+
+use anyhow::Result;
+use larkspur_protocol::{TableContent, TableUpdate};
+use larkspur_publishers::{Encoded, Publishers};
+
+use super::LivePublishers;
+
+pub fn table_content(Encoded { public, secret }: Encoded) -> TableContent {
+    TableContent { public: public.into(), secret: secret.into() }
+}
+
+/// The thread ends when this is dropped.
+pub struct Installer(Sender<TableUpdate>);
+
+impl Installer {
+    /// `prepare` sees the old table and the new one before any request sees the new one. `installed` is
+    /// called afterwards, with a snapshot if the protocol asked for one.
+    pub fn start(
+        live: LivePublishers,
+        prepare: impl Fn(&Publishers, &Publishers) + Send + 'static,
+        installed: impl Fn(Option<TableContent>) + Send + 'static,
+    ) -> std::io::Result<Self> {
+        let (sender, updates) = mpsc::channel::<TableUpdate>();
+        let run = move || {
+            let mut table = Publishers::default();
+            for update in updates {
+                let new = match apply(table.clone(), &update) {
+                    Ok(new) => new,
+                    Err(error) => {
+                        let error = format!("{error:#}");
+                        return tracing::error!(
+                            error,
+                            "cannot read the publishers, so this node stays unconfirmed"
+                        );
+                    }
+                };
+                prepare(&table, &new);
+                live.replace(new.clone());
+                tracing::info!(version = new.version(), publishers = new.len(), "publishers in force");
+                installed(update.wants_snapshot.then(|| table_content(new.snapshot())));
+                table = new;
+            }
+        };
+        std::thread::Builder::new().name("publishers".into()).spawn(run).map(|_| Self(sender))
+    }
+
+    pub fn install(&self, update: TableUpdate) {
+        // The thread has ended only if it could not read an update, and has said so.
+        _ = self.0.send(update);
+    }
+}
+
+fn apply(mut table: Publishers, update: &TableUpdate) -> Result<Publishers> {
+    for entry in &update.entries {
+        let TableContent { public, secret } = &entry.content;
+        if entry.is_snapshot() {
+            table = Publishers::from_snapshot(entry.version(), public, secret)?;
+        } else {
+            table.apply(entry.version(), public, secret)?;
+        }
+    }
+    Ok(table)
+}
