@@ -1,12 +1,11 @@
 //! With no split, 99.9% of purges offered to a live intake, up to 40,000 a second, are acknowledged
 //! within 1 s. One publisher's flood does not slow the others.
 
-use larkspur_world::NodeFault;
 use rustc_hash::FxHashMap;
 
 use super::{Evidence, Verdict};
 use crate::schedule::Standing;
-use crate::{Attempt, SECOND, ScheduledFault, seconds};
+use crate::{Attempt, SECOND, seconds};
 
 /// A publisher that offers more in a second is flooding, and may be turned away. Nobody else may be.
 const FLOOD_PURGES: u64 = 40_000;
@@ -19,10 +18,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for attempt in record.attempts.iter().filter(|attempt| is_first(attempt)) {
         *offered.entry(period(attempt)).or_default() += u64::from(attempt.purges);
     }
-    let excuses = |fault: &&ScheduledFault| {
-        fault.is_partition() || matches!(fault.action(), Some(NodeFault::SlowDisk { .. }))
-    };
-    let excuses: Vec<_> = plan.schedule.faults.iter().filter(excuses).collect();
+    let excuses: Vec<_> = plan.schedule.faults.iter().filter(|fault| fault.slows_saves()).collect();
 
     let mut verdict = Verdict::default();
     for attempt in &record.attempts {

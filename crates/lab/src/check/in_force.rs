@@ -1,4 +1,5 @@
-//! A change to the table is in force on every connected node within a second of its acknowledgement.
+//! A change to the table is in force on every connected node within a second of being sent. While faults
+//! can slow its save, the second starts at its acknowledgement.
 
 use super::{Evidence, Verdict};
 use crate::schedule::Standing;
@@ -7,12 +8,17 @@ use crate::{Histogram, Micros, SECOND, Save, seconds};
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
     for (save, node, at_us) in arrivals(evidence) {
-        let is_prompt =
-            at_us.is_some_and(|at_us| at_us <= save.at_us + SECOND + evidence.record.clock_error_us);
+        let is_hindered = evidence.plan.schedule.hinders_intakes(save.sent_us, save.at_us);
+        let due_us = if is_hindered { save.at_us } else { save.sent_us } + SECOND;
+        let is_prompt = at_us.is_some_and(|at_us| at_us <= due_us + evidence.record.clock_error_us);
         verdict.examine(1, is_prompt, || {
             let (name, saved_s) = (evidence.plan.node_name(node), seconds(save.at_us));
             let when = at_us.map_or("never".to_owned(), |at_us| format!("at {:.3} s", seconds(at_us)));
-            format!("version {}, acknowledged at {saved_s:.3} s, reached {name} {when}", save.version)
+            format!(
+                "version {}, sent at {:.3} s and acknowledged at {saved_s:.3} s, reached {name} {when}",
+                save.version,
+                seconds(save.sent_us)
+            )
         });
     }
     verdict

@@ -162,7 +162,7 @@ fn receipts_under_a_bound_finish_within_it_during_a_split() {
 
 #[test]
 fn a_change_is_in_force_within_a_second_on_each_connected_node() {
-    for (at_s, violations) in [(21.0, 0), (21.2, 1)] {
+    for (at_s, violations) in [(21.05, 0), (21.2, 1)] {
         let mut story = changing(10, &[(MOVE, 20.0, 30.0)], &[SPLIT]);
         story.install("all", 20.3, 2, None);
         let (near, away) = (story.node(NEAR), story.plan.world.select("eu").unwrap());
@@ -170,6 +170,9 @@ fn a_change_is_in_force_within_a_second_on_each_connected_node() {
         story.install(NEAR, at_s, 2, None);
         assert_eq!(story.verdict("in-force"), (15 - away.len() as u64, violations));
     }
+    let mut story = changing(10, &[(MOVE, 20.0, 30.0)], &[]);
+    story.install("all", 21.05, 2, None);
+    assert_eq!(story.verdict("in-force"), (15, 15), "with no fault, the save counts too");
 }
 
 #[test]

@@ -72,6 +72,11 @@ impl ScheduledFault {
         matches!(self.fault.kind, FaultKind::Link(LinkFault::Partition { .. }))
     }
 
+    /// Even at an intake that it leaves connected.
+    pub(crate) fn slows_saves(&self) -> bool {
+        self.is_partition() || matches!(self.action(), Some(NodeFault::SlowDisk { .. }))
+    }
+
     pub(crate) fn overlaps(&self, from_us: Micros, to_us: Micros) -> bool {
         self.start_us <= to_us && self.end_us > from_us
     }
@@ -134,6 +139,14 @@ impl Schedule {
         };
         self.isolation[intake].worst(from_us, to_us) == Standing::Absent
             && !self.faults.iter().any(|fault| fault.is_partition() && changes(fault))
+    }
+
+    /// Whether a fault is in force in the span that may make any save slower than a round trip to a majority.
+    pub(crate) fn hinders_intakes(&self, from_us: Micros, to_us: Micros) -> bool {
+        self.faults.iter().any(|fault| fault.slows_saves() && fault.overlaps(from_us, to_us))
+            || self.standing[..self.isolation.len()]
+                .iter()
+                .any(|it| it.worst(from_us, to_us) != Standing::Fair)
     }
 
     /// The spans for which a node's process is down, each ending in a fresh start.
