@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Position, Positions, Span};
 
 /// An intake seals a frame at this many purges, so that it fits one datagram.
-pub const MAX_FRAME_PURGES: usize = 56;
+pub const MAX_FRAME_PURGES: usize = 140;
 /// Logs may hold frames this large, which travel in fragments.
 pub const MAX_STORED_FRAME_PURGES: usize = 160;
 

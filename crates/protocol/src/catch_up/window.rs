@@ -8,10 +8,10 @@ const MIN_PIECES: usize = 8;
 /// Inside a city the links are wide, and delay is a busy machine's. Smaller orders would only cost it more.
 const MIN_PIECES_IN_A_CITY: usize = 64;
 const IN_A_CITY: Duration = Duration::from_millis(3);
-const INITIAL_PIECES: usize = 330;
-const MAX_PIECES: usize = 10_500;
+const INITIAL_PIECES: usize = 128;
+const MAX_PIECES: usize = 4096;
 /// About 300 Mbit/s. A window with room for more would only let pieces pile up ahead of the push.
-const MAX_PIECES_PER_MS: usize = 82;
+const MAX_PIECES_PER_MS: usize = 32;
 
 /// How one request began to be answered.
 pub(crate) struct Sample {
