@@ -38,6 +38,7 @@ pub(super) fn split(id: u64, message: &[u8], limit: usize, mut emit: impl FnMut(
     let mut padded = message.to_vec();
     padded.resize(count * size, 0);
     padded.chunks(size).enumerate().for_each(|(index, bytes)| emit(fragment(index), bytes));
+    emit(fragment(count), &parity(&padded, size));
 }
 
 fn parity(fragments: &[u8], size: usize) -> Vec<u8> {
