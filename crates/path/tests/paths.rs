@@ -168,6 +168,22 @@ fn a_path_that_shrinks_while_idle_loses_nothing() {
 }
 
 #[test]
+fn a_steady_flow_that_pauses_while_its_path_shrinks_loses_nothing() {
+    let mut network = Network::new(1500, 0.0);
+    network.run(1000, 2);
+    network.run(1, 80);
+    network.mtu = 1000;
+    assert_eq!(network.run(100, 2).messages[1], 100);
+}
+
+#[test]
+fn regular_pauses_cost_no_fragments() {
+    let mut network = Network::new(1500, 0.0);
+    network.run(100, 200);
+    assert!(network.nodes[0].counters().messages_fragmented <= 4);
+}
+
+#[test]
 fn ordinary_loss_is_not_taken_for_a_small_mtu() {
     for loss in [0.1, 0.3] {
         let tally = Network::new(1500, loss).run(50_000, 2);

@@ -78,7 +78,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
 pub fn check(mut input: &[u8]) -> BTreeSet<u8> {
     let mut pieces = Vec::new();
     while let [control, low, high, rest @ ..] = input {
-        let length = usize::from(u16::from_le_bytes([*low, *high])).min(MAX_DATAGRAM_BYTES - TAG_BYTES);
+        // A message that is passed on gets the relay's address, which may be a few bytes longer.
+        let length = usize::from(u16::from_le_bytes([*low, *high])).min(MAX_DATAGRAM_BYTES - TAG_BYTES - 2);
         let message;
         (message, input) = rest.split_at(length.min(rest.len()));
         pieces.push((usize::from(*control), message));
