@@ -7,6 +7,7 @@ mod edges;
 mod recovery;
 mod scenarios;
 mod slow_moments;
+mod small_mtu;
 mod splits;
 mod table;
 mod trial;
