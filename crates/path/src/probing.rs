@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 /// How often a path in use is probed.
 const RECHECK: Duration = Duration::from_millis(500);
-/// A busy path has more to lose, and is probed once in so many large messages, up to twice as often.
+/// A busy path has more to lose, and is probed once in so many large messages, up to ten times as often.
 const BUSY_MESSAGES: u32 = 100;
-const BUSY_RECHECK: Duration = Duration::from_millis(250);
+const BUSY_RECHECK: Duration = Duration::from_millis(50);
 /// A path that has carried nothing large for so long may have changed unseen, and must prove itself again.
 const TRUST_IDLE_FOR: Duration = Duration::from_millis(500);
 /// So must one whose steady flow stops this much longer than usual. The likely cause is a path upstream that
