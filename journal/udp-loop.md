@@ -39,7 +39,7 @@ The nap delays a purge by a tenth of a millisecond, and only under load: the fir
 thread at once, and so does every disk result. The figures without it come from setting `NAP` to zero.
 
 Offload won a quarter, where twenty times was hoped for from the cost of the system call alone. The rest is the HMAC of each
-full datagram and one wake-up for each train. A route that refuses a train turns trains off for the process.
+full datagram and one wake-up for each train. A train that a route refuses is sent again as single datagrams.
 
 `epoll` was tried again on a whole cluster, because `ppoll`'s own functions looked like a tenth of the flat profile. By call
 graph, sleeping and the loop together took 28.0 and 29.8% of the thread with `ppoll`, and 27.1 and 26.6% with `epoll`, whose

@@ -91,6 +91,30 @@ fn gossip_alone_delivers_a_purge() {
     purge_reaches_every_edge_and_spares_other_pages(&["--servers", "120", "--tune", "push=false"]);
 }
 
+#[test]
+fn full_frames_cross_paths_that_drop_large_packets_and_the_status_names_those_paths() {
+    let testbed = Testbed::start(LARKSPUR, SMALL).unwrap();
+    let site = Site::new(&testbed);
+    for path in ["/news", "/logo"] {
+        site.change(path, "old");
+        site.expect_hits(path, "old");
+        site.change(path, "new");
+    }
+    testbed.fault(r#"{"fault": "mtu", "where": "all", "bytes": 576, "for_ms": 600000}"#).unwrap();
+    let urls = |first: &str| -> Value {
+        let others = (1..200).map(|number| format!("https://p0.example/page/{number}"));
+        json!({"urls": std::iter::once(format!("https://p0.example/{first}")).chain(others).collect::<Vec<_>>()})
+    };
+    eventually("the intake finds its paths small", || {
+        site.purge(&urls("other"));
+        let status = site.client.get(format!("{}/status", site.cluster.nodes[0].admin)).send().unwrap();
+        status.json::<Value>().unwrap()["small_mtu_peers"].as_array().unwrap().len() >= 2
+    });
+    site.purge(&urls("news"));
+    site.expect_hits("/news", "new");
+    site.expect_hits("/logo", "old");
+}
+
 fn is_running(pid: u32) -> bool {
     std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
 }

@@ -20,6 +20,11 @@ impl Collector for Status {
         out.gauge("catching_up", "1 while reading a gap from the intakes' logs", flag(node.catching_up))?;
         out.gauge("subscribers", "Nodes that this one pushes to", node.subscribers as f64)?;
         out.gauge("purge_state_bytes", "Memory for history and catch-up", node.state_bytes as f64)?;
+        out.gauge(
+            "small_mtu_peers",
+            "Peers whose paths drop datagrams of full size",
+            self.small_mtu_peers.len() as f64,
+        )?;
         out.gauge("resident_bytes", "Resident memory of the process", self.resident_bytes as f64)?;
         out.gauge("publishers", "Publishers in force", self.publishers as f64)?;
         out.gauge("publishers_version", "The version of the publishers in force", node.table_version as f64)?;

@@ -121,9 +121,14 @@ impl<M: Machine> Port<M> {
 
     async fn status(&self) -> Result<Status, Failure> {
         let asked = self.protocol.call_driver(|driver| {
-            (driver.machine.report(driver.clock.now()), driver.traffic(), read_nanos(ClockId::ThreadCPUTime))
+            (
+                driver.machine.report(driver.clock.now()),
+                driver.traffic(),
+                driver.small_mtu_peers(),
+                read_nanos(ClockId::ThreadCPUTime),
+            )
         });
-        let Ok(Some((report, traffic, protocol_cpu_ns))) =
+        let Ok(Some((report, traffic, small_mtu_peers, protocol_cpu_ns))) =
             tokio::time::timeout(PROTOCOL_PATIENCE, asked).await
         else {
             return Err(unavailable("the protocol thread does not answer"));
@@ -140,6 +145,7 @@ impl<M: Machine> Port<M> {
             report,
             intake_cities: self.intake_cities.clone(),
             traffic,
+            small_mtu_peers,
             protocol_cpu_ns,
             process_cpu_ns: read_nanos(ClockId::ProcessCPUTime),
             resident_bytes: status::resident_bytes(),

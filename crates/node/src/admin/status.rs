@@ -67,6 +67,8 @@ pub struct Status {
     /// In configured order.
     pub intake_cities: Vec<String>,
     pub traffic: Traffic,
+    /// The paths to these drop datagrams of full size, so large messages go in fragments.
+    pub small_mtu_peers: Vec<SocketAddr>,
     pub protocol_cpu_ns: u64,
     pub process_cpu_ns: u64,
     pub resident_bytes: u64,

@@ -4,6 +4,7 @@ mod mailbox;
 mod outbox;
 mod socket;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_path::Paths;
@@ -91,6 +92,10 @@ impl<M: Machine> Driver<M> {
     pub fn traffic(&self) -> Traffic {
         let Outbox { paths, wire } = &self.outbox;
         Traffic { receive_drops: wire.socket.kernel_drops(), paths: paths.counters(), ..wire.traffic }
+    }
+
+    pub fn small_mtu_peers(&self) -> Vec<SocketAddr> {
+        self.outbox.paths.small_mtu_peers()
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {

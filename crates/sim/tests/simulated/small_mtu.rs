@@ -25,10 +25,10 @@ fn the_least_mtu_and_loss_together_keep_every_promise() {
 
 /// What is sent before the probes have had their round trips is lost, and has to be repaired.
 #[test]
-fn paths_that_shrink_under_load_delay_no_purge_by_a_second_and_cost_no_hit() {
+fn paths_that_shrink_under_load_are_found_in_half_a_second_and_cost_no_hit() {
     let run = busy(6).fault("mtu", 2.0..5.0, "where = 'all', bytes = 1000").run();
     run.recovers().passes(&["accepts"]).hits(0.0..6.0, &["all"]);
-    assert!(run.report.latency.worst_server_ms.p99_9.0 < 1000.0, "{}", run.report);
+    assert!(run.report.latency.worst_server_ms.p95.0 < 500.0, "{}", run.report);
 }
 
 #[test]

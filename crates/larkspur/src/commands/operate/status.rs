@@ -88,6 +88,10 @@ fn print_node(status: &Status) {
         traffic.datagrams_rejected,
         node.counters.purges_received
     );
+    if !status.small_mtu_peers.is_empty() {
+        let peers: Vec<_> = status.small_mtu_peers.iter().map(ToString::to_string).collect();
+        println!("small MTU, so large messages go in fragments: {}", peers.join(", "));
+    }
     if !status.ready && traffic.datagrams_received == 0 {
         println!(
             "It has heard from nobody. Check the firewall, and that its secrets and intakes are the same as theirs."
