@@ -1,5 +1,6 @@
 //! Gives a cluster the publishers that this run asks for, on top of those that an earlier run saved.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use larkspur_publishers::{Fields, Operation, Publisher, Publishers, PublishersFi
 use crate::blueprint::{Addresses, Blueprint};
 use crate::fleet::Fleet;
 
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Returns once they are in force on every node.
 pub async fn bring_up_to_date(fleet: &Arc<Fleet>) -> Result<()> {
@@ -21,11 +22,15 @@ pub async fn bring_up_to_date(fleet: &Arc<Fleet>) -> Result<()> {
         .context("cannot set up the publishers")
 }
 
-fn update(blueprint: &Blueprint) -> Result<()> {
+/// For commands to these intakes.
+pub fn client_of(blueprint: &Blueprint, intakes: Range<usize>) -> Result<Intakes> {
     let endpoint =
         |node: &Addresses| Endpoint { admin: format!("http://{}", node.admin), secrets: blueprint.secrets() };
-    let intakes =
-        Intakes::new(blueprint.addresses[..blueprint.world.intakes().len()].iter().map(endpoint).collect())?;
+    Intakes::new(blueprint.addresses[intakes].iter().map(endpoint).collect())
+}
+
+fn update(blueprint: &Blueprint) -> Result<()> {
+    let intakes = client_of(blueprint, 0..blueprint.world.intakes().len())?;
     let read = || intakes.read()?.context("the intakes have stopped");
     let (version, PublishersFile { publishers: saved, .. }) = read()?;
     let wanted = (0..blueprint.publishers).map(|number| blueprint.publisher(number));

@@ -38,10 +38,14 @@ async fn serve(config: &Config<Settings>) -> Result<()> {
     let installer = {
         let (gate, clock, protocol) = (gate.clone(), node.clock.clone(), protocol.clone());
         let fingerprinter = Fingerprinter::new(node.fingerprint_key);
+        let (live, trace) = (node.publishers.clone(), node.trace.clone());
         Installer::start(
             node.publishers.clone(),
             move |old, new| publishers::prepare(&gate, &fingerprinter, old, new, clock.now()),
-            move |snapshot| protocol.send(TableInstalled(snapshot)),
+            move |snapshot| {
+                trace.iter().for_each(|trace| trace.installed(live.current().version()));
+                protocol.send(TableInstalled(snapshot));
+            },
         )?
     };
     let machine =

@@ -75,6 +75,12 @@ pub struct Tenure {
     pub bound_s: u32,
 }
 
+impl Tenure {
+    pub fn own_bound_s(self) -> Option<u32> {
+        (self.bound_s < USUAL_BOUND_S).then_some(self.bound_s)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Change {
     pub wish: Wish,
@@ -167,10 +173,10 @@ impl Table {
         tenures.filter(move |(_, tenure)| tenure.owner.site == site)
     }
 
-    /// Who the plan means to own a site, whether or not the move has been made yet.
-    pub fn owner_at(&self, site: u32, at_us: Micros) -> Owner {
+    /// What the plan means a site's tenure to be, whether or not the change has been made yet.
+    pub fn tenure_at(&self, site: u32, at_us: Micros) -> Tenure {
         let due = self.tenures(site).take_while(|&(change, _)| self.changes[change].at_us <= at_us);
-        due.last().map_or(Owner { site, is_heir: false }, |(_, tenure)| tenure.owner)
+        due.last().map_or(self.first_tenure(site), |(_, tenure)| tenure)
     }
 
     pub fn revocations(&self) -> impl Iterator<Item = usize> {

@@ -103,7 +103,7 @@ impl<'stage> Publishers<'stage> {
         let intake = plan.intakes_by_distance(city)[errand.attempts_made];
         // A retry may have been decided a part of a round too late to arrive on time.
         let arrived_us = (sent_us + one_way_us(self.stage, city, intake)).max(now_us);
-        let owner = plan.table.owner_at(errand.request.publisher, sent_us);
+        let owner = plan.table.tenure_at(errand.request.publisher, sent_us).owner;
         let purges = self.fingerprint(&errand.request, owner);
         let claim =
             (!errand.request.urls.is_empty() && plan.table.sites.contains(&owner.site)).then_some(owner);

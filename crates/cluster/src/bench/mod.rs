@@ -7,6 +7,7 @@ mod census;
 mod clocks;
 mod findings;
 mod machine;
+mod operators;
 mod origin;
 mod part;
 mod placement;
@@ -23,9 +24,11 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use findings::Findings;
+use futures_util::future::OptionFuture;
 use larkspur_lab::{Ledger, MILLISECOND, Micros, Outcome, Plan, Progress, Record, Report, SECOND};
 use larkspur_world::NodeFault;
 use machine::MachineLoad;
+use operators::Operators;
 pub use part::Part;
 use publishers::Publishers;
 pub use stage::Stage;
@@ -33,6 +36,7 @@ use team::Team;
 use tokio::task::block_in_place;
 
 use crate::blueprint::Blueprint;
+use crate::client::Client;
 use crate::fleet::{Fleet, unsupported};
 use crate::machine_time::{from_us, now_us};
 use crate::process;
@@ -130,10 +134,18 @@ async fn run(
         fleet.start(|node| placement::is_first_of_its_kind(&plan.world, node) == first_wave).await?;
         team.barrier().await?;
     }
+    let operators = (number == 0).then(|| Operators {
+        stage: Arc::clone(&stage),
+        fleet: Arc::clone(fleet),
+        client: Client::default(),
+    });
+    if let Some(operators) = &operators {
+        operators.prepare().await?;
+    }
     stage.set_zero(team.spread(Some(now_us() + LEAD_US - plan.start_us)).await?);
     notes.extend(schedule_faults(&stage, fleet)?);
 
-    let (record, mut findings) = perform(&stage, fleet, &mut team).await?;
+    let (record, mut findings) = perform(&stage, fleet, operators, &mut team).await?;
     findings.machines.iter_mut().for_each(|machine| (machine.part, machine.cores) = (number, cores));
     // No node stops before every part has finished, and the counting then has the machines to itself.
     team.barrier().await?;
@@ -178,8 +190,13 @@ async fn follow_progress(stage: &Stage, publishers: &Publishers, team: &mut Team
     Ok(())
 }
 
-/// Runs this part's publishers and readers to the plan's end, and gives their notes on the plan's time.
-async fn perform(stage: &Arc<Stage>, fleet: &Arc<Fleet>, team: &mut Team) -> Result<(Record, Findings)> {
+/// Runs this part's publishers, readers and operators to the plan's end, and gives their notes on the plan's time.
+async fn perform(
+    stage: &Arc<Stage>,
+    fleet: &Arc<Fleet>,
+    operators: Option<Operators>,
+    team: &mut Team,
+) -> Result<(Record, Findings)> {
     let publishers = Publishers::new(Arc::clone(stage), &fleet.blueprint);
     let actors = async {
         anyhow::Ok(tokio::try_join!(
@@ -187,9 +204,10 @@ async fn perform(stage: &Arc<Stage>, fleet: &Arc<Fleet>, team: &mut Team) -> Res
             tokio::spawn(readers::run(Arc::clone(stage), Arc::clone(fleet))),
             async { Ok(census::run(stage, &fleet.blueprint).await) },
             tokio::spawn(machine::watch(Arc::clone(stage))),
+            tokio::spawn(OptionFuture::from(operators.map(Operators::run))),
         )?)
     };
-    let ((load, reads, census, machine), ()) =
+    let ((load, reads, census, machine, operated), ()) =
         tokio::try_join!(actors, follow_progress(stage, &publishers, team))?;
     let (load, errors_us) = (load?, stage.clocks.offsets().errors_us());
     let machine = MachineLoad {
@@ -208,7 +226,7 @@ async fn perform(stage: &Arc<Stage>, fleet: &Arc<Fleet>, team: &mut Team) -> Res
         traffic: census.traffic,
         // Two machines can err in opposite directions.
         clock_error_us: 2 * machine.clock_error_worst_us,
-        ..Record::default()
+        ..operated.unwrap_or_default()
     };
     retime(&mut record, stage.hindsight());
     let findings = Findings {
@@ -233,6 +251,12 @@ fn retime(record: &mut Record, to_plan: impl Fn(i64) -> Micros) {
         [&mut read.started_us, &mut read.ended_us].into_iter().for_each(convert);
         read.reply.iter_mut().for_each(|reply| convert(&mut reply.stamp_us));
     }
+    for change in &mut record.changes {
+        let saved = change.saved.iter_mut().flat_map(|saved| [&mut saved.sent_us, &mut saved.at_us]);
+        saved.chain([&mut change.sent_us]).chain(&mut change.done_us).for_each(convert);
+    }
+    record.sightings.iter_mut().for_each(|sighting| convert(&mut sighting.at_us));
+    record.token_tries.iter_mut().flat_map(|it| [&mut it.started_us, &mut it.ended_us]).for_each(convert);
     record.receipts.iter_mut().flat_map(|receipt| &mut receipt.done_us).for_each(convert);
 }
 
@@ -252,8 +276,8 @@ async fn pool(
         ledger
     });
     let ledger = team.spread(ledger).await?;
-    record.tally =
-        block_in_place(|| traces::tally(&stage.plan, blueprint, &ledger, cores, &stage.hindsight()))?;
+    record
+        .merge(block_in_place(|| traces::tally(&stage.plan, blueprint, &ledger, cores, &stage.hindsight()))?);
     record.attempts = attempts.unwrap_or_default();
     let merge = |all: &mut (Record, Findings), (record, findings)| {
         all.0.merge(record);

@@ -91,7 +91,10 @@ async fn resolve(names: &[String]) -> Result<Vec<SocketAddr>> {
 
 /// What parts must agree on. Paths may differ between machines, so it is taken from the plan.
 fn essence(args: &BenchArgs, plan: &Plan, parts: &[SocketAddr]) -> String {
-    let Plan { world, seed, tuning, end_us, purges, schedule, .. } = plan;
+    let Plan { world, seed, tuning, end_us, purges, schedule, table, .. } = plan;
     let version = env!("CARGO_PKG_VERSION");
-    format!("{:?}", (version, parts, args.real_links, world, seed, tuning, end_us, purges, &schedule.faults))
+    format!(
+        "{:?}",
+        (version, parts, args.real_links, world, seed, tuning, end_us, purges, &schedule.faults, table)
+    )
 }

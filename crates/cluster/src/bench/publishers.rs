@@ -11,7 +11,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use hyper_util::client::legacy;
 use larkspur_intake::ARRIVAL_HEADER;
-use larkspur_lab::{ATTEMPT_TIMEOUT_US, Attempt, Histogram, MAX_ATTEMPTS, Micros, Outcome, Receipt, Request};
+use larkspur_lab::{
+    ATTEMPT_TIMEOUT_US, Attempt, Histogram, MAX_ATTEMPTS, Micros, Outcome, Owner, Receipt, Request,
+};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
@@ -19,7 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::time::error::Elapsed;
 
 use super::stage::Stage;
-use crate::blueprint::{Blueprint, publisher_id};
+use crate::blueprint::Blueprint;
 use crate::client::{self, Client};
 use crate::machine_time::{from_us, now_us, sleep_until};
 
@@ -44,7 +46,8 @@ pub struct Publishers {
     client: Client,
     intakes: Vec<SocketAddr>,
     is_ours: Vec<bool>,
-    tokens: Vec<String>,
+    /// For each site, of its first owner and of the heir.
+    tokens: Vec<[String; 2]>,
     emulate_links: bool,
     notes: Mutex<Notes>,
     pub purges_acknowledged: AtomicU64,
@@ -72,8 +75,8 @@ impl Publishers {
             client: Client::default(),
             intakes: blueprint.addresses[..intakes].iter().map(|addresses| addresses.service).collect(),
             is_ours: (0..intakes).map(|intake| blueprint.local.contains(&intake)).collect(),
-            tokens: (0..blueprint.publishers)
-                .map(|number| blueprint.key.token(&publisher_id(number)))
+            tokens: (0..blueprint.publishers as u32)
+                .map(|site| [false, true].map(|is_heir| blueprint.key.token(&Owner { site, is_heir }.id())))
                 .collect(),
             emulate_links: blueprint.emulate_links,
             notes: Mutex::default(),
@@ -108,12 +111,12 @@ impl Publishers {
         for &intake in self.stage.plan.intakes_by_distance(request.city).iter().take(MAX_ATTEMPTS) {
             let (ended_us, outcome, id) = self.attempt(&request, intake, body.clone(), sent_us).await;
             self.notes.lock().attempts.push(Attempt::new(&request, intake, sent_us, ended_us, outcome));
-            sent_us = ended_us;
+            let token = self.token(&request, std::mem::replace(&mut sent_us, ended_us));
             let Some(id) = id else { continue };
             self.purges_acknowledged.fetch_add(request.purges() as u64, Ordering::Relaxed);
             if self.stage.plan.readers.is_watched(request.id) {
                 sleep_until(from_us(ended_us)).await;
-                let done_us = Box::pin(self.await_receipt(&request, intake, &id)).await;
+                let done_us = Box::pin(self.await_receipt(&request, intake, &id, token)).await;
                 self.notes.lock().receipts.push(Receipt { request: request.id, done_us });
             }
             return;
@@ -138,8 +141,7 @@ impl Publishers {
         let arrived_us = now_us();
         self.notes.lock().lateness.add(arrived_us - sent_us - one_way_us, 1);
         let patience = Duration::from_micros((ATTEMPT_TIMEOUT_US - 2 * one_way_us).max(0) as u64);
-        let post =
-            client::post_json(self.intakes[intake], "/v1/purges", &self.tokens[request.publisher as usize]);
+        let post = client::post_json(self.intakes[intake], "/v1/purges", self.token(request, sent_us));
         let reply = self.client.send(post, body, patience).await;
         let ended_us = now_us() + one_way_us;
         let failed = |outcome| (ended_us, outcome, None);
@@ -174,16 +176,19 @@ impl Publishers {
     }
 
     /// When a reply first said `done`.
-    async fn await_receipt(&self, request: &Request, first: usize, id: &str) -> Option<i64> {
-        let path = format!("/v1/purges/{id}?wait=applied&timeout_s={RECEIPT_WAIT_S}");
-        let patience = Duration::from_secs(RECEIPT_WAIT_S + 1);
+    async fn await_receipt(&self, request: &Request, first: usize, id: &str, token: &str) -> Option<i64> {
+        // Under a bound of its own, the first intake is given all the time that it is promised to take.
+        let own_bound_s = self.stage.plan.table.tenure_at(request.publisher, request.at_us).own_bound_s();
+        let wait_s = own_bound_s.map_or(RECEIPT_WAIT_S, u64::from);
+        let path = format!("/v1/purges/{id}?wait=applied&timeout_s={wait_s}");
+        let patience = Duration::from_secs(wait_s + 1);
         for intake in (0..self.intakes.len()).cycle().skip(first) {
             if self.stage.now_us() >= self.stage.plan.end_us {
                 break;
             }
             if self.reaches(request.city, intake, self.stage.now_us()) {
                 let get = client::get(self.intakes[intake], &path);
-                let get = client::authorised(get, &self.tokens[request.publisher as usize]);
+                let get = client::authorised(get, token);
                 if let Ok(Answer { done: true, .. }) = self.client.json(get, patience).await {
                     return Some(now_us() + self.one_way_us(request.city, intake));
                 }
@@ -191,6 +196,13 @@ impl Publishers {
             tokio::time::sleep(RECEIPT_RETRY_GAP).await;
         }
         None
+    }
+
+    /// Of whoever is meant to own the request's site when it is sent.
+    fn token(&self, request: &Request, sent_us: i64) -> &str {
+        let owner =
+            self.stage.plan.table.tenure_at(request.publisher, sent_us - self.stage.to_local_us(0)).owner;
+        &self.tokens[owner.site as usize][usize::from(owner.is_heir)]
     }
 
     fn reaches(&self, city: usize, intake: usize, at_us: Micros) -> bool {

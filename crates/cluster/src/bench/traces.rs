@@ -1,7 +1,8 @@
-//! Counts the edges' traces of applied frames against the ledger of acknowledged purges.
+//! Counts the edges' traces of applied frames against the ledger of acknowledged purges, and
+//! notes when each edge had each version of the table.
 
 use anyhow::{Context, Result};
-use larkspur_lab::{Ledger, Meter, Micros, Plan, SECOND, Tally};
+use larkspur_lab::{Ledger, Meter, Micros, Plan, Record, SECOND, Sighting};
 use larkspur_node::lab::{TraceEvent, TraceRecord, read_trace};
 use larkspur_protocol::Skip;
 
@@ -15,11 +16,12 @@ pub fn tally(
     ledger: &Ledger,
     threads: usize,
     to_plan: &(impl Fn(i64) -> Micros + Sync),
-) -> Result<Tally> {
+) -> Result<Record> {
     let edges =
         &blueprint.local[blueprint.local.partition_point(|&node| node < plan.world.intakes().len())..];
     let count = |edges: &[usize]| {
         let mut meter = Meter::new(plan, edges.iter().copied());
+        let mut sightings = Vec::new();
         for &edge in edges {
             let (path, mut fresh_starts_us) = (blueprint.files(edge).trace, Vec::new());
             for record in read_trace(&path).with_context(|| format!("cannot read {}", path.display()))? {
@@ -31,6 +33,9 @@ pub fn tally(
                     }
                     (TraceEvent::Skipped(Skip::FreshStart), at_us) => fresh_starts_us.push(at_us),
                     (TraceEvent::Skipped(_), _) => {}
+                    (TraceEvent::Installed(version), at_us) => {
+                        sightings.push(Sighting { node: edge, at_us, version, content: None })
+                    }
                 }
             }
             // A new process skips ahead again and again until it is first confirmed. Its last skip counts.
@@ -39,14 +44,14 @@ pub fn tally(
             }
             meter.settle(ledger, Micros::MAX);
         }
-        anyhow::Ok(meter.finish(ledger))
+        anyhow::Ok(Record { tally: meter.finish(ledger), sightings, ..Record::default() })
     };
     std::thread::scope(|scope| {
         let shares = edges.chunks(edges.len().div_ceil(threads).max(1));
         let counters: Vec<_> = shares.map(|edges| scope.spawn(|| count(edges))).collect();
-        counters.into_iter().try_fold(Tally::default(), |mut tally, counter| {
-            tally.merge(counter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
-            Ok(tally)
+        counters.into_iter().try_fold(Record::default(), |mut record, counter| {
+            record.merge(counter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+            Ok(record)
         })
     })
 }

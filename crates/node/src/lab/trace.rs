@@ -1,4 +1,4 @@
-//! When an edge applied each frame, for the benchmark.
+//! When an edge applied each frame and each version of the table, for the benchmark.
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read, Write};
@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 
 use crate::boot_time;
 
-/// Two words: microseconds above a byte of kind, and a position. Kinds below the skips are streams.
+/// Two words: microseconds above a byte of kind, and a position or version. The lowest kinds are streams.
 const RECORD_BYTES: usize = 16;
 const SKIPS: [Skip; 3] = [Skip::FreshStart, Skip::PastRetention, Skip::TooSlow];
+const INSTALLED_KIND: u8 = 127;
 const FIRST_SKIP_KIND: u8 = 128;
 /// If the disk falls this far behind, records are dropped, and their frames count as never applied.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
@@ -34,6 +35,8 @@ pub enum TraceEvent {
     },
     /// Every copy was invalidated.
     Skipped(Skip),
+    /// This version of the table was put in force.
+    Installed(u64),
 }
 
 /// Collects records in memory. The node writes them out from another thread.
@@ -66,6 +69,10 @@ impl Trace {
     pub fn skipped(&self, cause: Skip) {
         let index = SKIPS.iter().position(|&skip| skip == cause).unwrap_or(SKIPS.len() - 1);
         self.record(FIRST_SKIP_KIND + index as u8, Position(0));
+    }
+
+    pub fn installed(&self, version: u64) {
+        self.record(INSTALLED_KIND, Position(version));
     }
 
     fn record(&self, kind: u8, position: Position) {
@@ -101,6 +108,7 @@ pub fn read_trace(path: &Path) -> io::Result<impl Iterator<Item = io::Result<Tra
 fn decode(record: u128) -> io::Result<TraceRecord> {
     let (kind, micros, position) = (record as u8, record as u64 >> 8, Position((record >> 64) as u64));
     let event = match kind.checked_sub(FIRST_SKIP_KIND) {
+        None if kind == INSTALLED_KIND => TraceEvent::Installed(position.0),
         None => TraceEvent::Applied { stream: kind, position },
         Some(index) => TraceEvent::Skipped(*SKIPS.get(usize::from(index)).ok_or(ErrorKind::InvalidData)?),
     };
@@ -122,13 +130,18 @@ mod tests {
         trace.0.file.lock().write_all(b"torn").unwrap();
         let trace = Trace::open(&path).unwrap();
         trace.skipped(Skip::PastRetention);
+        trace.installed(9);
         trace.flush();
 
         let records: Vec<_> = read_trace(&path).unwrap().map(Result::unwrap).collect();
         let events: Vec<_> = records.iter().map(|record| record.event).collect();
         assert_eq!(
             events,
-            [TraceEvent::Applied { stream: 6, position }, TraceEvent::Skipped(Skip::PastRetention)]
+            [
+                TraceEvent::Applied { stream: 6, position },
+                TraceEvent::Skipped(Skip::PastRetention),
+                TraceEvent::Installed(9)
+            ]
         );
         assert!(before <= records[0].at && records[0].at <= records[1].at);
     }
