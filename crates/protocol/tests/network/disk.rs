@@ -1,4 +1,6 @@
-use larkspur_protocol::{Batch, Frame, Marks, Positions, Read, SpanSet, Stored, StoredTable, TableBatch};
+use larkspur_protocol::{
+    Batch, Frame, Marks, Position, Positions, Read, Span, SpanSet, Stored, StoredTable, TableBatch,
+};
 
 /// An intake's disk. A test may hold its syncs, damage its fields, or clone it as a backup to restore.
 #[derive(Clone)]
@@ -8,6 +10,7 @@ pub struct Disk {
     pub marks: Marks,
     /// What the log's checkpoint records. Damage to `frames` leaves it alone.
     pub once_held: Positions,
+    pub(super) ever_synced: Vec<SpanSet>,
     /// The batch that is written but not synced. A crash loses it.
     pub unsynced: Option<Batch>,
     /// The table's records, and the one that is not synced yet.
@@ -26,6 +29,7 @@ impl Disk {
             frames: Vec::new(),
             marks,
             once_held: Positions::zero(intakes),
+            ever_synced: vec![SpanSet::default(); intakes],
             unsynced: None,
             table: Vec::new(),
             unsynced_table: None,
@@ -53,12 +57,19 @@ impl Disk {
     }
 
     pub(super) fn commit(&mut self, batch: Batch) {
+        batch
+            .frames
+            .iter()
+            .for_each(|frame| self.ever_synced[usize::from(frame.stream)].insert(frame.span()));
         self.frames.extend(batch.frames);
         if let Some(mut marks) = batch.marks {
             marks.discarded.raise_to(&self.marks.discarded);
             self.marks = marks;
         }
-        self.once_held.raise_to(&self.open().held.iter().map(SpanSet::prefix).collect());
+        for (synced, &through) in self.ever_synced.iter_mut().zip(self.marks.discarded.iter()) {
+            synced.insert(Span { after: Position(0), through });
+        }
+        self.once_held.raise_to(&self.ever_synced.iter().map(SpanSet::prefix).collect());
     }
 
     pub(super) fn read(&self, read: Read) -> Vec<Frame> {

@@ -9,6 +9,7 @@ mod framing;
 mod heuristics;
 mod large_frames;
 mod leases;
+mod lost_frames;
 mod newer_releases;
 mod outages;
 mod quorum;

@@ -1,4 +1,4 @@
-//! A stream's clock runs on while its intake is down, so that late purges keep their dates.
+//! Late purges keep their dates while intakes are down or slow.
 
 use crate::network::{Net, Told, ms, secs};
 
@@ -34,4 +34,23 @@ fn purges_on_both_sides_of_an_intakes_long_outage_are_dated_when_they_were_issue
     };
     let doubts: Vec<_> = net[edge].host.told.iter().filter_map(doubt).collect();
     assert!(doubts.len() == 2 && doubts.iter().all(|&doubt| doubt < ms(400)), "{doubts:?}");
+}
+
+#[test]
+fn a_purge_that_was_slow_to_be_saved_keeps_its_date_through_confirmations() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
+    (0..3).for_each(|intake| net[intake].host.disk.is_held = true);
+    let (issued, purge) = (net[edge].now(), net.submit(0, 1));
+    net.run(ms(1800));
+    assert!(net[edge].host.confirmed() > Some(issued + secs(1)), "the script has missed its aim");
+
+    net.heal();
+    net.run_until(secs(1), |net| !net.lacks(edge, purge));
+    let is_dated_well = |(_, told): &(_, Told)| match told {
+        Told::Apply { frame, issued_by } => frame.purges().len() == 1 && *issued_by - issued < ms(400),
+        _ => false,
+    };
+    assert!(net[edge].host.told.iter().any(is_dated_well));
 }

@@ -1,0 +1,55 @@
+//! When intakes give up frames that their logs have lost, and when they must not.
+
+use larkspur_protocol::{IntakeState, Position, Skip};
+
+use crate::network::{Disk, Fate, Net, NodeId, ms, secs};
+
+fn restart_without(net: &mut Net, intake: NodeId, is_lost: impl Fn(u64) -> bool) {
+    net[intake].host.disk.frames.retain(|frame| frame.stream != 0 || !is_lost(frame.position.sequence()));
+    net.restart(intake);
+}
+
+fn has_given_up(net: &Net, stream: usize) -> bool {
+    (0..3).any(|intake| net[intake].host.disk.marks.discarded[stream] > Position(0))
+}
+
+#[test]
+fn an_edge_empties_its_cache_for_a_purge_that_was_only_on_a_wiped_disk_and_a_damaged_one() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[2, edge]);
+    net.acknowledged_purge(0);
+    net.run(ms(100));
+    net[0].host.disk = Disk::empty(3);
+    net.restart(0);
+    restart_without(&mut net, 1, |sequence| sequence == 1);
+    net.run(ms(10));
+    net.heal();
+    net.run_until(secs(10), |net| net[edge].host.last_resorts().contains(&Skip::PastRetention));
+    net.settle();
+    assert!(!has_given_up(&net, 1) && !has_given_up(&net, 2), "the other streams lost nothing");
+}
+
+#[test]
+fn one_damaged_log_gives_up_nothing_however_long_its_copying_stalls() {
+    let mut net = Net::new(3);
+    net.run_with_purges(ms(100), 0, ms(10));
+    net.drop_if(|packet| packet.carries_frames());
+    restart_without(&mut net, 1, |sequence| sequence == 5);
+    net.run(secs(5));
+    assert_eq!(net.state(1), IntakeState::Copying);
+    assert!(!has_given_up(&net, 0));
+}
+
+#[test]
+fn nothing_is_given_up_while_logs_are_still_mending_each_other() {
+    let mut net = Net::new(3);
+    net.run_with_purges(secs(3), 0, ms(10));
+    net.filter(|packet| if packet.carries_frames() { Fate::Delay(ms(150)) } else { Fate::Deliver });
+    for intake in 0..3 {
+        restart_without(&mut net, intake, |sequence| sequence % 30 == 5 + 10 * intake as u64);
+    }
+    let took = net.run_until(secs(60), |net| net.state(0) == IntakeState::Accepting);
+    assert!(!has_given_up(&net, 0));
+    assert!(took > secs(3), "the script has missed its aim: {took:?}");
+}
