@@ -124,13 +124,7 @@ impl Machine {
     fn run(&mut self, inputs: impl IntoIterator<Item = Input>, around: &mut Surroundings) {
         let (Some(process), None) = (&mut self.process, &self.paused) else { return };
         let now = self.clock.read(around.now_ns);
-        let host = &mut Host {
-            around,
-            card: &mut self.card,
-            paths: &mut self.paths,
-            clock: &self.clock,
-            life: self.life,
-        };
+        let host = &mut Host::new(around, &mut self.card, &mut self.paths, &self.clock, self.life);
         for input in inputs {
             if let Some(input) = host.take_in(now, input) {
                 process.handle(now, input, &self.disk, host);
@@ -176,13 +170,7 @@ impl Machine {
                 stage.plan.readers.servers.binary_search(&node).is_ok().then(|| Cache::new(around.now_ns)),
             )),
             Role::Intake => {
-                let host = &mut Host {
-                    around,
-                    card: &mut self.card,
-                    paths: &mut self.paths,
-                    clock: &self.clock,
-                    life: self.life,
-                };
+                let host = &mut Host::new(around, &mut self.card, &mut self.paths, &self.clock, self.life);
                 match IntakeProcess::open(config, now, &self.disk, host) {
                     Ok(process) => Some(Process::Intake(Box::new(process))),
                     // It stays down until the end of the disk's fault starts it again.
@@ -198,13 +186,7 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         let now = self.clock.read(around.now_ns);
         self.past_lives.push(process.status(now));
-        let host = &mut Host {
-            around,
-            card: &mut self.card,
-            paths: &mut self.paths,
-            clock: &self.clock,
-            life: self.life,
-        };
+        let host = &mut Host::new(around, &mut self.card, &mut self.paths, &self.clock, self.life);
         process.stop(graceful && self.paused.is_none(), host);
         self.life += 1;
         self.timer_ns = u64::MAX;

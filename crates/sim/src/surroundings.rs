@@ -111,7 +111,17 @@ pub struct Host<'a, 'stage> {
     pub life: u32,
 }
 
-impl Host<'_, '_> {
+impl<'a, 'stage> Host<'a, 'stage> {
+    pub fn new(
+        around: &'a mut Surroundings<'stage>,
+        card: &'a mut Card,
+        paths: &'a mut Paths,
+        clock: &'a Clock,
+        life: u32,
+    ) -> Self {
+        Self { around, card, paths, clock, life }
+    }
+
     pub fn tell(&mut self, news: News) {
         self.around.tell(self.card.node, news);
     }
