@@ -17,6 +17,10 @@ const LEAST_PROCESS_BYTES: usize = 64 << 20;
 const GROWTH_BYTES_PER_MS: usize = 2 << 20;
 const LEAST_INTERVAL_MS: usize = 5;
 const MOST_INTERVAL_MS: usize = 500;
+/// What the process may grow by before the next look, and so how far below the limit it aims.
+const MARGIN_BYTES: usize = LEAST_INTERVAL_MS * GROWTH_BYTES_PER_MS;
+/// Huge pages make hits cheaper, but one byte makes 2 MiB resident. So they end this near to the limit.
+const HUGE_PAGE_MARGIN_BYTES: usize = 128 << 20;
 
 /// The most bytes for each use.
 #[derive(Clone, Copy)]
@@ -70,7 +74,7 @@ impl Resident {
 
 /// Starts a thread that calls [`Proxy::fit`] for as long as the process runs.
 pub fn govern(proxy: Arc<Proxy>) -> io::Result<()> {
-    let (resident, limit) = (Resident::open()?, proxy.shares.process);
+    let (resident, limit) = (Resident::open()?, proxy.shares.process - MARGIN_BYTES);
     let watch = move || {
         loop {
             let mut bytes = resident.bytes();
@@ -79,7 +83,10 @@ pub fn govern(proxy: Arc<Proxy>) -> io::Result<()> {
                 release_free_pages();
                 (bytes, interval_ms) = (resident.bytes(), 0);
             }
-            proxy.fit(bytes);
+            if bytes + HUGE_PAGE_MARGIN_BYTES > limit {
+                let _ = rustix::thread::disable_transparent_huge_pages(true);
+            }
+            proxy.fit(bytes + MARGIN_BYTES);
             std::thread::sleep(Duration::from_millis(
                 interval_ms.clamp(LEAST_INTERVAL_MS, MOST_INTERVAL_MS) as u64
             ));
