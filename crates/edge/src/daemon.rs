@@ -32,6 +32,7 @@ async fn serve(config: &Config<Settings>) -> Result<()> {
     let proxy =
         Proxy::new(settings, gate.clone(), node.publishers.clone(), fingerprinter, node.clock.clone())?;
     proxy.register(&mut node.registry);
+    crate::memory::govern(Arc::clone(&proxy)).context("cannot measure this process's memory")?;
     let core = Edge::new(node.protocol.clone(), node.clock.now());
     let protocol = Protocol::new();
     let installer = {
