@@ -4,7 +4,7 @@ mod bounds;
 mod invariants;
 mod lockstep;
 mod process;
-#[path = "../../protocol/src/intake/quorum.rs"]
+#[path = "../../protocol/src/replication/quorum.rs"]
 #[allow(dead_code, reason = "the model has no use for its timeouts")]
 mod quorum;
 mod sampler;
@@ -13,7 +13,13 @@ mod stream;
 #[path = "../../protocol/src/table/rules.rs"]
 #[allow(dead_code, reason = "the quorum needs only the registers")]
 mod table;
+#[path = "../../protocol/src/timing.rs"]
+#[allow(dead_code, reason = "the model needs only a few of the timeouts")]
+mod timing;
 mod wire;
+
+// The files that are compiled in from the protocol name its public types by these paths.
+use {larkspur_protocol as disk, larkspur_protocol as position};
 
 pub use bounds::{Bounds, Disk, Rule};
 pub use invariants::*;

@@ -67,7 +67,7 @@ impl<'a> Lockstep<'a> {
             recovered: quorum.phase() == Phase::Recovered,
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
             echo: quorum.latest(seat as u8).map(|(report, _)| report.nonce),
-            seat_taken: false,
+            index_taken: false,
             lacks_frames: false,
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
@@ -116,7 +116,7 @@ impl<'a> Lockstep<'a> {
         let phase = match process.phase {
             process::Phase::Recovering => Phase::Recovering,
             process::Phase::Recovered => Phase::Recovered,
-            process::Phase::Outbid => Phase::Outbid,
+            process::Phase::Outbid => Phase::Superseded,
         };
         assert_eq!(
             (quorum.phase(), quorum.epoch()),

@@ -18,7 +18,7 @@ pub struct Report {
     pub recovered: bool,
     pub nonce: Nonce,
     pub echo: Option<Nonce>,
-    pub seat_taken: bool,
+    pub index_taken: bool,
     pub lacks_frames: bool,
     pub fences: PerIntake<Fence>,
     pub synced: Positions,

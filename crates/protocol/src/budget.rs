@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-/// A rate limit, mostly on bytes. It may be overdrawn by one spend, which later ones wait for.
+/// A token bucket, mostly for bytes. It may be overdrawn by one spend, which later ones wait for.
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
     per_s: u64,

@@ -4,21 +4,30 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_purge::Time;
 
-use crate::repair::Source;
+use crate::timing::{Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
 
-/// Round trips this much older than the newest no longer count, so a slower link shows within a second or two.
-const SAMPLE_LIFETIME: Duration = Duration::from_millis(1500);
-/// An answer that lay in a frozen process's queue shows a round trip as long as the freeze. Allowing that
-/// long for the next one would keep a dead node alive. On a link that is really slower, answers overlap.
-const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
 /// Even at 30% loss each way, this many failures in a row are one in a thousand.
 const TRIES_BEFORE_LOST: u32 = 10;
 
-/// How often to ask a node, and how soon to ask again when it has not answered.
+/// A node to fetch from.
 #[derive(Clone, Copy)]
-pub(crate) struct Cadence {
-    pub interval: Duration,
-    pub retry: Duration,
+pub(crate) struct Source {
+    pub address: SocketAddr,
+    pub round_trip: Duration,
+}
+
+/// An ask that is due.
+pub(crate) struct Turn {
+    pub address: SocketAddr,
+    pub wants_peers: bool,
+    /// It asks a standby whether that is the head, or hears the head.
+    pub is_probe: bool,
+}
+
+impl Turn {
+    pub fn plain(address: SocketAddr) -> Self {
+        Self { address, wants_peers: false, is_probe: false }
+    }
 }
 
 /// A node that this one asks again and again. Only answers show that both directions work.
@@ -63,7 +72,7 @@ impl Contact {
     }
 
     fn allowance(&self) -> Duration {
-        self.round_trip.min(LONGEST_ALLOWANCE)
+        self.round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE)
     }
 
     pub fn is_overdue(&self, now: Time, by: Duration) -> bool {
@@ -93,7 +102,7 @@ impl Contact {
 
     pub fn answered(&mut self, now: Time, asked: Time) {
         self.waiting_since = None;
-        self.samples.retain(|(at, _)| now - *at < SAMPLE_LIFETIME);
+        self.samples.retain(|(at, _)| now - *at < ROUND_TRIPS_KEPT_FOR);
         if self.samples.is_full() {
             self.samples.remove(0);
         }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Frame, PerIntake, Positions, Span, SpanSet};
+use crate::frame::Frame;
+use crate::position::{PerIntake, Positions};
+use crate::span::{Span, SpanSet};
 
 /// Catch-up reads a stream in spans that start at a multiple of this many positions.
 pub const CHUNK_FRAMES: u64 = 256;

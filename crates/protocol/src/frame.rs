@@ -3,7 +3,8 @@ use std::sync::Arc;
 use larkspur_purge::Purge;
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Positions, Span};
+use crate::position::{Position, Positions};
+use crate::span::Span;
 
 /// An intake seals a frame at this many purges, so that it fits one datagram.
 pub const MAX_FRAME_PURGES: usize = 140;

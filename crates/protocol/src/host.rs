@@ -1,16 +1,14 @@
 //! What a daemon or the simulator does for the protocol. No call may block.
 
-use std::net::SocketAddr;
-
 use larkspur_purge::Time;
+use serde::Serialize;
 
-use crate::{Batch, FrameRef, PurgeId, Read, TableBatch, TableRefusal, TableUpdate};
+use crate::datagram::Network;
+use crate::disk::{Batch, Read};
+use crate::frame::{FrameRef, PurgeId};
+use crate::table::{TableBatch, TableRefusal, TableUpdate};
 
-pub trait Network {
-    /// Sends the same message to each address. The host cuts it into fragments if it is too large for a
-    /// datagram or a path, and seals each with a [`crate::PacketKey`].
-    fn send(&mut self, to: &[SocketAddr], message: &[u8]);
-}
+pub const MAX_REQUEST_PURGES: usize = 10_000;
 
 pub trait TableHost: Network {
     /// Puts the update in force, then calls `handle_table_installed`. There is one at a time. A host that
@@ -32,7 +30,8 @@ pub trait EdgeHost: TableHost {
     fn confirm(&mut self, as_of: Time);
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Skip {
     /// A new process needs no history.
     FreshStart,
@@ -76,6 +75,6 @@ pub enum Refusal {
     Overloaded,
     #[error("this intake's disk has failed")]
     DiskFailed,
-    #[error("a request holds from 1 to {} purges", crate::MAX_REQUEST_PURGES)]
+    #[error("a request holds from 1 to {} purges", MAX_REQUEST_PURGES)]
     BadSize,
 }

@@ -2,38 +2,49 @@
 //!
 //! A driver gives an [`Edge`] or an [`Intake`] each message as it arrives, and calls `poll` after
 //! each batch of input and at the deadline that the last `poll` returned.
+//!
+//! Those two only compose the parts, and each part keeps one guarantee: `replication` loses no acknowledged
+//! purge, `lease` bounds staleness and makes receipts true, `multicast` is fast, `catch_up` spares caches after a
+//! split, and `table` agrees on the publishers. docs/protocol.md argues each, and docs/glossary.md has the words.
 
 mod budget;
 mod catch_up;
 mod config;
 mod contact;
+mod context;
+mod datagram;
 mod disk;
 mod edge;
-mod feed;
+mod event;
 mod frame;
 mod host;
 mod intake;
 mod lease;
+mod multicast;
 mod node;
-mod overlay;
-mod peer_clocks;
 mod position;
-mod repair;
+mod replication;
 mod seal;
 mod span;
 mod status;
 mod streams;
 mod table;
+mod timing;
+mod window;
 mod wire;
 
 pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};
+pub use datagram::{MAX_DATAGRAM_BYTES, Network, TAG_BYTES};
 pub use disk::{Batch, CHUNK_FRAMES, ClockReading, Fence, Marks, Read, Stored};
 pub use edge::Edge;
+pub use event::{Event, EventCursor, Events, HeadCause, RouteCause};
 pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PurgeId};
-pub use host::{EdgeHost, IntakeHost, Network, Refusal, Skip, TableHost};
-pub use intake::{Intake, MAX_REQUEST_PURGES, Seat, Terms};
+pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHost};
+pub use intake::Intake;
+pub use lease::Terms;
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions};
-pub use seal::{MAX_DATAGRAM_BYTES, PacketKey, TAG_BYTES};
+pub use replication::Seat;
+pub use seal::PacketKey;
 pub use span::{Span, SpanSet};
 pub use status::{
     CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,

@@ -1,197 +1,140 @@
-//! What edges and intakes have in common: holding frames, passing them on, and the gossip exchange.
+//! The parts that edges and intakes share, and the gossip exchange that carries a little of each.
+//!
+//! Only [`Edge`](crate::Edge) and [`Intake`](crate::Intake) see a node. No part does, so none can change another.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
-use larkspur_purge::{STALENESS_BOUND, Time, lease_wait};
+use larkspur_purge::Time;
 
-use crate::catch_up::{Backlog, CatchUp};
-use crate::feed::{Feed, Pace};
-use crate::lease::{Lease, Ledger};
-use crate::overlay::Overlay;
-use crate::peer_clocks::PeerClocks;
-use crate::position::Progress;
-use crate::repair::{Puller, Responder, Source};
-use crate::streams::{Arrival, FRESH, Streams};
-use crate::table::Replica;
+use crate::catch_up::CatchUp;
+use crate::config::Config;
+use crate::contact::Source;
+use crate::context::Context;
+use crate::datagram::{Network, TAG_BYTES};
+use crate::disk::Stored;
+use crate::event::Event;
+use crate::frame::FrameRef;
+use crate::host::TableHost;
+use crate::lease::Leases;
+use crate::multicast::{Multicast, Overlay};
+use crate::position::{Positions, Progress};
+use crate::status::{NodeStatus, Role};
+use crate::streams::{Arrival, Streams};
+use crate::table::{Replica, TableContent};
+use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::wire::{
-    self, Answer, Ask, Body, Digest, Lateness, Message, NEIGHBOURS, Nonce, Outbox, Placement, Profile, Pull,
-    Undecodable,
+    Answer, Ask, Body, Digest, Lateness, Message, Placement, Profile, Undecodable, chunk_frames,
+    prefixed_frames,
 };
-use crate::{
-    Config, Counters, FrameRef, Network, NodeStatus, Position, Positions, Role, Span, Stored, TAG_BYTES,
-    TableHost,
-};
-
-/// How often a node looks at its contacts, routes and deadlines. The push has timers of its own.
-pub(crate) const TICK: Duration = Duration::from_millis(20);
-/// A few nodes in each city keep the long history, and the rest read through them.
-pub(crate) const LONG_HISTORY: Duration = Duration::from_secs(60);
-pub(crate) const SHORT_HISTORY: Duration = Duration::from_secs(3);
-const NEWER_FRAMES: u64 = 32;
-const HOUSEKEEPING: Duration = Duration::from_millis(250);
 
 pub(crate) struct Node {
-    pub config: Config,
-    pub rng: fastrand::Rng,
-    pub outbox: Outbox,
+    pub cx: Context,
     pub streams: Streams,
+    pub multicast: Multicast,
     pub catch_up: CatchUp,
-    pub backlog: Backlog,
+    pub leases: Leases,
     pub table: Replica,
-    pub lease: Lease,
-    pub ledger: Ledger,
-    pub peer_clocks: PeerClocks,
-    pub counters: Counters,
     /// New frames, which the edge applies or the intake saves.
-    pub arrivals: Vec<Arrival>,
-    /// Where chunks come from.
-    pub supplier: Option<Source>,
-    /// The nearest other cities, which an edge remembers through every change of head.
-    pub neighbours: ArrayVec<SocketAddr, NEIGHBOURS>,
-    /// Whether so few frames come that another parent costs little.
-    pub sparse: bool,
-    feed: Feed,
-    puller: Puller,
-    responder: Responder,
+    arrivals: Vec<Arrival>,
     largest_digest_bytes: usize,
-    /// When housekeeping last ran, and how many frames had been pushed here by then.
-    housekept: (Time, u64),
+    last_housekeeping: Time,
 }
 
 impl Node {
+    /// Only an intake has anything `stored`.
     pub fn new(config: Config, stored: Option<&Stored>, now: Time) -> Self {
-        let intakes = config.intakes.len();
+        let (intakes, is_intake) = (config.intakes.len(), stored.is_some());
         Self {
-            rng: fastrand::Rng::with_seed(config.incarnation),
-            outbox: Outbox::new(config.address),
             streams: Streams::new(stored.unwrap_or(&Stored::empty(intakes)), now),
-            catch_up: CatchUp::new(intakes, stored.is_some(), &config.tuning),
-            backlog: Backlog::default(),
-            table: Replica::new(stored.is_some()),
-            lease: Lease::default(),
-            ledger: Ledger::new(config.incarnation, intakes),
-            peer_clocks: PeerClocks::new(stored.is_some() && intakes == 1),
-            counters: Counters::default(),
+            multicast: Multicast::new(&config.tuning),
+            catch_up: CatchUp::new(intakes, is_intake, &config.tuning),
+            leases: Leases::new(config.incarnation, intakes, is_intake),
+            table: Replica::new(is_intake),
             arrivals: Vec::new(),
-            supplier: None,
-            neighbours: ArrayVec::new(),
-            sparse: false,
-            feed: Feed::new(),
-            puller: Puller::new(&config.tuning),
-            responder: Responder::new(&config.tuning),
             largest_digest_bytes: 0,
-            housekept: (now, 0),
-            config,
+            last_housekeeping: now,
+            cx: Context::new(config),
         }
     }
 
     pub fn decode<'a>(&mut self, bytes: &'a [u8]) -> Option<Message<'a>> {
         let message = Message::decode(bytes, self.streams.count());
-        self.counters.malformed_messages += u64::from(matches!(message, Err(Undecodable::Malformed)));
+        self.cx.counters.malformed_messages += u64::from(matches!(message, Err(Undecodable::Malformed)));
         message.ok()
-    }
-
-    pub fn nonce(&self, now: Time) -> Nonce {
-        Nonce { incarnation: self.config.incarnation, sent: now }
-    }
-
-    /// Takes a reading of its own clock that a peer made after this node asked.
-    pub fn hear_clock(&mut self, now: Time, asked: Time, from: SocketAddr, clock: Nonce) {
-        self.counters.clock_disagreements += u64::from(self.peer_clocks.hear(now, asked, from, clock));
     }
 
     pub fn progress(&self) -> Progress {
         Progress { positions: self.streams.prefixes(), table: self.table.installed() }
     }
 
+    pub fn take_arrivals(&mut self) -> impl Iterator<Item = Arrival> {
+        self.arrivals.drain(..)
+    }
+
     /// Pushes small new changes to the table to all subscribers, and hands the host what it lacks.
     pub fn spread_table(&mut self, host: &mut impl TableHost) {
         if let Some((piece, bytes)) = self.table.take_news() {
-            let subscribers = self.feed.addresses();
-            self.counters.table_bytes_sent += (bytes.len() * subscribers.len()) as u64;
-            host.send(&subscribers, self.outbox.encode(&Body::TablePiece(piece), &bytes));
+            let subscribers = self.multicast.subscriber_addresses();
+            self.cx.counters.table_bytes_sent += (bytes.len() * subscribers.len()) as u64;
+            host.send(&subscribers, self.cx.outbox.encode(&Body::TablePiece(piece), &bytes));
         }
-        self.table.install(host);
+        if let Some(update) = self.table.take_update() {
+            host.install_table(update);
+        }
+    }
+
+    pub fn handle_table_installed(&mut self, now: Time, snapshot: Option<TableContent>) {
+        if let Some(version) = self.table.handle_installed(now, snapshot, &mut self.cx.rng) {
+            self.cx.events.emit(now, Event::TableInstalled { version });
+        }
     }
 
     /// Adopts the newest confirmation whose demand is met, and returns its time.
     pub fn adopt_confirmation(&mut self) -> Option<Time> {
-        self.lease
-            .adopt(&self.streams, self.table.installed())
-            .inspect(|&as_of| self.streams.forget_dates(as_of))
-    }
-
-    /// Leases on confirmations from before this time have run out.
-    pub fn lease_horizon(&self, now: Time) -> Time {
-        self.peer_clocks.horizon(now, lease_wait(STALENESS_BOUND))
+        let as_of = self.leases.adopt(&self.streams, self.table.installed())?;
+        self.streams.forget_dates(as_of);
+        Some(as_of)
     }
 
     /// Handles the messages that move frames or serve the table to edges, and ignores the rest.
-    pub fn handle_transfer(
-        &mut self,
-        now: Time,
-        Message { from, body, tail }: Message,
-        network: &mut impl Network,
-    ) {
-        match body {
+    pub fn handle_transfer(&mut self, now: Time, message: Message, network: &mut impl Network) {
+        let (from, tail, intakes) = (message.from, message.tail, self.streams.count());
+        match message.body {
             Body::Push { stream, newest } => {
                 let first = self.arrivals.len();
-                self.counters.frames_pushed +=
-                    self.accept_all(now, wire::prefixed_frames(tail, self.streams.count()));
-                for arrival in &self.arrivals[first..] {
-                    self.puller.notice_push(now, arrival.frame.stream, arrival.overtook);
-                }
-                self.puller.notice_gap(
-                    now,
-                    stream,
-                    Span { after: self.streams.get(stream).held.highest(), through: newest },
-                );
+                self.cx.counters.frames_pushed += self.accept_all(now, prefixed_frames(tail, intakes));
+                self.multicast.notice_push(now, &self.arrivals[first..], (stream, newest), &self.streams);
             }
             Body::Repair => {
-                let repaired = self.accept_all(now, wire::prefixed_frames(tail, self.streams.count()));
-                self.counters.frames_repaired += repaired;
-                self.puller.notice_waste(now, if repaired == 0 { tail.len() } else { 0 });
+                let repaired = self.accept_all(now, prefixed_frames(tail, intakes));
+                self.cx.counters.frames_repaired += repaired;
+                self.multicast.notice_repair(now, repaired, tail.len());
             }
             Body::Pull(pull) => {
-                self.responder.answer(
-                    now,
-                    (from, &pull),
-                    &self.streams,
-                    &mut self.outbox,
-                    &mut self.counters,
-                    network,
-                );
+                self.multicast.handle_pull(now, (from, &pull), &self.streams, &mut self.cx, network)
             }
-            Body::ChunkWants(wants) => {
-                self.catch_up.handle_wants(now, (from, wants), &self.streams, &mut self.outbox, network);
-            }
-            Body::ChunkOffer(runs) => self.catch_up.handle_offer(now, from, runs),
-            Body::ChunkRequest(request) => {
-                self.catch_up.handle_request(now, (from, request), &self.streams, &mut self.outbox, network);
-            }
-            Body::ChunkPiece(piece) => {
-                if let Some(chunk) = self.catch_up.handle_piece(now, piece, tail) {
-                    self.backlog.notice_chunk(chunk.bytes.len());
-                    // The answer that set the goal has already told of a later reading.
-                    let frames = wire::frames(&chunk.bytes, self.streams.count());
-                    let frames = frames.map(|frame| Some((Lateness::default(), frame?)));
-                    self.counters.frames_caught_up += self.accept_all(now, frames);
-                }
-            }
-            Body::ChunkMissing { request } => self.catch_up.handle_missing(now, request),
-            Body::ChunkGone { stream, through } => self.catch_up.handle_gone(stream, through),
             Body::TableRequest(request) if !request.wants_secrets => {
                 for (piece, bytes) in self.table.answer(now, (from, &request), None) {
-                    self.counters.table_bytes_sent += bytes.len() as u64;
-                    self.outbox.send_with_tail(from, &Body::TablePiece(piece), &bytes, network);
+                    self.cx.counters.table_bytes_sent += bytes.len() as u64;
+                    self.cx.outbox.send_with_tail(from, &Body::TablePiece(piece), &bytes, network);
                 }
             }
-            _ => {}
+            _ => {
+                let outbox = &mut self.cx.outbox;
+                if let Some(chunk) =
+                    self.catch_up.handle_message(now, message, &self.streams, outbox, network)
+                {
+                    // These need no lateness: the answer that set the goal brought a later reading of each clock.
+                    let frames =
+                        chunk_frames(&chunk.bytes, intakes).map(|frame| Some((Lateness::default(), frame?)));
+                    self.cx.counters.frames_caught_up += self.accept_all(now, frames);
+                }
+            }
         }
     }
 
+    /// Returns how many were new.
     fn accept_all<'a>(
         &mut self,
         now: Time,
@@ -201,7 +144,7 @@ impl Node {
         for frame in frames {
             match frame {
                 Some((late, frame)) => accepted += u64::from(self.accept(now, frame, late)),
-                None => self.counters.malformed_messages += 1,
+                None => self.cx.counters.malformed_messages += 1,
             }
         }
         accepted
@@ -210,28 +153,25 @@ impl Node {
     /// Returns whether the frame was new.
     pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, late: Lateness) -> bool {
         let Some(arrival) = self.streams.accept(now, frame, late) else {
-            self.counters.frames_duplicated += 1;
+            self.cx.counters.frames_duplicated += 1;
             return false;
         };
-        self.counters.purges_received += frame.purges().len() as u64;
-        if now - arrival.issued_by < FRESH {
-            self.feed.push(&arrival.frame, Lateness::new(now - arrival.issued_by));
-        }
+        self.cx.counters.purges_received += frame.purges().len() as u64;
+        self.multicast.pass_on(now, &arrival);
         self.arrivals.push(arrival);
         true
     }
 
-    /// An ask that says nothing but the digest, for the caller to add to.
+    /// An ask that says only what this node holds, for the caller to add to.
     pub fn plain_ask(&self, now: Time) -> Ask {
-        let (nonce, digest) = (self.nonce(now), self.streams.digest(now));
         Ask {
-            nonce,
-            digest,
+            nonce: self.cx.nonce(now),
+            digest: self.streams.digest(now),
             table: self.table.offered(),
             subscribe: 0,
             profile: None,
             wants_peers: false,
-            ward: None,
+            holder: None,
             member: None,
         }
     }
@@ -241,53 +181,47 @@ impl Node {
     }
 
     fn send_digest(&mut self, to: SocketAddr, body: &Body, network: &mut impl Network) {
-        self.largest_digest_bytes =
-            self.largest_digest_bytes.max(self.outbox.send_with_tail(to, body, &[], network) + TAG_BYTES);
+        let bytes = self.cx.outbox.send_with_tail(to, body, &[], network) + TAG_BYTES;
+        self.largest_digest_bytes = self.largest_digest_bytes.max(bytes);
     }
 
-    /// Answers an ask. Heads and intakes give their profile, and only other heads and intakes are shown it.
+    /// Answers an ask. Only heads and intakes are in the `overlay`, and only they are shown each other's profiles.
     pub fn answer(
         &mut self,
         now: Time,
         (from, ask): (SocketAddr, &Ask),
-        office: Option<(&Overlay, Profile)>,
+        overlay: Option<(&Overlay, Profile)>,
         placement: Option<Placement>,
         network: &mut impl Network,
     ) {
-        let pace = match (&ask.profile, &office) {
-            (Some(_), _) => Pace::between_cities(&self.config.tuning),
-            (None, Some(_)) => Pace::from_head(&self.config.tuning),
-            (None, None) => Pace::from_relay(&self.config.tuning),
-        };
-        self.feed.subscribe(now, from, ask, pace);
-        let (overlay, profile) = office.unzip();
-        let ward = ask.ward.as_ref();
+        self.multicast.subscribe(now, (from, ask), overlay.is_some(), self.cx.tuning());
+        let (overlay, profile) = overlay.unzip();
+        let holder = ask.holder.as_ref();
         let answer = Answer {
             nonce: ask.nonce,
             digest: self.streams.digest(now),
             table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),
-            goal: ward.and_then(|_| self.goal_for_wards(now)),
-            clock: ward.map(|_| self.nonce(now)),
-            grant: ward.and_then(|ward| {
-                self.lease.sponsor(now, (from, ask.nonce.incarnation), ward, &mut self.ledger)
-            }),
+            goal: holder.and_then(|_| self.goal_for_holders(now)),
+            clock: holder.map(|_| self.cx.nonce(now)),
+            grant: holder.and_then(|report| self.leases.grant(now, (from, ask.nonce.incarnation), report)),
             placement,
         };
         self.send_digest(from, &Body::Answer(Box::new(answer)), network);
         if let Some(overlay) = overlay.filter(|_| ask.wants_peers) {
-            self.outbox.send(from, &Body::Peers(overlay.list(now, &mut self.rng)), network);
+            let peers = overlay.list(now, &mut self.cx.rng);
+            self.cx.outbox.send(from, &Body::Peers(peers), network);
         }
     }
 
-    /// An edge that chases a goal for too long takes the last resort. So an intake names only what it
-    /// holds, and only while that leads to a confirmation. An edge passes on what it was told, so that a
-    /// whole region starts to catch up at once.
-    fn goal_for_wards(&self, now: Time) -> Option<Positions> {
+    /// How far a leaseholder should catch up. An edge that chases a goal for too long takes the last resort, so
+    /// an intake names only frames that it holds, and only while it is confirmed. An edge passes on the goal
+    /// that it was given, so that a whole region starts to catch up at once.
+    fn goal_for_holders(&self, now: Time) -> Option<Positions> {
         if self.catch_up.has_log() {
-            self.lease.fresh_depth(now).map(|_| self.streams.prefixes())
+            self.leases.own().fresh_depth(now).map(|_| self.streams.prefixes())
         } else {
-            self.backlog.goal().cloned()
+            self.catch_up.backlog().goal().cloned()
         }
     }
 
@@ -301,116 +235,49 @@ impl Node {
     ) {
         self.streams.observe_clocks(now, digest.iter().map(|stream| stream.clock));
         if let Some(source) = source {
-            let wanted = self.puller.compare(now, &self.streams, digest, self.backlog.first_goal(), source);
-            self.pull(source.address, wanted, network);
+            let goal = self.catch_up.backlog().first_goal();
+            self.multicast.pull_offered(now, (source, digest), goal, &self.streams, &mut self.cx, network);
         }
     }
 
-    /// Asks for whatever a peer has beyond the newest frames held.
-    pub fn pull_newer(&mut self, now: Time, from: SocketAddr, network: &mut impl Network) {
-        let beyond =
-            |after: Position| Span { after, through: Position(after.0.saturating_add(NEWER_FRAMES)) };
-        let wanted = self.streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));
-        let wanted = wanted.collect();
-        if !self.puller.is_wary(now) {
-            self.pull(from, wanted, network);
-        }
-    }
-
-    fn pull(&mut self, from: SocketAddr, wanted: Vec<(u8, Span)>, network: &mut impl Network) {
-        if let Some(&(stream, _)) = wanted.first() {
-            let clock = self.streams.get(stream).clock.reading();
-            self.outbox.send(from, &Body::Pull(Pull { wanted, clock }), network);
-            self.counters.repair_requests_sent += 1;
-        }
-    }
-
-    /// Passes on a message for an intake: straight there if it answers, or else towards it along its stream's route.
-    pub fn forward(
-        &mut self,
-        now: Time,
-        overlay: &Overlay,
-        (intake, hops_left): (u8, u8),
-        message: &[u8],
-        network: &mut impl Network,
-    ) {
-        let address = overlay.intake_address(intake);
-        if overlay.reach(now, address).is_some() {
-            network.send(&[address], message);
-        } else if let Some((&next, hops_left)) = overlay.parents(intake).first().zip(hops_left.checked_sub(1))
-        {
-            self.outbox.send_with_tail(next, &Body::Forward { intake, hops_left }, message, network);
-        }
-    }
-
-    /// One that serves well is kept, since catch-up's own queues lengthen the round trips that rank them.
-    pub fn choose_supplier(&mut self, now: Time, best: Option<Source>) {
-        if !self.catch_up.is_flowing(now) {
-            self.supplier = best;
-        }
-    }
-
-    pub fn review_backlog(&mut self, now: Time) {
-        self.backlog.review(now, &self.streams);
-        if self.backlog.target().is_some() {
-            self.catch_up.wake(now);
-        }
-    }
-
+    /// Ends each tick. Frames are kept for as long as `history`.
     pub fn keep_house(&mut self, now: Time, history: Duration) {
-        let (last, pushed) = self.housekept;
-        if now - last < HOUSEKEEPING {
-            return;
+        self.leases.announce(now, &mut self.cx.events);
+        let elapsed = now - self.last_housekeeping;
+        if elapsed >= HOUSEKEEPING_INTERVAL {
+            self.last_housekeeping = now;
+            self.streams.trim_history(now, history);
+            self.leases.expire(now);
+            self.multicast.keep_house(now, elapsed, self.cx.tuning());
+            self.catch_up.expire(now);
         }
-        let frames_per_s = (self.counters.frames_pushed - pushed) as f64 / (now - last).as_secs_f64();
-        let limit = f64::from(self.config.tuning.sparse_frames_per_s);
-        self.sparse = frames_per_s < if self.sparse { limit } else { limit / 2.0 };
-        self.housekept = (now, self.counters.frames_pushed);
-        self.streams.trim_history(now, history);
-        self.ledger.expire(self.lease_horizon(now));
-        self.feed.expire(now);
-        self.responder.expire(now);
-        self.catch_up.expire(now);
     }
 
-    /// Sends what is due, most urgent first: the push, then repairs, then catch-up.
+    /// Sends what is due, most urgent first: the push, then repairs, then catch-up. Returns when to call again.
     pub fn poll(
         &mut self,
         now: Time,
         repair_source: impl Fn(u8, u8) -> Option<Source>,
         network: &mut impl Network,
     ) -> Time {
-        let pushed_bytes = self.feed.send(now, &mut self.outbox, network);
-        if self.puller.due() <= now {
-            for (source, wanted) in self.puller.take_due(now, &self.streams, repair_source) {
-                self.pull(source, wanted, network);
-            }
-        }
-        let fetch_due = self.catch_up.fetch(
-            now,
-            self.supplier,
-            self.backlog.chunk_goal(),
-            &self.streams,
-            &mut self.outbox,
-            network,
-        );
-        let send_due = self.catch_up.send(now, pushed_bytes, &mut self.outbox, &mut self.counters, network);
-        self.feed.due().min(self.puller.due()).min(fetch_due).min(send_due)
+        let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
+        let catch_up_due = self.catch_up.poll(now, pushed_bytes, &self.streams, &mut self.cx, network);
+        self.multicast.due().min(catch_up_due)
     }
 
     pub fn status(&self, now: Time, role: Role, parents: Vec<SocketAddr>) -> NodeStatus {
-        let subscribers = self.feed.subscribers();
+        let subscribers = self.multicast.subscribers();
         NodeStatus {
             role: if role == Role::Leaf && subscribers > 0 { Role::Relay } else { role },
-            confirmation_age_ms: self.lease.age(now).map(|age| age.as_millis() as u64),
-            catching_up: self.backlog.target().is_some(),
+            confirmation_age_ms: self.leases.own().age(now).map(|age| age.as_millis() as u64),
+            catching_up: self.catch_up.backlog().target().is_some(),
             table_version: self.table.installed(),
             parents,
             subscribers,
             state_bytes: self.streams.history_bytes() + self.catch_up.bytes() + self.table.bytes(),
             largest_digest_bytes: self.largest_digest_bytes,
-            clock_disagreements: self.peer_clocks.disagreements(now),
-            counters: self.counters,
+            clock_disagreements: self.leases.clocks().disagreements(now),
+            counters: self.cx.counters,
         }
     }
 }

@@ -1,10 +1,6 @@
 use aws_lc_rs::{constant_time, hmac};
 
-/// The largest UDP payload that a node sends. With its headers it fits the least MTU that IPv6 allows.
-pub const MAX_DATAGRAM_BYTES: usize = 1280 - 48;
-pub const TAG_BYTES: usize = 16;
-/// The longest message that fits one datagram.
-pub(crate) const MAX_WHOLE_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
+use crate::datagram::TAG_BYTES;
 
 /// Authenticates datagrams with HMAC-SHA256, cut to 128 bits. Replays are harmless, so it needs no nonces.
 #[derive(Clone)]

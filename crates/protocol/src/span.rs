@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::position::Position;
 
 /// The positions above `after`, up to and including `through`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ impl Span {
     }
 }
 
-/// The positions of one stream that a node holds: a complete prefix, and spans above it.
+/// A set of one stream's positions, such as those that a node holds: a complete prefix, and spans above it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SpanSet {
     prefix: Position,
@@ -74,6 +74,46 @@ impl SpanSet {
         } else {
             self.above.insert(first, span);
         }
+        debug_assert!(
+            self.above.first().is_none_or(|lowest| lowest.after > self.prefix),
+            "a span touches the prefix"
+        );
+    }
+
+    pub(crate) fn remove(&mut self, span: Span) {
+        if span.is_empty() {
+            return;
+        }
+        if span.after < self.prefix {
+            self.above.insert(0, Span { after: span.after, through: self.prefix });
+            self.prefix = span.after;
+        }
+        let overlapping = self.overlapping(span);
+        let Some((lowest, highest)) =
+            self.above[overlapping.clone()].first().zip(self.above[..overlapping.end].last())
+        else {
+            return;
+        };
+        let left = [Span { through: span.after, ..*lowest }, Span { after: span.through, ..*highest }];
+        self.above.splice(overlapping, left.into_iter().filter(|part| !part.is_empty()));
+    }
+
+    /// Which of `above` share a position with `span`.
+    fn overlapping(&self, span: Span) -> std::ops::Range<usize> {
+        let first = self.above.partition_point(|held| held.through <= span.after);
+        first..self.above.partition_point(|held| held.after < span.through).max(first)
+    }
+
+    /// The parts of `span` that are held, oldest first.
+    pub(crate) fn within(&self, span: Span) -> impl DoubleEndedIterator<Item = Span> {
+        let prefix = Span { after: Position(0), through: self.prefix };
+        let held = [prefix].into_iter().chain(self.above[self.overlapping(span)].iter().copied());
+        held.filter_map(move |held| held.intersection(span))
+    }
+
+    /// All that is held, oldest first.
+    pub(crate) fn spans(&self) -> impl DoubleEndedIterator<Item = Span> {
+        self.within(Span { after: Position(0), through: Position(u64::MAX) })
     }
 
     /// The parts of `within` that are not held, oldest first.
@@ -107,16 +147,28 @@ mod tests {
 
     proptest! {
         #[test]
-        fn agrees_with_a_set_of_points(inserted in prop::collection::vec(span(), 0..30), probe in span()) {
-            let mut set = SpanSet::default();
-            inserted.iter().for_each(|&span| set.insert(span));
-            let model: BTreeSet<u64> = inserted.into_iter().flat_map(points).collect();
+        fn agrees_with_a_set_of_points(
+            steps in prop::collection::vec((span(), prop::bool::weighted(0.75)), 0..60),
+            probe in span(),
+        ) {
+            let (mut set, mut model) = (SpanSet::default(), BTreeSet::new());
+            for (span, is_inserted) in steps {
+                if is_inserted {
+                    set.insert(span);
+                    model.extend(points(span));
+                } else {
+                    set.remove(span);
+                    model.retain(|&point| points(span).all(|removed| removed != point));
+                }
+            }
 
             prop_assert_eq!(set.prefix().0, (1..).find(|point| !model.contains(point)).unwrap() - 1);
             prop_assert_eq!(set.highest().0, model.last().copied().unwrap_or(0));
             prop_assert_eq!(set.contains(probe), points(probe).all(|point| model.contains(&point)));
             let wide = Span { through: Position(probe.through.0 + 20), ..probe };
-            let missing: Vec<u64> = points(wide).filter(|point| !model.contains(point)).collect();
+            let (held, missing): (Vec<u64>, Vec<u64>) = points(wide).partition(|point| model.contains(point));
+            prop_assert_eq!(set.within(wide).flat_map(points).collect::<Vec<_>>(), held);
+            prop_assert!(set.spans().flat_map(points).eq(model.iter().copied()));
             prop_assert_eq!(set.gaps(wide).flat_map(points).collect::<Vec<_>>(), missing);
         }
     }

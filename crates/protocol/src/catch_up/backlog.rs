@@ -2,19 +2,13 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use crate::Positions;
+use crate::event::Event;
+use crate::position::Positions;
 use crate::streams::Streams;
+use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, GOAL_KEPT_FOR, LAST_RESORT_AFTER, LAST_RESORT_AT_LATEST};
 
-/// A gap that has lasted this long is beyond pull repair, however small it is.
-const LASTING_GAP: Duration = Duration::from_millis(300);
-/// A goal that nobody has repeated for this long is out of reach, as in a second split.
-const GOAL_LIFETIME: Duration = Duration::from_secs(3);
-
-/// The promise is 30 s from the heal, which is a little before catch-up starts.
-const PATIENCE: Duration = Duration::from_secs(25);
 /// A node that is reading this fast may well finish, and its cache is worth a late finish.
 const WORTH_WAITING_BYTES_PER_S: u64 = 512 << 10;
-const MOST_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Decides when a node is far enough behind to read chunks.
 #[derive(Default)]
@@ -30,9 +24,10 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// `asked` dates the goal, so that a late answer starts no chase that could only end in the last resort.
+    /// A goal in a late answer is ignored. Its source may be out of reach again, and chasing it would end in the
+    /// last resort.
     pub fn set_goal(&mut self, now: Time, asked: Time, goal: Positions) {
-        if now - asked < GOAL_LIFETIME {
+        if now - asked < GOAL_KEPT_FOR {
             self.goal = Some((goal, asked));
         }
     }
@@ -66,8 +61,8 @@ impl Backlog {
 
     /// Whether it has got nowhere for too long, or is still far behind. Always being a little behind is neither.
     pub fn is_hopeless(&self, now: Time) -> bool {
-        let limit =
-            Duration::from_secs(self.bytes_read / WORTH_WAITING_BYTES_PER_S).clamp(PATIENCE, MOST_PATIENCE);
+        let limit = Duration::from_secs(self.bytes_read / WORTH_WAITING_BYTES_PER_S)
+            .clamp(LAST_RESORT_AFTER, LAST_RESORT_AT_LATEST);
         self.unreached_for(now) > limit
             || (self.is_long && self.catching_up_since.is_some_and(|since| now - since > limit))
     }
@@ -76,11 +71,25 @@ impl Backlog {
         self.unreached.as_ref().map_or(Duration::ZERO, |(_, since)| now - *since)
     }
 
-    pub fn review(&mut self, now: Time, streams: &Streams) {
+    /// Says so if catching up has just begun or ended.
+    pub fn review(&mut self, now: Time, streams: &Streams) -> Option<Event> {
+        let before = self.catching_up_since;
+        self.compare(now, streams);
+        match (before, self.catching_up_since) {
+            (None, Some(_)) => Some(Event::CatchUpBegan),
+            (Some(since), None) => Some(Event::CatchUpEnded {
+                took_ms: (now - since).as_millis() as u64,
+                is_complete: self.goal.is_some(),
+            }),
+            _ => None,
+        }
+    }
+
+    fn compare(&mut self, now: Time, streams: &Streams) {
         if self.catching_up_since.is_none() {
             self.bytes_read = 0;
         }
-        self.goal.take_if(|(_, heard)| now - *heard > GOAL_LIFETIME);
+        self.goal.take_if(|(_, heard)| now - *heard > GOAL_KEPT_FOR);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
             (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
             return;
@@ -89,7 +98,7 @@ impl Backlog {
         let (unreached, since) = self.unreached.get_or_insert_with(|| (goal.clone(), now));
         unreached.lower_to(goal);
         self.is_long = streams.iter().zip(goal.iter()).any(|((_, stream), goal)| stream.is_far_behind(*goal));
-        let behind = self.is_long || now - *since > LASTING_GAP;
+        let behind = self.is_long || now - *since > GAP_NEEDS_CATCH_UP_AFTER;
         self.catching_up_since = behind.then(|| self.catching_up_since.unwrap_or(now));
     }
 }

@@ -1,9 +1,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::chunk::{Chunk, ChunkKey};
+use super::chunk::Chunk;
 use super::ranges::Ranges;
-use crate::Position;
+use crate::position::Position;
+use crate::wire::ChunkKey;
 
 /// Chunks leave a generation at a time, so that a slow reader is left with a few long gaps and not many
 /// short ones, and slow siblings miss much the same.

@@ -4,25 +4,26 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use super::chunk::{Chunk, ChunkId, ChunkKey, PIECE_BYTES, Pieces};
-use super::offer::Offered;
+use super::chunk::Chunk;
 use super::ranges::Ranges;
-use super::window::{Sample, Window, stamp_us};
-use crate::repair::Source;
-use crate::wire::{Body, ChunkPiece, ChunkRequest, ChunkWants, MAX_LISTED_SPANS, Outbox};
-use crate::{Network, Position, Span};
+use crate::contact::Source;
+use crate::datagram::Network;
+use crate::position::Position;
+use crate::span::Span;
+use crate::timing::{
+    CHUNK_LEAST_RETRY, CHUNK_ORDER_INTERVAL, SOURCE_JUDGED_OVER, SOURCE_KEPT_AFTER, WANTS_INTERVAL,
+};
+use crate::window::{Sample, Window, stamp_us};
+use crate::wire::{
+    Body, CHUNK_PIECE_BYTES, ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, MAX_LISTED_SPANS,
+    Offered, Outbox, Pieces,
+};
 
 const REQUEST_PIECES: usize = 32;
 const MAX_OPEN_CHUNKS: usize = 512;
 const MAX_OPEN_BYTES: usize = 8 << 20;
-const LEAST_RETRY: Duration = Duration::from_millis(8);
-const ASK_INTERVAL: Duration = Duration::from_millis(20);
 /// Enough for five minutes of a burst within the promised time.
 const FLOWING_BYTES_PER_S: u32 = 4 << 20;
-const FLOW_MEMORY: Duration = Duration::from_millis(800);
-/// After a heal, the first source to be heard is seldom the nearest.
-const ROUTES_SETTLE: Duration = Duration::from_secs(1);
-const ORDER_INTERVAL: Duration = Duration::from_millis(2);
 
 struct Assembly {
     goal: Position,
@@ -85,7 +86,7 @@ impl Fetcher {
     }
 
     pub fn is_flowing(&self, now: Time) -> bool {
-        now - self.began > ROUTES_SETTLE && self.flowing_until > now + FLOW_MEMORY / 4
+        now - self.began > SOURCE_KEPT_AFTER && self.flowing_until > now + SOURCE_JUDGED_OVER / 4
     }
 
     pub fn bytes(&self) -> usize {
@@ -113,7 +114,7 @@ impl Fetcher {
         if !spans.is_empty() || !begun.is_empty() {
             outbox.send(source.address, &Body::ChunkWants(ChunkWants { spans, begun, hops }), network);
         }
-        (self.wanted, self.next_ask) = (wanted, now + ASK_INTERVAL);
+        (self.wanted, self.next_ask) = (wanted, now + WANTS_INTERVAL);
     }
 
     pub fn handle_offer(&mut self, runs: Vec<Offered>) {
@@ -163,7 +164,7 @@ impl Fetcher {
         }
         self.wanted.remove(id.key.stream, id.span());
         let lasts = Duration::from_secs(1) * id.length() as u32 / FLOWING_BYTES_PER_S;
-        self.flowing_until = (self.flowing_until.max(now) + lasts).min(now + FLOW_MEMORY);
+        self.flowing_until = (self.flowing_until.max(now) + lasts).min(now + SOURCE_JUDGED_OVER);
         Chunk::assembled(id, self.open.remove(&id.key)?.bytes)
     }
 
@@ -190,9 +191,10 @@ impl Fetcher {
 
     /// Orders what the window allows: missing pieces first, then new chunks. Returns when to call again.
     pub fn order(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> Time {
-        let patience = self.window.round_trip() * 3 / 2 + LEAST_RETRY;
+        let patience = self.window.round_trip() * 3 / 2 + CHUNK_LEAST_RETRY;
         // While pieces still come, the order at the front may only be waiting its turn.
-        let overdue = |order: &&Order| now - order.sent > patience && now - self.last_heard > LEAST_RETRY;
+        let overdue =
+            |order: &&Order| now - order.sent > patience && now - self.last_heard > CHUNK_LEAST_RETRY;
         let lost = self.orders.iter().take_while(overdue).count();
         if lost > 0 && now - self.last_heard > 3 * patience {
             self.window.back_off();
@@ -204,7 +206,7 @@ impl Fetcher {
         let mut open_bytes = 0;
         for (&key, assembly) in &mut open {
             self.place(now, (key, assembly), &mut room, outbox, network);
-            open_bytes += assembly.pieces * PIECE_BYTES;
+            open_bytes += assembly.pieces * CHUNK_PIECE_BYTES;
         }
         while room > 0
             && open.len() < MAX_OPEN_CHUNKS
@@ -212,11 +214,11 @@ impl Fetcher {
             && let Some((key, mut assembly)) = self.take_offered()
         {
             self.place(now, (key, &mut assembly), &mut room, outbox, network);
-            open_bytes += assembly.pieces * PIECE_BYTES;
+            open_bytes += assembly.pieces * CHUNK_PIECE_BYTES;
             open.insert(key, assembly);
         }
         self.open = open;
-        if self.open.is_empty() { self.next_ask } else { now + ORDER_INTERVAL }
+        if self.open.is_empty() { self.next_ask } else { now + CHUNK_ORDER_INTERVAL }
     }
 
     fn place(

@@ -1,16 +1,16 @@
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use super::chunk::{self, ChunkKey};
+use super::chunk::cuttable;
 use super::ranges::Ranges;
+use crate::position::Position;
+use crate::span::Span;
 use crate::streams::Streams;
-use crate::{Position, Span};
+use crate::timing::CHUNK_UNREADABLE_FOR;
+use crate::wire::ChunkKey;
 
 const MAX_UNDER_WAY: usize = 8;
-/// A chunk that the log could not supply is sought from the source for this long, before it is read again.
-const UNREADABLE_FOR: Duration = Duration::from_secs(2);
 const MAX_UNREADABLE: usize = 4096;
 
 /// The chunks that an intake is reading from its log, and those that it has lately failed to.
@@ -23,7 +23,7 @@ pub(super) struct LogReads {
 impl LogReads {
     /// Takes what the log can supply out of `wanted`, and returns the part that has yet to be read.
     pub fn claim(&self, wanted: &mut Ranges, streams: &Streams) -> Ranges {
-        let mut unread = wanted.take(chunk::cuttable(streams, |_| Position(0)));
+        let mut unread = wanted.take(cuttable(streams, |_| Position(0)));
         self.under_way.iter().for_each(|key| unread.remove(key.stream, key.whole()));
         wanted.extend(unread.take(self.unreadable.keys().map(|&key| self.lost_with(key))).iter());
         unread
@@ -54,6 +54,6 @@ impl LogReads {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.unreadable.retain(|_, failed| now - *failed < UNREADABLE_FOR);
+        self.unreadable.retain(|_, failed| now - *failed < CHUNK_UNREADABLE_FOR);
     }
 }

@@ -13,7 +13,6 @@ mod offer;
 mod ranges;
 mod readers;
 mod sender;
-mod window;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -21,16 +20,22 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-pub(crate) use backlog::Backlog;
-pub(crate) use chunk::{Chunk, ChunkId, ChunkKey, Pieces};
-pub(crate) use offer::Offered;
-pub(crate) use window::{Sample, Window, stamp_us};
-
-use crate::repair::Source;
+use crate::config::Tuning;
+use crate::contact::Source;
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::disk::Read;
+use crate::event::Events;
+use crate::frame::Frame;
+use crate::host::Skip;
+use crate::position::{Position, Positions};
+use crate::span::Span;
 use crate::streams::Streams;
-use crate::wire::{Body, ChunkPiece, ChunkRequest, ChunkWants, Outbox};
-use crate::{Counters, Frame, Network, Position, Positions, Read, Span, Tuning};
+use crate::timing::{CHUNKS_CACHED_FOR, FETCHER_KEPT_FOR};
+use crate::wire::{Body, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Message, Offered, Outbox};
+use backlog::Backlog;
 use cache::ChunkCache;
+use chunk::Chunk;
 use fetcher::Fetcher;
 use log_reads::LogReads;
 use offer::Offer;
@@ -38,21 +43,20 @@ use ranges::Ranges;
 use readers::{Reader, Readers};
 use sender::Sender;
 
-/// The cache is kept this long after a reader last asked.
-const SHARED_FOR: Duration = Duration::from_secs(3);
-/// An idle fetcher is kept for a moment, with the window that it has learned.
-const FETCHER_KEPT_FOR: Duration = Duration::from_secs(1);
 const MAX_HOPS: u8 = 48;
 
 pub(crate) struct CatchUp {
     has_log: bool,
+    backlog: Backlog,
+    /// Where chunks come from.
+    source: Option<Source>,
     cache: ChunkCache,
     readers: Readers,
     sender: Sender,
     fetcher: Option<Fetcher>,
     log_reads: LogReads,
     /// Frames up to here are past every log's retention.
-    pub gone: Positions,
+    gone: Positions,
     shared_until: Time,
     last_progress: Time,
     due: Time,
@@ -60,10 +64,12 @@ pub(crate) struct CatchUp {
 
 impl CatchUp {
     pub fn new(intakes: usize, has_log: bool, tuning: &Tuning) -> Self {
-        // The root sets the pace, and everyone behind it has speed in hand, so that few need a second lap.
+        // An intake sends more slowly than the nodes behind it can, so that few need a second turn of the carousel.
         let per_reader = if has_log { tuning.catch_up_root_mbit_s } else { tuning.catch_up_mbit_s };
         Self {
             has_log,
+            backlog: Backlog::default(),
+            source: None,
             cache: ChunkCache::default(),
             readers: Readers::default(),
             sender: Sender::new(tuning.catch_up_mbit_s, per_reader),
@@ -93,13 +99,81 @@ impl CatchUp {
         self.fetcher.as_ref().map_or(Duration::ZERO, |_| now - self.last_progress)
     }
 
-    /// Whether chunks come fast enough that a change of source could only cost time.
-    pub fn is_flowing(&self, now: Time) -> bool {
-        self.fetcher.as_ref().is_some_and(|fetcher| fetcher.is_flowing(now))
+    pub fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    /// Some intake's log held these positions after `asked`.
+    pub fn set_goal(&mut self, now: Time, asked: Time, goal: Positions) {
+        self.backlog.set_goal(now, asked, goal);
+    }
+
+    pub fn source(&self) -> Option<SocketAddr> {
+        self.source.map(|source| source.address)
+    }
+
+    pub fn set_source(&mut self, source: Option<Source>) {
+        self.source = source;
+    }
+
+    /// A source that is fast enough is kept, since catch-up's own queues lengthen the round trips that rank sources.
+    pub fn suggest_source(&mut self, now: Time, best: Option<Source>) {
+        if !self.fetcher.as_ref().is_some_and(|fetcher| fetcher.is_flowing(now)) {
+            self.source = best;
+        }
+    }
+
+    /// This intake's log has dropped everything up to here.
+    pub fn notice_discarded(&mut self, through: &Positions) {
+        self.gone.raise_to(through);
+    }
+
+    /// Begins or ends catching up.
+    pub fn review(&mut self, now: Time, streams: &Streams, events: &mut Events) {
+        if let Some(event) = self.backlog.review(now, streams) {
+            events.emit(now, event);
+        }
+        if self.backlog.target().is_some() {
+            self.wake(now);
+        }
+    }
+
+    /// How far an edge should skip, and why, if it cannot read what it lacks or has tried for too long.
+    pub fn last_resort(&self, now: Time, streams: &Streams, is_confirmed: bool) -> Option<(Positions, Skip)> {
+        let mut target = self.backlog.target()?.clone();
+        target.raise_to(&self.gone);
+        match () {
+            () if !streams.covers(&self.gone) => Some((target, Skip::PastRetention)),
+            () if self.backlog.is_hopeless(now) && !is_confirmed => Some((target, Skip::TooSlow)),
+            () => None,
+        }
+    }
+
+    /// Handles catch-up's own messages and ignores the rest. Returns the chunk that a piece completes.
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        Message { from, body, tail }: Message,
+        streams: &Streams,
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) -> Option<Arc<Chunk>> {
+        match body {
+            Body::ChunkWants(wants) => self.handle_wants(now, (from, wants), streams, outbox, network),
+            Body::ChunkOffer(runs) => self.handle_offer(now, from, runs),
+            Body::ChunkRequest(request) => {
+                self.handle_request(now, (from, request), streams, outbox, network)
+            }
+            Body::ChunkPiece(piece) => return self.handle_piece(now, piece, tail),
+            Body::ChunkMissing { request } => self.fetcher.as_mut()?.handle_missing(now, request),
+            Body::ChunkGone { stream, through } => self.handle_gone(stream, through),
+            _ => {}
+        }
+        None
     }
 
     /// Offers a reader what is at hand of all that it wants, and notes the rest.
-    pub fn handle_wants(
+    fn handle_wants(
         &mut self,
         now: Time,
         (address, ChunkWants { spans, begun, hops }): (SocketAddr, ChunkWants),
@@ -107,7 +181,7 @@ impl CatchUp {
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) {
-        self.shared_until = now + SHARED_FOR;
+        self.shared_until = now + CHUNKS_CACHED_FOR;
         let mut unmet: Ranges = spans.into_iter().collect();
         for (stream, &through) in (0..).zip(self.gone.iter()) {
             if !unmet.take([(stream, Span { after: Position(0), through })].into_iter()).is_empty() {
@@ -138,7 +212,7 @@ impl CatchUp {
         });
     }
 
-    pub fn handle_request(
+    fn handle_request(
         &mut self,
         now: Time,
         (reader, ChunkRequest { id, key, goal, pieces }): (SocketAddr, ChunkRequest),
@@ -146,7 +220,7 @@ impl CatchUp {
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) {
-        self.shared_until = now + SHARED_FOR;
+        self.shared_until = now + CHUNKS_CACHED_FOR;
         let chunk = self.cache.get(key, goal).cloned().or_else(|| {
             let recent = streams.get(key.stream).history.overlapping(key.whole());
             Chunk::cut(key, self.gone[usize::from(key.stream)], goal, recent).map(|cut| self.store(now, cut))
@@ -175,30 +249,25 @@ impl CatchUp {
         succeeded
     }
 
-    pub fn handle_offer(&mut self, now: Time, from: SocketAddr, runs: Vec<Offered>) {
+    fn handle_offer(&mut self, now: Time, from: SocketAddr, runs: Vec<Offered>) {
         if let Some(fetcher) = self.fetcher.as_mut().filter(|fetcher| fetcher.source.address == from) {
             fetcher.handle_offer(runs);
             self.wake(now);
         }
     }
 
-    pub fn handle_piece(&mut self, now: Time, piece: ChunkPiece, bytes: &[u8]) -> Option<Arc<Chunk>> {
+    fn handle_piece(&mut self, now: Time, piece: ChunkPiece, bytes: &[u8]) -> Option<Arc<Chunk>> {
         let chunk = self.fetcher.as_mut()?.handle_piece(now, piece, bytes)?;
         self.last_progress = now;
+        self.backlog.notice_chunk(chunk.bytes.len());
         Some(self.store(now, chunk))
     }
 
-    /// An intake takes nobody's word for it, since another's log may reach further back.
-    pub fn handle_gone(&mut self, stream: u8, through: Position) {
+    /// An intake ignores this, since a third intake's log may reach further back.
+    fn handle_gone(&mut self, stream: u8, through: Position) {
         if !self.has_log {
             let gone = &mut self.gone[usize::from(stream)];
             *gone = through.max(*gone);
-        }
-    }
-
-    pub fn handle_missing(&mut self, now: Time, order: u32) {
-        if let Some(fetcher) = &mut self.fetcher {
-            fetcher.handle_missing(now, order);
         }
     }
 
@@ -211,7 +280,7 @@ impl CatchUp {
         chunk
     }
 
-    pub fn wake(&mut self, now: Time) {
+    fn wake(&mut self, now: Time) {
         self.due = self.due.min(now);
     }
 
@@ -223,27 +292,27 @@ impl CatchUp {
         }
     }
 
-    pub fn send(
+    /// Fetches and sends what is due, after a push of `pushed_bytes`. Returns when to call again.
+    pub fn poll(
         &mut self,
         now: Time,
         pushed_bytes: usize,
-        outbox: &mut Outbox,
-        counters: &mut Counters,
+        streams: &Streams,
+        cx: &mut Context,
         network: &mut impl Network,
     ) -> Time {
+        let fetch_due = self.fetch(now, streams, &mut cx.outbox, network);
         self.sender.make_way(now, pushed_bytes);
         if self.sender.due() <= now {
-            counters.catch_up_bytes_sent += self.sender.send(now, outbox, network) as u64;
+            cx.counters.catch_up_bytes_sent += self.sender.send(now, &mut cx.outbox, network) as u64;
         }
-        self.sender.due()
+        fetch_due.min(self.sender.due())
     }
 
-    /// Fetches this node's own gaps up to `goal`, and what its hungry readers want.
-    pub fn fetch(
+    /// Fetches this node's own gaps, and what its readers with credit want.
+    fn fetch(
         &mut self,
         now: Time,
-        source: Option<Source>,
-        goal: Option<&Positions>,
         streams: &Streams,
         outbox: &mut Outbox,
         network: &mut impl Network,
@@ -252,7 +321,8 @@ impl CatchUp {
             return self.due;
         }
         self.due = Time::NEVER;
-        let Some(source) = source else {
+        let goal = self.backlog.chunk_goal();
+        let Some(source) = self.source else {
             // Half-built chunks outlast a change of head.
             self.fetcher.take_if(|_| goal.is_none() && now - self.last_progress > FETCHER_KEPT_FOR);
             return self.due;
@@ -284,7 +354,8 @@ impl CatchUp {
             })
             .collect();
         let mut hops = 0;
-        for reader in self.readers.hungry().filter(|it| it.hops < MAX_HOPS && !it.from_source.is_empty()) {
+        for reader in self.readers.with_credit().filter(|it| it.hops < MAX_HOPS && !it.from_source.is_empty())
+        {
             wanted.extend(reader.from_source.iter());
             hops = hops.max(reader.hops + 1);
         }

@@ -1,20 +1,10 @@
-use serde::{Deserialize, Serialize};
-
 use super::cache::ChunkCache;
-use super::chunk::{self, PIECE_BYTES};
+use super::chunk::cuttable;
 use super::ranges::Ranges;
+use crate::disk::CHUNK_FRAMES;
+use crate::span::Span;
 use crate::streams::{Stream, Streams};
-use crate::wire::MAX_LISTED_SPANS;
-use crate::{CHUNK_FRAMES, Span};
-
-/// A run of frames that a reader can have now.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Offered {
-    pub stream: u8,
-    pub span: Span,
-    /// In its largest chunk. A busy stream's chunks are thirty times the size of a quiet one's.
-    pub pieces: u8,
-}
+use crate::wire::{CHUNK_PIECE_BYTES, MAX_LISTED_SPANS, Offered};
 
 /// What a node has at hand of all that a reader wants, in the order to take it.
 pub(super) struct Offer {
@@ -26,12 +16,12 @@ pub(super) struct Offer {
 impl Offer {
     /// Takes what it offers out of `wanted`.
     pub fn gather(wanted: &mut Ranges, cache: &ChunkCache, streams: &Streams) -> Self {
-        let recent = wanted.take(chunk::cuttable(streams, |stream| stream.history.floor()));
+        let recent = wanted.take(cuttable(streams, |stream| stream.history.floor()));
         let run = |(stream, span)| Offered { stream, span, pieces: guess_pieces(streams.get(stream)) };
         let mut offer = Self { runs: recent.iter().map(run).collect(), bytes: 0 };
         for chunk in cache.overlapping(&wanted.clone()) {
             let whole = |first: Span, last| Span { after: first.after, ..last };
-            let Some(span) = chunk.id.serves(wanted).reduce(whole) else { continue };
+            let Some(span) = chunk.serves(wanted).reduce(whole) else { continue };
             let (stream, pieces) = (chunk.id.key.stream, saturate(chunk.id.pieces()));
             match offer.runs.last_mut().filter(|run| (run.stream, run.span.through) == (stream, span.after)) {
                 Some(run) => (run.span.through, run.pieces) = (span.through, run.pieces.max(pieces)),
@@ -46,7 +36,7 @@ impl Offer {
 }
 
 fn guess_pieces(Stream { history, .. }: &Stream) -> u8 {
-    saturate((history.bytes() / history.len().max(1) * CHUNK_FRAMES as usize).div_ceil(PIECE_BYTES))
+    saturate((history.bytes() / history.len().max(1) * CHUNK_FRAMES as usize).div_ceil(CHUNK_PIECE_BYTES))
 }
 
 fn saturate(pieces: usize) -> u8 {

@@ -1,38 +1,32 @@
-use std::ops::Range;
+use std::collections::BTreeMap;
 
-use rangemap::RangeSet;
-
-use crate::{CHUNK_FRAMES, Position, Span};
+use crate::disk::CHUNK_FRAMES;
+use crate::position::Position;
+use crate::span::{Span, SpanSet};
 
 /// A place in the order that catch-up reads in: one stream after another.
 pub(super) type Point = (u8, Position);
 
 /// A set of positions in any of the streams.
 #[derive(Clone, Default)]
-pub(super) struct Ranges(RangeSet<Point>);
-
-fn to_range(stream: u8, span: Span) -> Option<Range<Point>> {
-    (!span.is_empty()).then_some((stream, span.after)..(stream, span.through))
-}
-
-fn to_span(range: &Range<Point>) -> (u8, Span) {
-    (range.start.0, Span { after: range.start.1, through: range.end.1 })
-}
+pub(super) struct Ranges(BTreeMap<u8, SpanSet>);
 
 impl Ranges {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.iter().next().is_none()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u8, Span)> {
-        self.0.iter().map(to_span)
+        self.0.iter().flat_map(|(&stream, set)| set.spans().map(move |span| (stream, span)))
     }
 
     /// All of it, starting at `from` and wrapping round.
-    pub fn lap(&self, from: Point) -> impl Iterator<Item = (u8, Span)> {
-        let ahead = self.0.iter().map(move |range| range.start.max(from)..range.end);
-        let behind = self.0.iter().map(move |range| range.start..range.end.min(from));
-        ahead.chain(behind).filter(|range| !range.is_empty()).map(|range| to_span(&range))
+    pub fn carousel(&self, from: Point) -> impl Iterator<Item = (u8, Span)> {
+        let points = || self.iter().map(|(stream, span)| ((stream, span.after), (stream, span.through)));
+        let ahead = points().map(move |(start, end)| (start.max(from), end));
+        let behind = points().map(move |(start, end)| (start, end.min(from)));
+        let parts = ahead.chain(behind).filter(|(start, end)| start < end);
+        parts.map(|((stream, after), (_, through))| (stream, Span { after, through }))
     }
 
     /// Joins the ranges that have no whole chunk between them. The same chunks cover it, and it is shorter to list.
@@ -48,12 +42,11 @@ impl Ranges {
 
     /// The parts of `span` that are in the set.
     pub fn within(&self, stream: u8, span: Span) -> impl Iterator<Item = Span> {
-        let overlapping = to_range(stream, span).into_iter().flat_map(|range| self.0.overlapping(range));
-        overlapping.filter_map(move |range| to_span(range).1.intersection(span))
+        self.0.get(&stream).into_iter().flat_map(move |set| set.within(span))
     }
 
     pub fn remove(&mut self, stream: u8, span: Span) {
-        to_range(stream, span).into_iter().for_each(|range| self.0.remove(range));
+        self.0.get_mut(&stream).into_iter().for_each(|set| set.remove(span));
     }
 
     /// Removes the parts of `spans` that are in the set, and returns them.
@@ -69,7 +62,7 @@ impl Ranges {
 
 impl Extend<(u8, Span)> for Ranges {
     fn extend<T: IntoIterator<Item = (u8, Span)>>(&mut self, spans: T) {
-        self.0.extend(spans.into_iter().filter_map(|(stream, span)| to_range(stream, span)));
+        spans.into_iter().for_each(|(stream, span)| self.0.entry(stream).or_default().insert(span));
     }
 }
 
@@ -90,10 +83,10 @@ mod tests {
     }
 
     #[test]
-    fn a_lap_visits_everything_once() {
+    fn a_carousel_visits_everything_once() {
         let ranges: Ranges = [span(0, 0, 5), span(1, 2, 9), span(2, 0, 1)].into_iter().collect();
-        let lap: Vec<_> = ranges.lap((1, Position(4))).collect();
-        assert_eq!(lap, [span(1, 4, 9), span(2, 0, 1), span(0, 0, 5), span(1, 2, 4)]);
+        let turn: Vec<_> = ranges.carousel((1, Position(4))).collect();
+        assert_eq!(turn, [span(1, 4, 9), span(2, 0, 1), span(0, 0, 5), span(1, 2, 4)]);
     }
 
     #[test]

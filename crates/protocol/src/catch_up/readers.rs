@@ -1,15 +1,15 @@
 //! What the nodes behind this one lack, and which of them it is worth fetching more for.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use super::chunk::{Chunk, ChunkKey};
+use super::chunk::Chunk;
 use super::ranges::{Point, Ranges};
+use crate::timing::WANTS_KEPT_FOR;
+use crate::wire::ChunkKey;
 
 const MAX_READERS: usize = 256;
-const WANTS_STAND_FOR: Duration = Duration::from_millis(400);
 /// Enough for a reader across an ocean to go on at full speed.
 const MOST_WAITING_BYTES: usize = 6 << 20;
 /// Well under what the cache offers, or fetching for one reader would push out what waits for another.
@@ -32,7 +32,10 @@ pub(super) struct Reader {
 
 impl Reader {
     fn next_log_chunk(&self) -> Option<ChunkKey> {
-        self.from_log.lap(self.log_cursor).next().map(|(stream, span)| ChunkKey::after(stream, span.after))
+        self.from_log
+            .carousel(self.log_cursor)
+            .next()
+            .map(|(stream, span)| ChunkKey::after(stream, span.after))
     }
 }
 
@@ -50,25 +53,26 @@ impl Readers {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|reader| now - reader.heard < WANTS_STAND_FOR);
+        self.0.retain(|reader| now - reader.heard < WANTS_KEPT_FOR);
     }
 
     pub fn have_begun(&self, key: ChunkKey) -> bool {
         self.0.iter().any(|reader| reader.begun.within(key.stream, key.whole()).next().is_some())
     }
 
-    /// Those with little left to read here. Fetching for any other would only push out what it has yet to take.
-    pub fn hungry(&self) -> impl Iterator<Item = &Reader> {
+    /// A reader has credit while little waits for it in the cache. Fetching for one without would only push out
+    /// chunks that it has yet to take.
+    pub fn with_credit(&self) -> impl Iterator<Item = &Reader> {
         let enough_bytes = MOST_WAITING_BYTES.min(ALL_WAITING_BYTES / self.0.len().max(1));
         self.0.iter().filter(move |reader| reader.waiting_bytes < enough_bytes)
     }
 
-    /// The next chunk of the hungriest reader's lap. What it skips meanwhile waits for its next lap, so that
-    /// one pass serves all who missed the same chunks.
+    /// The log is read as a carousel, round and round. This is the next chunk for the reader with the most credit.
+    /// Chunks that a reader skips wait for the next turn, so one pass serves all who missed the same ones.
     pub fn take_log_chunk(&mut self) -> Option<ChunkKey> {
-        let waiting = self.hungry().filter(|reader| !reader.from_log.is_empty());
-        let hungriest = waiting.min_by_key(|reader| reader.waiting_bytes)?;
-        let key = hungriest.next_log_chunk()?;
+        let waiting = self.with_credit().filter(|reader| !reader.from_log.is_empty());
+        let neediest = waiting.min_by_key(|reader| reader.waiting_bytes)?;
+        let key = neediest.next_log_chunk()?;
         for reader in &mut self.0 {
             if reader.next_log_chunk() == Some(key) {
                 reader.log_cursor = (key.stream, key.whole().through);
@@ -80,7 +84,7 @@ impl Readers {
 
     pub fn notice(&mut self, chunk: &Chunk) {
         let (stream, span) = (chunk.id.key.stream, chunk.id.span());
-        for reader in self.0.iter_mut().filter(|reader| chunk.id.serves(&reader.unmet).next().is_some()) {
+        for reader in self.0.iter_mut().filter(|reader| chunk.serves(&reader.unmet).next().is_some()) {
             reader.waiting_bytes += chunk.bytes.len();
             for ranges in [&mut reader.unmet, &mut reader.from_log, &mut reader.from_source] {
                 ranges.remove(stream, span);

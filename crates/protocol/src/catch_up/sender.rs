@@ -1,20 +1,16 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use super::chunk::{Chunk, Pieces};
-use super::window::stamp_us;
-use crate::Network;
+use super::chunk::Chunk;
 use crate::budget::Budget;
-use crate::wire::{Body, ChunkPiece, Outbox};
+use crate::datagram::Network;
+use crate::timing::{CHUNK_BURST, CHUNK_BURST_PER_READER};
+use crate::window::stamp_us;
+use crate::wire::{Body, ChunkPiece, Outbox, Pieces};
 
-/// No more than this much sending goes out in one go, so fresh frames never queue long behind it.
-const BURST: Duration = Duration::from_millis(2);
-/// A reader's share keeps this long, or every late timer would slow it.
-const READER_CREDIT: Duration = Duration::from_millis(8);
 const MAX_LANES: usize = 256;
 const MAX_JOBS_PER_READER: usize = 512;
 /// Pieces for one reader go out in runs, which the host can send as one train.
@@ -47,8 +43,8 @@ impl Sender {
         let budget = |mbit_s, burst| Budget::new(u64::from(mbit_s) * 125_000, burst);
         Self {
             readers: VecDeque::new(),
-            total: budget(total_mbit_s, BURST),
-            per_reader: budget(per_reader_mbit_s, READER_CREDIT),
+            total: budget(total_mbit_s, CHUNK_BURST),
+            per_reader: budget(per_reader_mbit_s, CHUNK_BURST_PER_READER),
             due: Time::NEVER,
         }
     }
@@ -62,7 +58,7 @@ impl Sender {
         chunk: Arc<Chunk>,
         pieces: Pieces,
     ) {
-        // Pieces past the end were meant for another cut. One of this cut tells the reader so.
+        // Pieces past the end were meant for another cut of the chunk. Any piece of this cut tells the reader so.
         let pieces = Some(pieces.below(chunk.id.pieces()))
             .filter(|pieces| !pieces.is_empty())
             .unwrap_or(Pieces::first(1));
@@ -79,7 +75,7 @@ impl Sender {
 
     /// The push shares the link, and comes first. It can slow catch-up, but not stop it.
     pub fn make_way(&mut self, now: Time, pushed_bytes: usize) {
-        if !self.readers.is_empty() && self.total.is_ready(now + BURST) {
+        if !self.readers.is_empty() && self.total.is_ready(now + CHUNK_BURST) {
             self.total.spend(now, pushed_bytes);
         }
     }
@@ -105,7 +101,7 @@ impl Sender {
         self.readers.retain(|reader| !reader.jobs.is_empty() || !reader.budget.is_unused(now));
         let waiting = self.readers.iter().filter(|reader| !reader.jobs.is_empty());
         let ready_at = waiting.map(|reader| reader.budget.ready_at()).min().unwrap_or(Time::NEVER);
-        self.due = ready_at.max(self.total.ready_at()) + BURST / 4;
+        self.due = ready_at.max(self.total.ready_at()) + CHUNK_BURST / 4;
         sent_bytes
     }
 }

@@ -1,276 +1,226 @@
-//! An intake's side of the protocol: it writes one stream, saves all of them, and starts confirmations.
+//! An intake: a [`Node`] that writes one stream, saves all of them, starts confirmations and issues receipts.
 
-mod caution;
-mod cities;
-mod framer;
-mod lobby;
-mod peers;
-mod quorum;
-mod receipts;
-mod reporter;
-mod status;
-mod supply;
 mod table;
-mod writer;
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_purge::{Purge, Time};
 
-use crate::lease::Confirmation;
-use crate::node::{LONG_HISTORY, Node, TICK};
-use crate::overlay::Overlay;
-use crate::position::Progress;
-use crate::repair::Source;
-use crate::table::Keeper;
-use crate::wire::{Ask, Body, Message, Office, Profile};
-use crate::{
-    Config, Frame, IntakeHost, IntakeState, Position, Positions, PurgeId, Read, Receipt, Refusal, Stored,
-    StoredTable,
-};
-use caution::Caution;
-use cities::Cities;
-use framer::Framer;
-use lobby::Lobby;
-use quorum::{IN_TOUCH, Phase, Quorum};
-use receipts::Receipts;
-pub use receipts::Terms;
-use reporter::Reporter;
-use supply::Supply;
-use table::TableLease;
-use writer::Writer;
+use crate::config::Config;
+use crate::contact::Turn;
+use crate::datagram::Network;
+use crate::disk::{Read, Stored};
+use crate::event::{Event, Events};
+use crate::frame::{Frame, PurgeId};
+use crate::host::IntakeHost;
+use crate::lease::{CityCounts, Receipts, Terms};
+use crate::multicast::{Overlay, forward, send_to_intake};
+use crate::node::Node;
+use crate::position::{Positions, Progress};
+use crate::replication::{Replication, Seat};
+use crate::status::{IntakeStatus, Receipt, Role};
+use crate::table::{StoredTable, TableContent, TableRefusal};
+use crate::timing::{FAILED_POLL_INTERVAL, LONG_HISTORY, TICK};
+use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
+use table::TableDuties;
 
-pub const MAX_REQUEST_PURGES: usize = 10_000;
-
-/// Which intake a process is.
-#[derive(Clone, Copy, Debug)]
-pub struct Seat {
-    /// Its place in [`Config::intakes`].
-    pub index: u8,
-    /// The operator's override: recover from any majority, vouching that none of its disks is old or empty.
-    pub trust_disks: bool,
-}
+const ROWS_IN_A_MESSAGE: usize = 6;
 
 pub struct Intake {
-    index: u8,
     node: Node,
     overlay: Overlay,
-    quorum: Quorum,
-    writer: Writer,
-    reporter: Reporter,
-    /// Present while this process holds a recovered epoch.
-    framer: Option<Framer>,
-    lobby: Lobby,
-    caution: Caution,
-    supply: Supply,
+    replication: Replication,
+    table: TableDuties,
     receipts: Receipts,
-    cities: Cities,
-    keeper: Keeper,
-    table_lease: TableLease,
-    /// Whether the keeper has had input since it last ran, so that plain purges do not pay for it.
-    has_table_news: bool,
-    /// What this intake's wards had applied at the last tick.
-    progress: Progress,
-    /// How far its own stream is saved, and whether a majority is in touch. Both are read for each request.
-    saved: Position,
-    has_majority: bool,
-    outbid_for: Duration,
+    cities: CityCounts,
     next_tick: Time,
-    next_share: Time,
 }
 
 impl Intake {
     pub fn new(config: Config, seat: Seat, stored: Stored, table: StoredTable, now: Time) -> Self {
-        let intakes = config.intakes.len();
+        let (intakes, incarnation) = (config.intakes.len(), config.incarnation);
+        let predates_table = table.version() == 0 && stored.marks.fences[usize::from(seat.index)].epoch > 0;
+        let overlay = Overlay::new(now, &config, Some(seat.index));
         let mut node = Node::new(config, Some(&stored), now);
-        node.catch_up.gone.raise_to(&stored.marks.discarded);
+        node.catch_up.notice_discarded(&stored.marks.discarded);
         node.streams.clock_mut(seat.index).keep_only_estimate();
-        let (fences, synced) = (stored.marks.fences.clone(), node.streams.prefixes());
-        let predates_table = table.version() == 0 && fences[usize::from(seat.index)].epoch > 0;
-        let keeper =
-            Keeper::new(now, table, &mut node.table, fastrand::Rng::with_seed(!node.config.incarnation));
+        let table = TableDuties::new(now, table, &mut node);
         Self {
-            index: seat.index,
-            overlay: Overlay::new(now, &node.config, Some(seat.index)),
-            quorum: Quorum::new(
-                seat.index,
-                node.config.incarnation,
-                seat.trust_disks,
-                fences,
-                (synced, keeper.synced()),
-            ),
-            caution: Caution::new(now, seat.index, &stored),
-            writer: Writer::new(stored, now),
-            reporter: Reporter::new(seat.index, intakes),
-            framer: None,
-            lobby: Lobby::default(),
-            supply: Supply::new(intakes),
-            receipts: Receipts::new(node.config.incarnation, intakes, predates_table),
-            cities: Cities::default(),
-            keeper,
-            table_lease: TableLease::default(),
-            has_table_news: false,
-            progress: Progress::zero(intakes),
-            saved: Position(0),
-            has_majority: false,
-            outbid_for: Duration::ZERO,
+            replication: Replication::new(now, seat, incarnation, stored, table.synced()),
+            receipts: Receipts::new(incarnation, intakes, predates_table),
+            cities: CityCounts::default(),
             next_tick: now,
-            next_share: now,
             node,
+            overlay,
+            table,
         }
     }
 
+    /// Takes an authenticated message. `now` is read after it was received.
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl IntakeHost) {
-        if self.quorum.phase() == Phase::DiskFailed {
+        if self.replication.has_failed() {
             return;
         }
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
+        let (node, overlay) = (&mut self.node, &mut self.overlay);
         match body {
             Body::Report(report) => self.handle_report(now, from, &report),
-            Body::Ask(ask) => {
-                self.keeper.hear_rumour(now, ask.table);
-                self.overlay.hear(now, from, ask.profile.clone(), None);
-                let office = self.profile(now).map(|profile| (&self.overlay, profile));
-                self.node.answer(now, (from, &ask), office, None, host);
-                self.node.read_digest(now, &ask.digest, self.source(now, from), host);
-            }
-            Body::Answer(answer) if answer.nonce.incarnation == self.node.config.incarnation => {
-                self.overlay.hear(now, from, answer.profile, Some(answer.nonce.sent));
-                self.node.read_digest(now, &answer.digest, self.source(now, from), host);
+            Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
+            Body::Answer(answer) if answer.nonce.incarnation == node.cx.incarnation() => {
+                overlay.hear(now, from, answer.profile, Some(answer.nonce.sent));
+                node.read_digest(now, &answer.digest, overlay.source(now, from), host);
             }
             Body::Join(city) => {
-                self.node.outbox.send(from, &Body::Welcome(self.overlay.welcome(now, city, from)), host)
+                node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, city, from)), host)
             }
-            Body::Leave { incarnation, has_wards: false } => self.node.ledger.release(incarnation),
-            Body::Peers(peers) => peers.into_iter().for_each(|peer| self.overlay.learn(now, peer)),
+            Body::Leave { incarnation, has_holders } => node.leases.handle_leave(incarnation, has_holders),
+            Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Cities { rows, hops_left } => self.cities.hear(now, rows, hops_left > 0),
             Body::Forward { intake, hops_left } => {
-                self.node.forward(now, &self.overlay, (intake, hops_left), tail, host)
+                forward(now, overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
             }
             Body::TableRequest(request) if request.wants_secrets => {
-                self.answer_intake(now, (from, &request), host)
+                self.table.answer_intake(now, (from, &request), overlay, node, host)
             }
-            Body::TablePiece(piece) => self.handle_table_piece(now, (from, &piece, tail)),
-            Body::Push { .. } | Body::Repair | Body::ChunkPiece { .. } if self.writer.is_full() => {}
-            body => self.node.handle_transfer(now, Message { from, body, tail }, host),
+            Body::TablePiece(piece) => self.table.handle_piece(now, (from, &piece, tail), &mut node.table),
+            Body::Push { .. } | Body::Repair | Body::ChunkPiece { .. } if self.replication.is_full() => {}
+            body => node.handle_transfer(now, Message { from, body, tail }, host),
         }
     }
 
-    fn source(&self, now: Time, address: SocketAddr) -> Option<Source> {
-        self.overlay.reach(now, address).map(|(source, _)| source)
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
+        self.table.hear_rumour(now, ask.table);
+        self.overlay.hear(now, from, ask.profile.clone(), None);
+        let overlay = self.profile(now).map(|profile| (&self.overlay, profile));
+        self.node.answer(now, (from, ask), overlay, None, network);
+        self.node.read_digest(now, &ask.digest, self.overlay.source(now, from), network);
     }
 
-    /// A process that has lost its seat must not draw subscribers to itself.
+    fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {
+        let node = &mut self.node;
+        for (stream, &time) in (0..).zip(&report.clocks) {
+            let clock = node.streams.clock_mut(stream);
+            clock.observe(now, time);
+            clock.observe_age(now, time);
+        }
+        let is_newest = self.replication.hear(now, from, report);
+        self.receipts.hear(now, from, report, is_newest);
+        if is_newest {
+            if let Some(echo) = report.echo.filter(|&echo| node.cx.has_sent(now, echo)) {
+                node.leases.hear_clock(now, echo.sent, (from, report.nonce), &mut node.cx);
+            }
+            self.overlay.place_intake(now, report.index, from, report.epoch);
+            self.table.hear(now, from, report, node);
+        }
+    }
+
+    /// A superseded process has none, so that it draws no subscribers to itself.
     fn profile(&self, now: Time) -> Option<Profile> {
-        let is_recovered = self.quorum.phase() == Phase::Recovered;
-        let office =
-            Office::Intake { index: self.index, epoch: if is_recovered { self.quorum.epoch() } else { 0 } };
-        let depth = self.node.lease.fresh_depth(now).filter(|_| is_recovered);
-        (self.quorum.phase() != Phase::Outbid)
-            .then(|| self.overlay.profile(office, depth, depth.map(|_| self.supply.standing(now))))
-    }
-
-    fn count_votes(&mut self, now: Time) {
-        self.saved = self.quorum.saved()[usize::from(self.index)];
-        self.has_majority = self.quorum.has_majority(now);
+        let replication = &self.replication;
+        let epoch = if replication.is_recovered() { replication.quorum().epoch() } else { 0 };
+        let role = OverlayRole::Intake { index: replication.index(), epoch };
+        let depth = self.node.leases.own().fresh_depth(now).filter(|_| replication.is_recovered());
+        let log = depth.map(|_| replication.log_standing(now));
+        (!replication.is_superseded()).then(|| self.overlay.profile(role, depth, log))
     }
 
     /// Takes one request whole. It is settled within three seconds, perhaps before this returns.
     pub fn submit(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
-        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
-            host.settle(ticket, Err(Refusal::BadSize));
-        } else if self.is_decided() || !self.lobby.enter(now, ticket, purges) {
-            self.take(now, ticket, purges, host);
+        self.replication.submit(now, ticket, purges, host);
+        self.publish_sealed(now);
+    }
+
+    /// The intake's own frames are pushed and saved like any others.
+    fn publish_sealed(&mut self, now: Time) {
+        for frame in self.replication.take_sealed() {
+            self.node.accept(now, frame.borrowed(), Lateness::default());
         }
     }
 
-    /// Whether waiting would change nothing for a request.
-    fn is_decided(&self) -> bool {
-        matches!(self.state(), IntakeState::Accepting | IntakeState::Replaced | IntakeState::DiskFailed)
-    }
-
-    fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
-        let taken = match (self.state(), &mut self.framer) {
-            (IntakeState::Accepting, _) if self.writer.is_full() => Err(Refusal::Overloaded),
-            (IntakeState::Accepting, Some(framer)) => framer.add(now, ticket, purges, &mut self.node),
-            (IntakeState::DiskFailed, _) => Err(Refusal::DiskFailed),
-            (IntakeState::NoMajority, _) => Err(Refusal::NoMajority),
-            _ => Err(Refusal::Recovering),
+    /// Makes `change` the next version, provided that `base` is still the newest. It is settled within five
+    /// seconds and one more for each MiB, perhaps before this returns.
+    pub fn propose_table(
+        &mut self,
+        now: Time,
+        ticket: u64,
+        base: u64,
+        change: TableContent,
+        host: &mut impl IntakeHost,
+    ) {
+        let submitted = match self.replication.has_failed() {
+            true => Err(TableRefusal::Unavailable),
+            false => self.table.submit(now, ticket, base, change),
         };
-        if let Err(refusal) = taken {
-            host.settle(ticket, Err(refusal));
+        if let Err(refusal) = submitted {
+            host.settle_table(ticket, Err(refusal));
         }
     }
 
     /// The batch is on disk, and retention has dropped everything through `discarded`.
     pub fn handle_synced(&mut self, now: Time, discarded: &Positions) {
-        let (fences, synced) = self.writer.handle_synced(discarded);
-        self.node.catch_up.gone.raise_to(self.writer.discarded());
-        (0..)
-            .zip(self.writer.discarded().iter())
-            .for_each(|(stream, &through)| self.node.streams.skip(stream, through));
-        self.reporter.synced(self.quorum.synced(), &synced);
-        self.quorum.handle_synced(fences, synced);
-        self.count_votes(now);
+        self.replication.handle_synced(now, discarded);
+        self.node.catch_up.notice_discarded(self.replication.discarded());
+        self.node.streams.skip_to(self.replication.discarded());
+    }
+
+    /// The last [`IntakeHost::write_table`] is on disk.
+    pub fn handle_table_synced(&mut self, _now: Time) {
+        self.table.handle_synced();
+        self.replication.handle_table_synced(self.table.synced());
+    }
+
+    /// The last update is in force. `snapshot` is the whole table after it, if the update wanted that.
+    pub fn handle_table_installed(&mut self, now: Time, snapshot: Option<TableContent>) {
+        self.node.handle_table_installed(now, snapshot);
+        self.table.wake();
     }
 
     /// Ends voting for the life of this process.
     pub fn handle_disk_failure(&mut self) {
-        self.quorum.fail();
+        self.replication.handle_disk_failure();
     }
 
     /// `frames` may be in any order, with duplicates. Damaged ones are left out, and fetched from peers.
     pub fn handle_read(&mut self, now: Time, read: Read, frames: Vec<Frame>) {
-        self.supply.handle_read(now, read, &frames, &mut self.node);
+        if !self.node.catch_up.handle_log_read(now, read, &frames, &self.node.streams) {
+            self.replication.notice_damage(now, read, &self.node.streams);
+        }
     }
 
+    /// Does what is due, and returns when to call again.
     pub fn poll(&mut self, now: Time, host: &mut impl IntakeHost) -> Time {
-        while let Some(request) = self.lobby.leave(now, self.is_decided()) {
-            self.take(now, request.ticket, &request.purges, host);
-        }
-        match self.quorum.phase() {
-            Phase::DiskFailed => {
-                self.framer.take().into_iter().for_each(|framer| framer.close(Refusal::DiskFailed, host));
-                self.keeper.give_up(host);
-                return now + IN_TOUCH;
-            }
-            Phase::Outbid | Phase::Recovering => {
-                self.framer.take().into_iter().for_each(|framer| framer.close(Refusal::Recovering, host))
-            }
-            Phase::Recovered => {}
-        }
-        if self.quorum.phase() == Phase::Recovering
-            && self.caution.allows_opening(now, &self.quorum)
-            && self.quorum.try_recover()
+        self.replication.release_pending(now, host);
+        if let Some(epoch) =
+            self.replication.review_epoch(now, &self.node.streams, self.node.cx.tuning(), host)
         {
-            self.framer = Some(Framer::open(now, self.index, self.quorum.epoch(), &mut self.node));
-            self.receipts.recovered(now, self.quorum.epoch());
+            self.receipts.recovered(now, epoch);
+            self.node.cx.events.emit(now, Event::EpochOpened { epoch });
         }
-        let seal_due = self.framer.as_mut().map_or(Time::NEVER, |framer| framer.poll(now, &mut self.node));
+        if self.replication.has_failed() {
+            self.table.give_up(host);
+            self.replication.announce(now, &mut self.node.cx.events);
+            return now + FAILED_POLL_INTERVAL;
+        }
+        let seal_due = self.replication.seal(now);
+        self.publish_sealed(now);
         let node_due =
             self.node.poll(now, |stream, tries| self.overlay.repair_source(now, stream, tries), host);
-        if let Some(framer) = &mut self.framer {
-            framer.settle(now, self.saved, host);
-        }
+        self.replication.settle(now, host);
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.tick(now, host);
         }
         self.use_disk(now, host);
-        let table_due = self.poll_table(now, host);
-        self.send_reports(now, host);
-        seal_due.min(table_due).min(node_due).min(self.reporter.due()).min(self.next_tick)
+        let (node, overlay) = (&mut self.node, &self.overlay);
+        let table_due = self.table.poll(now, &self.replication, overlay, node, host);
+        let applied = (self.receipts.progress(), self.receipts.settled());
+        self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
+        seal_due.min(table_due).min(node_due).min(self.replication.reports_due()).min(self.next_tick)
     }
 
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {
-        self.node.arrivals.drain(..).for_each(|arrival| self.writer.add(arrival.frame));
-        if let Some(batch) = self.writer.next_batch(
-            now,
-            self.quorum.fences(),
-            self.node.streams.iter().map(|(_, stream)| stream.clock.reading()).collect(),
-            self.supply.given_up(),
-        ) {
+        self.node.take_arrivals().for_each(|arrival| self.replication.save(arrival.frame));
+        if let Some(batch) = self.replication.take_batch(now, &self.node.streams, &mut self.node.cx.events) {
             host.write(batch);
         }
         while let Some(read) = self.node.catch_up.take_log_read() {
@@ -279,52 +229,50 @@ impl Intake {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl IntakeHost) {
-        caution::avoid_forgotten_epoch(
-            now,
-            self.node.streams.get(self.index),
-            self.framer.as_ref(),
-            &mut self.quorum,
-        );
-        self.quorum.claim_if_free(now);
-        self.outbid_for =
-            if self.quorum.phase() == Phase::Outbid { self.outbid_for + TICK } else { Duration::ZERO };
-        self.count_votes(now);
-        if let Some(framer) = &mut self.framer {
-            self.node.streams.clock_mut(self.index).observe(now, framer.stamp(now).into());
-        }
-        self.has_table_news = true;
-        self.renew_table_lease(now, host);
-        if let Some(as_of) = self.quorum.confirmed_as_of(now) {
-            let demand =
-                Progress { positions: self.quorum.synced().clone(), table: self.node.table.installed() };
-            self.node
-                .lease
-                .offer(now, Confirmation { demand, as_of: as_of.min(self.table_lease.as_of()), depth: 0 });
-            self.node.adopt_confirmation();
-        }
-        self.progress = self.node.ledger.progress(self.node.progress());
-        self.receipts.tick(now, self.progress.clone(), &self.quorum, &self.node.peer_clocks);
-
-        self.supply.tick(now, &self.quorum, &self.overlay, &mut self.node, &mut self.writer);
-        if let Some(lost) = self.caution.beyond_mending(now, &self.quorum) {
-            self.supply.give_up(&lost);
-        }
-
-        self.node.counters.route_changes +=
-            self.overlay.revise(now, &self.node.config.tuning, self.node.sparse);
-        let profile = self.profile(now);
-        for turn in self.overlay.turns(now, &self.node.config.tuning, None) {
-            let subscribe = self.overlay.subscription(turn.address);
-            let ask = Ask {
-                subscribe,
-                profile: profile.clone(),
-                wants_peers: turn.wants_peers,
-                ..self.node.plain_ask(now)
-            };
-            self.node.send_ask(turn.address, ask, host);
-        }
-        self.share_rows(now, host);
+        self.replication.tick(now, &mut self.node.streams);
+        self.replication.announce(now, &mut self.node.cx.events);
+        self.renew_leases(now, host);
+        let node = &mut self.node;
+        self.replication.backfill(now, &self.overlay, &node.streams, &mut node.catch_up, &mut node.cx.events);
+        self.overlay.revise(now, node.multicast.is_sparse(), &mut node.cx);
+        self.send_asks(now, host);
+        self.share_city_rows(now, host);
         self.node.keep_house(now, LONG_HISTORY);
+    }
+
+    /// Starts a confirmation from the quorum's answers, and works out what is done from the progress that came back.
+    fn renew_leases(&mut self, now: Time, host: &mut impl IntakeHost) {
+        let (node, quorum) = (&mut self.node, self.replication.quorum());
+        self.table.tick(now, quorum, &node.table, host);
+        if let Some(as_of) = quorum.confirmed_as_of(now) {
+            let demand = Progress { positions: quorum.synced().clone(), table: node.table.installed() };
+            node.leases.start_confirmation(now, demand, as_of.min(self.table.confirmed_as_of()));
+            node.adopt_confirmation();
+        }
+        let progress = node.leases.progress(node.progress());
+        self.receipts.tick(now, progress, quorum, node.leases.clocks());
+        debug_assert!(
+            quorum.synced().covers(&self.receipts.settled().positions),
+            "an unsynced frame is settled"
+        );
+    }
+
+    fn send_asks(&mut self, now: Time, network: &mut impl Network) {
+        let profile = self.profile(now);
+        for Turn { address, wants_peers, .. } in self.overlay.turns(now, self.node.cx.tuning(), None) {
+            let subscribe = self.overlay.subscription(address);
+            let ask = Ask { subscribe, profile: profile.clone(), wants_peers, ..self.node.plain_ask(now) };
+            self.node.send_ask(address, ask, network);
+        }
+    }
+
+    fn share_city_rows(&mut self, now: Time, network: &mut impl Network) {
+        for rows in self.cities.take_unshared(now).chunks(ROWS_IN_A_MESSAGE) {
+            let body = Body::Cities { rows: rows.to_vec(), hops_left: 0 };
+            for index in self.overlay.other_intakes() {
+                send_to_intake(now, &self.overlay, index, (&body, &[]), &mut self.node.cx.outbox, network);
+            }
+        }
     }
 
     /// Every acknowledged purge up to these positions has a receipt that says done. It only rises.
@@ -336,12 +284,33 @@ impl Intake {
     /// tick, and can fall back while a change to the publisher's terms spreads.
     pub fn done_under(&self, terms: Terms) -> Positions {
         let is_current = terms.version >= self.node.table.installed();
-        let known_to = if is_current { self.table_lease.as_of() } else { Time::ZERO };
-        self.receipts.done_under(terms, known_to, &self.node.peer_clocks)
+        let known_to = if is_current { self.table.confirmed_as_of() } else { Time::ZERO };
+        self.receipts.done_under(terms, known_to, self.node.leases.clocks())
+    }
+
+    /// This version is in force on every node that can still serve unchecked or take a token. It only rises.
+    pub fn table_done(&self) -> u64 {
+        self.receipts.done().table
     }
 
     pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {
         let done = terms.map_or_else(|| self.done().clone(), |terms| self.done_under(terms));
         self.cities.receipt(now, id, &done, &self.receipts)
+    }
+
+    pub fn status(&self, now: Time) -> IntakeStatus {
+        IntakeStatus {
+            node: self.node.status(now, Role::Intake, self.overlay.all_parents()),
+            state: self.replication.state(),
+            epoch: self.replication.quorum().epoch(),
+            unsaved_purges: self.replication.unsaved_purges(),
+            table_done: self.table_done(),
+            intakes: self.replication.peers(now, self.node.cx.address(), &self.overlay),
+            cities: self.cities.status(now, &self.receipts),
+        }
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.node.cx.events
     }
 }

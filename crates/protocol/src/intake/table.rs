@@ -1,153 +1,175 @@
 //! Connects an intake to the table: its votes, its transfers to other intakes, and its lease for tokens.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use super::Intake;
-use super::quorum::Phase;
-use crate::repair::Source;
-use crate::table::{TablePiece, TableRequest, Voting};
+use crate::contact::Source;
+use crate::datagram::Network;
+use crate::host::IntakeHost;
+use crate::lease::TokenLease;
+use crate::multicast::{Overlay, send_to_intake};
+use crate::node::Node;
+use crate::replication::{Quorum, Replication};
+use crate::table::{
+    Registers, Replica, StoredTable, TableContent, TablePiece, TableRefusal, TableRequest, Voter, Voting,
+};
+use crate::timing::TABLE_LONGEST_ROUND_TRIP;
 use crate::wire::{Body, Report};
-use crate::{IntakeHost, Network, TableContent, TableRefusal};
 
-/// A demand that stays unmet for this long makes way for a newer one, in case its version was lost.
-const DEMAND_KEPT_FOR: Duration = Duration::from_secs(2);
+pub(super) struct TableDuties {
+    voter: Voter,
+    token_lease: TokenLease,
+    /// Whether the voter has had input since it last ran, so that plain purges do not pay for it.
+    has_news: bool,
+}
 
-/// Like a confirmation, but for the table alone, so that an intake that is behind on purges still takes them.
-#[derive(Default)]
-pub(super) struct TableLease {
+impl TableDuties {
+    pub fn new(now: Time, stored: StoredTable, node: &mut Node) -> Self {
+        let voter =
+            Voter::new(now, stored, &mut node.table, fastrand::Rng::with_seed(!node.cx.incarnation()));
+        Self { voter, token_lease: TokenLease::default(), has_news: false }
+    }
+
+    pub fn synced(&self) -> Registers {
+        self.voter.synced()
+    }
+
     /// The host has every version that was saved before this.
-    as_of: Time,
-    /// The same for a time and a version that is not yet installed. Later ones do not displace it, or none
-    /// might be met while changes keep coming.
-    unmet: Option<(Time, u64)>,
-}
-
-impl TableLease {
-    pub fn as_of(&self) -> Time {
-        self.as_of
+    pub fn confirmed_as_of(&self) -> Time {
+        self.token_lease.as_of()
     }
 
-    /// Returns whether `as_of` rose.
-    fn renew(&mut self, now: Time, demand: Option<(Time, u64)>, installed: u64) -> bool {
-        let before = self.as_of;
-        for (as_of, version) in self.unmet.take().into_iter().chain(demand) {
-            if version <= installed {
-                self.as_of = self.as_of.max(as_of);
-            } else if now - as_of < DEMAND_KEPT_FOR {
-                self.unmet.get_or_insert((as_of, version));
-            }
-        }
-        self.as_of > before
+    pub fn wake(&mut self) {
+        self.has_news = true;
     }
-}
 
-impl Intake {
-    /// Makes `change` the next version, provided that `base` is still the newest. It is settled within five
-    /// seconds and one more for each MiB, perhaps before this returns.
-    pub fn propose_table(
+    pub fn submit(
         &mut self,
         now: Time,
         ticket: u64,
         base: u64,
         change: TableContent,
-        host: &mut impl IntakeHost,
-    ) {
-        if let Err(refusal) = match self.quorum.phase() {
-            Phase::DiskFailed => Err(TableRefusal::Unavailable),
-            _ => self.keeper.submit(now, ticket, base, change),
-        } {
-            host.settle_table(ticket, Err(refusal));
+    ) -> Result<(), TableRefusal> {
+        self.wake();
+        self.voter.submit(now, ticket, base, change)
+    }
+
+    pub fn give_up(&mut self, host: &mut impl IntakeHost) {
+        if let Some((ticket, outcome)) = self.voter.give_up() {
+            host.settle_table(ticket, outcome);
         }
-        self.has_table_news = true;
     }
 
-    /// The last [`IntakeHost::write_table`] is on disk.
-    pub fn handle_table_synced(&mut self, _now: Time) {
-        self.keeper.handle_synced();
-        self.quorum.handle_table_synced(self.keeper.synced());
-        self.reporter.hurry();
-        self.has_table_news = true;
+    pub fn handle_synced(&mut self) {
+        self.voter.handle_synced();
+        self.wake();
     }
 
-    /// The last update is in force. `snapshot` is the whole table after it, if the update wanted that.
-    pub fn handle_table_installed(&mut self, now: Time, snapshot: Option<TableContent>) {
-        self.node.table.handle_installed(now, snapshot, &mut self.node.rng);
-        self.has_table_news = true;
+    /// Some node says that it holds this version.
+    pub fn hear_rumour(&mut self, now: Time, version: u64) {
+        self.voter.hear_rumour(now, version);
     }
 
-    /// This version is in force on every node that can still serve unchecked or take a token. It only rises.
-    pub fn table_done(&self) -> u64 {
-        self.receipts.done().table
-    }
-
-    pub(super) fn hear_of_table(&mut self, now: Time, from: SocketAddr, report: &Report) {
-        let lacks_content = self.keeper.hear(now, &report.table, &mut self.node.table);
-        let echo = report.echo.filter(|echo| echo.incarnation == self.node.config.incarnation);
+    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, node: &mut Node) {
+        let lacks_content = self.voter.hear(now, &report.table, &mut node.table);
+        let echo = report.echo.filter(|echo| echo.incarnation == node.cx.incarnation());
         if let Some(echo) = echo.filter(|_| lacks_content) {
-            let source = Source { address: from, round_trip: (now - echo.sent).min(Duration::from_secs(1)) };
-            self.node.table.follow(now, source, report.table.committed.version);
+            let source =
+                Source { address: from, round_trip: (now - echo.sent).min(TABLE_LONGEST_ROUND_TRIP) };
+            node.table.follow(now, source, report.table.committed.version);
         }
-        self.has_table_news = true;
+        self.wake();
     }
 
-    pub(super) fn handle_table_piece(&mut self, now: Time, piece: (SocketAddr, &TablePiece, &[u8])) {
-        let proposal = self.node.table.handle_piece(now, piece);
-        self.keeper.receive(now, proposal, &mut self.node.table);
-        self.has_table_news = true;
-    }
-
-    /// Secrets go only to the address of an intake's seat, whatever a request says.
-    pub(super) fn answer_intake(
+    pub fn handle_piece(
         &mut self,
         now: Time,
+        piece: (SocketAddr, &TablePiece, &[u8]),
+        replica: &mut Replica,
+    ) {
+        let proposal = replica.handle_piece(now, piece);
+        self.voter.receive(now, proposal, replica);
+        self.wake();
+    }
+
+    /// Secrets go only to the address of an intake, whatever a request says.
+    pub fn answer_intake(
+        &self,
+        now: Time,
         (from, request): (SocketAddr, &TableRequest),
+        overlay: &Overlay,
+        node: &mut Node,
         network: &mut impl Network,
     ) {
-        let Some(index) = self.seat_at(from) else { return };
-        for (piece, bytes) in self.node.table.answer(now, (from, request), self.keeper.proposal()) {
-            self.node.counters.table_bytes_sent += bytes.len() as u64;
-            self.send_to_intake(now, index, (&Body::TablePiece(piece), &bytes), network);
+        let Some(index) = overlay.other_intake_at(from) else { return };
+        for (piece, bytes) in node.table.answer(now, (from, request), self.voter.proposal()) {
+            node.cx.counters.table_bytes_sent += bytes.len() as u64;
+            send_to_intake(
+                now,
+                overlay,
+                index,
+                (&Body::TablePiece(piece), &bytes),
+                &mut node.cx.outbox,
+                network,
+            );
         }
     }
 
-    fn seat_at(&self, address: SocketAddr) -> Option<u8> {
-        self.other_seats().find(|&index| self.overlay.intake_address(index) == address)
+    /// Renews the lease for tokens, and has the next poll look at the voter's timeouts.
+    pub fn tick(&mut self, now: Time, quorum: &Quorum, replica: &Replica, host: &mut impl IntakeHost) {
+        self.wake();
+        if self.token_lease.renew(now, quorum.table_demand(now), replica.installed()) {
+            host.confirm_table(self.token_lease.as_of());
+        }
     }
 
     /// Returns when to call again.
-    pub(super) fn poll_table(&mut self, now: Time, host: &mut impl IntakeHost) -> Time {
-        if std::mem::take(&mut self.has_table_news) {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        replication: &Replication,
+        overlay: &Overlay,
+        node: &mut Node,
+        host: &mut impl IntakeHost,
+    ) -> Time {
+        if std::mem::take(&mut self.has_news) {
+            let quorum = replication.quorum();
             let voting = Voting {
-                index: self.index,
-                epoch: self.quorum.epoch(),
-                votes: &self.quorum.table_votes(),
-                majority: self.quorum.majority(),
-                is_in_touch: self.has_majority && self.quorum.phase() == Phase::Recovered,
-                confirmed_as_of: self.table_lease.as_of,
+                index: replication.index(),
+                epoch: quorum.epoch(),
+                votes: &quorum.table_votes(),
+                majority: quorum.majority(),
+                is_in_touch: replication.has_majority() && replication.is_recovered(),
+                confirmed_as_of: self.token_lease.as_of(),
             };
-            if let Some((piece, bytes)) = self.keeper.vote(now, &voting, &mut self.node.table) {
-                for index in self.other_seats() {
-                    self.send_to_intake(now, index, (&Body::TablePiece(piece), &bytes), host);
+            if let Some((piece, bytes)) = self.voter.vote(now, &voting, &mut node.table) {
+                for index in overlay.other_intakes() {
+                    send_to_intake(
+                        now,
+                        overlay,
+                        index,
+                        (&Body::TablePiece(piece), &bytes),
+                        &mut node.cx.outbox,
+                        host,
+                    );
                 }
             }
-            self.node.spread_table(host);
-            self.keeper.finish(now, &self.node.table, host);
+            node.spread_table(host);
+            if let Some((ticket, outcome)) = self.voter.settle(now, &node.table) {
+                host.settle_table(ticket, outcome);
+            }
+            if let Some(batch) = self.voter.take_batch(&node.table) {
+                host.write_table(batch);
+            }
         }
-        let (request, due) = self.node.table.fetch(now);
+        let (request, due) = node.table.fetch(now);
         if let Some((to, request)) = request
-            && let Some(index) = self.seat_at(to)
+            && let Some(index) = overlay.other_intake_at(to)
         {
-            self.send_to_intake(now, index, (&Body::TableRequest(Box::new(request)), &[]), host);
+            let body = Body::TableRequest(Box::new(request));
+            send_to_intake(now, overlay, index, (&body, &[]), &mut node.cx.outbox, host);
         }
         due
-    }
-
-    pub(super) fn renew_table_lease(&mut self, now: Time, host: &mut impl IntakeHost) {
-        if self.table_lease.renew(now, self.quorum.table_demand(now), self.node.table.installed()) {
-            host.confirm_table(self.table_lease.as_of);
-        }
     }
 }

@@ -15,13 +15,10 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
-use crate::ClockReading;
+use crate::disk::ClockReading;
+use crate::timing::{DATING_MARGIN, DATING_RESOLUTION};
 use crate::wire::StreamTime;
 
-/// Added to a date that rests on clocks. A frame that is less late than this never depends on them.
-const MARGIN: Duration = Duration::from_millis(250);
-/// Readings that are heard this close together share an interval.
-const RESOLUTION: Duration = Duration::from_millis(100);
 /// Past this the oldest are merged, which can only make dates later.
 const MAX_INTERVALS: usize = 1024;
 /// Too great for any date to rest on.
@@ -76,8 +73,10 @@ impl StreamClock {
         let (through, offset_us) = (time.reading, before_us.max(self.offset_us));
         self.intervals.push_back(Interval { through, opened: now, heard: now, offset_us });
         match self.intervals.len() {
-            count @ 2.. if now - self.intervals[count - 2].opened < RESOLUTION => self.merge_into(count - 2),
-            // The first has no offset to date by, so it must not swallow the others.
+            count @ 2.. if now - self.intervals[count - 2].opened < DATING_RESOLUTION => {
+                self.merge_into(count - 2)
+            }
+            // The oldest interval has no offset to date by, so nothing is merged into it.
             MAX_INTERVALS.. => self.merge_into(1),
             _ => {}
         }
@@ -98,8 +97,8 @@ impl StreamClock {
         }
     }
 
-    /// For a starting intake's own stream. Its last stored reading may be newer than any that its peers
-    /// heard, and would replace theirs, whose age they know.
+    /// For a starting intake's own stream. The last stored reading may be newer than any that the peers heard.
+    /// Sent as it is, it would replace the peers' readings, and only the peers know how old those are.
     pub fn keep_only_estimate(&mut self) {
         let reading = ClockReading { micros: 0, ..self.newest.reading };
         self.newest = StreamTime { reading, age_ms: self.newest.estimate_us() / 1000 };
@@ -110,7 +109,7 @@ impl StreamClock {
         let index = self.intervals.partition_point(|interval| interval.through < stamp);
         self.intervals.get(index).map_or(now, |interval| {
             let local_us = stamp.micros.saturating_add_signed(interval.offset_us);
-            interval.heard.min(Time::ZERO + Duration::from_micros(local_us) + MARGIN)
+            interval.heard.min(Time::ZERO + Duration::from_micros(local_us) + DATING_MARGIN)
         })
     }
 
@@ -162,14 +161,14 @@ mod tests {
     fn a_late_frame_is_dated_when_it_was_sealed() {
         let (mut clock, heal) = (listening(), at(800 * SECOND_US));
         clock.observe(heal, stamp(400 * SECOND_US).into());
-        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + DATING_MARGIN);
     }
 
     #[test]
     fn so_is_a_late_frame_of_an_intake_that_has_since_died() {
         let (mut clock, heal) = (listening(), at(800 * SECOND_US));
         clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: 200_000 });
-        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + DATING_MARGIN);
     }
 
     #[test]
@@ -177,7 +176,7 @@ mod tests {
         let (mut clock, heal) = (listening(), at(800 * SECOND_US));
         clock.observe(at(501 * SECOND_US), StreamTime { reading: stamp(101 * SECOND_US), age_ms: 50_000 });
         clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: u64::MAX });
-        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + DATING_MARGIN);
     }
 
     #[test]
@@ -196,7 +195,10 @@ mod tests {
             clock.observe(at((heal_s + s) * SECOND_US), stamp((400 + s) * SECOND_US).into());
         });
         assert!(clock.intervals.len() < MAX_INTERVALS);
-        assert_eq!(clock.date(at(6000 * SECOND_US), stamp(150 * SECOND_US)), at(550 * SECOND_US) + MARGIN);
+        assert_eq!(
+            clock.date(at(6000 * SECOND_US), stamp(150 * SECOND_US)),
+            at(550 * SECOND_US) + DATING_MARGIN
+        );
     }
 
     #[test]
@@ -206,7 +208,7 @@ mod tests {
         clock.observe(heal, StreamTime { reading: stamp(110 * SECOND_US), age_ms: 290_000 });
         clock.observe(heal, stamp(300 * SECOND_US).into());
         let later = at(900 * SECOND_US);
-        assert_eq!(clock.date(later, stamp(150 * SECOND_US)), at(650 * SECOND_US) + MARGIN);
+        assert_eq!(clock.date(later, stamp(150 * SECOND_US)), at(650 * SECOND_US) + DATING_MARGIN);
     }
 
     #[test]

@@ -1,6 +1,8 @@
 use std::collections::VecDeque;
 
-use crate::{Frame, Position, Span};
+use crate::frame::Frame;
+use crate::position::Position;
+use crate::span::Span;
 
 /// What a kept frame costs beyond its purges: its slot, with room to grow, and its allocation.
 const FRAME_OVERHEAD_BYTES: usize = 96;

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use larkspur_purge::Time;
 
+use crate::disk::{CHUNK_FRAMES, ClockReading, Stored};
+use crate::frame::{Frame, FrameRef};
+use crate::position::{PerIntake, Position, Positions};
+use crate::span::{Span, SpanSet};
+use crate::timing::{DATES_KEPT_FOR, FRAME_FRESH_FOR};
 use crate::wire::{Digest, Lateness, StreamDigest, StreamTime};
-use crate::{
-    CHUNK_FRAMES, ClockReading, Frame, FrameRef, PerIntake, Position, Positions, Span, SpanSet, Stored,
-};
 use clock::StreamClock;
 use history::History;
 
@@ -18,12 +20,6 @@ const MAX_HISTORY_BYTES: usize = 32 << 20;
 
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
 const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
-
-/// A frame that arrives later than this is of use only to nodes that are catching up.
-pub(crate) const FRESH: Duration = Duration::from_secs(2);
-
-/// A frame can be acknowledged this long after it was sealed, so a confirmation may lack one that old.
-const DATES_KEPT: Duration = Duration::from_secs(3);
 
 const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
 
@@ -98,7 +94,8 @@ impl Streams {
         let stamp = ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us };
         stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
         let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
-        if now - issued_by < FRESH || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
+        debug_assert!(issued_by <= now, "a frame is dated in the future");
+        if now - issued_by < FRAME_FRESH_FOR || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             stream.history.insert(frame.clone());
         } else {
             stream.history.raise_floor(frame.position);
@@ -111,6 +108,11 @@ impl Streams {
         let stream = &mut self.0[usize::from(stream)];
         stream.held.insert(Span { after: Position(0), through });
         stream.history.raise_floor(through);
+    }
+
+    /// The same for every stream.
+    pub fn skip_to(&mut self, positions: &Positions) {
+        (0..).zip(positions.iter()).for_each(|(stream, &through)| self.skip(stream, through));
     }
 
     pub fn clock_mut(&mut self, stream: u8) -> &mut StreamClock {
@@ -127,7 +129,7 @@ impl Streams {
 
     /// Every frame acknowledged before `as_of` is held, so older ones need no exact date.
     pub fn forget_dates(&mut self, as_of: Time) {
-        self.0.iter_mut().for_each(|stream| stream.clock.forget_before(as_of - DATES_KEPT));
+        self.0.iter_mut().for_each(|stream| stream.clock.forget_before(as_of - DATES_KEPT_FOR));
     }
 
     pub fn digest(&self, now: Time) -> Digest {

@@ -6,7 +6,6 @@ use rustc_hash::FxHashMap;
 use super::entry::{Base, TableEntry};
 use super::history::History;
 use super::rules::{Registers, Revision};
-use crate::wire;
 
 /// One record to be synced. An intake has at most one in progress.
 #[derive(Clone, Debug)]
@@ -108,8 +107,7 @@ impl Recorder {
             let new = history.between(self.written.committed, u64::MAX).into_iter().chain(accepted);
             new.filter(|entry| Some(entry.revision) != on_disk).collect()
         };
-        let mut header = Vec::new();
-        wire::append(&registers, &mut header);
+        let header = postcard::to_stdvec(&registers).expect("a Vec takes any write");
         let parts = [header.into()].into_iter().chain(entries.iter().flat_map(|entry| entry.encode(true)));
         (self.written, self.written_snapshot, self.is_writing) = (registers, snapshot, true);
         Some(TableBatch { replaces_all, parts: parts.collect() })

@@ -8,14 +8,10 @@ use larkspur_purge::Time;
 
 use super::parcel::{PIECES_IN_A_REQUEST, Parcel, TablePiece, TableRequest};
 use super::rules::Revision;
-use crate::catch_up::{Sample, Window, stamp_us};
-use crate::repair::Source;
+use crate::contact::Source;
+use crate::timing::{TABLE_LEAST_RETRY, TABLE_REQUEST_SPACING, TABLE_SOURCE_STALLED_AFTER};
+use crate::window::{Sample, Window, stamp_us};
 
-/// Holds a reader to about 130 Mbit/s, in bursts too short to delay the push.
-const REQUEST_SPACING: Duration = Duration::from_millis(1);
-const LEAST_RETRY: Duration = Duration::from_millis(15);
-/// A source that has begun a large parcel gets longer, since the next may have a different snapshot.
-const STALLED: Duration = Duration::from_millis(500);
 const MAX_SILENCES: u8 = 4;
 
 /// A node that has said that it holds more.
@@ -42,11 +38,12 @@ impl Session {
     }
 
     fn retry(&self) -> Duration {
-        self.window.round_trip() * 5 / 4 + LEAST_RETRY
+        self.window.round_trip() * 5 / 4 + TABLE_LEAST_RETRY
     }
 
     fn gives_up_at(&self) -> Time {
-        let patience = self.retry() + if self.has_answered { STALLED } else { Duration::ZERO };
+        let patience =
+            self.retry() + if self.has_answered { TABLE_SOURCE_STALLED_AFTER } else { Duration::ZERO };
         self.waiting_since.map_or(Time::NEVER, |since| since + patience)
     }
 }
@@ -140,7 +137,7 @@ impl Fetcher {
             (session.lead.source.address, request)
         });
         if session.next_request <= now {
-            session.next_request = now + REQUEST_SPACING;
+            session.next_request = now + TABLE_REQUEST_SPACING;
         }
         let is_waiting = !is_flowing && session.waiting_since.is_some();
         (request, if is_waiting { session.gives_up_at() } else { session.next_request })

@@ -1,17 +1,15 @@
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use larkspur_purge::Time;
 
 use super::entry::TableEntry;
 use super::rules::Revision;
+use crate::timing::TABLE_CHANGES_KEPT_FOR;
 
 /// A new snapshot is made after so many changes, or once they outweigh both the last one and `SMALL_BYTES`.
 const MAX_CHANGES: usize = 1024;
 /// So much of the changes below the snapshot is kept, for nodes that are only a little behind.
 const SMALL_BYTES: usize = 64 << 10;
-/// A large change brings on a snapshot at once, while other nodes are still reading the change.
-const TRIM_AFTER: Duration = Duration::from_secs(60);
 
 /// The chosen table as a node holds it: a snapshot, and a run of changes that reaches back at least to it.
 #[derive(Clone, Debug, Default)]
@@ -88,7 +86,7 @@ impl History {
     pub fn compact(&mut self, now: Time, snapshot: TableEntry) {
         if self.whole().any(|entry| entry.revision == snapshot.revision) {
             self.trim();
-            (self.snapshot, self.trim_at) = (Some(snapshot), Some(now + TRIM_AFTER));
+            (self.snapshot, self.trim_at) = (Some(snapshot), Some(now + TABLE_CHANGES_KEPT_FOR));
         }
     }
 

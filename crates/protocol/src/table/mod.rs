@@ -6,20 +6,20 @@ mod disk;
 mod entry;
 mod fetcher;
 mod history;
-mod keeper;
 mod parcel;
 mod proposer;
 mod replica;
 mod rules;
-mod supplier;
+mod server;
+mod voter;
 
 pub use disk::{StoredTable, TableBatch};
 pub use entry::{MAX_TABLE_BYTES, TableContent, TableEntry};
-pub(crate) use keeper::{Keeper, Voting};
 pub(crate) use parcel::{TablePiece, TableRequest};
 pub use proposer::TableRefusal;
 pub(crate) use replica::Replica;
 pub use replica::TableUpdate;
 pub(crate) use rules::{Registers, saved_version};
+pub(crate) use voter::{Voter, Voting};
 #[cfg(test)]
 pub(crate) use {entry::Base, parcel::Parcel, rules::Ballot, rules::Proposal, rules::Revision};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{Base, MAX_TABLE_BYTES, TableEntry};
 use super::rules::{Ballot, Revision};
-use crate::seal::MAX_WHOLE_BYTES;
+use crate::datagram::MAX_WHOLE_BYTES;
 
 /// Leaves room for the piece's own header, and for a second one when it is forwarded.
 pub(super) const PIECE_BYTES: usize = MAX_WHOLE_BYTES - 160;

@@ -7,12 +7,8 @@ use larkspur_purge::Time;
 use super::entry::{Base, MAX_TABLE_BYTES, TableContent, TableEntry};
 use super::replica::Replica;
 use super::rules::Revision;
-use crate::IntakeHost;
+use crate::timing::{LEADER_TURN, PROPOSAL_TIMEOUT};
 
-/// A proposal waits this long, and a second more for each MiB.
-const TIMEOUT: Duration = Duration::from_secs(5);
-/// A rival's bid is left alone for one or two of these, which is time for its two round trips.
-const TURN: Duration = Duration::from_millis(400);
 const MAX_DOUBLINGS: u32 = 3;
 
 /// Why a change to the table was not acknowledged. Only after `Unknown` can it still take effect.
@@ -31,6 +27,9 @@ pub enum TableRefusal {
     #[error("the change was not saved in time, but may still take effect")]
     Unknown,
 }
+
+/// A proposal's ticket, and its version or why it has none.
+pub(crate) type Settled = (u64, Result<u64, TableRefusal>);
 
 struct Request {
     ticket: u64,
@@ -63,7 +62,7 @@ impl Proposer {
         if self.request.is_some() {
             return Err(TableRefusal::Busy);
         }
-        let deadline = now + TIMEOUT + Duration::from_secs(content.bytes() as u64 >> 20);
+        let deadline = now + PROPOSAL_TIMEOUT + Duration::from_secs(content.bytes() as u64 >> 20);
         self.request = Some(Request { ticket, base, content, deadline, sent: None });
         Ok(())
     }
@@ -86,7 +85,7 @@ impl Proposer {
 
     /// Each further bid that brings no change earns a longer turn, in case round trips are long.
     pub fn notice_rival(&mut self, now: Time, rng: &mut fastrand::Rng) {
-        let turn = TURN * (1 << (self.rival_bids / 2).min(MAX_DOUBLINGS));
+        let turn = LEADER_TURN * (1 << (self.rival_bids / 2).min(MAX_DOUBLINGS));
         self.quiet_until = now + turn + turn.mul_f32(rng.f32());
         self.rival_bids = self.rival_bids.saturating_add(1);
     }
@@ -99,8 +98,8 @@ impl Proposer {
         }
     }
 
-    pub fn settle(&mut self, now: Time, replica: &Replica, host: &mut impl IntakeHost) {
-        let Some(request) = &self.request else { return };
+    pub fn settle(&mut self, now: Time, replica: &Replica) -> Option<Settled> {
+        let request = self.request.as_ref()?;
         if replica.installed() > request.base {
             let outcome = request.sent.map_or(Err(TableRefusal::Conflict), |(base, revision)| {
                 match replica.history.between(base, u64::MAX).first() {
@@ -110,18 +109,17 @@ impl Proposer {
                     _ => Err(TableRefusal::Unknown),
                 }
             });
-            host.settle_table(request.ticket, outcome);
-            self.request = None;
+            Some((self.request.take()?.ticket, outcome))
         } else if request.deadline <= now {
-            self.give_up(host);
+            self.give_up()
+        } else {
+            None
         }
     }
 
-    pub fn give_up(&mut self, host: &mut impl IntakeHost) {
-        if let Some(request) = self.request.take() {
-            let refusal =
-                if request.sent.is_some() { TableRefusal::Unknown } else { TableRefusal::Unavailable };
-            host.settle_table(request.ticket, Err(refusal));
-        }
+    pub fn give_up(&mut self) -> Option<Settled> {
+        let request = self.request.take()?;
+        let refusal = if request.sent.is_some() { TableRefusal::Unknown } else { TableRefusal::Unavailable };
+        Some((request.ticket, Err(refusal)))
     }
 }

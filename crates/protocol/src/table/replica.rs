@@ -7,9 +7,8 @@ use super::fetcher::Fetcher;
 use super::history::History;
 use super::parcel::{Parcel, TablePiece, TableRequest};
 use super::rules::{Ballot, Revision};
-use super::supplier::Supplier;
-use crate::TableHost;
-use crate::repair::Source;
+use super::server::Server;
+use crate::contact::Source;
 
 /// What a host must apply to the table that it has in force.
 #[derive(Clone, Debug)]
@@ -29,7 +28,7 @@ pub(crate) struct Replica {
     installed: Revision,
     installing: Option<Revision>,
     fetcher: Fetcher,
-    supplier: Supplier,
+    server: Server,
 }
 
 impl Replica {
@@ -41,7 +40,7 @@ impl Replica {
             installed: Revision::default(),
             installing: None,
             fetcher: Fetcher::new(is_intake),
-            supplier: Supplier::default(),
+            server: Server::default(),
         }
     }
 
@@ -93,10 +92,10 @@ impl Replica {
     ) -> Vec<(TablePiece, Vec<u8>)> {
         let limit = if request.wants_secrets { u64::MAX } else { self.released };
         match proposal.filter(|(_, entry)| request.wants_secrets && entry.follows(request.held)) {
-            Some((ballot, entry)) => self.supplier.answer(now, (from, request), (&[entry], Some(ballot))),
+            Some((ballot, entry)) => self.server.answer(now, (from, request), (&[entry], Some(ballot))),
             None => {
                 let entries = self.history.between(request.held, limit);
-                self.supplier.answer(now, (from, request), (&entries, None))
+                self.server.answer(now, (from, request), (&entries, None))
             }
         }
     }
@@ -117,25 +116,36 @@ impl Replica {
         whole_piece(&entries, None)
     }
 
-    pub fn install(&mut self, host: &mut impl TableHost) {
+    /// What the host should install next. There is one update at a time.
+    pub fn take_update(&mut self) -> Option<TableUpdate> {
         if self.installing.is_some() || self.installed == self.history.newest() {
-            return;
+            return None;
         }
         let entries: Vec<_> =
             self.history.between(self.installed, self.released).into_iter().cloned().collect();
-        if let Some(last) = entries.last() {
-            self.installing = Some(last.revision);
-            host.install_table(TableUpdate { entries, wants_snapshot: self.history.wants_snapshot() });
-        }
+        let revision = entries.last()?.revision;
+        debug_assert!(
+            revision > self.installed && revision.version <= self.released,
+            "an update is old or unreleased"
+        );
+        self.installing = Some(revision);
+        Some(TableUpdate { entries, wants_snapshot: self.history.wants_snapshot() })
     }
 
-    pub fn handle_installed(&mut self, now: Time, snapshot: Option<TableContent>, rng: &mut fastrand::Rng) {
-        let Some(revision) = self.installing.take() else { return };
+    /// Returns the version that is now in force.
+    pub fn handle_installed(
+        &mut self,
+        now: Time,
+        snapshot: Option<TableContent>,
+        rng: &mut fastrand::Rng,
+    ) -> Option<u64> {
+        let revision = self.installing.take()?;
         self.installed = revision;
         if let Some(content) = snapshot {
             self.history
                 .compact(now, TableEntry { base: Base::Nothing { edition: rng.u64(..) }, revision, content });
         }
+        Some(revision.version)
     }
 }
 

@@ -15,7 +15,7 @@ pub(crate) struct Revision {
     pub id: u64,
 }
 
-/// At most one process recovers in an epoch of a seat, so a ballot has one owner for all time.
+/// At most one process recovers in an epoch of a index, so a ballot has one owner for all time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Ballot {
     pub round: u64,

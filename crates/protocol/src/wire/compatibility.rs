@@ -1,8 +1,27 @@
 //! Holds the wire to its golden bytes, and to the rule by which later releases add to it.
 
-use super::*;
-use crate::table::{Ballot, Base, Parcel, Proposal, Revision};
-use crate::{Frame, Payload, SpanSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_purge::Time;
+use serde::{Deserialize, Serialize};
+
+use super::chunks::{ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Offered, Pieces};
+use super::digest::{Digest, StreamDigest, StreamTime};
+use super::envelope::{Envelope, Undecodable};
+use super::exchange::{
+    Answer, Ask, CityId, CityView, Grant, HolderReport, LogStanding, MemberReport, Nonce, OverlayRole,
+    Placement, Profile, Rank, Route,
+};
+use super::frames::Lateness;
+use super::message::{Body, CityRow, Message, Pull, Report};
+use super::outbox::Outbox;
+use crate::config::City;
+use crate::disk::{ClockReading, Fence};
+use crate::frame::{Frame, FrameRef, Payload};
+use crate::position::{Position, Positions, Progress};
+use crate::span::{Span, SpanSet};
+use crate::table::{Ballot, Base, Parcel, Proposal, Registers, Revision, TablePiece, TableRequest};
 
 /// One message on each line, for a network of two intakes. Once released, lines are only ever added.
 const GOLDEN: &str = include_str!("golden.txt");
@@ -51,11 +70,11 @@ fn digest() -> Digest {
     [stream(52), stream(900)].into_iter().collect()
 }
 
-fn profile(office: Office, log: LogStanding) -> Option<Profile> {
+fn profile(role: OverlayRole, log: LogStanding) -> Option<Profile> {
     let route = Route { cost_us: 40_000, transit: [[1, 2], [3, 4]].into_iter().collect(), log: Some(log) };
     Some(Profile {
         city: CityId::of(&city()),
-        office,
+        role,
         routes: [Some(route), None].into_iter().collect(),
         depth: Some(2),
     })
@@ -67,9 +86,9 @@ fn ask() -> Body {
         digest: digest(),
         table: 21,
         subscribe: 3,
-        profile: profile(Office::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
+        profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
         wants_peers: true,
-        ward: Some(WardReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),
+        holder: Some(HolderReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),
         member: Some(MemberReport { confirmed: true, table_version: 20, frames_repaired: 12 }),
     }))
 }
@@ -79,7 +98,7 @@ fn answer(placement: Placement) -> Body {
         nonce: ECHO,
         digest: digest(),
         table: 21,
-        profile: profile(Office::Intake { index: 1, epoch: 4 }, LogStanding::JustComplete),
+        profile: profile(OverlayRole::Intake { index: 1, epoch: 4 }, LogStanding::JustComplete),
         goal: Some(positions(40)),
         clock: Some(NONCE),
         grant: Some(Grant { demand: progress(30), as_of: Time::from_nanos(999), depth: 5 }),
@@ -93,12 +112,12 @@ fn view() -> Placement {
         parents: [2, 3].map(address).into(),
         catch_up_source: address(4),
         gossip_peer: address(5),
-        deputies: [address(6)].into_iter().collect(),
+        standbys: [address(6)].into_iter().collect(),
         neighbours: [address(7)].into_iter().collect(),
     }))
 }
 
-fn report(recovered: bool, seat_taken: bool) -> Body {
+fn report(recovered: bool, index_taken: bool) -> Body {
     let accepted = Some(Proposal { ballot: Ballot { round: 8, ..BALLOT }, revision: NEXT_REVISION });
     Body::Report(Box::new(Report {
         index: 1,
@@ -106,7 +125,7 @@ fn report(recovered: bool, seat_taken: bool) -> Body {
         recovered,
         nonce: NONCE,
         echo: Some(ECHO),
-        seat_taken,
+        index_taken,
         lacks_frames: false,
         fences: [Fence { epoch: 3, claimant: None }, Fence { epoch: 4, claimant: Some(5) }]
             .into_iter()
@@ -160,7 +179,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("answer_with_redirect", answer(Placement::Redirect(address(2)))),
         ("join", Body::Join(CityId::of(&city()))),
         ("welcome", Body::Welcome(address(2))),
-        ("leave", Body::Leave { incarnation: 7, has_wards: true }),
+        ("leave", Body::Leave { incarnation: 7, has_holders: true }),
         ("peers", Body::Peers(vec![address(2), ipv6])),
         ("cities", Body::Cities { rows: vec![row()], hops_left: 6 }),
         ("report", report(true, false)),

@@ -1,7 +1,9 @@
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockReading, PerIntake, Position, Span, SpanSet};
+use crate::disk::ClockReading;
+use crate::position::{PerIntake, Position};
+use crate::span::{Span, SpanSet};
 
 const BITMAP_BYTES: usize = 24;
 const RANGES: usize = 3;

@@ -6,13 +6,39 @@ use arrayvec::ArrayVec;
 use larkspur_purge::Time;
 use serde::{Deserialize, Serialize};
 
-use super::{CityId, Digest, Nonce};
-use crate::position::Progress;
-use crate::{PerIntake, Positions};
+use super::digest::Digest;
+use crate::config::City;
+use crate::position::{PerIntake, Positions, Progress};
 
 pub(crate) const MAX_TRANSIT_CITIES: usize = 6;
-pub(crate) const DEPUTIES: usize = 4;
+pub(crate) const STANDBYS: usize = 4;
 pub(crate) const NEIGHBOURS: usize = 5;
+
+/// The nearest heads and intakes.
+pub(crate) type Neighbours = ArrayVec<SocketAddr, NEIGHBOURS>;
+
+/// Ties a reply to a request without the asker keeping any state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Nonce {
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u64,
+    /// On the asker's clock. Others use it only to order events, and to check their own waits.
+    pub sent: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CityId(u32);
+
+impl CityId {
+    pub fn of(city: &City) -> Self {
+        Self(crc32fast::hash(city.name.as_bytes()))
+    }
+
+    /// A short form for routes, where a collision only costs a candidate.
+    pub fn tag(self) -> [u8; 2] {
+        (self.0 as u16).to_le_bytes()
+    }
+}
 
 /// One bit for each stream.
 pub(crate) type StreamMask = u16;
@@ -29,8 +55,8 @@ pub(crate) struct Ask {
     /// From heads and intakes.
     pub profile: Option<Profile>,
     pub wants_peers: bool,
-    /// To a sponsor, present or past.
-    pub ward: Option<WardReport>,
+    /// To a grantor, present or past.
+    pub holder: Option<HolderReport>,
     /// To the asker's head.
     pub member: Option<MemberReport>,
 }
@@ -43,7 +69,7 @@ pub(crate) struct Answer {
     pub profile: Option<Profile>,
     /// Where the newest confirmation that the sender has heard of stands.
     pub goal: Option<Positions>,
-    /// The sender's clock, for an asker that sent a [`WardReport`].
+    /// The sender's clock, for an asker that sent a [`HolderReport`].
     pub clock: Option<Nonce>,
     pub grant: Option<Grant>,
     pub placement: Option<Placement>,
@@ -52,14 +78,14 @@ pub(crate) struct Answer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Profile {
     pub city: CityId,
-    pub office: Office,
+    pub role: OverlayRole,
     pub routes: PerIntake<Option<Route>>,
-    /// How many sponsors lie between it and an intake, if it has a fresh confirmation.
+    /// How many grantors lie between it and an intake, if it has a fresh confirmation.
     pub depth: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Office {
+pub(crate) enum OverlayRole {
     Head(Rank),
     /// The epoch is zero until it has recovered.
     Intake {
@@ -87,12 +113,12 @@ pub(crate) struct Route {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum LogStanding {
     Settled,
-    /// It has only just caught up. Those around it are still reading, and moving to it would scatter them.
+    /// The log has only just caught up. Nodes near it are still reading, and should keep their present sources.
     JustComplete,
 }
 
-/// How far these routes' holder is from the best intake with a complete log.
-pub(crate) fn supply_cost_us<'a>(routes: impl Iterator<Item = &'a Route>) -> Option<u32> {
+/// How far a node with these routes is from the best intake with a complete log.
+pub(crate) fn log_distance_us<'a>(routes: impl Iterator<Item = &'a Route>) -> Option<u32> {
     let cost_us = |route: &Route| match route.log? {
         LogStanding::Settled => Some(route.cost_us),
         LogStanding::JustComplete => Some(route.cost_us.saturating_add(250_000)),
@@ -101,10 +127,10 @@ pub(crate) fn supply_cost_us<'a>(routes: impl Iterator<Item = &'a Route>) -> Opt
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct WardReport {
+pub(crate) struct HolderReport {
     /// Applied by the asker and by everyone who holds a lease through it.
     pub progress: Progress,
-    /// The receiver's own incarnation, if it is one of those and was not counted.
+    /// The receiver's incarnation, if the receiver holds a lease from the asker and was left out of `progress`.
     pub leaves_out: Option<u64>,
     pub wants_grant: bool,
 }
@@ -141,16 +167,16 @@ pub(crate) struct CityView {
     /// Drawn afresh for each answer.
     pub gossip_peer: SocketAddr,
     /// The line of succession.
-    pub deputies: ArrayVec<SocketAddr, DEPUTIES>,
+    pub standbys: ArrayVec<SocketAddr, STANDBYS>,
     /// The nearest heads and intakes, where a new head starts.
-    pub neighbours: ArrayVec<SocketAddr, NEIGHBOURS>,
+    pub neighbours: Neighbours,
 }
 
 impl Ask {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
-            && self.ward.as_ref().is_none_or(|ward| ward.progress.positions.len() == intakes)
+            && self.holder.as_ref().is_none_or(|holder| holder.progress.positions.len() == intakes)
     }
 }
 
@@ -169,9 +195,9 @@ impl Profile {
     }
 
     pub fn intake(&self) -> Option<u8> {
-        match self.office {
-            Office::Intake { index, .. } => Some(index),
-            Office::Head(_) => None,
+        match self.role {
+            OverlayRole::Intake { index, .. } => Some(index),
+            OverlayRole::Head(_) => None,
         }
     }
 }

@@ -1,8 +1,10 @@
 use std::net::SocketAddr;
 
-use super::{Body, Envelope, Lateness, append};
-use crate::seal::MAX_WHOLE_BYTES;
-use crate::{Frame, Network};
+use super::envelope::{Envelope, append};
+use super::frames::Lateness;
+use super::message::Body;
+use crate::datagram::{MAX_WHOLE_BYTES, Network};
+use crate::frame::Frame;
 
 /// Encodes a node's messages in one reused buffer.
 pub(crate) struct Outbox {
@@ -104,7 +106,8 @@ mod tests {
     use std::net::Ipv6Addr;
 
     use super::*;
-    use crate::{MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Position};
+    use crate::frame::{MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES};
+    use crate::position::Position;
 
     impl Network for Vec<usize> {
         fn send(&mut self, _: &[SocketAddr], message: &[u8]) {

@@ -5,6 +5,7 @@ mod network;
 
 mod clocks;
 mod damaged_logs;
+mod events;
 mod framing;
 mod heuristics;
 mod large_frames;

@@ -1,0 +1,54 @@
+use std::net::SocketAddr;
+
+use larkspur_purge::Time;
+
+use crate::config::{Config, Tuning};
+use crate::event::Events;
+use crate::status::Counters;
+use crate::wire::{Nonce, Outbox};
+
+/// What every part of a node is lent: who the node is, and where its output goes. It holds no protocol state.
+pub(crate) struct Context {
+    config: Config,
+    pub rng: fastrand::Rng,
+    pub outbox: Outbox,
+    pub counters: Counters,
+    pub events: Events,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Self {
+        Self {
+            rng: fastrand::Rng::with_seed(config.incarnation),
+            outbox: Outbox::new(config.address),
+            counters: Counters::default(),
+            events: Events::new(config.incarnation),
+            config,
+        }
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.config.tuning
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.config.address
+    }
+
+    pub fn incarnation(&self) -> u64 {
+        self.config.incarnation
+    }
+
+    pub fn nonce(&self, now: Time) -> Nonce {
+        Nonce { incarnation: self.incarnation(), sent: now }
+    }
+
+    /// Whether this process can have made the nonce by now.
+    pub fn has_sent(&self, now: Time, nonce: Nonce) -> bool {
+        nonce.incarnation == self.incarnation() && nonce.sent <= now
+    }
+}

@@ -1,0 +1,16 @@
+//! The size of a datagram, and the way out to the network.
+
+use std::net::SocketAddr;
+
+/// The largest UDP payload that a node sends. With its headers it fits the least MTU that IPv6 allows.
+pub const MAX_DATAGRAM_BYTES: usize = 1280 - 48;
+/// The host adds a tag this long to each datagram, to authenticate it.
+pub const TAG_BYTES: usize = 16;
+/// The longest message that fits one datagram.
+pub(crate) const MAX_WHOLE_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
+
+pub trait Network {
+    /// Sends the same message to each address. The host cuts it into fragments if it is too large for a
+    /// datagram or a path, and authenticates each.
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]);
+}

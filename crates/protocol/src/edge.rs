@@ -1,0 +1,298 @@
+//! An edge: a [`Node`] that has a place in its city, holds a lease, and applies frames to a cache.
+
+use std::net::SocketAddr;
+
+use larkspur_purge::Time;
+use larkspur_purge::sabotage::Sabotage;
+
+use crate::config::Config;
+use crate::contact::{Source, Turn};
+use crate::datagram::Network;
+use crate::event::{Event, Events};
+use crate::host::{EdgeHost, Skip};
+use crate::lease::Grantors;
+use crate::multicast::{Membership, forward};
+use crate::node::Node;
+use crate::position::{Positions, Progress};
+use crate::status::NodeStatus;
+use crate::table::TableContent;
+use crate::timing::{FROZEN_AFTER, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
+use crate::wire::{
+    Answer, Ask, Body, Digest, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Message, Profile,
+};
+
+pub struct Edge {
+    node: Node,
+    city: Membership,
+    grantors: Grantors,
+    /// When it learned where the streams stand. Before that it pulls nothing.
+    started: Option<Time>,
+    next_tick: Time,
+}
+
+impl Edge {
+    pub fn new(config: Config, now: Time) -> Self {
+        let mut node = Node::new(config, None, now);
+        Self {
+            city: Membership::new(now, node.cx.tuning()),
+            grantors: Grantors::default(),
+            started: None,
+            next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
+            node,
+        }
+    }
+
+    /// Takes an authenticated message. `now` is read after it was received.
+    pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
+        let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
+        let (node, city) = (&mut self.node, &mut self.city);
+        // When traffic is sparse, silence is usual, and a second parent covers the first.
+        if matches!(body, Body::Push { .. }) && !node.multicast.is_sparse() {
+            city.hear_push(now);
+        }
+        match body {
+            Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
+            Body::Answer(answer) => self.handle_answer(now, from, *answer, host),
+            Body::Join(id) => city.handle_join(now, (from, id), message, &mut node.cx, host),
+            Body::Welcome(head) => city.handle_welcome(now, from, head, &mut node.cx),
+            Body::Leave { incarnation, has_holders } => {
+                node.leases.handle_leave(incarnation, has_holders);
+                city.handle_leave(from);
+            }
+            Body::Peers(peers) => city.handle_peers(now, peers),
+            Body::Cities { rows, hops_left } => {
+                if let Some(grantor) = self.grantors.present().filter(|_| city.is_head() && hops_left > 1) {
+                    node.cx.outbox.send(grantor, &Body::Cities { rows, hops_left: hops_left - 1 }, host);
+                }
+            }
+            Body::Forward { intake, hops_left } => {
+                if let Some(overlay) = city.overlay() {
+                    forward(now, overlay, (intake, hops_left), tail, &mut node.cx.outbox, host);
+                }
+            }
+            Body::TablePiece(piece) => {
+                node.table.handle_piece(now, (from, &piece, tail));
+                node.spread_table(host);
+            }
+            body => node.handle_transfer(now, Message { from, body, tail }, host),
+        }
+        for arrival in self.node.take_arrivals() {
+            host.apply(arrival.frame.borrowed(), arrival.issued_by);
+        }
+        self.adopt_confirmation(now, host);
+    }
+
+    /// The last update is in force. `snapshot` is the whole table after it, if the update wanted that.
+    pub fn handle_table_installed(
+        &mut self,
+        now: Time,
+        snapshot: Option<TableContent>,
+        host: &mut impl EdgeHost,
+    ) {
+        self.node.handle_table_installed(now, snapshot);
+        self.node.spread_table(host);
+        self.adopt_confirmation(now, host);
+    }
+
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
+        let placement = self.city.hear_ask(now, from, ask, &mut self.node.cx);
+        let overlay = self.city.overlay().zip(self.profile(now));
+        self.node.answer(now, (from, ask), overlay, placement, network);
+        let source = self.city.source(now, from, ask.profile.is_some());
+        self.read_offers(now, (&ask.digest, ask.table), source, network);
+    }
+
+    fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
+        if !self.node.cx.has_sent(now, answer.nonce) {
+            return;
+        }
+        let (asked, is_far) = (answer.nonce.sent, answer.profile.is_some());
+        self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
+        if let Some(goal) = answer.goal.filter(|_| self.grantors.present() == Some(from)) {
+            self.node.catch_up.set_goal(now, asked, goal);
+        }
+        if let Some(clock) = answer.clock {
+            self.node.leases.hear_clock(now, asked, (from, clock), &mut self.node.cx);
+            if let Some(grant) = answer.grant {
+                if self.node.leases.own().age(now).is_none() {
+                    self.start_from(now, grant.demand.clone(), host);
+                }
+                self.node.leases.handle_grant(now, clock, grant);
+            }
+        }
+        let source = self.city.source(now, from, is_far);
+        self.read_offers(now, (&answer.digest, answer.table), source, host);
+    }
+
+    /// The table is fetched even before the first confirmation, since no request can be served without it.
+    fn read_offers(
+        &mut self,
+        now: Time,
+        (digest, table): (&Digest, u64),
+        source: Option<Source>,
+        network: &mut impl Network,
+    ) {
+        if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
+            self.node.table.follow(now, source, table);
+        }
+        self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()), network);
+    }
+
+    /// Until its first confirmation an edge has served nothing from cache, so it skips all earlier frames. A head
+    /// that has just restarted starts further back, to get the frames that its members lack.
+    fn start_from(&mut self, now: Time, mut start: Progress, host: &mut impl EdgeHost) {
+        if now - *self.started.get_or_insert(now) < HEAD_RESTART_GRACE {
+            self.city.lower_to_members(&mut start);
+        }
+        if !self.node.streams.covers(&start.positions) {
+            self.skip_to(&start.positions, Skip::FreshStart, host);
+        }
+    }
+
+    fn skip_to(&mut self, positions: &Positions, cause: Skip, host: &mut impl EdgeHost) {
+        host.invalidate_all(cause);
+        self.node.streams.skip_to(positions);
+    }
+
+    fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
+        let lease = self.node.leases.own();
+        let flush = Sabotage::FlushOnHeal.is_active() && lease.age(now).is_some() && !lease.is_valid(now);
+        if let Some(as_of) = self.node.adopt_confirmation() {
+            if flush {
+                host.invalidate_all(Skip::FreshStart);
+            }
+            host.confirm(as_of);
+        }
+    }
+
+    /// Does what is due, and returns when to call again. It is cheap when nothing is due.
+    pub fn poll(&mut self, now: Time, host: &mut impl EdgeHost) -> Time {
+        if self.next_tick <= now {
+            if now - self.next_tick > FROZEN_AFTER {
+                self.city.excuse_silence(now);
+            }
+            self.next_tick = now + TICK;
+            self.tick(now, host);
+        }
+        let (node, city) = (&mut self.node, &mut self.city);
+        if let Some(peer) = city.take_tail_probe(now) {
+            node.multicast.pull_newer(now, peer, &node.streams, &mut node.cx, host);
+        }
+        let node_due = node.poll(now, |stream, tries| city.repair_source(now, stream, tries), host);
+        let (request, table_due) = node.table.fetch(now);
+        if let Some((to, request)) = request {
+            node.cx.outbox.send(to, &Body::TableRequest(Box::new(request)), host);
+        }
+        node_due.min(table_due).min(self.next_tick).min(city.due())
+    }
+
+    fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if self.started.is_some() {
+            self.review_backlog(now, host);
+        }
+        self.city.review(now, self.node.multicast.is_sparse(), &mut self.node.cx, host);
+        if !self.city.is_joining() {
+            self.choose_sources(now);
+            self.send_asks(now, host);
+            self.send_city_row(now, host);
+        }
+        let keeps_long = self.city.keeps_long_history(self.node.cx.address());
+        self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
+    }
+
+    fn review_backlog(&mut self, now: Time, host: &mut impl EdgeHost) {
+        let node = &mut self.node;
+        node.catch_up.review(now, &node.streams, &mut node.cx.events);
+        let is_confirmed = node.leases.own().is_valid(now);
+        if let Some((target, cause)) = node.catch_up.last_resort(now, &node.streams, is_confirmed) {
+            node.cx.counters.last_resorts += 1;
+            node.cx.events.emit(now, Event::LastResort { cause });
+            self.skip_to(&target, cause, host);
+            self.node.catch_up.review(now, &self.node.streams, &mut self.node.cx.events);
+        }
+    }
+
+    /// A head chooses among other cities whom to ask for chunks and for confirmations. A member is told.
+    fn choose_sources(&mut self, now: Time) {
+        let catch_up = &mut self.node.catch_up;
+        let grantor = match self.city.overlay() {
+            Some(overlay) => {
+                catch_up.suggest_source(now, overlay.catch_up_source(now, catch_up.source()));
+                overlay.grantor(now, self.grantors.present())
+            }
+            None => {
+                catch_up.set_source(self.city.assigned_catch_up_source());
+                self.city.followed_head()
+            }
+        };
+        self.grantors.choose(now, grantor, &mut self.node.cx.events);
+    }
+
+    fn send_asks(&mut self, now: Time, network: &mut impl Network) {
+        let is_sparse = self.node.multicast.is_sparse();
+        let mut turns = self.city.turns(now, is_sparse, self.grantors.present(), &mut self.node.cx);
+        turns.extend(self.grantors.take_due_reports(now).map(Turn::plain));
+        for Turn { address, wants_peers, is_probe } in turns {
+            let ask = Ask {
+                subscribe: self.city.subscription(address),
+                profile: self.profile(now),
+                wants_peers,
+                holder: if is_probe { None } else { self.holder_report(now, address) },
+                member: (is_probe || self.city.followed_head() == Some(address))
+                    .then(|| self.member_report(now)),
+                ..self.node.plain_ask(now)
+            };
+            self.node.send_ask(address, ask, network);
+        }
+    }
+
+    fn profile(&self, now: Time) -> Option<Profile> {
+        self.city.profile(self.node.leases.own().fresh_depth(now))
+    }
+
+    /// Only the present grantor and former ones are sent one.
+    fn holder_report(&mut self, now: Time, to: SocketAddr) -> Option<HolderReport> {
+        let node = &mut self.node;
+        // An edge that is far behind could not use a lease, and receipts would wait for it to run out.
+        let can_use_grant = node.leases.own().is_valid(now) || !node.catch_up.backlog().is_long();
+        let wants_grant = self.grantors.present() == Some(to) && can_use_grant;
+        self.grantors.all().any(|grantor| grantor == to).then(|| {
+            let own = node.progress();
+            node.leases.report(own, to, wants_grant)
+        })
+    }
+
+    fn member_report(&self, now: Time) -> MemberReport {
+        MemberReport {
+            confirmed: self.node.leases.own().is_valid(now),
+            table_version: self.node.table.installed(),
+            frames_repaired: self.node.cx.counters.frames_repaired,
+        }
+    }
+
+    /// A head's counts travel up the chain of grantors to an intake.
+    fn send_city_row(&mut self, now: Time, network: &mut impl Network) {
+        let node = &mut self.node;
+        if let Some(grantor) = self.grantors.present()
+            && let Some(row) = self
+                .city
+                .take_row(now, node.cx.config(), || (node.leases.own().is_valid(now), node.progress()))
+        {
+            let body = Body::Cities { rows: vec![row], hops_left: MAX_TRANSIT_CITIES as u8 };
+            node.cx.outbox.send(grantor, &body, network);
+        }
+    }
+
+    /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.
+    pub fn leave(mut self, network: &mut impl Network) {
+        self.grantors.say_goodbye(self.node.leases.has_holders(), &mut self.node.cx, network);
+    }
+
+    pub fn status(&self, now: Time) -> NodeStatus {
+        self.node.status(now, self.city.role(), self.city.parents())
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.node.cx.events
+    }
+}

@@ -1,0 +1,167 @@
+//! Decides when a purge is done: no server, present or future, can serve the old copy.
+//!
+//! Every lease rests on answers from a majority of intakes. An intake calls a purge *settled* when every edge
+//! whose lease rests on that intake's answers has applied it. Any two majorities meet, so a purge that a majority
+//! calls settled is done. Failing that, it is done when all leases from before it was saved have run out.
+//! The same goes for a version of the table.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_purge::{STALENESS_BOUND, Time, lease_wait};
+
+use super::grants::LeaseTable;
+use super::peer_clocks::PeerClocks;
+use crate::frame::PurgeId;
+use crate::position::{Positions, Progress};
+use crate::replication::Quorum;
+use crate::table::saved_version;
+use crate::wire::Report;
+
+/// What one publisher was promised, as read from the table that is in force at the intake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// The version of that table.
+    pub version: u64,
+    /// The version in which the publisher was added, or its hosts, origin or bound last changed.
+    pub since: u64,
+    pub bound: Duration,
+}
+
+/// What was first seen to be saved at one time.
+struct Moment {
+    at: Time,
+    saved: Progress,
+    /// No purge in `saved` was authorised under a later version. That version was on a majority before the
+    /// purge was taken, and so one of the votes for the purge shows it.
+    newest_version: u64,
+}
+
+pub(crate) struct Receipts {
+    /// The intakes whose asks this one has answered.
+    askers: LeaseTable,
+    /// When this process took over from an earlier one, on whose answers leases may still rest.
+    took_over: Option<Time>,
+    /// Whether this index's log is older than any table. Its edges may hold the longer leases of that time.
+    predates_table: bool,
+    is_timer_held: bool,
+    /// What this intake's own leaseholders had applied at the last tick.
+    progress: Progress,
+    settled: Progress,
+    /// What was saved when, as far back as a lease could reach.
+    timeline: VecDeque<Moment>,
+    done: Progress,
+    ticked: Time,
+}
+
+impl Receipts {
+    pub fn new(incarnation: u64, intakes: usize, predates_table: bool) -> Self {
+        let zero = Progress::zero(intakes);
+        Self {
+            askers: LeaseTable::new(incarnation, intakes),
+            took_over: Some(Time::NEVER),
+            predates_table,
+            is_timer_held: false,
+            progress: zero.clone(),
+            settled: zero.clone(),
+            timeline: VecDeque::new(),
+            done: zero,
+            ticked: Time::ZERO,
+        }
+    }
+
+    pub fn recovered(&mut self, now: Time, epoch: u32) {
+        self.took_over = (epoch > 1).then_some(now);
+        // A process that gets its index back has been counting without the leases that another gave meanwhile.
+        self.settled = Progress::zero(self.settled.positions.len());
+    }
+
+    /// `answered` says whether this intake will answer the report's ask.
+    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, answered: bool) {
+        if answered {
+            self.askers.enrol(now, from, report.nonce.incarnation);
+        }
+        self.askers.record(report.nonce.incarnation, &report.progress);
+    }
+
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    pub fn settled(&self) -> &Progress {
+        &self.settled
+    }
+
+    pub fn done(&self) -> &Progress {
+        &self.done
+    }
+
+    /// `progress` is what this intake's own leaseholders have applied.
+    pub fn tick(&mut self, now: Time, mut progress: Progress, quorum: &Quorum, clocks: &PeerClocks) {
+        self.progress = progress.clone();
+        let horizon = clocks.horizon(now, lease_wait(STALENESS_BOUND));
+        self.askers.expire(horizon);
+        // A new lease that rests on this intake's answer requires only what the intake has synced. So a
+        // frame that is not synced here cannot be called settled, however many edges have applied it.
+        progress.lower_to(&Progress { positions: quorum.synced().clone(), table: quorum.synced_version() });
+        let knows_all_leases = self.took_over.is_none_or(|at| at < clocks.horizon(now, STALENESS_BOUND));
+        if knows_all_leases {
+            self.settled = self.askers.progress(progress);
+        }
+
+        let votes = quorum.table_votes();
+        let saved = Progress { positions: quorum.saved(), table: saved_version(&votes, quorum.majority()) };
+        self.is_timer_held = self.predates_table && saved.table > 0 && !knows_all_leases;
+        if self.timeline.back().is_none_or(|last| !last.saved.covers(&saved)) {
+            let newest_version = votes.iter().map(|vote| vote.committed.version).max().unwrap_or(0);
+            self.timeline.push_back(Moment { at: now, saved, newest_version });
+        }
+        while let Some(moment) =
+            self.timeline.pop_front_if(|moment| moment.at < horizon && !self.is_timer_held)
+        {
+            self.done.raise_to(&moment.saved);
+        }
+
+        let settled_version = quorum.agreed_version(self.settled.table, |report| report.settled.table);
+        self.done.table = self.done.table.max(settled_version);
+        // An edge that has a purge but not its version may still serve the host under its former owner.
+        if let Some(moment) = self.timeline.iter().rfind(|moment| moment.newest_version <= self.done.table) {
+            let mut settled = quorum.agreed(&self.settled.positions, |report| &report.settled.positions);
+            settled.lower_to(&moment.saved.positions);
+            self.done.positions.raise_to(&settled);
+        }
+        self.ticked = now;
+    }
+
+    /// What is done for one publisher. Its `terms` must come from a table with all that was saved before `known_to`.
+    ///
+    /// Every edge that can still serve has had these terms. One that has since learned of a longer bound did
+    /// so after `known_to`, and applies it only to confirmations that are later still.
+    pub fn done_under(&self, terms: Terms, known_to: Time, clocks: &PeerClocks) -> Positions {
+        let mut done = self.done.positions.clone();
+        if terms.since <= self.done.table && !self.is_timer_held {
+            let horizon =
+                clocks.horizon(self.ticked, lease_wait(terms.bound.min(STALENESS_BOUND))).min(known_to);
+            if let Some(last) = self.timeline.partition_point(|moment| moment.at < horizon).checked_sub(1) {
+                done.raise_to(&self.timeline[last].saved.positions);
+            }
+        }
+        done
+    }
+
+    /// A version of the table that includes the one under which the purge was authorised.
+    pub fn version_for(&self, id: PurgeId) -> u64 {
+        let moment = self.timeline.iter().find(|moment| id.is_within(&moment.saved.positions));
+        match moment.or(self.timeline.back()) {
+            Some(moment) if !id.is_within(&self.done.positions) => moment.newest_version,
+            _ => self.done.table,
+        }
+    }
+
+    /// How long before `then` the oldest frame beyond `applied` was saved, up to about ten seconds.
+    pub fn lag(&self, then: Time, applied: &Positions) -> Duration {
+        let first_missed = self.timeline.iter().find(|moment| !applied.covers(&moment.saved.positions));
+        first_missed.map_or(Duration::ZERO, |moment| then - moment.at)
+    }
+}

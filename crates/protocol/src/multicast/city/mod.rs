@@ -1,0 +1,320 @@
+//! An edge's place in its city. It joins, and is then either the city's head or a member that follows the head.
+
+mod head;
+mod member;
+mod roster;
+mod standby_probe;
+mod tail_loss_probe;
+
+use std::net::SocketAddr;
+
+use larkspur_purge::Time;
+
+use super::overlay::Overlay;
+use crate::config::{Config, Tuning};
+use crate::contact::{Source, Turn};
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::event::{Event, HeadCause};
+use crate::position::Progress;
+use crate::status::Role;
+use crate::timing::{JOIN_INTERVAL, MEMBER_ROUND_TRIP};
+use crate::wire::{
+    ALL_STREAMS, Answer, Ask, Body, CityId, CityRow, Neighbours, Placement, Profile, StreamMask,
+};
+use head::Head;
+use member::{Change, Member};
+use tail_loss_probe::TailLossProbe;
+
+enum Place {
+    Joining { next_try: Time, acquaintances: Vec<SocketAddr> },
+    Member(Box<Member>),
+    Head(Box<Head>),
+}
+
+impl Place {
+    fn following(head: SocketAddr) -> Self {
+        Self::Member(Box::new(Member::new(head)))
+    }
+}
+
+pub(crate) struct Membership {
+    place: Place,
+    /// The nearest other cities, which an edge remembers through every change of head.
+    neighbours: Neighbours,
+    tail_probe: TailLossProbe,
+}
+
+impl Membership {
+    pub fn new(now: Time, tuning: &Tuning) -> Self {
+        Self {
+            place: Place::Joining { next_try: now, acquaintances: Vec::new() },
+            neighbours: Neighbours::new(),
+            tail_probe: TailLossProbe::new(tuning),
+        }
+    }
+
+    fn head(&self) -> Option<&Head> {
+        if let Place::Head(head) = &self.place { Some(head) } else { None }
+    }
+
+    fn member(&self) -> Option<&Member> {
+        if let Place::Member(member) = &self.place { Some(member) } else { None }
+    }
+
+    pub fn is_joining(&self) -> bool {
+        matches!(self.place, Place::Joining { .. })
+    }
+
+    pub fn is_head(&self) -> bool {
+        self.head().is_some()
+    }
+
+    pub fn role(&self) -> Role {
+        match self.place {
+            Place::Joining { .. } => Role::Joining,
+            Place::Member(_) => Role::Leaf,
+            Place::Head(_) => Role::Head,
+        }
+    }
+
+    /// Only a head has one.
+    pub fn overlay(&self) -> Option<&Overlay> {
+        self.head().map(Head::overlay)
+    }
+
+    /// Only a head has one. `depth` is that of its confirmation, if that is fresh.
+    pub fn profile(&self, depth: Option<u8>) -> Option<Profile> {
+        self.head().map(|head| head.profile(depth))
+    }
+
+    /// Only a member has one.
+    pub fn followed_head(&self) -> Option<SocketAddr> {
+        self.member().map(Member::head)
+    }
+
+    /// Only a member has one.
+    pub fn assigned_catch_up_source(&self) -> Option<Source> {
+        self.member()?.catch_up_source()
+    }
+
+    pub fn keeps_long_history(&self, own: SocketAddr) -> bool {
+        self.member().is_none_or(|member| member.is_standby(own))
+    }
+
+    /// Lowers `applied` to what every confirmed member has applied, if this edge is their head.
+    pub fn lower_to_members(&self, applied: &mut Progress) {
+        self.head().into_iter().for_each(|head| head.lower_to_members(applied));
+    }
+
+    pub fn parents(&self) -> Vec<SocketAddr> {
+        match &self.place {
+            Place::Head(head) => head.overlay().all_parents(),
+            Place::Member(member) => member.parents(),
+            Place::Joining { .. } => Vec::new(),
+        }
+    }
+
+    /// The streams that this edge wants pushed from `parent`.
+    pub fn subscription(&self, parent: SocketAddr) -> StreamMask {
+        match &self.place {
+            Place::Head(head) => head.overlay().subscription(parent),
+            Place::Member(member) if member.has_parent(parent) => ALL_STREAMS,
+            _ => 0,
+        }
+    }
+
+    /// Whether this edge may pull from a peer. Only heads pull from other cities, so a frame crosses to a city once.
+    pub fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
+        match &self.place {
+            Place::Head(head) if is_far => head.overlay().source(now, address),
+            Place::Head(_) => Some(Source { address, round_trip: MEMBER_ROUND_TRIP }),
+            Place::Member(member) if !is_far => Some(member.source(address)),
+            _ => None,
+        }
+    }
+
+    /// Whom to ask for a missing frame on each try.
+    pub fn repair_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
+        match &self.place {
+            Place::Head(head) => head.overlay().repair_source(now, stream, tries),
+            Place::Member(member) => member.repair_source(tries),
+            Place::Joining { .. } => None,
+        }
+    }
+
+    pub fn handle_join(
+        &mut self,
+        now: Time,
+        (joiner, city): (SocketAddr, CityId),
+        message: &[u8],
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        let is_own_city = city == CityId::of(&cx.config().city);
+        let head = match &mut self.place {
+            Place::Head(_) if is_own_city => Some(cx.address()),
+            Place::Head(head) => Some(head.overlay_mut().welcome(now, city, joiner)),
+            Place::Member(member) if is_own_city => member.trusted_head(now),
+            // Only heads know other cities. The message names the joiner, so the head can answer it directly.
+            Place::Member(member) => {
+                network.send(member.trusted_head(now).as_slice(), message);
+                None
+            }
+            Place::Joining { .. } => None,
+        };
+        if let Some(head) = head {
+            cx.outbox.send(joiner, &Body::Welcome(head), network);
+        }
+    }
+
+    pub fn handle_welcome(&mut self, now: Time, from: SocketAddr, head: SocketAddr, cx: &mut Context) {
+        let Place::Joining { acquaintances, .. } = &mut self.place else { return };
+        self.place = if head == cx.address() {
+            let acquaintances = acquaintances.drain(..).chain([from]);
+            Place::Head(Box::new(Head::new(now, cx.config(), 0, &self.neighbours, acquaintances)))
+        } else {
+            Place::following(head)
+        };
+        cx.events.emit(now, Event::HeadChanged { head: Some(head), cause: HeadCause::Joined });
+    }
+
+    pub fn handle_leave(&mut self, leaver: SocketAddr) {
+        if let Place::Head(head) = &mut self.place {
+            head.remove(leaver);
+        }
+    }
+
+    pub fn handle_peers(&mut self, now: Time, peers: Vec<SocketAddr>) {
+        if let Place::Head(head) = &mut self.place {
+            peers.into_iter().for_each(|peer| head.overlay_mut().learn(now, peer));
+        }
+    }
+
+    /// Returns what to tell an asker that takes this edge for its head, or is probing for one.
+    pub fn hear_ask(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        ask: &Ask,
+        cx: &mut Context,
+    ) -> Option<Placement> {
+        match &mut self.place {
+            Place::Head(head) => {
+                head.overlay_mut().hear(now, from, ask.profile.clone(), None);
+                head.place(now, from, ask, &mut cx.rng)
+            }
+            Place::Member(member) => ask.member.and(member.trusted_head(now)).map(Placement::Redirect),
+            Place::Joining { .. } => None,
+        }
+    }
+
+    /// Takes the profile or the placement out of the answer.
+    pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, cx: &mut Context) {
+        let asked = answer.nonce.sent;
+        match &mut self.place {
+            Place::Head(head) => head.overlay_mut().hear(now, from, answer.profile.take(), Some(asked)),
+            Place::Member(member) => {
+                if let Some(view) = member.hear(now, (from, asked), answer.placement.take(), cx) {
+                    self.neighbours.clone_from(&view.neighbours);
+                }
+            }
+            Place::Joining { .. } => {}
+        }
+    }
+
+    pub fn hear_push(&mut self, now: Time) {
+        if let Place::Member(member) = &self.place {
+            self.tail_probe.hear_push(now, member.jitter());
+        }
+    }
+
+    /// Whom to ask for newer frames, if a busy parent has fallen silent.
+    pub fn take_tail_probe(&mut self, now: Time) -> Option<SocketAddr> {
+        let tries = self.tail_probe.take(now)?;
+        self.member()?.tail_probe_target(tries)
+    }
+
+    /// When the next tail-loss probe is due. All else waits for a tick.
+    pub fn due(&self) -> Time {
+        self.tail_probe.due()
+    }
+
+    /// This process was frozen, so nobody else is to blame for the silence.
+    pub fn excuse_silence(&mut self, now: Time) {
+        match &mut self.place {
+            Place::Head(head) => head.excuse_silence(now),
+            Place::Member(member) => member.excuse_silence(),
+            Place::Joining { .. } => {}
+        }
+    }
+
+    /// Acts on who has fallen silent, which may change this edge's place, and then keeps that place up.
+    pub fn review(&mut self, now: Time, is_sparse: bool, cx: &mut Context, network: &mut impl Network) {
+        while let Some((place, cause)) = self.next_place(now, cx) {
+            self.place = place;
+            cx.counters.head_changes += 1;
+            let head = if self.is_head() { Some(cx.address()) } else { self.followed_head() };
+            cx.events.emit(now, Event::HeadChanged { head, cause });
+        }
+        match &mut self.place {
+            Place::Head(head) => {
+                head.overlay_mut().revise(now, is_sparse, cx);
+                self.neighbours.clone_from(head.overlay().neighbours());
+            }
+            Place::Joining { next_try, acquaintances } if *next_try <= now => {
+                *next_try = now + JOIN_INTERVAL;
+                let Config { intakes, seeds, city, .. } = cx.config();
+                let (to, join) =
+                    ([&intakes[..], seeds, &self.neighbours, acquaintances].concat(), CityId::of(city));
+                network.send(&to, cx.outbox.encode(&Body::Join(join), &[]));
+            }
+            _ => {}
+        }
+    }
+
+    fn next_place(&mut self, now: Time, cx: &mut Context) -> Option<(Place, HeadCause)> {
+        match &mut self.place {
+            Place::Head(head) => {
+                head.review(now, cx.config()).map(|(next, cause)| (Place::following(next), cause))
+            }
+            Place::Member(member) => Some(match member.review(now, cx)? {
+                Change::Succeed(former, view) => {
+                    let head = Head::succeed(now, cx.config(), &self.neighbours, former, &view);
+                    (Place::Head(Box::new(head)), HeadCause::HeadSilent)
+                }
+                Change::Rejoin(acquaintances) => {
+                    (Place::Joining { next_try: now, acquaintances }, HeadCause::StandbysSilent)
+                }
+            }),
+            Place::Joining { .. } => None,
+        }
+    }
+
+    /// The asks that are due.
+    pub fn turns(
+        &mut self,
+        now: Time,
+        is_sparse: bool,
+        grantor: Option<SocketAddr>,
+        cx: &mut Context,
+    ) -> Vec<Turn> {
+        match &mut self.place {
+            Place::Head(head) => head.overlay_mut().turns(now, cx.tuning(), grantor),
+            Place::Member(member) => member.turns(now, is_sparse, cx),
+            Place::Joining { .. } => Vec::new(),
+        }
+    }
+
+    /// The city's counts, if this edge is its head and they are due. `own` says whether this edge is confirmed,
+    /// and what it has applied.
+    pub fn take_row(
+        &mut self,
+        now: Time,
+        config: &Config,
+        own: impl FnOnce() -> (bool, Progress),
+    ) -> Option<CityRow> {
+        let Place::Head(head) = &mut self.place else { return None };
+        head.is_row_due(now).then(|| head.take_row(now, config, own()))
+    }
+}

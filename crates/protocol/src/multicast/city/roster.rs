@@ -1,0 +1,211 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use larkspur_purge::{STALENESS_BOUND, Time};
+use rustc_hash::FxHashMap;
+
+use crate::position::Progress;
+use crate::timing::{MEMBER_FORGOTTEN_AFTER, MEMBER_SILENT_AFTER};
+use crate::wire::{CityRow, MemberReport, STANDBYS};
+
+/// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
+const MAX_MEMBERS: usize = 8192;
+/// Each child takes a whole stream of catch-up, so a node can feed only a few.
+const CATCH_UP_FAN_OUT: usize = 3;
+
+struct Entry {
+    address: SocketAddr,
+    last_heard: Time,
+    report: MemberReport,
+    progress: Option<Progress>,
+}
+
+/// A head's list of its live members. The push's tree follows the order in which they joined, and catch-up's tree
+/// the order of their addresses.
+pub(super) struct Roster {
+    head: SocketAddr,
+    fan_out: usize,
+    entries: Vec<Entry>,
+    places: FxHashMap<SocketAddr, usize>,
+    by_address: Vec<SocketAddr>,
+    /// When each missing member was last heard.
+    missing: FxHashMap<SocketAddr, Time>,
+    frames_repaired: u64,
+}
+
+impl Roster {
+    pub fn new(head: SocketAddr, fan_out: u8) -> Self {
+        let (entries, places, by_address, missing) = Default::default();
+        Self {
+            head,
+            fan_out: usize::from(fan_out.max(2)),
+            entries,
+            places,
+            by_address,
+            missing,
+            frames_repaired: 0,
+        }
+    }
+
+    /// Returns the member's place.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        report: MemberReport,
+        progress: Option<Progress>,
+    ) -> Option<usize> {
+        let entry = Entry { address, last_heard: now, report, progress };
+        if let Some(&place) = self.places.get(&address) {
+            let repaired = report.frames_repaired.saturating_sub(self.entries[place].report.frames_repaired);
+            self.frames_repaired = self.frames_repaired.saturating_add(repaired);
+            self.entries[place] = entry;
+        } else if self.entries.len() < MAX_MEMBERS {
+            self.missing.remove(&address);
+            self.places.insert(address, self.entries.len());
+            self.entries.push(entry);
+            self.by_address.insert(self.rank(address), address);
+        }
+        debug_assert!(self.places.len() == self.entries.len() && self.by_address.len() == self.entries.len());
+        self.places.get(&address).copied()
+    }
+
+    /// The last member takes the place, so that nobody else's parent changes.
+    pub fn remove(&mut self, address: SocketAddr) {
+        if let Some(place) = self.places.remove(&address) {
+            self.by_address.remove(self.rank(address));
+            self.entries.swap_remove(place);
+            if let Some(moved) = self.entries.get(place) {
+                self.places.insert(moved.address, place);
+            }
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while let Some(&Entry { address, last_heard, .. }) =
+            self.entries.iter().find(|entry| now - entry.last_heard > MEMBER_SILENT_AFTER)
+        {
+            self.remove(address);
+            self.miss(address, last_heard);
+        }
+        self.missing.retain(|_, last_heard| now - *last_heard < MEMBER_FORGOTTEN_AFTER);
+    }
+
+    pub fn miss(&mut self, address: SocketAddr, last_heard: Time) {
+        if self.missing.len() < MAX_MEMBERS {
+            self.missing.insert(address, last_heard);
+        }
+    }
+
+    pub fn excuse_silence(&mut self, now: Time) {
+        self.entries.iter_mut().for_each(|entry| entry.last_heard = now);
+    }
+
+    /// The parent for the push, and then another for when datagrams are cheap.
+    pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, 2> {
+        let parent = (place / self.fan_out).checked_sub(1);
+        let spare = (parent.unwrap_or(place) + 1) % self.fan_out.min(self.entries.len());
+        let spare = (spare != place && Some(spare) != parent).then(|| self.entries[spare].address);
+        [self.at(parent)].into_iter().chain(spare).collect()
+    }
+
+    /// The head feeds only one, since it feeds other cities too. Each subtree is a run of addresses, so that
+    /// only a few copies of a backlog enter any rack or host.
+    pub fn catch_up_source(&self, place: usize) -> SocketAddr {
+        let rank = self.rank(self.entries[place].address);
+        let (mut source, mut subtree) = (self.head, 0..self.by_address.len());
+        while subtree.start < rank {
+            source = self.by_address[subtree.start];
+            let (first, size) = (subtree.start + 1, (subtree.len() - 1).div_ceil(CATCH_UP_FAN_OUT));
+            let start = rank - (rank - first) % size;
+            subtree = start..subtree.end.min(start + size);
+        }
+        source
+    }
+
+    fn rank(&self, address: SocketAddr) -> usize {
+        self.by_address.partition_point(|&other| other < address)
+    }
+
+    /// Any other node of the city.
+    pub fn gossip_peer(&self, place: usize, rng: &mut fastrand::Rng) -> SocketAddr {
+        self.at(Some(rng.usize(..self.entries.len())).filter(|&drawn| drawn != place))
+    }
+
+    /// The head's last children, which are the last to be given children of their own.
+    pub fn standbys(&self) -> ArrayVec<SocketAddr, STANDBYS> {
+        self.entries
+            .iter()
+            .take(self.fan_out.max(STANDBYS))
+            .rev()
+            .take(STANDBYS)
+            .map(|entry| entry.address)
+            .collect()
+    }
+
+    fn at(&self, place: Option<usize>) -> SocketAddr {
+        place.map_or(self.head, |place| self.entries[place].address)
+    }
+
+    fn confirmed(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| entry.report.confirmed)
+    }
+
+    /// Lowers `applied` to what every confirmed member has applied.
+    pub fn lower_to_applied(&self, applied: &mut Progress) {
+        self.confirmed()
+            .filter_map(|entry| entry.progress.as_ref())
+            .for_each(|progress| applied.lower_to(progress));
+    }
+
+    /// Adds the members to a row that describes the head alone, over the time since the last row.
+    pub fn add_to(&mut self, now: Time, row: &mut CityRow, elapsed: Duration) {
+        row.live += self.entries.len() as u32;
+        row.confirmed += self.confirmed().count() as u32;
+        self.lower_to_applied(&mut row.applied);
+        row.table_version =
+            self.entries.iter().map(|entry| entry.report.table_version).fold(row.table_version, u64::min);
+        row.barred =
+            self.missing.values().filter(|&&last_heard| now - last_heard > STALENESS_BOUND).count() as u32;
+        row.silent = self.missing.len() as u32 - row.barred;
+        row.repaired_frames_per_s =
+            (std::mem::take(&mut self.frames_repaired) as f64 / elapsed.as_secs_f64()) as u32;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    #[test]
+    fn catch_up_mostly_stays_on_a_host_whatever_the_order_of_joining() {
+        let head = SocketAddr::from(([192, 0, 2, 0], 1));
+        let mut members: Vec<_> =
+            (0..156).map(|number| SocketAddr::from(([192, 0, 2, 1 + number / 12], number.into()))).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut members);
+        let mut roster = Roster::new(head, 8);
+        for &member in &members {
+            roster.hear(
+                Time::ZERO,
+                member,
+                MemberReport { confirmed: true, table_version: 0, frames_repaired: 0 },
+                None,
+            );
+        }
+        members.drain(..20).for_each(|member| roster.remove(member));
+
+        let (mut readers, mut from_outside) = (HashMap::new(), HashMap::new());
+        for member in members {
+            let source = roster.catch_up_source(roster.places[&member]);
+            assert!(source == head || (source < member && roster.places.contains_key(&source)));
+            *readers.entry(source).or_insert(0) += 1;
+            *from_outside.entry(member.ip()).or_insert(0) += usize::from(source.ip() != member.ip());
+        }
+        assert_eq!(readers[&head], 1);
+        assert!(readers.values().all(|&count| count <= CATCH_UP_FAN_OUT));
+        assert!(from_outside.values().sum::<usize>() <= 4 * from_outside.len(), "{from_outside:?}");
+    }
+}

@@ -1,0 +1,131 @@
+//! Path-vector routing. Each city picks its own parents for each stream, from round trips that it measured.
+
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+
+use crate::wire::{CityId, Profile, Route};
+
+pub(super) const MAX_PARENTS: usize = 4;
+
+/// What a hop costs beyond the wire, in batching and risk.
+const HOP_US: u32 = 1000;
+/// A rival must be this much better than a present parent, or noise would keep swapping them.
+const HYSTERESIS_US: u32 = 700;
+/// A further parent may be this much slower if it shares no transit city with the first.
+const DISJOINT_US: u32 = 8000;
+
+pub(super) struct Candidate<'a> {
+    pub address: SocketAddr,
+    pub profile: &'a Profile,
+    pub one_way_us: u32,
+}
+
+/// A peer's route for a stream, unless it is too long to extend or passes through `city` already.
+pub(super) fn usable_route(profile: &Profile, stream: u8, city: CityId) -> Option<&Route> {
+    let route = profile.routes[usize::from(stream)].as_ref()?;
+    (!route.transit.is_full() && !route.transit.contains(&city.tag())).then_some(route)
+}
+
+/// How one stream reaches this node.
+#[derive(Default)]
+pub(super) struct Choice {
+    /// The fastest first.
+    pub parents: ArrayVec<SocketAddr, MAX_PARENTS>,
+    pub route: Option<Route>,
+}
+
+impl Choice {
+    pub fn revise(&self, stream: u8, city: CityId, parents: usize, candidates: &[Candidate]) -> Self {
+        let mut offers: Vec<(&Candidate, &Route, u32)> = candidates
+            .iter()
+            .filter_map(|candidate| {
+                let route = usable_route(candidate.profile, stream, city)?;
+                let cost_us = route.cost_us.saturating_add(candidate.one_way_us).saturating_add(HOP_US);
+                Some((candidate, route, cost_us))
+            })
+            .collect();
+        let mut choice = Self::default();
+        let mut first: Option<&Route> = None;
+        while choice.parents.len() < parents.min(MAX_PARENTS) {
+            let score = |&(candidate, route, cost_us): &(&Candidate, &Route, u32)| {
+                let present =
+                    if first.is_none() { self.parents.get(..1).unwrap_or(&[]) } else { &self.parents };
+                let overlaps =
+                    first.is_some_and(|first| first.transit.iter().any(|tag| route.transit.contains(tag)));
+                u64::from(cost_us)
+                    + u64::from(HYSTERESIS_US) * u64::from(!present.contains(&candidate.address))
+                    + u64::from(DISJOINT_US) * u64::from(overlaps)
+            };
+            let Some((best, route, cost_us)) = offers.iter().copied().min_by_key(score) else { break };
+            if first.is_none() {
+                first = Some(route);
+                let mut own = Route { cost_us, ..route.clone() };
+                // A stream's own city is on every route, so naming it would make them all overlap.
+                if best.profile.intake() != Some(stream) || best.profile.city != city {
+                    own.transit.push(city.tag());
+                }
+                choice.route = Some(own);
+            }
+            choice.parents.push(best.address);
+            // Loss comes in spells that a pair of cities share.
+            offers.retain(|(candidate, ..)| candidate.profile.city != best.profile.city);
+        }
+        choice
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::City;
+    use crate::wire::{OverlayRole, Rank};
+
+    fn city(name: &str) -> CityId {
+        CityId::of(&City { name: name.into(), location: None })
+    }
+
+    fn head(name: &str, cost_ms: u32, transit: &[&str]) -> Profile {
+        let transit = transit.iter().chain([&name]).map(|name| city(name).tag()).collect();
+        let routes = [Some(Route { cost_us: cost_ms * 1000, transit, log: None })].into_iter().collect();
+        Profile {
+            city: city(name),
+            role: OverlayRole::Head(Rank { term: 0, incarnation: 0 }),
+            routes,
+            depth: None,
+        }
+    }
+
+    fn parents(heads: &[(Profile, u32)]) -> Vec<u16> {
+        let candidates: Vec<_> = (0..)
+            .zip(heads)
+            .map(|(port, (profile, ms))| Candidate {
+                address: ([127, 0, 0, 1], port).into(),
+                profile,
+                one_way_us: ms * 1000,
+            })
+            .collect();
+        Choice::default()
+            .revise(0, city("here"), 2, &candidates)
+            .parents
+            .iter()
+            .map(SocketAddr::port)
+            .collect()
+    }
+
+    #[test]
+    fn the_second_parent_avoids_the_first_ones_transit() {
+        let heads = [
+            (head("a", 50, &[]), 10),
+            (head("b", 55, &["a"]), 6),
+            (head("c", 40, &[]), 25),
+            (head("d", 0, &[]), 99),
+        ];
+        assert_eq!(parents(&heads), [0, 2]);
+    }
+
+    #[test]
+    fn a_route_through_this_city_is_never_taken() {
+        assert_eq!(parents(&[(head("a", 5, &["here"]), 1), (head("b", 90, &[]), 50)]), [1]);
+    }
+}

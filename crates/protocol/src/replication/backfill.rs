@@ -1,0 +1,167 @@
+//! Keeps an intake's log complete: decides what it lacks, whom to read that from, and what to give up.
+
+use std::time::Duration;
+
+use larkspur_purge::Time;
+
+use super::quorum::Quorum;
+use super::writer::Writer;
+use crate::catch_up::CatchUp;
+use crate::contact::Source;
+use crate::disk::Read;
+use crate::event::Events;
+use crate::multicast::Overlay;
+use crate::position::{Position, Positions};
+use crate::streams::Streams;
+use crate::timing::{DISCARDED_FRAMES_WAIT, INTAKE_STALLED_AFTER, LOG_SETTLES_AFTER};
+use crate::wire::{ChunkKey, LogStanding, chunk_frames, log_distance_us};
+
+const MAX_DAMAGED_CHUNKS: usize = 1024;
+
+/// A chunk that the log could not supply. It is written again once a peer has supplied it.
+struct Damaged {
+    key: ChunkKey,
+    /// The present run of failed reads.
+    first_failed: Time,
+    last_failed: Time,
+    /// The stream's prefix when that run began. The extent of the damage is unknown, but ends there.
+    held: Position,
+}
+
+pub(super) struct Backfill {
+    /// Frames that this intake lacks and that no peer keeps any longer.
+    given_up: Positions,
+    damaged: Vec<Damaged>,
+    /// Time enough for a reader to try every source. An unreadable chunk that is wanted for longer is given up.
+    patience: Duration,
+    stalls: usize,
+    settles: Time,
+}
+
+impl Backfill {
+    pub fn new(intakes: usize) -> Self {
+        Self {
+            given_up: Positions::zero(intakes),
+            damaged: Vec::new(),
+            patience: INTAKE_STALLED_AFTER * 3 / 2 * intakes as u32,
+            stalls: 0,
+            settles: Time::ZERO,
+        }
+    }
+
+    pub fn given_up(&self) -> &Positions {
+        &self.given_up
+    }
+
+    pub fn give_up(&mut self, through: &Positions) {
+        self.given_up.raise_to(through);
+    }
+
+    pub fn standing(&self, now: Time) -> LogStanding {
+        if now < self.settles { LogStanding::JustComplete } else { LogStanding::Settled }
+    }
+
+    pub fn notice_damage(&mut self, now: Time, read: Read, streams: &Streams) {
+        let key = ChunkKey::after(read.stream, read.span.after);
+        let fresh = Damaged {
+            key,
+            first_failed: now,
+            last_failed: now,
+            held: streams.get(read.stream).held.prefix(),
+        };
+        let has_room = self.damaged.len() < MAX_DAMAGED_CHUNKS;
+        match self.damaged.iter_mut().find(|damaged| damaged.key == key) {
+            Some(known) if now - known.last_failed < self.patience => known.last_failed = now,
+            Some(known) => *known = fresh,
+            None if has_room => self.damaged.push(fresh),
+            None => {}
+        }
+    }
+
+    /// Gives catch-up its goal, which is all that any peer has synced, and a source to read that from.
+    pub fn steer(
+        &mut self,
+        now: Time,
+        quorum: &Quorum,
+        overlay: &Overlay,
+        streams: &Streams,
+        catch_up: &mut CatchUp,
+        events: &mut Events,
+    ) {
+        let mut goal = quorum.synced().clone();
+        quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
+        catch_up.set_goal(now, now, goal);
+        catch_up.review(now, streams, events);
+        if catch_up.backlog().target().is_some() {
+            self.settles = now + LOG_SETTLES_AFTER;
+        }
+        catch_up.suggest_source(now, self.best_source(now, quorum, overlay, &streams.prefixes(), catch_up));
+    }
+
+    /// Gives up the frames that every peer that is ahead has dropped from its log.
+    pub fn give_up_discarded(&mut self, now: Time, quorum: &Quorum, catch_up: &CatchUp) {
+        let is_stuck = catch_up.backlog().unreached_for(now) > DISCARDED_FRAMES_WAIT;
+        for (stream, &own) in quorum.synced().iter().enumerate() {
+            let ahead = quorum.in_touch(now).filter(|report| report.synced[stream] > own);
+            let discarded_by_all = ahead.map(|report| report.discarded[stream]).min();
+            self.given_up[stream] =
+                discarded_by_all.filter(|&discarded| is_stuck && discarded > own).unwrap_or_default();
+        }
+    }
+
+    /// Rewrites the damaged chunks that peers have supplied, and gives up those that none can. Otherwise a starting
+    /// intake would wait for ever for frames that this one reports as synced and nobody can read.
+    pub fn mend_damage(&mut self, now: Time, quorum: &Quorum, catch_up: &CatchUp, writer: &mut Writer) {
+        let intakes = self.given_up.len();
+        let can_ask_around = quorum.in_touch(now).count() >= intakes / 2;
+        self.damaged.retain_mut(|damaged| {
+            if let Some(chunk) = catch_up.cached(damaged.key) {
+                chunk_frames(&chunk.bytes, intakes).flatten().for_each(|frame| writer.add(frame.owned()));
+                return false;
+            }
+            if !can_ask_around {
+                damaged.first_failed = now;
+            }
+            let stream = usize::from(damaged.key.stream);
+            if damaged.last_failed - damaged.first_failed > self.patience {
+                self.given_up[stream] = self.given_up[stream].max(damaged.held);
+            }
+            damaged.key.whole().after.next() > writer.discarded()[stream]
+        });
+    }
+
+    /// Prefers the nearest intake that is ahead in the first stream where `own` is behind, and moves on from one
+    /// that stalls.
+    fn best_source(
+        &mut self,
+        now: Time,
+        quorum: &Quorum,
+        overlay: &Overlay,
+        own: &Positions,
+        catch_up: &CatchUp,
+    ) -> Option<Source> {
+        let lacking = catch_up
+            .backlog()
+            .target()
+            .and_then(|goal| (0..own.len()).find(|&stream| own[stream] < goal[stream]));
+        let able = quorum
+            .in_touch(now)
+            .filter(|report| lacking.is_none_or(|stream| report.synced[stream] > own[stream]));
+        let mut direct: Vec<_> = able
+            .filter_map(|report| {
+                let (source, profile) = overlay.reach(now, overlay.intake_address(report.index))?;
+                let standing_us = log_distance_us(profile.routes[usize::from(report.index)].iter());
+                Some((standing_us.unwrap_or(u32::MAX), source))
+            })
+            .collect();
+        direct.sort_by_key(|&(standing_us, source)| (standing_us, source.round_trip));
+        let indirect = overlay.catch_up_source(now, catch_up.source());
+        let choices: Vec<Source> = direct.into_iter().map(|(_, source)| source).chain(indirect).collect();
+        match catch_up.stalled_for(now) {
+            Duration::ZERO if lacking.is_none() => self.stalls = 0,
+            stalled if stalled > INTAKE_STALLED_AFTER => self.stalls += 1,
+            _ => {}
+        }
+        choices.get(self.stalls % choices.len().max(1)).copied()
+    }
+}

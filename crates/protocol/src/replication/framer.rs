@@ -1,0 +1,169 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use larkspur_purge::sabotage::Sabotage;
+use larkspur_purge::{Purge, Time};
+
+use crate::config::Tuning;
+use crate::disk::ClockReading;
+use crate::frame::{Frame, MAX_FRAME_PURGES, PurgeId};
+use crate::host::{IntakeHost, Refusal};
+use crate::position::Position;
+use crate::streams::Stream;
+use crate::timing::{SAVE_TIMEOUT, WRITE_OFF_INTERVAL};
+
+/// About a second of the fastest load.
+const MAX_UNSAVED_PURGES: usize = 1 << 20;
+
+struct Unsaved {
+    ticket: u64,
+    id: PurgeId,
+    purges: usize,
+    deadline: Time,
+}
+
+/// Writes one epoch of an intake's own stream, and holds each request until its frames are saved.
+pub(super) struct Framer {
+    stream: u8,
+    opening: Position,
+    /// The stream's clock at the time of opening. From there it runs with the local clock.
+    clock_start: (u64, Time),
+    last_stamp_us: u64,
+    /// The position that the open frame will have.
+    next: Position,
+    open: Vec<u8>,
+    sealed: Vec<Frame>,
+    spacing: Duration,
+    last_sealed: Time,
+    /// No frame beyond this has been acknowledged.
+    saved: Position,
+    unsaved: VecDeque<Unsaved>,
+    unsaved_purges: usize,
+}
+
+impl Framer {
+    /// Opens the epoch with a frame that covers everything above what recovery has copied.
+    pub fn open(now: Time, (stream, own): (u8, &Stream), epoch: u32, tuning: &Tuning) -> Self {
+        let reuse = Sabotage::ReuseFrameNumbers.is_active() && epoch > 1;
+        let opening = Position::new(if reuse { 1 } else { epoch }, 0);
+
+        let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
+        let mut framer = Self {
+            stream,
+            opening,
+            clock_start: (own.clock.time(now).estimate_us(), now),
+            last_stamp_us: 0,
+            next: opening,
+            open: Vec::new(),
+            sealed: Vec::new(),
+            spacing: Duration::from_micros(tuning.frame_spacing_us),
+            last_sealed: now,
+            saved: opening,
+            unsaved: VecDeque::new(),
+            unsaved_purges: 0,
+        };
+        framer.seal(now, skipped);
+        framer
+    }
+
+    /// Until the opening is saved, a later epoch might not know of this one, and misdate its frames.
+    pub fn is_open(&self, saved: Position) -> bool {
+        saved >= self.opening
+    }
+
+    pub fn unsaved_purges(&self) -> usize {
+        self.unsaved_purges
+    }
+
+    pub fn clock(&self, now: Time) -> ClockReading {
+        let (start_us, started) = self.clock_start;
+        ClockReading {
+            epoch: self.opening.epoch(),
+            micros: start_us
+                .saturating_add((now - started).as_micros() as u64)
+                .max(self.last_stamp_us.saturating_add(1)),
+        }
+    }
+
+    /// A reading to send. Each is greater than the last even if the local clock has stopped, because a
+    /// node that hears one concludes that no frame is still to be sealed with a stamp up to it.
+    pub fn stamp(&mut self, now: Time) -> ClockReading {
+        let reading = self.clock(now);
+        self.last_stamp_us = reading.micros;
+        reading
+    }
+
+    pub fn add(&mut self, now: Time, ticket: u64, purges: &[Purge]) -> Result<(), Refusal> {
+        if self.unsaved_purges + purges.len() > MAX_UNSAVED_PURGES {
+            return Err(Refusal::Overloaded);
+        }
+        let (first, index) = (self.next, self.open.len() / Purge::BYTES);
+        let mut last = first;
+        for purge in purges {
+            last = self.next;
+            self.open.extend_from_slice(&purge.to_bytes());
+            if self.open.len() == MAX_FRAME_PURGES * Purge::BYTES {
+                self.seal(now, 0);
+            }
+        }
+        let id = PurgeId {
+            stream: self.stream,
+            position: last,
+            frames: (last.0 - first.0 + 1) as u8,
+            index: index as u8,
+        };
+        self.unsaved.push_back(Unsaved { ticket, id, purges: purges.len(), deadline: now + SAVE_TIMEOUT });
+        self.unsaved_purges += purges.len();
+        Ok(())
+    }
+
+    fn seal(&mut self, now: Time, skipped: u64) {
+        let stamp_us = self.stamp(now).micros;
+        debug_assert_eq!(self.next.epoch(), self.opening.epoch(), "a frame lies outside its epoch");
+        debug_assert!(skipped == 0 || self.open.is_empty(), "a frame with purges covers other positions");
+        let payload = self.open[..].into();
+        self.sealed.push(Frame { stream: self.stream, position: self.next, skipped, stamp_us, payload });
+        self.open.clear();
+        (self.next, self.last_sealed) = (self.next.next(), now);
+    }
+
+    pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {
+        self.sealed.drain(..)
+    }
+
+    /// Seals the open frame if it is time, and returns when it next will be.
+    pub fn poll(&mut self, now: Time) -> Time {
+        if !self.open.is_empty() && self.last_sealed + self.spacing <= now {
+            self.seal(now, 0);
+        }
+        // In a long split only this log holds the frames of refused requests, and retention may drop them. An empty
+        // frame covers their positions from time to time, or every edge would be left with a gap for good.
+        if self.unsaved.is_empty()
+            && self.saved.next() < self.next
+            && now - self.last_sealed > WRITE_OFF_INTERVAL
+        {
+            self.seal(now, self.next.0 - self.saved.next().0);
+        }
+        if self.open.is_empty() { Time::NEVER } else { self.last_sealed + self.spacing }
+    }
+
+    /// Acknowledges what is saved, and refuses what has waited too long.
+    pub fn settle(&mut self, now: Time, saved: Position, host: &mut impl IntakeHost) {
+        let saved = if Sabotage::AcknowledgeBeforeSync.is_active() { self.next } else { saved };
+        self.saved = self.saved.max(saved);
+        while let Some(request) =
+            self.unsaved.pop_front_if(|request| request.id.position <= saved || request.deadline <= now)
+        {
+            self.unsaved_purges -= request.purges;
+            host.settle(
+                request.ticket,
+                if request.id.position <= saved { Ok(request.id) } else { Err(Refusal::NoMajority) },
+            );
+        }
+    }
+
+    pub fn close(self, refusal: Refusal, host: &mut impl IntakeHost) {
+        debug_assert!(self.sealed.is_empty(), "a sealed frame was never published");
+        self.unsaved.into_iter().for_each(|request| host.settle(request.ticket, Err(refusal)));
+    }
+}

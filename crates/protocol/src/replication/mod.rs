@@ -1,0 +1,372 @@
+//! Replication: why an acknowledged purge is never lost. Only intakes take part.
+//!
+//! The [`Framer`] seals requests into frames, the [`Writer`] syncs the frames of every stream, and the [`Quorum`]
+//! counts the reports in which intakes tell each other what they have synced.
+
+mod backfill;
+mod framer;
+mod pending;
+mod quorum;
+mod recovery_guard;
+mod reporter;
+mod writer;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_purge::{Purge, Time};
+
+pub(crate) use quorum::Quorum;
+
+use crate::catch_up::CatchUp;
+use crate::config::Tuning;
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::disk::{Batch, Fence, Read, Stored};
+use crate::event::{Event, Events};
+use crate::frame::Frame;
+use crate::host::{IntakeHost, MAX_REQUEST_PURGES, Refusal};
+use crate::multicast::{Overlay, send_to_intake};
+use crate::position::{Position, Positions, Progress};
+use crate::span::SpanSet;
+use crate::status::{IntakeState, PeerStatus};
+use crate::streams::Streams;
+use crate::table::Registers;
+use crate::timing::{INDEX_FREE_AFTER, REPLACED_AFTER, TICK};
+use crate::wire::{Body, LogStanding, Report};
+use backfill::Backfill;
+use framer::Framer;
+use pending::PendingQueue;
+use quorum::Phase;
+use recovery_guard::{RecoveryGuard, avoid_forgotten_epoch};
+use reporter::Reporter;
+use writer::Writer;
+
+/// Which intake a process is.
+#[derive(Clone, Copy, Debug)]
+pub struct Seat {
+    /// Its place in [`Config::intakes`].
+    pub index: u8,
+    /// The operator's override: recover from any majority, on the promise that none of its disks is old or empty.
+    pub trust_disks: bool,
+}
+
+pub(crate) struct Replication {
+    index: u8,
+    quorum: Quorum,
+    writer: Writer,
+    reporter: Reporter,
+    /// Present while this process holds a recovered epoch.
+    framer: Option<Framer>,
+    pending: PendingQueue,
+    guard: RecoveryGuard,
+    backfill: Backfill,
+    /// How far its own stream is saved, and whether a majority is in touch. Each request needs both, so they are
+    /// kept from the last count of votes.
+    saved: Position,
+    has_majority: bool,
+    superseded_for: Duration,
+    announced_state: Option<IntakeState>,
+}
+
+impl Replication {
+    /// `table` is what the table's own store holds.
+    pub fn new(now: Time, seat: Seat, incarnation: u64, stored: Stored, table: Registers) -> Self {
+        let (fences, intakes) = (stored.marks.fences.clone(), stored.held.len());
+        let synced = stored.held.iter().map(SpanSet::prefix).collect();
+        Self {
+            index: seat.index,
+            quorum: Quorum::new(seat.index, incarnation, seat.trust_disks, fences, (synced, table)),
+            guard: RecoveryGuard::new(now, seat.index, &stored),
+            writer: Writer::new(stored, now),
+            reporter: Reporter::new(seat.index, intakes),
+            framer: None,
+            pending: PendingQueue::default(),
+            backfill: Backfill::new(intakes),
+            saved: Position(0),
+            has_majority: false,
+            superseded_for: Duration::ZERO,
+            announced_state: None,
+        }
+    }
+
+    pub fn index(&self) -> u8 {
+        self.index
+    }
+
+    pub fn quorum(&self) -> &Quorum {
+        &self.quorum
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.quorum.phase() == Phase::Recovered
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.quorum.phase() == Phase::Superseded
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.quorum.phase() == Phase::DiskFailed
+    }
+
+    pub fn has_majority(&self) -> bool {
+        self.has_majority
+    }
+
+    /// Whether so much waits for the disk that no more frames may be taken, from publishers or peers.
+    pub fn is_full(&self) -> bool {
+        self.writer.is_full()
+    }
+
+    pub fn unsaved_purges(&self) -> usize {
+        self.framer.as_ref().map_or(0, Framer::unsaved_purges)
+    }
+
+    pub fn discarded(&self) -> &Positions {
+        self.writer.discarded()
+    }
+
+    pub fn log_standing(&self, now: Time) -> LogStanding {
+        self.backfill.standing(now)
+    }
+
+    pub fn state(&self) -> IntakeState {
+        let is_open = self.framer.as_ref().is_some_and(|framer| framer.is_open(self.saved));
+        match self.quorum.phase() {
+            Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
+            Phase::Recovered => IntakeState::NoMajority,
+            Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
+            Phase::Recovering => IntakeState::AwaitingPeers,
+            Phase::Superseded if self.superseded_for > REPLACED_AFTER => IntakeState::Replaced,
+            // The process that holds the index may be this one's predecessor, which has only just died.
+            Phase::Superseded => IntakeState::AwaitingPeers,
+            Phase::DiskFailed => IntakeState::DiskFailed,
+        }
+    }
+
+    pub fn announce(&mut self, now: Time, events: &mut Events) {
+        let state = self.state();
+        if self.announced_state.replace(state) != Some(state) {
+            events.emit(now, Event::IntakeStateChanged { state });
+        }
+    }
+
+    pub fn submit(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
+        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
+            host.settle(ticket, Err(Refusal::BadSize));
+        } else if self.is_decided() || !self.pending.push(now, ticket, purges) {
+            self.take(now, ticket, purges, host);
+        }
+    }
+
+    /// Takes or refuses the pending requests that need wait no longer.
+    pub fn release_pending(&mut self, now: Time, host: &mut impl IntakeHost) {
+        while let Some(request) = self.pending.pop(now, self.is_decided()) {
+            self.take(now, request.ticket, &request.purges, host);
+        }
+    }
+
+    /// Whether waiting would change nothing for a request.
+    fn is_decided(&self) -> bool {
+        matches!(self.state(), IntakeState::Accepting | IntakeState::Replaced | IntakeState::DiskFailed)
+    }
+
+    fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
+        let taken = match (self.state(), &mut self.framer) {
+            (IntakeState::Accepting, _) if self.writer.is_full() => Err(Refusal::Overloaded),
+            (IntakeState::Accepting, Some(framer)) => framer.add(now, ticket, purges),
+            (IntakeState::DiskFailed, _) => Err(Refusal::DiskFailed),
+            (IntakeState::NoMajority, _) => Err(Refusal::NoMajority),
+            _ => Err(Refusal::Recovering),
+        };
+        if let Err(refusal) = taken {
+            host.settle(ticket, Err(refusal));
+        }
+    }
+
+    /// Closes an epoch that this process has lost, and opens one once it has recovered. Returns the one opened.
+    pub fn review_epoch(
+        &mut self,
+        now: Time,
+        streams: &Streams,
+        tuning: &Tuning,
+        host: &mut impl IntakeHost,
+    ) -> Option<u32> {
+        let phase = self.quorum.phase();
+        if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
+            framer.close(if self.has_failed() { Refusal::DiskFailed } else { Refusal::Recovering }, host);
+        }
+        let opens = phase == Phase::Recovering
+            && self.guard.allows_opening(now, &self.quorum)
+            && self.quorum.try_recover();
+        if opens {
+            self.framer =
+                Some(Framer::open(now, (self.index, streams.get(self.index)), self.quorum.epoch(), tuning));
+        }
+        debug_assert_eq!(self.framer.is_some(), self.is_recovered(), "only a recovered intake writes frames");
+        opens.then(|| self.quorum.epoch())
+    }
+
+    /// Seals the open frame if it is time, and returns when it next will be.
+    pub fn seal(&mut self, now: Time) -> Time {
+        self.framer.as_mut().map_or(Time::NEVER, |framer| framer.poll(now))
+    }
+
+    /// The frames that were sealed since the last call. Call it after anything that takes a request or seals.
+    pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {
+        self.framer.iter_mut().flat_map(Framer::take_sealed)
+    }
+
+    /// Acknowledges what is saved, and refuses what has waited too long.
+    pub fn settle(&mut self, now: Time, host: &mut impl IntakeHost) {
+        if let Some(framer) = &mut self.framer {
+            framer.settle(now, self.saved, host);
+        }
+    }
+
+    /// Queues a frame of any stream for the disk.
+    pub fn save(&mut self, frame: Frame) {
+        self.writer.add(frame);
+    }
+
+    pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
+        let clocks = streams.iter().map(|(_, stream)| stream.clock.reading()).collect();
+        let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
+        let batch = self.writer.next_batch(now, self.quorum.fences(), clocks, given_up)?;
+        for ((stream, &through), _) in
+            (0..).zip(given_up.iter()).zip(discarded.iter()).filter(|((_, new), old)| new > old)
+        {
+            events.emit(now, Event::FramesGivenUp { stream, through });
+        }
+        Some(batch)
+    }
+
+    pub fn handle_synced(&mut self, now: Time, discarded: &Positions) {
+        let (fences, synced) = self.writer.handle_synced(discarded);
+        debug_assert!(synced.covers(self.quorum.synced()), "a vote was taken back");
+        debug_assert!(
+            fences.iter().zip(self.quorum.synced_fences()).all(|(new, old)| new.epoch >= old.epoch),
+            "a fence fell"
+        );
+        self.reporter.synced(self.quorum.synced(), &synced);
+        self.quorum.handle_synced(fences, synced);
+        self.count_votes(now);
+    }
+
+    pub fn handle_table_synced(&mut self, registers: Registers) {
+        self.quorum.handle_table_synced(registers);
+        self.reporter.hurry();
+    }
+
+    pub fn handle_disk_failure(&mut self) {
+        self.quorum.fail();
+    }
+
+    /// The log lacks part of a chunk that it should hold.
+    pub fn notice_damage(&mut self, now: Time, read: Read, streams: &Streams) {
+        self.backfill.notice_damage(now, read, streams);
+    }
+
+    /// Returns whether the report is the newest word of the process that holds its index.
+    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report) -> bool {
+        let is_newest = self.quorum.hear(now, report);
+        if !is_newest && !self.quorum.holds_index(report) {
+            self.reporter.notice_stranger(report.index, from);
+        }
+        self.count_votes(now);
+        is_newest
+    }
+
+    fn count_votes(&mut self, now: Time) {
+        self.saved = self.quorum.saved()[usize::from(self.index)];
+        self.has_majority = self.quorum.has_majority(now);
+    }
+
+    /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.
+    pub fn tick(&mut self, now: Time, streams: &mut Streams) {
+        avoid_forgotten_epoch(now, streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
+        self.quorum.claim_if_free(now);
+        self.superseded_for = if self.is_superseded() { self.superseded_for + TICK } else { Duration::ZERO };
+        self.count_votes(now);
+        if let Some(framer) = &mut self.framer {
+            streams.clock_mut(self.index).observe(now, framer.stamp(now).into());
+        }
+    }
+
+    /// Has catch-up read what the log lacks, and gives up what no log has.
+    pub fn backfill(
+        &mut self,
+        now: Time,
+        overlay: &Overlay,
+        streams: &Streams,
+        catch_up: &mut CatchUp,
+        events: &mut Events,
+    ) {
+        self.backfill.steer(now, &self.quorum, overlay, streams, catch_up, events);
+        self.backfill.give_up_discarded(now, &self.quorum, catch_up);
+        self.backfill.mend_damage(now, &self.quorum, catch_up, &mut self.writer);
+        if let Some(lost) = self.guard.beyond_mending(now, &self.quorum) {
+            self.backfill.give_up(&lost);
+        }
+    }
+
+    pub fn reports_due(&self) -> Time {
+        self.reporter.due()
+    }
+
+    /// Sends the reports that are due. `progress` and `settled` are what receipts have to tell.
+    pub fn send_reports(
+        &mut self,
+        now: Time,
+        (progress, settled): (&Progress, &Progress),
+        overlay: &Overlay,
+        streams: &Streams,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        while let Some((index, stranger)) = self.reporter.take_turn(now) {
+            let theirs = self.quorum.latest(index).map(|(report, _)| report);
+            let report = Body::Report(Box::new(Report {
+                index: self.index,
+                epoch: self.quorum.epoch(),
+                recovered: self.is_recovered(),
+                nonce: cx.nonce(now),
+                echo: theirs.map(|report| report.nonce),
+                index_taken: theirs
+                    .is_some_and(|report| self.quorum.answers_within(now, report, INDEX_FREE_AFTER)),
+                lacks_frames: self.guard.lacks_frames(&self.quorum),
+                fences: self.quorum.synced_fences().clone(),
+                synced: self.quorum.synced().clone(),
+                discarded: self.writer.discarded().clone(),
+                table: self.quorum.synced_table(),
+                clocks: streams.clocks(now),
+                progress: progress.clone(),
+                settled: settled.clone(),
+            }));
+            send_to_intake(now, overlay, index, (&report, &[]), &mut cx.outbox, network);
+            if let Some(stranger) = stranger {
+                cx.outbox.send(stranger, &report, network);
+            }
+        }
+    }
+
+    /// Every intake, this one included, in configured order.
+    pub fn peers(&self, now: Time, own: SocketAddr, overlay: &Overlay) -> Vec<PeerStatus> {
+        let peer = |(index, &Fence { epoch, .. }): (u8, &Fence)| {
+            if index == self.index {
+                let (recovered, table_version) = (self.is_recovered(), self.quorum.synced_version());
+                return PeerStatus { address: own, epoch, recovered, table_version, silent_ms: Some(0) };
+            }
+            let latest = self.quorum.latest(index);
+            PeerStatus {
+                address: overlay.intake_address(index),
+                epoch,
+                recovered: latest.is_some_and(|(report, _)| report.recovered),
+                table_version: latest.map_or(0, |(report, _)| report.table.committed.version),
+                silent_ms: latest.map(|&(_, heard)| (now - heard).as_millis() as u64),
+            }
+        };
+        (0..).zip(self.quorum.fences()).map(peer).collect()
+    }
+}

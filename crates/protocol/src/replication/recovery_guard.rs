@@ -1,0 +1,84 @@
+//! Extra care before an epoch opens, for when more disks are bad than the quorum's rules allow for.
+
+use larkspur_purge::Time;
+use larkspur_purge::sabotage::Sabotage;
+
+use super::framer::Framer;
+use super::quorum::{Phase, Quorum};
+use crate::disk::Stored;
+use crate::position::{Position, Positions};
+use crate::streams::Stream;
+use crate::timing::{FIRST_EPOCH_WAIT, MENDING_ENDS_AFTER, OWN_CLOCK_SLACK};
+
+/// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
+/// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
+/// pass over the frame. If the logs cannot mend each other, they mark the frames as discarded, so that an edge
+/// without them empties its cache.
+pub(super) struct RecoveryGuard {
+    own: usize,
+
+    first_epoch_from: Time,
+    started_empty: bool,
+    once_held: Positions,
+    /// A sum of everyone's prefixes, and until when it may yet rise.
+    mended: u64,
+    mending_until: Time,
+}
+
+impl RecoveryGuard {
+    pub fn new(now: Time, own: u8, stored: &Stored) -> Self {
+        Self {
+            own: own.into(),
+            first_epoch_from: now + FIRST_EPOCH_WAIT,
+            started_empty: stored.marks.fences[usize::from(own)].epoch == 0,
+            once_held: stored.once_held.clone(),
+            mended: u64::MAX,
+            mending_until: now,
+        }
+    }
+
+    /// The most that this index can have voted for. An empty disk may have held any of its earlier epochs.
+    fn once_held(&self, quorum: &Quorum) -> Positions {
+        let mut once_held = self.once_held.clone();
+        if self.started_empty && quorum.epoch() > 1 {
+            once_held[self.own] = Position::new(quorum.epoch(), 0).previous();
+        }
+        once_held
+    }
+
+    pub fn lacks_frames(&self, quorum: &Quorum) -> bool {
+        quorum.phase() != Phase::Recovered && !quorum.synced().covers(&self.once_held(quorum))
+    }
+
+    pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
+        !quorum.majority_lacks_frames(self.lacks_frames(quorum))
+            && (quorum.epoch() > 1 || now >= self.first_epoch_from)
+    }
+
+    /// How far to give each stream up, once everyone has answered and the logs have stopped mending each other.
+    pub fn beyond_mending(&mut self, now: Time, quorum: &Quorum) -> Option<Positions> {
+        let is_stuck =
+            self.lacks_frames(quorum) && quorum.majority_lacks_frames(true) && quorum.has_enough_answers();
+        let prefixes = quorum.in_touch(now).map(|report| &report.synced).chain([quorum.synced()]);
+        let mended =
+            prefixes.flat_map(|synced| synced.iter()).fold(0, |sum, prefix| prefix.0.wrapping_add(sum));
+        if std::mem::replace(&mut self.mended, mended) != mended || !is_stuck {
+            self.mending_until = now + MENDING_ENDS_AFTER;
+        }
+        let lost = |(&once, &held): (&Position, &Position)| if once > held { once } else { Position(0) };
+        (now >= self.mending_until)
+            .then(|| self.once_held(quorum).iter().zip(quorum.synced().iter()).map(lost).collect())
+    }
+}
+
+/// Gives up an epoch that only the gossip remembers as used. Edges would drop its frames as duplicates.
+pub(super) fn avoid_forgotten_epoch(now: Time, own: &Stream, framer: Option<&Framer>, quorum: &mut Quorum) {
+    let heard = own.clock.reading();
+    let is_anothers = match framer {
+        None => heard.epoch >= quorum.epoch(),
+        Some(framer) => heard > framer.clock(now + OWN_CLOCK_SLACK),
+    };
+    if is_anothers && !Sabotage::ReuseFrameNumbers.is_active() {
+        quorum.give_way(heard.epoch);
+    }
+}

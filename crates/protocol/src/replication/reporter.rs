@@ -1,0 +1,74 @@
+use std::net::SocketAddr;
+
+use larkspur_purge::Time;
+
+use crate::position::{PerIntake, Positions};
+use crate::timing::{REPORT_INTERVAL, VOTE_REPEAT_INTERVAL, VOTE_SPACING};
+
+/// Repeating a vote costs a few milliseconds when it is lost, where asking again would cost a round trip.
+const VOTE_COPIES: u8 = 3;
+
+#[derive(Default)]
+struct Link {
+    last_sent: Time,
+    copies_left: u8,
+    /// A process that speaks for this index without holding it, and needs a report to learn so.
+    stranger: Option<SocketAddr>,
+}
+
+/// Decides when each other intake is sent a report: promptly when it is a new vote for that intake's stream.
+pub(super) struct Reporter {
+    own: u8,
+    links: PerIntake<Link>,
+}
+
+impl Reporter {
+    pub fn new(own: u8, intakes: usize) -> Self {
+        Self { own, links: (0..intakes).map(|_| Link::default()).collect() }
+    }
+
+    pub fn synced(&mut self, before: &Positions, after: &Positions) {
+        let advanced = self
+            .links
+            .iter_mut()
+            .zip(before.iter().zip(after.iter()))
+            .filter(|(_, (before, after))| after > before);
+        advanced.for_each(|(link, _)| link.copies_left = VOTE_COPIES);
+    }
+
+    /// Sends every intake a report promptly, since all of them count votes on the table.
+    pub fn hurry(&mut self) {
+        self.links.iter_mut().for_each(|link| link.copies_left = VOTE_COPIES);
+    }
+
+    pub fn notice_stranger(&mut self, index: u8, address: SocketAddr) {
+        self.links[usize::from(index)].stranger = Some(address);
+    }
+
+    fn others(&self) -> impl Iterator<Item = (u8, &Link)> {
+        (0..).zip(&self.links).filter(|&(index, _)| index != self.own)
+    }
+
+    pub fn due(&self) -> Time {
+        self.others().map(|(_, link)| link.due()).min().unwrap_or(Time::NEVER)
+    }
+
+    /// An intake whose report is due, and any stranger who should get it too.
+    pub fn take_turn(&mut self, now: Time) -> Option<(u8, Option<SocketAddr>)> {
+        let (index, _) = self.others().find(|(_, link)| link.due() <= now)?;
+        let link = &mut self.links[usize::from(index)];
+        (link.last_sent, link.copies_left) = (now, link.copies_left.saturating_sub(1));
+        Some((index, link.stranger.take()))
+    }
+}
+
+impl Link {
+    fn due(&self) -> Time {
+        self.last_sent
+            + match self.copies_left {
+                0 => REPORT_INTERVAL,
+                VOTE_COPIES => VOTE_SPACING,
+                _ => VOTE_REPEAT_INTERVAL,
+            }
+    }
+}

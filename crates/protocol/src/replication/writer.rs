@@ -1,0 +1,88 @@
+use larkspur_purge::Time;
+
+use crate::disk::{Batch, ClockReading, Fence, Marks, Stored};
+use crate::frame::Frame;
+use crate::position::{PerIntake, Position, Positions};
+use crate::span::{Span, SpanSet};
+use crate::timing::MARKS_INTERVAL;
+
+/// Past this the intake takes no frames, from publishers or peers, until its disk has caught up.
+const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+
+/// Gathers frames and marks into one group commit at a time, and knows what is synced.
+pub(super) struct Writer {
+    unwritten: Vec<Frame>,
+    unwritten_bytes: usize,
+    /// The spans of the commit in progress.
+    writing: Option<Vec<(u8, Span)>>,
+    /// As last handed to the disk.
+    marks: Marks,
+    marks_written: Time,
+    synced: Vec<SpanSet>,
+}
+
+impl Writer {
+    pub fn new(stored: Stored, now: Time) -> Self {
+        Self {
+            unwritten: Vec::new(),
+            unwritten_bytes: 0,
+            writing: None,
+            marks: stored.marks,
+            marks_written: now,
+            synced: stored.held,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unwritten_bytes >= MAX_UNWRITTEN_BYTES
+    }
+
+    pub fn add(&mut self, frame: Frame) {
+        self.unwritten_bytes += frame.payload.len() + size_of::<Frame>();
+        self.unwritten.push(frame);
+    }
+
+    pub fn next_batch(
+        &mut self,
+        now: Time,
+        fences: &[Fence],
+        clocks: PerIntake<ClockReading>,
+        discarded: &Positions,
+    ) -> Option<Batch> {
+        if self.writing.is_some() {
+            return None;
+        }
+        // A clock from an earlier epoch must never be found on disk beside frames of a later one.
+        let new_epoch =
+            clocks.iter().zip(&self.marks.clocks).any(|(now, written)| now.epoch != written.epoch);
+        let changed = new_epoch || *fences != *self.marks.fences || !self.marks.discarded.covers(discarded);
+        let marks = (changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
+            (self.marks.fences, self.marks.clocks, self.marks_written) =
+                (fences.iter().copied().collect(), clocks, now);
+            self.marks.discarded.raise_to(discarded);
+            self.marks.clone()
+        });
+        if marks.is_none() && self.unwritten.is_empty() {
+            return None;
+        }
+        self.writing = Some(self.unwritten.iter().map(|frame| (frame.stream, frame.span())).collect());
+        self.unwritten_bytes = 0;
+        Some(Batch { frames: std::mem::take(&mut self.unwritten), marks })
+    }
+
+    /// Returns the fences and prefixes that are now on disk.
+    pub fn handle_synced(&mut self, discarded: &Positions) -> (PerIntake<Fence>, Positions) {
+        for (stream, span) in self.writing.take().unwrap_or_default() {
+            self.synced[usize::from(stream)].insert(span);
+        }
+        self.marks.discarded.raise_to(discarded);
+        for (synced, &through) in self.synced.iter_mut().zip(self.marks.discarded.iter()) {
+            synced.insert(Span { after: Position(0), through });
+        }
+        (self.marks.fences.clone(), self.synced.iter().map(SpanSet::prefix).collect())
+    }
+
+    pub fn discarded(&self) -> &Positions {
+        &self.marks.discarded
+    }
+}

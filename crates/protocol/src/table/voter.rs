@@ -1,0 +1,171 @@
+//! An intake's part in the table: it applies the rules to its registers, and keeps their content beside them.
+
+use larkspur_purge::Time;
+
+use super::disk::{Recorder, StoredTable, TableBatch};
+use super::entry::{Base, TableContent, TableEntry};
+use super::parcel::TablePiece;
+use super::proposer::{Proposer, Settled, TableRefusal};
+use super::replica::{Replica, whole_piece};
+use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
+use crate::timing::PROPOSAL_ABANDONED_AFTER;
+
+/// What a recovered intake knows of the others.
+pub(crate) struct Voting<'a> {
+    pub index: u8,
+    pub epoch: u32,
+    /// Its own vote among them.
+    pub votes: &'a [Registers],
+    pub majority: usize,
+    pub is_in_touch: bool,
+    /// It has every version that was saved before this.
+    pub confirmed_as_of: Time,
+}
+
+pub(crate) struct Voter {
+    registers: Registers,
+    /// The content of `registers.accepted`, and since when it has been held.
+    accepted: Option<(TableEntry, Time)>,
+    recorder: Recorder,
+    proposer: Proposer,
+    /// The highest version that any edge has claimed, and when. It is above all that the intakes hold only if
+    /// more of their disks were lost than the rules allow for. Edges would ignore the versions up to it.
+    rumoured: (u64, Time),
+    rng: fastrand::Rng,
+}
+
+impl Voter {
+    pub fn new(now: Time, stored: StoredTable, replica: &mut Replica, rng: fastrand::Rng) -> Self {
+        let recorder = Recorder::new(&stored);
+        replica.history = stored.history;
+        Self {
+            registers: stored.registers,
+            accepted: stored.accepted.map(|entry| (entry, now)),
+            recorder,
+            proposer: Proposer::default(),
+            rumoured: (0, now),
+            rng,
+        }
+    }
+
+    pub fn synced(&self) -> Registers {
+        self.recorder.synced()
+    }
+
+    pub fn handle_synced(&mut self) {
+        self.recorder.handle_synced();
+    }
+
+    pub fn proposal(&self) -> Option<(Ballot, &TableEntry)> {
+        Some((self.registers.accepted?.ballot, &self.accepted.as_ref()?.0))
+    }
+
+    pub fn submit(
+        &mut self,
+        now: Time,
+        ticket: u64,
+        base: u64,
+        change: TableContent,
+    ) -> Result<(), TableRefusal> {
+        self.proposer.submit(now, ticket, base, change)
+    }
+
+    pub fn give_up(&mut self) -> Option<Settled> {
+        self.proposer.give_up()
+    }
+
+    pub fn hear_rumour(&mut self, now: Time, version: u64) {
+        if version > self.rumoured.0 {
+            self.rumoured = (version, now);
+        }
+    }
+
+    /// Returns whether that intake holds content that this one lacks.
+    pub fn hear(&mut self, now: Time, theirs: &Registers, replica: &mut Replica) -> bool {
+        self.update(now, replica, |registers| registers.merge(theirs));
+        !self.registers.holds_all_of(theirs)
+    }
+
+    /// Call it after each piece, with any proposal that the replica has returned.
+    pub fn receive(&mut self, now: Time, proposal: Option<(Ballot, TableEntry)>, replica: &mut Replica) {
+        let newest = replica.history.newest();
+        self.update(now, replica, |registers| registers.commit(newest));
+        let Some((ballot, entry)) = proposal.filter(|(_, entry)| entry.follows(newest)) else { return };
+        let proposal = Proposal { ballot, revision: entry.revision };
+        if self.update(now, replica, |registers| registers.accept(newest, proposal)) {
+            self.accepted = Some((entry, now));
+        }
+    }
+
+    /// Applies a rule that may hear of a rival's bid, or commit a revision.
+    fn update<T>(&mut self, now: Time, replica: &mut Replica, rule: impl FnOnce(&mut Registers) -> T) -> T {
+        let before = self.registers;
+        let result = rule(&mut self.registers);
+        debug_assert!(self.registers.covers(&before), "a register fell");
+        if self.registers.committed != before.committed {
+            let chosen = self.accepted.take().filter(|(entry, _)| entry.revision == self.registers.committed);
+            replica.history.extend(chosen.into_iter().map(|(entry, _)| entry).collect());
+            self.proposer.notice_commit();
+        }
+        if self.registers.promised != before.promised {
+            self.proposer.notice_rival(now, &mut self.rng);
+        }
+        result
+    }
+
+    /// Counts the votes, and bids or proposes if there is cause. Returns a new proposal that fits one piece.
+    pub fn vote(
+        &mut self,
+        now: Time,
+        voting: &Voting,
+        replica: &mut Replica,
+    ) -> Option<(TablePiece, Vec<u8>)> {
+        if let Some(chosen) = self.registers.chosen(voting.votes, voting.majority) {
+            self.update(now, replica, |registers| registers.commit(chosen));
+        }
+        replica.release(saved_version(voting.votes, voting.majority));
+
+        let base = self.registers.committed;
+        let is_forgotten =
+            (1..self.rumoured.0).contains(&base.version) && self.rumoured.1 < voting.confirmed_as_of;
+        let is_abandoned =
+            self.accepted.as_ref().is_some_and(|&(_, since)| now - since > PROPOSAL_ABANDONED_AFTER);
+        if !(voting.is_in_touch && (self.proposer.has_change_for(base) || is_abandoned || is_forgotten)) {
+            return None;
+        }
+        if !self.registers.is_led_by(voting.index, voting.epoch) {
+            if self.proposer.may_bid(now) {
+                self.registers.bid(voting.index, voting.epoch);
+            }
+            return None;
+        }
+        if !self.registers.may_propose(voting.votes, voting.majority) {
+            return None;
+        }
+        if self.accepted.is_none() {
+            let version = base.version.max(self.rumoured.0).checked_add(1)?;
+            let revision = Revision { version, id: self.rng.u64(..) };
+            let content = self.proposer.take_change(base, revision).unwrap_or_default();
+            self.accepted = Some((TableEntry { base: Base::Revision(base), revision, content }, now));
+        }
+        self.registers.propose(self.accepted.as_ref().map(|(entry, _)| entry.revision));
+        let (ballot, entry) = self.proposal()?;
+        whole_piece(&[entry], Some(ballot))
+    }
+
+    /// Ends the host's proposal, if its outcome is known or its time is up.
+    pub fn settle(&mut self, now: Time, replica: &Replica) -> Option<Settled> {
+        self.proposer.settle(now, replica)
+    }
+
+    /// What has changed and must be written.
+    pub fn take_batch(&mut self, replica: &Replica) -> Option<TableBatch> {
+        let accepted = self.accepted.as_ref().map(|(entry, _)| entry);
+        debug_assert_eq!(
+            accepted.map(|entry| entry.revision),
+            self.registers.accepted.map(|proposal| proposal.revision),
+            "a vote names content that is not held"
+        );
+        self.recorder.next_batch(self.registers, &replica.history, accepted)
+    }
+}

@@ -1,0 +1,173 @@
+//! Every kind of message, and the checks that one must pass.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use super::chunks::{ChunkPiece, ChunkRequest, ChunkWants, Offered};
+use super::digest::StreamTime;
+use super::envelope::{Envelope, Undecodable};
+use super::exchange::{Answer, Ask, CityId, Nonce};
+use crate::config::{City, MAX_CITY_NAME_BYTES};
+use crate::disk::{ClockReading, Fence};
+use crate::position::{PerIntake, Position, Positions, Progress};
+use crate::span::Span;
+use crate::table::{Registers, TablePiece, TableRequest};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Frames follow. It names the newest frame sent so far of one stream after another, so that the loss
+    /// of a quiet stream's last frame shows without waiting for gossip.
+    Push {
+        stream: u8,
+        newest: Position,
+    },
+    /// Frames follow.
+    Repair,
+    Pull(Pull),
+    Ask(Box<Ask>),
+    Answer(Box<Answer>),
+    /// A new edge looks for its city's head.
+    Join(CityId),
+    /// Names the head, which may be the joiner itself.
+    Welcome(SocketAddr),
+    /// An edge has stopped serving for good.
+    Leave {
+        incarnation: u64,
+        has_holders: bool,
+    },
+    /// Heads and intakes that the sender can reach.
+    Peers(Vec<SocketAddr>),
+    /// Figures on their way from heads to intakes.
+    Cities {
+        rows: Vec<CityRow>,
+        hops_left: u8,
+    },
+    Report(Box<Report>),
+    /// A whole message follows, for an intake that the sender cannot reach directly.
+    Forward {
+        intake: u8,
+        hops_left: u8,
+    },
+    ChunkWants(ChunkWants),
+    /// The parts of what a reader wants that can be had now, in the order to take them.
+    ChunkOffer(Vec<Offered>),
+    ChunkRequest(ChunkRequest),
+    /// The piece's bytes follow.
+    ChunkPiece(ChunkPiece),
+    /// The chunk is no longer here.
+    ChunkMissing {
+        request: u32,
+    },
+    /// No log holds this stream's frames up to here any longer.
+    ChunkGone {
+        stream: u8,
+        through: Position,
+    },
+    TableRequest(Box<TableRequest>),
+    /// The piece's bytes follow.
+    TablePiece(TablePiece),
+    /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
+    #[serde(other, skip_serializing)]
+    Unknown,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    pub wanted: Vec<(u8, Span)>,
+    /// The newest reading of the first wanted stream's clock, by which the receiver can tell a stale request.
+    pub clock: ClockReading,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CityRow {
+    pub city: City,
+    pub live: u32,
+    pub confirmed: u32,
+    /// Silent, but perhaps still serving.
+    pub silent: u32,
+    pub barred: u32,
+    /// What every confirmed server has applied.
+    pub applied: Progress,
+    /// The lowest that any live server has in force.
+    pub table_version: u64,
+    pub loss_percent: f32,
+    pub repaired_frames_per_s: u32,
+}
+
+/// All that one intake tells another. `synced` is its vote. `nonce` asks a question, which the next report in the
+/// other direction answers by its `echo`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub index: u8,
+    pub epoch: u32,
+    pub recovered: bool,
+    pub nonce: Nonce,
+    /// The newest nonce heard from the receiver.
+    pub echo: Option<Nonce>,
+    /// Whether the process that holds the receiver's index is in touch.
+    pub index_taken: bool,
+    /// Whether the sender has yet to recover, and `synced` lacks frames that it may have voted for.
+    pub lacks_frames: bool,
+    /// `fences` and `synced` are both as of one completed sync.
+    pub fences: PerIntake<Fence>,
+    pub synced: Positions,
+    pub discarded: Positions,
+    /// As of one completed sync of the table's own store.
+    pub table: Registers,
+    pub clocks: PerIntake<StreamTime>,
+    /// Applied by every edge that holds a lease through the sender.
+    pub progress: Progress,
+    /// Applied by every edge whose lease rests on an answer of the sender's.
+    pub settled: Progress,
+}
+
+pub(crate) struct Message<'a> {
+    pub from: SocketAddr,
+    pub body: Body,
+    pub tail: &'a [u8],
+}
+
+impl<'a> Message<'a> {
+    /// Takes only what is well formed for a network with this many intakes.
+    pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<Self, Undecodable> {
+        let Envelope { from, body, tail, appended: _ } =
+            Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
+        if body.fits(intakes) { Ok(Self { from, body, tail }) } else { Err(Undecodable::Malformed) }
+    }
+}
+
+impl Body {
+    fn fits(&self, intakes: usize) -> bool {
+        let exists = |stream: u8| usize::from(stream) < intakes;
+        match self {
+            Self::Pull(Pull { wanted: spans, .. }) | Self::ChunkWants(ChunkWants { spans, .. }) => {
+                spans.iter().all(|&(stream, _)| exists(stream))
+            }
+            Self::Ask(ask) => ask.fits(intakes),
+            Self::Answer(answer) => answer.fits(intakes),
+            Self::Cities { rows, .. } => rows.iter().all(|row| {
+                row.applied.positions.len() == intakes && row.city.name.len() <= MAX_CITY_NAME_BYTES
+            }),
+            Self::Report(report) => {
+                let Report { fences, synced, discarded, clocks, progress, settled, .. } = &**report;
+                let lengths = [
+                    fences.len(),
+                    synced.len(),
+                    discarded.len(),
+                    clocks.len(),
+                    progress.positions.len(),
+                    settled.positions.len(),
+                ];
+                exists(report.index) && lengths == [intakes; 6]
+            }
+            Self::Push { stream, .. }
+            | Self::Forward { intake: stream, .. }
+            | Self::ChunkGone { stream, .. } => exists(*stream),
+            Self::ChunkOffer(runs) => runs.iter().all(|run| exists(run.stream)),
+            Self::ChunkRequest(request) => exists(request.key.stream),
+            Self::ChunkPiece(piece) => exists(piece.chunk.key.stream),
+            _ => true,
+        }
+    }
+}
