@@ -112,6 +112,27 @@ fn a_proposal_whose_proposer_died_is_finished_without_waiting_for_another() {
     assert_eq!(net.table(3).public, b"ab");
 }
 
+#[test]
+fn a_new_leader_fetches_and_finishes_a_change_that_only_the_old_one_knows_to_be_chosen() {
+    let mut net = Net::new(3);
+    net.acknowledged_change(0, b"a");
+    net.run(ms(100));
+    net.cut(0, 1);
+    net.drop_if(|packet| {
+        packet.kind() == kind::FORWARD || (packet.from == 0 && packet.kind() == kind::REPORT)
+    });
+    net.hold_if(|packet| packet.to == 1 && carries_table(packet));
+    net.propose(0, b"b");
+    net.run_until(ms(100), |net| net[0].host.disk.open_table().version() == 2);
+
+    net.isolate(&[0]);
+    let rival = net.propose(1, b"c");
+    net.run_while(ms(300), |net| net.table_outcome(rival).is_none());
+    net.release();
+    assert_eq!(outcome(&mut net, rival), Err(TableRefusal::Conflict));
+    assert_eq!(net.table(1).public, b"ab");
+}
+
 /// Does something to the intakes after each of the first milliseconds of a change, and then makes another.
 fn interrupt_at_every_step(fault: impl Fn(&mut Net)) {
     let mut survived = 0;
