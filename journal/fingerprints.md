@@ -19,7 +19,7 @@ The obvious tool was the `url` crate. It could not be the whole answer: it takes
 byte 0xE9, and it leaves escapes as it finds them, so `%61` and `a` stay apart. It would need a second pass of our own anyway.
 So paths and queries have one small function, and only unusual hosts go through the crate, for Punycode and IPv6.
 
-`cargo bench -p larkspur-purge`, one run on a busy 32-core EPYC (load 60):
+`cargo bench -p larkspur-keys`, one run on a busy 32-core EPYC (load 60):
 
 | Work | ns |
 |---|---|

@@ -1,7 +1,7 @@
 # Emulating links between real processes
 
 **Problem.** The benchmark needs 90 cities' delays, loss and cuts between thousands of processes, on one machine or
-hundreds whose clocks differ, with no privileges. The model itself is the simulator's (`crates/world`), so the question
+hundreds whose clocks differ, with no privileges. The model itself is the simulator's (`lab/world`), so the question
 was where a datagram waits.
 
 | Where it waits | Clocks | If the sender is killed or paused | Cost |

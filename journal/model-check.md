@@ -1,7 +1,7 @@
 # Checking the quorum rules
 
 The simulator draws faults by the second. The bugs that matter in saving and recovery need particular messages to be lost
-around particular crashes, so they get a model. Its bounds and results are in `crates/model/README.md`.
+around particular crashes, so they get a model. Its bounds and results are in `lab/model/README.md`.
 
 ## The real code, or a copy
 

@@ -1,7 +1,7 @@
 # How far to believe a 304
 
 **The problem.** A 304 gave the copy a new start time, as a fetch would. A line-by-line review asked what happens when the 304 is
-wrong, and each suspicion became a test against the scripted origin (`crates/edge/tests/proxy/revalidation.rs`). Six failed.
+wrong, and each suspicion became a test against the scripted origin (`crates/proxy/tests/proxy/revalidation.rs`). Six failed.
 
 ## A hard purge that arrives after the 304
 

@@ -5,7 +5,7 @@ The RFC ignores what it cannot parse and then lets a cache guess a lifetime, so 
 A WordPress member's protected post reached the next guest by the same guess.
 
 Each reported case, and each other that I found by reading the code against the RFCs, became a test against the scripted
-origin: `storing.rs`, `credentials.rs`, `forwarding.rs`, `variants.rs` and `validators.rs` in `crates/edge/tests/proxy`.
+origin: `storing.rs`, `credentials.rs`, `forwarding.rs`, `variants.rs` and `validators.rs` in `crates/proxy/tests/proxy`.
 All but two of their 27 tests failed without the fix, and those two guard what already worked. The options below were weighed by such cases, and only the chosen ones were built.
 
 ## Headers that cannot be read

@@ -13,8 +13,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use client::{Client, Message};
-use larkspur_cluster::{BenchArgs, Part, Stage, now_us};
-use larkspur_lab::{Attempt, Harness, Ledger, Meter, Micros, Outcome, Plan, Record, Report, SECOND, SavedId};
+use larkspur_harness::{BenchArgs, Part, Stage, now_us};
+use larkspur_scenario::{
+    Attempt, Harness, Ledger, Meter, Micros, Outcome, Plan, Record, Report, SECOND, SavedId,
+};
 use serde_json::{Map, Value, json};
 use server::{Member, Server, Topology};
 use tokio::sync::mpsc;

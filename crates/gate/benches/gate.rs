@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use larkspur_gate::{Gate, Stamp, Verdict};
-use larkspur_purge::{Fingerprint, Purge, Time};
+use larkspur_types::{Fingerprint, Purge, Time};
 
 const OBJECTS: u64 = 1_000_000;
 const PURGES: usize = 8_000_000;

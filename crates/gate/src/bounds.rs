@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_purge::{Fingerprint, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term};
 use rustc_hash::FxHashMap;
 
 use crate::index::{Index, Mark};

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use larkspur_purge::sabotage::Sabotage;
-use larkspur_purge::{Fingerprint, Time};
+use larkspur_types::sabotage::Sabotage;
+use larkspur_types::{Fingerprint, Time};
 
 use crate::index::Mark;
 use crate::recent::Page;

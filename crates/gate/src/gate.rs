@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
 use parking_lot::Mutex;
 
 use crate::bounds::Bounds;

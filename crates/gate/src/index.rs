@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::{Fingerprint, Purge, Time};
+use larkspur_types::{Fingerprint, Purge, Time};
 use rustc_hash::FxHashMap;
 
 /// A table moves all its entries when it grows, with the lock held. Many tables keep that pause short.

@@ -4,7 +4,7 @@
 //!
 //! ```
 //! use larkspur_gate::{Delivery, Gate, Verdict};
-//! use larkspur_purge::{Fingerprint, Purge, Time};
+//! use larkspur_types::{Fingerprint, Purge, Time};
 //!
 //! let (url, tag) = (Fingerprint::from_hash(2), Fingerprint::from_hash(4));
 //! let gate = Gate::new();

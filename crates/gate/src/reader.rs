@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_purge::sabotage::Sabotage;
+use larkspur_types::sabotage::Sabotage;
 
 use crate::{Fetch, Stamp};
 

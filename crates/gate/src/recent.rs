@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 
 /// About 30 s at 40,000 purges a second. Beyond it the oldest are forgotten, and a fetch that
 /// needed them counts as overtaken.

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_purge::sabotage::Sabotage;
-use larkspur_purge::{Fingerprint, LEAST_STALENESS_BOUND, Time};
+use larkspur_types::sabotage::Sabotage;
+use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Time};
 
 use crate::Gate;
 use crate::bounds::shortening;

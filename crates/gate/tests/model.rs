@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_gate::{Delivery, Doubt, Fetch, Gate, Reader, Stamp, Usage, Verdict};
-use larkspur_purge::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;

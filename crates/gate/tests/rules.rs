@@ -2,7 +2,7 @@ use std::sync::Barrier;
 use std::time::Duration;
 
 use larkspur_gate::{Delivery, Doubt, Gate, MAX_RECENT_BYTES, Verdict};
-use larkspur_purge::{Fingerprint, Purge, Time};
+use larkspur_types::{Fingerprint, Purge, Time};
 
 const URL: Fingerprint = Fingerprint::from_hash(2);
 const TAG: Fingerprint = Fingerprint::from_hash(4);

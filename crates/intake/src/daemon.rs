@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use larkspur_keys::Fingerprinter;
 use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
 use larkspur_node::{Admin, CancellationToken, Config, Installer, Node, Protocol, TlsFiles, http};
 use larkspur_protocol::{Intake, Seat, Stored, StoredTable};
-use larkspur_purge::Fingerprinter;
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
 use tokio::task::JoinHandle;

@@ -9,7 +9,7 @@ use larkspur_protocol::{
     Batch, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read, Receipt,
     Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 

@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
+use larkspur_keys::{Fingerprinter, Host, Prefix, PublisherKeys, Tag, Url};
 use larkspur_node::{Publisher, Publishers};
 use larkspur_protocol::MAX_REQUEST_PURGES;
-use larkspur_purge::{Fingerprint, Fingerprinter, Host, Prefix, PublisherKeys, Purge, Tag, Url};
+use larkspur_types::{Fingerprint, Purge};
 
 use crate::failure::{Failure, quote};
 use crate::meaning::{self, Key, Kind};

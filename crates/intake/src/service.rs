@@ -4,9 +4,10 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_keys::Fingerprinter;
 use larkspur_node::{CancellationToken, Clock, LivePublishers, Protocol, Publisher, Publishers};
 use larkspur_protocol::{PurgeId, Receipt, Refusal};
-use larkspur_purge::{Fingerprinter, Purge};
+use larkspur_types::Purge;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 

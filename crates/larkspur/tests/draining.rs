@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::thread::sleep;
 use std::time::Duration;
 
-use larkspur_cluster::Testbed;
+use larkspur_harness::Testbed;
 
 const PATIENCE: Duration = Duration::from_secs(90);
 

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use common::{LARKSPUR, client, eventually};
-use larkspur_cluster::{Manifest, NodeEntry, Signal, Testbed};
+use larkspur_harness::{Manifest, NodeEntry, Signal, Testbed};
 use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 

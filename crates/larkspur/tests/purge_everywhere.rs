@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use common::{LARKSPUR, client, eventually};
-use larkspur_cluster::{Manifest, NodeEntry, Signal, Testbed};
+use larkspur_harness::{Manifest, NodeEntry, Signal, Testbed};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use hdrhistogram::Histogram;
 use larkspur_log::{Error, Folder, Log, Options, Reader};
 use larkspur_protocol::{Batch, CHUNK_FRAMES, Frame, Position, Read, Span};
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 
 /// A frame of `purges` every `every_ms`.
 #[derive(Clone, Copy)]

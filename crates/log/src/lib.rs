@@ -6,7 +6,7 @@
 //! ```
 //! use larkspur_log::{Log, MemoryDisk, Options};
 //! use larkspur_protocol::{Batch, Frame, Position, Read};
-//! use larkspur_purge::Time;
+//! use larkspur_types::Time;
 //!
 //! let (mut log, _stored) = Log::open(MemoryDisk::default(), Options::new(0, 3, 42), Time::ZERO)?;
 //! let frame = Frame { stream: 2, position: Position(1), skipped: 0, stamp_us: 0, payload: [7; 8].into() };

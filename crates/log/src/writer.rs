@@ -3,7 +3,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use larkspur_protocol::{Batch, Frame, MAX_STORED_FRAME_PURGES, Position, Positions, Span, SpanSet, Stored};
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 
 use crate::checkpoint::{self, Checkpoint, CheckpointFile};
 use crate::index::Extent;

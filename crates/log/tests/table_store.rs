@@ -8,7 +8,7 @@ use larkspur_protocol::{
     Batch, City, Config, Intake, IntakeHost, Network, Positions, PurgeId, Read, Refusal, Seat, Stored,
     StoredTable, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Tuning,
 };
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 #[derive(Default)]
 struct Host {

@@ -15,7 +15,7 @@ use larkspur_node::{
     boot_time,
 };
 use larkspur_protocol::Network;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use larkspur_world::World;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::lab::BentClock;

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 

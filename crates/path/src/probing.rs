@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 /// How often a path in use is probed.

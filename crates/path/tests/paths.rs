@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use larkspur_path::{MAX_MESSAGE_BYTES, Paths};
 use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 const FULL_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 const ONE_WAY: Duration = Duration::from_millis(20);

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 /// A token bucket, mostly for bytes. It may be overdrawn by one spend, which later ones wait for.
 #[derive(Clone, Copy)]

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
-use larkspur_purge::sabotage::Sabotage;
+use larkspur_types::Time;
+use larkspur_types::sabotage::Sabotage;
 
 use crate::config::Config;
 use crate::contact::{Source, Turn};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use serde::Serialize;
 
 use crate::host::Skip;

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use larkspur_purge::Purge;
+use larkspur_types::Purge;
 use serde::{Deserialize, Serialize};
 
 use crate::position::{Position, Positions};

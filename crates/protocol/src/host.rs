@@ -1,6 +1,6 @@
 //! What a daemon or the simulator does for the protocol. No call may block.
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use serde::Serialize;
 
 use crate::datagram::Network;

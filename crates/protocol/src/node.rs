@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::catch_up::CatchUp;
 use crate::config::Config;

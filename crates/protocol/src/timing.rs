@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use larkspur_purge::{LEAST_STALENESS_BOUND, STALENESS_BOUND, lease_term, lease_wait};
+use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, lease_term, lease_wait};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)

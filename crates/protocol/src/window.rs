@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::timing::{LONGEST_BACKED_OFF_ROUND_TRIP, SAME_CITY_ROUND_TRIP, TARGET_QUEUEING};
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use aws_lc_rs::digest;
 use ipnet::IpNet;
-use larkspur_purge::{Host, LEAST_STALENESS_BOUND, STALENESS_BOUND};
+use larkspur_keys::Host;
+use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 

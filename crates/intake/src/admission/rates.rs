@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 
 use super::Turnstile;

@@ -1,6 +1,6 @@
 //! Refuses a request whose headers may pick pages in a way that its API would ignore.
 
-use larkspur_purge::Tag;
+use larkspur_keys::Tag;
 
 use crate::failure::{Failure, quote};
 use crate::http::Head;

@@ -9,7 +9,7 @@ mod urls;
 
 use std::borrow::Cow;
 
-use larkspur_purge::KeyError;
+use larkspur_keys::KeyError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {

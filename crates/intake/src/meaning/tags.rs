@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
+use larkspur_keys::{KeyError, Tag};
 use larkspur_protocol::MAX_REQUEST_PURGES;
-use larkspur_purge::{KeyError, Tag};
 use percent_encoding::percent_decode;
 
 use super::{Key, Kind, Unclear, visible};

@@ -1,6 +1,6 @@
 //! The readings of a URL or a prefix. An escaped character is always literal.
 
-use larkspur_purge::{KeyError, Url};
+use larkspur_keys::{KeyError, Url};
 
 use super::{Key, Kind, Unclear, pattern, visible, without_comment};
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use larkspur_node::Clock;
-use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::time::{sleep, timeout};
 
 pub use client::{Endpoint, Intakes, Outcome};

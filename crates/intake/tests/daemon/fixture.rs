@@ -3,10 +3,11 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use larkspur_intake::{Daemon, Limits, Settings};
+use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
 use larkspur_log::{Log, MemoryDisk, Options};
 use larkspur_node::{Config, IntakeEntry, Publisher, Secrets, new_token, publishers_file};
 use larkspur_protocol::{Position, Read, Span};
-use larkspur_purge::{Fingerprint, Fingerprinter, Prefix, PublisherKeys, Purge, Tag, Time, Url};
+use larkspur_types::{Fingerprint, Purge, Time};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;

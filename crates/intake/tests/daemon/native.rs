@@ -1,7 +1,8 @@
 use larkspur_intake::{ARRIVAL_HEADER, Daemon};
+use larkspur_keys::{Host, Prefix};
 use larkspur_log::MemoryDisk;
 use larkspur_node::{LabConfig, boot_time};
-use larkspur_purge::{Host, Prefix, Purge};
+use larkspur_types::Purge;
 use serde_json::json;
 
 use crate::fixture::{Fixture, hard, tags};

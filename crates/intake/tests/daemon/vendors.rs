@@ -1,4 +1,5 @@
-use larkspur_purge::{Host, Prefix, Purge};
+use larkspur_keys::{Host, Prefix};
+use larkspur_types::Purge;
 use serde_json::json;
 
 use crate::fixture::{Fixture, hard, tags};

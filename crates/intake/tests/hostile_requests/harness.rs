@@ -19,7 +19,7 @@ use http_body_util::{BodyExt, Empty};
 use hyper::body::{Body as _, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use larkspur_cluster::{BenchArgs, UpArgs};
+use larkspur_harness::{BenchArgs, UpArgs};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,10 +25,10 @@ impl Command {
     #[tokio::main]
     pub async fn run(self) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Demo => larkspur_cluster::demo().await?,
-            Self::Bench(args) => return larkspur_cluster::bench(*args).await,
-            Self::Up(args) => larkspur_cluster::up(args).await?,
-            Self::Fault { dir, json } => println!("{}", larkspur_cluster::fault(&dir, &json).await?),
+            Self::Demo => larkspur_harness::demo().await?,
+            Self::Bench(args) => return larkspur_harness::bench(*args).await,
+            Self::Up(args) => larkspur_harness::up(args).await?,
+            Self::Fault { dir, json } => println!("{}", larkspur_harness::fault(&dir, &json).await?),
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -18,7 +18,7 @@ impl Command {
         let Self::Edge { config } = self;
         let config = Config::load(&config)?;
         larkspur_node::init_logging();
-        larkspur_edge::run(&config)?;
+        larkspur_proxy::run(&config)?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -3,7 +3,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use larkspur_lab::Plan;
+use larkspur_scenario::Plan;
 use larkspur_sim::{Options, Sweep};
 use larkspur_world::{Placement, World};
 
@@ -18,7 +18,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct SimArgs {
     #[command(flatten)]
-    lab: larkspur_lab::Args,
+    lab: larkspur_scenario::Args,
     /// Changes nothing but the time taken [default: to suit the world and the machine]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use larkspur_cluster::Signal;
+use larkspur_harness::Signal;
 use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 

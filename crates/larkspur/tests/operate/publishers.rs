@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use larkspur_cluster::Signal;
+use larkspur_harness::Signal;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_log::{Log, MemoryDisk, Options, Storage};
 use larkspur_protocol::{Batch, Frame, Marks, Position, Read, Span, Stored};
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 pub const INTAKES: usize = 3;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_log::{Error, Log, MemoryDisk, Options, Storage};
 use larkspur_protocol::{Batch, Read, Span};
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 const SALT: u64 = 7;
 

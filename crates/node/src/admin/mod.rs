@@ -18,7 +18,7 @@ use axum::{Json, Router};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use larkspur_protocol::PeerStatus;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::registry::Registry;
 use rustix::time::ClockId;

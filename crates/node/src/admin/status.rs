@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_protocol::{IntakeState, IntakeStatus, NodeStatus};
-use larkspur_purge::{STALENESS_BOUND, lease_term};
+use larkspur_types::{STALENESS_BOUND, lease_term};
 use serde::{Deserialize, Serialize};
 
 use crate::Traffic;

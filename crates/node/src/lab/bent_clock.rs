@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arc_swap::ArcSwap;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use larkspur_world::{Rates, ms_to_ns};
 use parking_lot::Mutex;
 

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 /// Past this, further datagrams are lost, as on a link whose queue is full.
 const MAX_HELD_BYTES: usize = 64 << 20;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use larkspur_world::{Fault, World};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use larkspur_protocol::{Frame, Position, Skip};
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use parking_lot::Mutex;
 
 use crate::boot_time;

@@ -7,7 +7,7 @@ use larkspur_node::{
     Admin, Config, IntakeEntry, Machine, Node, Outbox, Protocol, Report, RoleSettings, Secrets, Status,
 };
 use larkspur_protocol::Network;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::TempDir;

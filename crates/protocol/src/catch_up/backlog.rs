@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::event::Event;
 use crate::position::Positions;

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::chunk::cuttable;
 use super::ranges::Ranges;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::chunk::Chunk;
 use super::ranges::{Point, Ranges};

@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::chunk::Chunk;
 use crate::budget::Budget;

@@ -4,7 +4,7 @@ mod table;
 
 use std::net::SocketAddr;
 
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 
 use crate::config::Config;
 use crate::contact::Turn;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::contact::Source;
 use crate::datagram::Network;

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use larkspur_purge::{STALENESS_BOUND, Time};
+use larkspur_types::{STALENESS_BOUND, Time};
 
 use super::receipts::Receipts;
 use crate::frame::PurgeId;

@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::context::Context;
 use crate::datagram::Network;

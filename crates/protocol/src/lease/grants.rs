@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use rustc_hash::FxHashMap;
 
 use crate::position::Progress;

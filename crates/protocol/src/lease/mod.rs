@@ -11,8 +11,8 @@ mod tokens;
 
 use std::net::SocketAddr;
 
-use larkspur_purge::sabotage::Sabotage;
-use larkspur_purge::{STALENESS_BOUND, Time, lease_wait};
+use larkspur_types::sabotage::Sabotage;
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 pub(crate) use city_counts::CityCounts;
 pub(crate) use grantors::Grantors;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::{STALENESS_BOUND, Time};
+use larkspur_types::{STALENESS_BOUND, Time};
 
 use crate::position::MAX_INTAKES;
 use crate::status::ClockDisagreement;

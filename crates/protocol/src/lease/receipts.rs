@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::{STALENESS_BOUND, Time, lease_wait};
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use super::grants::LeaseTable;
 use super::peer_clocks::PeerClocks;

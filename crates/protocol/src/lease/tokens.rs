@@ -1,4 +1,4 @@
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::timing::TOKEN_DEMAND_KEPT_FOR;
 

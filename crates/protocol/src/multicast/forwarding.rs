@@ -1,6 +1,6 @@
 //! Gets a message to an intake that does not answer directly, by going up its stream's route.
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::overlay::Overlay;
 use crate::datagram::Network;

@@ -12,7 +12,7 @@ mod repair;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 pub(crate) use city::Membership;
 pub(crate) use forwarding::{forward, send_to_intake};

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::config::Tuning;
 use crate::datagram::Network;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::budget::Budget;
 use crate::config::Tuning;

@@ -1,8 +1,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_purge::sabotage::Sabotage;
-use larkspur_purge::{Purge, Time};
+use larkspur_types::sabotage::Sabotage;
+use larkspur_types::{Purge, Time};
 
 use crate::config::Tuning;
 use crate::disk::ClockReading;

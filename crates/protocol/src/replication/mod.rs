@@ -14,7 +14,7 @@ mod writer;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 
 pub(crate) use quorum::Quorum;
 

@@ -1,6 +1,6 @@
 use std::collections::VecDeque;
 
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 
 use crate::timing::PENDING_TIMEOUT;
 

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::disk::Fence;
 use crate::position::{PerIntake, Position, Positions};

@@ -1,7 +1,7 @@
 //! Extra care before an epoch opens, for when more disks are bad than the quorum's rules allow for.
 
-use larkspur_purge::Time;
-use larkspur_purge::sabotage::Sabotage;
+use larkspur_types::Time;
+use larkspur_types::sabotage::Sabotage;
 
 use super::framer::Framer;
 use super::quorum::{Phase, Quorum};

@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::position::{PerIntake, Positions};
 use crate::timing::{REPORT_INTERVAL, VOTE_REPEAT_INTERVAL, VOTE_SPACING};

@@ -1,4 +1,4 @@
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::disk::{Batch, ClockReading, Fence, Marks, Stored};
 use crate::frame::Frame;

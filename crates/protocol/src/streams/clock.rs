@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::disk::ClockReading;
 use crate::timing::{DATING_MARGIN, DATING_RESOLUTION};

@@ -5,7 +5,7 @@ mod history;
 
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::disk::{CHUNK_FRAMES, ClockReading, Stored};
 use crate::frame::{Frame, FrameRef};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::parcel::{PIECES_IN_A_REQUEST, Parcel, TablePiece, TableRequest};
 use super::rules::Revision;

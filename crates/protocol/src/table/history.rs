@@ -1,6 +1,6 @@
 use std::collections::VecDeque;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::entry::TableEntry;
 use super::rules::Revision;

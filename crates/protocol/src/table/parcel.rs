@@ -1,7 +1,7 @@
 //! A run of entries on its way between two nodes, in pieces that each fit a datagram.
 
 use arrayvec::ArrayVec;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Base, MAX_TABLE_BYTES, TableEntry};

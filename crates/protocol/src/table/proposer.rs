@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::entry::{Base, MAX_TABLE_BYTES, TableContent, TableEntry};
 use super::replica::Replica;

@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::entry::{Base, TableContent, TableEntry};
 use super::fetcher::Fetcher;

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::entry::TableEntry;
 use super::parcel::{PIECES_IN_A_REQUEST, Parcel, TablePiece, TableRequest};

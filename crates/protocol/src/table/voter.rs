@@ -1,6 +1,6 @@
 //! An intake's part in the table: it applies the rules to its registers, and keeps their content beside them.
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::disk::{Recorder, StoredTable, TableBatch};
 use super::entry::{Base, TableContent, TableEntry};

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Offered, Pieces};

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::digest::Digest;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_purge::Purge;
+use larkspur_types::Purge;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{FrameRef, MAX_STORED_FRAME_PURGES};

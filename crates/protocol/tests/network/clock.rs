@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 /// One node's monotonic clock, as a function of true time.
 #[derive(Clone, Copy)]

@@ -5,7 +5,7 @@ use larkspur_protocol::{
     Batch, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, MAX_STORED_FRAME_PURGES, Network,
     PurgeId, Read, Refusal, Skip, TAG_BYTES, TableBatch, TableHost, TableRefusal, TableUpdate,
 };
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::{Disk, Table, Ticket};
 

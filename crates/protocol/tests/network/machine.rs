@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use larkspur_protocol::{Config, Edge, Intake, Seat};
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::clock::Clock;
 use super::{Disk, Host};

@@ -26,7 +26,7 @@ use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use larkspur_protocol::{City, Config, IntakeState, IntakeStatus, NodeStatus, Role, Seat, Tuning};
-use larkspur_purge::{Purge, Time};
+use larkspur_types::{Purge, Time};
 
 use clock::Clock;
 pub use disk::Disk;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_protocol::{PurgeId, Refusal};
-use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
 use super::{Net, NodeId, Told};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use larkspur_protocol::{TableContent, TableRefusal, TableUpdate};
-use larkspur_purge::{STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
 use super::{Net, NodeId, Ticket, secs};
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use larkspur_purge::{STALENESS_BOUND, lease_term};
+use larkspur_types::{STALENESS_BOUND, lease_term};
 
 use crate::network::{Net, NodeId, Told, ms, secs};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use larkspur_protocol::{MAX_FRAME_PURGES, MAX_REQUEST_PURGES, MAX_STORED_FRAME_PURGES, Position};
-use larkspur_purge::Purge;
+use larkspur_types::Purge;
 
 use crate::network::{Disk, Net, Told, ms, secs};
 

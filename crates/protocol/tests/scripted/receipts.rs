@@ -1,7 +1,7 @@
 //! When a receipt may say `done`. The network fails any script in which it says so too early.
 
 use larkspur_protocol::IntakeState;
-use larkspur_purge::STALENESS_BOUND;
+use larkspur_types::STALENESS_BOUND;
 
 use crate::network::{Net, NodeId, Ticket, address, kind, ms, secs};
 

@@ -11,7 +11,7 @@ pub fn check(path: &Path) -> Result<()> {
     if table.contains_key(larkspur_intake::Settings::SECTION) {
         check_role(path, |settings: &larkspur_intake::Settings| settings.tls.as_ref())
     } else {
-        check_role(path, |settings: &larkspur_edge::Settings| settings.tls.as_ref())
+        check_role(path, |settings: &larkspur_proxy::Settings| settings.tls.as_ref())
     }
 }
 

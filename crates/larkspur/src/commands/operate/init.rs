@@ -104,7 +104,7 @@ impl Args {
                 place.ip
             );
             let number = 1 + earlier.iter().filter(|other| other.city == place.city).count();
-            let mut role = larkspur_edge::Settings { tls: tls.clone(), ..Default::default() };
+            let mut role = larkspur_proxy::Settings { tls: tls.clone(), ..Default::default() };
             role.listen.set_ip(place.ip);
             if self.tls {
                 role.plain_listen = Some(role.listen);

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use larkspur_cluster::Manifest;
+use larkspur_harness::Manifest;
 use larkspur_node::{Report, Status, is_up};
 use larkspur_protocol::{CityStatus, ClockDisagreement, IntakeStatus};
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::standby_probe::StandbyProbe;
 use crate::contact::{Contact, Source, Turn};

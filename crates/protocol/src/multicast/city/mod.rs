@@ -8,7 +8,7 @@ mod tail_loss_probe;
 
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::overlay::Overlay;
 use crate::config::{Config, Tuning};

@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::{STALENESS_BOUND, Time};
+use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
 use crate::position::Progress;

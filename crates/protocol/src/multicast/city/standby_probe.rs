@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::timing::PROBE_STANDBYS_FOR;
 use crate::wire::STANDBYS;

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use crate::config::{Config, Tuning};
 use crate::contact::{Contact, Source, Turn};

@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_purge::Time;
+use larkspur_types::Time;
 
 use super::routes::Choice;
 use crate::timing::{PARENT_STICKS_AFTER, TREE_OUTLASTS_SPLIT_FOR};

@@ -85,7 +85,7 @@ fn a_bound_of_two_seconds_ends_a_receipt_in_two_though_a_server_is_cut_off_and_o
     let purge = net.acknowledged_purge(0);
     let took = net.run_until(secs(2), |net| receipt(net, purge, 1).done);
     let age = net[member].now() - net[member].host.confirmed().unwrap();
-    assert!(age > larkspur_purge::lease_term(secs(2)), "after {took:?} its confirmation is {age:?} old");
+    assert!(age > larkspur_types::lease_term(secs(2)), "after {took:?} its confirmation is {age:?} old");
     assert!(!net.is_done(purge));
 }
 

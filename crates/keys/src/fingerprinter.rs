@@ -1,0 +1,88 @@
+use std::hash::Hasher;
+
+use larkspur_types::Fingerprint;
+use siphasher::sip::SipHasher13;
+use siphasher::sip128::{self, Hasher128};
+
+use crate::{Host, MAX_PREFIX_DEPTH, Prefix, Tag, Url};
+
+/// Holds the cluster's fingerprint key. Without it nobody can aim a collision at another publisher.
+#[derive(Clone)]
+pub struct Fingerprinter([u8; 32]);
+
+impl Fingerprinter {
+    pub const fn new(key: [u8; 32]) -> Self {
+        Self(key)
+    }
+
+    /// Derives one publisher's own key. It takes some tens of nanoseconds.
+    pub fn publisher(&self, id: &str) -> PublisherKeys {
+        let mut hasher = sip128::SipHasher24::new_with_key(&std::array::from_fn(|index| self.0[index]));
+        hasher.write(&self.0[16..]);
+        hasher.write(id.as_bytes());
+        PublisherKeys(hasher.finish128().as_bytes())
+    }
+}
+
+/// Fingerprints one publisher's keys. The values are part of the wire and disk formats.
+#[derive(Clone, Copy)]
+pub struct PublisherKeys([u8; 16]);
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Url = 1,
+    Tag = 2,
+    /// A host is the prefix with no segments.
+    Prefix = 3,
+    Everything = 4,
+}
+
+impl PublisherKeys {
+    pub fn url(&self, url: &Url) -> Fingerprint {
+        let mut hasher = self.start(Kind::Url, url.host().as_bytes());
+        hasher.write(url.target());
+        finish(&hasher)
+    }
+
+    pub fn tag(&self, tag: &Tag) -> Fingerprint {
+        finish(&self.start(Kind::Tag, &tag.0))
+    }
+
+    pub fn prefix(&self, prefix: &Prefix) -> Fingerprint {
+        self.prefixes(&prefix.0).last().unwrap_or_else(|| self.host(prefix.host()))
+    }
+
+    pub fn host(&self, host: &Host) -> Fingerprint {
+        finish(&self.start(Kind::Prefix, host.as_bytes()))
+    }
+
+    pub fn everything(&self) -> Fingerprint {
+        finish(&self.start(Kind::Everything, b""))
+    }
+
+    /// Every key that a copy of `url` carries besides its tags: the URL itself first, then
+    /// everything, its host and each of its prefixes.
+    pub fn implicit(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {
+        [self.url(url), self.everything(), self.host(url.host())].into_iter().chain(self.prefixes(url))
+    }
+
+    fn prefixes(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {
+        let mut hasher = self.start(Kind::Prefix, url.host().as_bytes());
+        url.segments().take(MAX_PREFIX_DEPTH).map(move |segment| {
+            hasher.write(b"/");
+            hasher.write(segment);
+            finish(&hasher)
+        })
+    }
+
+    fn start(&self, kind: Kind, bytes: &[u8]) -> SipHasher13 {
+        let mut hasher = SipHasher13::new_with_key(&self.0);
+        hasher.write(&[kind as u8]);
+        hasher.write(bytes);
+        hasher
+    }
+}
+
+fn finish(hasher: &SipHasher13) -> Fingerprint {
+    Fingerprint::from_hash(hasher.finish())
+}

@@ -1,0 +1,127 @@
+use larkspur_keys::{Fingerprinter, Host, KeyError, Prefix, PublisherKeys, Tag, Url};
+use larkspur_types::Fingerprint;
+use proptest::prelude::*;
+
+fn keys() -> PublisherKeys {
+    Fingerprinter::new([7; 32]).publisher("p0")
+}
+
+fn url(spelling: impl AsRef<[u8]>) -> Fingerprint {
+    keys().url(&Url::parse(spelling).unwrap())
+}
+
+fn covers(prefix: &str, url: &str) -> bool {
+    let prefix = keys().prefix(&Prefix::parse(prefix).unwrap());
+    keys().implicit(&Url::parse(url).unwrap()).any(|key| key == prefix)
+}
+
+#[test]
+fn spellings_of_one_url_match() {
+    let families: &[&[&[u8]]] = &[
+        &[
+            b"https://a.example/",
+            b"HTTP://A.Example.:80",
+            b"a.example",
+            b"//u:p@a.example:443/?#x",
+            b" a.example/b/..\r\n",
+        ],
+        &[b"a.example/caf%C3%A9", b"a.example/caf%c3%a9", "a.example/café".as_bytes(), b"a.example/caf\xE9"],
+        &[
+            b"xn--bcher-kva.example/",
+            "BÜCHER.example".as_bytes(),
+            b"b\xFCcher.example",
+            b"b%C3%BCcher.example",
+        ],
+        &[b"a.example/a/c", b"a.example/a/./b/../c", b"a.example/../%61/b/%2E%2e/c#top"],
+        &[b"a.example/a b?x=1&y=%7C", b"a.example/a%20b?y=|&&%78=1"],
+        &[b"a.example/100%", b"a.example/100%25"],
+        &[b"a.example/a%2fb?u=http://b/", b"a.example/a%2Fb?u=http%3A%2F%2Fb%2F"],
+        &[b"http://[::1]:8080/a", b"[0:0::1]/a"],
+    ];
+    for family in families {
+        for spelling in *family {
+            assert_eq!(url(spelling), url(family[0]), "{}", spelling.escape_ascii());
+        }
+    }
+}
+
+#[test]
+fn different_urls_stay_apart() {
+    let targets = [
+        "/a", "/A", "/a/", "//a", "/a/b", "/a%2Fb", "/a%252Fb", "/a?b", "/a%3Fb", "/a+b", "/a b", "/?a&b",
+        "/?a%26b",
+    ];
+    let distinct: std::collections::HashSet<_> =
+        targets.iter().map(|target| url(format!("a.example{target}"))).collect();
+    assert_eq!(distinct.len(), targets.len());
+}
+
+#[test]
+fn prefixes_match_whole_segments() {
+    for inside in ["a.example/b", "a.example/b/", "a.example/b?c", "a.example/%62/c/d"] {
+        assert!(covers("a.example/b", inside) && covers("https://A.example/b/", inside), "{inside}");
+    }
+    for outside in ["a.example/bc", "a.example/c/b", "a.example/B", "b.example/b", "a.example/b/../c"] {
+        assert!(!covers("a.example/b", outside), "{outside}");
+    }
+    assert!(covers("a.example/", "a.example/b"));
+    assert!(covers(&format!("a.example{}", "/x".repeat(31)), &format!("a.example{}", "/x".repeat(40))));
+}
+
+#[test]
+fn keys_that_can_never_match_are_refused() {
+    for no_host in ["", "/path", "https:///path", "https:/a.example", "?a"] {
+        assert_eq!(Url::parse(no_host).unwrap_err(), KeyError::NoHost, "{no_host}");
+    }
+    assert_eq!(Url::parse("ftp://a.example/").unwrap_err(), KeyError::BadScheme);
+    assert_eq!(Url::parse("a b.example/").unwrap_err(), KeyError::BadHost);
+    assert_eq!(Url::parse("a.example/a\nb").unwrap_err(), KeyError::ControlCharacter);
+    assert_eq!(Url::parse(format!("a.example/{}", "a".repeat(70_000))).unwrap_err(), KeyError::TooLong);
+    assert_eq!(Host::parse("*.example").unwrap_err(), KeyError::Wildcard);
+    assert_eq!(Host::parse("https://a.example/").unwrap_err(), KeyError::BadHost);
+    assert_eq!(Prefix::parse("a.example/a/*").unwrap_err(), KeyError::Wildcard);
+    assert_eq!(Prefix::parse("a.example/a?b").unwrap_err(), KeyError::PrefixWithQuery);
+    assert_eq!(Prefix::parse(format!("a.example{}", "/x".repeat(32))).unwrap_err(), KeyError::PrefixTooDeep);
+    assert_eq!(Tag::parse(" ").unwrap_err(), KeyError::EmptyTag);
+}
+
+#[test]
+fn tags_ignore_case_and_stay_within_their_publisher_and_kind() {
+    let tag = Tag::parse("CafÉ").unwrap();
+    assert_eq!(tag, Tag::parse(b" caf\xE9").unwrap());
+    assert_ne!(keys().tag(&tag), Fingerprinter::new([7; 32]).publisher("p1").tag(&tag));
+    assert_ne!(keys().tag(&tag), Fingerprinter::new([8; 32]).publisher("p0").tag(&tag));
+    assert_ne!(
+        keys().tag(&Tag::parse("a.example").unwrap()),
+        keys().host(&Host::parse("a.example").unwrap())
+    );
+}
+
+proptest! {
+    #[test]
+    fn a_purge_matches_what_a_browser_sends(target in r"/[a-c/.%2eEF?&=# é+'|]{0,16}[a-c]") {
+        let typed = format!("https://a.example{target}");
+        let sent = url::Url::parse(&typed).unwrap();
+        let request = Url::from_request(Host::parse("a.example").unwrap(), &sent[url::Position::BeforePath..url::Position::AfterQuery]);
+        prop_assert_eq!(Url::parse(&typed).unwrap(), request);
+    }
+
+    #[test]
+    fn no_bytes_panic(bytes in proptest::collection::vec(any::<u8>(), 0..40)) {
+        let _ = (Url::parse(&bytes), Prefix::parse(&bytes), Tag::parse(&bytes), Host::parse(&bytes));
+        let url = Url::from_request(Host::parse("a.example").unwrap(), &bytes);
+        prop_assert!(keys().implicit(&url).count() >= 3);
+    }
+}
+
+/// Logs hold fingerprints and nodes of two versions run together, so a change here loses purges.
+#[test]
+fn fingerprints_never_change() {
+    let page = Url::parse("https://a.example/caf%C3%A9/%2F?b=2&a=1").unwrap();
+    let keys = keys();
+    let all = keys.implicit(&page).chain([keys.tag(&Tag::parse("News").unwrap())]);
+    assert_eq!(
+        all.map(|key| format!("{:016x}", key.to_bits())).collect::<Vec<_>>().join(" "),
+        "58ffe3cea56ad188 877baca03da9e040 4ffae2337f042b9c 2f1070809ea22164 7ce302d82083e654 2a34b51890c54ea2"
+    );
+}

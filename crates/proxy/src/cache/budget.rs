@@ -1,0 +1,161 @@
+//! The memory of bodies outside the store: those still arriving, and those that readers hold after eviction.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_types::Fingerprint;
+use parking_lot::Mutex;
+
+use crate::memory::Shares;
+use crate::pool::{Lease, Pool};
+
+/// Up to this size a body costs a slow reader's connection no more than its buffers do.
+const SMALL_BYTES: usize = 64 << 10;
+
+/// Each pool is shared out by publisher, so that one's slow downloads leave room for another's.
+pub struct Budget {
+    max_object_bytes: usize,
+    pub arriving: Pool<Fingerprint>,
+    pub lingering: Pool<Fingerprint>,
+}
+
+impl Budget {
+    pub fn new(shares: Shares) -> Self {
+        Self {
+            max_object_bytes: shares.largest_body,
+            arriving: Pool::new(shares.arriving_bodies),
+            lingering: Pool::new(shares.lingering_bodies),
+        }
+    }
+
+    /// `None` if there is no room. A body of known `length` is granted all of it now, and is never moved.
+    pub fn admit(&self, publisher: Fingerprint, length: Option<u64>) -> Option<Partial> {
+        let mut partial = Partial {
+            bytes: Vec::new(),
+            max_bytes: self.max_object_bytes,
+            leases: Some((self.arriving.open(publisher), self.lingering.open(publisher))),
+        };
+        partial.reserve(length.unwrap_or(0).try_into().ok()?).then_some(partial)
+    }
+}
+
+/// The start of a body, in memory that the budget has granted.
+pub struct Partial {
+    bytes: Vec<u8>,
+    max_bytes: usize,
+    /// For arriving and for lingering, until the body is whole.
+    leases: Option<(Lease<Fingerprint>, Lease<Fingerprint>)>,
+}
+
+impl Partial {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// False if there is no room.
+    pub fn push(&mut self, chunk: &[u8]) -> bool {
+        let (needed, granted) = (self.bytes.len() + chunk.len(), self.granted_bytes());
+        if needed > granted && !self.reserve((2 * granted).min(self.max_bytes).max(needed)) {
+            return false;
+        }
+        self.bytes.reserve_exact(self.granted_bytes() - self.bytes.len());
+        self.bytes.extend_from_slice(chunk);
+        true
+    }
+
+    /// Whether this body keeps its publisher from fetching another as large.
+    pub fn is_in_the_way(&self) -> bool {
+        let size = self.granted_bytes();
+        size > SMALL_BYTES && self.leases.as_ref().is_some_and(|(arriving, _)| !arriving.has_room(size))
+    }
+
+    /// Returns the grant, since from now on the store counts the body.
+    pub fn finish(&mut self) -> Content {
+        let mut bytes = std::mem::take(&mut self.bytes);
+        // An allocator may shrink in place, and keep the spare room where nothing counts it.
+        if bytes.len() < bytes.capacity() {
+            bytes = bytes.clone();
+        }
+        let Some((_, lingering)) = self.leases.take().filter(|_| bytes.len() > SMALL_BYTES) else {
+            return Content { bytes: bytes.into(), _keeper: None };
+        };
+        let allocation = Arc::new(Allocation { bytes, lingering: Mutex::new(lingering) });
+        let keeper = Arc::new(Keeper(Arc::clone(&allocation)));
+        Content { bytes: Bytes::from_owner(Lent(allocation)), _keeper: Some(keeper) }
+    }
+
+    fn granted_bytes(&self) -> usize {
+        self.leases.as_ref().map_or(0, |(arriving, _)| arriving.amount())
+    }
+
+    /// A body must leave room for one of half its size, so large ones never keep out small ones.
+    fn reserve(&mut self, size: usize) -> bool {
+        let Some((arriving, lingering)) = &mut self.leases else { return false };
+        let more = size - arriving.amount();
+        size <= self.max_bytes
+            && (size <= SMALL_BYTES || lingering.has_room(size))
+            && arriving.has_room(more + size / 2)
+            && arriving.grow(more)
+    }
+}
+
+/// A whole body. Clones of `bytes` that outlive every clone of this count as lingering.
+#[derive(Clone)]
+pub struct Content {
+    pub bytes: Bytes,
+    _keeper: Option<Arc<Keeper>>,
+}
+
+struct Allocation {
+    bytes: Vec<u8>,
+    lingering: Mutex<Lease<Fingerprint>>,
+}
+
+/// The cache's hold on an allocation.
+struct Keeper(Arc<Allocation>);
+
+/// The readers' hold on it.
+struct Lent(Arc<Allocation>);
+
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.bytes
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.0.lingering.lock().overdraw(self.0.bytes.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_keys::Fingerprinter;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn receive(budget: &Budget, publisher: &str, size: usize) -> Option<Content> {
+        let publisher = Fingerprinter::new([0; 32]).publisher(publisher).everything();
+        let mut partial = budget.admit(publisher, Some(size as u64))?;
+        partial.push(&vec![0; size]).then(|| partial.finish())
+    }
+
+    #[test]
+    fn evicted_bodies_that_readers_hold_keep_out_their_publishers_large_bodies_first_and_small_ones_never() {
+        let budget = Budget::new(Shares::of(64));
+        let admitted =
+            |publisher| [4 * MIB, MIB, 1000].map(|size| receive(&budget, publisher, size).is_some());
+        let mut stored: Vec<_> = (0..7).filter_map(|_| receive(&budget, "a", 3 * MIB)).collect();
+        let readers: Vec<_> = stored.iter().map(|content| content.bytes.slice(..1)).collect();
+        assert_eq!(admitted("a"), [true, true, true]);
+        stored.truncate(2);
+        assert_eq!(admitted("a"), [false, true, true]);
+        stored.clear();
+        assert_eq!([admitted("a"), admitted("b")], [[false, false, true], [true, true, true]]);
+        drop(readers);
+        assert_eq!(admitted("a"), [true, true, true]);
+    }
+}

@@ -1,0 +1,61 @@
+use std::sync::{OnceLock, Weak};
+use std::time::Duration;
+
+use http::{HeaderMap, StatusCode};
+use larkspur_gate::{Stamp, Verdict};
+use larkspur_types::Time;
+
+use super::{Content, Fill};
+use crate::body::Body;
+use crate::rules::fields;
+use crate::rules::freshness::Freshness;
+use crate::rules::vary::Variant;
+
+/// One version of one variant. Its headers and body never change.
+pub struct Object {
+    pub stamp: Stamp,
+    pub freshness: Freshness,
+    pub variant: Variant,
+    pub status: StatusCode,
+    /// As readers get them.
+    pub headers: HeaderMap,
+    /// The tags and other headers that readers do not get. A 304 need not repeat them.
+    pub hidden: HeaderMap,
+    /// Set once all of it has arrived.
+    pub body: OnceLock<Content>,
+    pub fill: Weak<Fill>,
+}
+
+impl Object {
+    /// `None` if the body broke off or outgrew the cache.
+    pub fn open(&self) -> Option<Body> {
+        let whole = || self.body.get().map(|body| Body::Whole(body.bytes.clone()));
+        // The fill may end between the first two looks.
+        whole().or_else(|| self.fill.upgrade()?.open()).or_else(whole)
+    }
+
+    pub fn elapsed(&self, now: Time) -> Duration {
+        now - self.stamp.began()
+    }
+
+    pub fn is_hit(&self, now: Time) -> bool {
+        self.freshness.is_fresh(self.elapsed(now)) && self.stamp.check(now) == Verdict::Serve
+    }
+
+    pub fn serves_while_revalidating(&self, now: Time) -> bool {
+        self.freshness.serves_while_revalidating(self.elapsed(now)) && self.stamp.check(now) == Verdict::Serve
+    }
+
+    pub fn serves_on_error(&self, now: Time) -> bool {
+        self.freshness.serves_on_error(self.elapsed(now)) && self.stamp.check(now) == Verdict::Serve
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + fields::bytes(&self.headers)
+            + fields::bytes(&self.hidden)
+            + self.stamp.bytes()
+            + self.variant.bytes()
+            + self.body.get().map_or(0, |body| body.bytes.len())
+    }
+}

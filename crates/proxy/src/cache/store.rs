@@ -1,0 +1,127 @@
+use std::sync::Arc;
+
+use http::HeaderMap;
+use larkspur_gate::Stamp;
+use larkspur_types::Time;
+use smallvec::SmallVec;
+
+use super::Object;
+use super::fifo::{Fifo, Key};
+use crate::rules::{credentials, freshness};
+
+/// Beyond this many, a URL's oldest variant goes.
+const MAX_VARIANTS: usize = 32;
+
+/// The store's own tables, for each URL.
+const ENTRY_BYTES: usize = 256;
+
+/// All that is held for one URL.
+#[derive(Clone, Default)]
+pub struct Resource {
+    /// Newest first.
+    objects: SmallVec<[Arc<Object>; 1]>,
+    unshared: Option<Arc<Unshared>>,
+}
+
+/// For a time, or until a purge, replies are expected to be of no use to other readers.
+pub struct Unshared {
+    pub until: Time,
+    pub stamp: Stamp,
+    /// A reply to credentials tells nothing of what guests will get.
+    pub had_credentials: bool,
+}
+
+impl Resource {
+    pub fn select(&self, request: &HeaderMap) -> Option<&Arc<Object>> {
+        self.objects.iter().find(|object| object.variant.matches(request))
+    }
+
+    pub fn newest(&self) -> Option<&Arc<Object>> {
+        self.objects.first()
+    }
+
+    pub fn is_unshared(&self, request: &HeaderMap, now: Time) -> bool {
+        self.unshared.as_ref().is_some_and(|mark| {
+            now < mark.until
+                && mark.stamp.may_store()
+                && (!mark.had_credentials || credentials::are_in(request))
+        })
+    }
+}
+
+/// Copies within a bound on memory. They are found by a request's exact spelling and never by fingerprint,
+/// so a collision cannot swap pages.
+pub struct Store {
+    cache: Fifo<Resource>,
+    max_resource_bytes: usize,
+}
+
+impl Store {
+    pub fn new(bytes: usize, max_resource_bytes: usize) -> Self {
+        Self { cache: Fifo::new(bytes), max_resource_bytes }
+    }
+
+    pub fn set_capacity(&self, bytes: usize) {
+        self.cache.set_capacity(bytes);
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Arc<Resource>> {
+        self.cache.get(key)
+    }
+
+    /// Replaces the variants that `request` selects. It returns false and changes nothing if a later fetch
+    /// has already answered, or if an origin's failure would take the place of a page.
+    pub fn insert(&self, key: &Key, request: &HeaderMap, object: &Arc<Object>) -> bool {
+        let mut is_stored = false;
+        self.update(key, |resource| {
+            let is_page = |held: &Arc<Object>| !freshness::is_failure(held.status) && !held.stamp.is_dead();
+            is_stored =
+                resource.select(request).is_none_or(|held| held.stamp.began() <= object.stamp.began())
+                    && !(freshness::is_failure(object.status) && resource.objects.iter().any(is_page));
+            if is_stored {
+                resource.objects.retain(|held| !held.variant.matches(request));
+                resource.objects.insert(0, Arc::clone(object));
+                resource.unshared.take_if(|mark| !mark.had_credentials || !object.variant.is_for_guests());
+            }
+        });
+        is_stored
+    }
+
+    /// Counts a body that has finished arriving.
+    pub fn reweigh(&self, key: &Key) {
+        self.update(key, |_| ());
+    }
+
+    pub fn remove(&self, key: &Key, object: &Arc<Object>) {
+        self.update(key, |resource| resource.objects.retain(|held| !Arc::ptr_eq(held, object)));
+    }
+
+    pub fn mark_unshared(&self, key: &Key, mark: Unshared) {
+        self.update(key, |resource| resource.unshared = Some(Arc::new(mark)));
+    }
+
+    pub fn urls(&self) -> usize {
+        self.cache.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.cache.bytes()
+    }
+
+    fn update(&self, key: &Key, change: impl FnOnce(&mut Resource)) {
+        self.cache.update(key, |held| {
+            let mut resource = held.cloned().unwrap_or_default();
+            change(&mut resource);
+            resource.objects.truncate(MAX_VARIANTS);
+            let mut bytes = resource.unshared.as_ref().map_or(0, |mark| mark.stamp.bytes());
+            resource.objects.retain(|object| {
+                let with_object = bytes + object.bytes();
+                let keep = with_object <= self.max_resource_bytes && !object.stamp.is_dead();
+                bytes = if keep { with_object } else { bytes };
+                keep
+            });
+            let is_empty = resource.objects.is_empty() && resource.unshared.is_none();
+            (!is_empty).then_some((resource, ENTRY_BYTES + key.len() + bytes))
+        });
+    }
+}

@@ -1,0 +1,276 @@
+//! A read that no fresh copy can serve: it joins a fetch or begins one, and does as the gate says.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::StatusCode;
+use http::header::{CACHE_CONTROL, RETRY_AFTER};
+use larkspur_gate::{Delivery, Doubt, Reader, Verdict};
+use larkspur_types::Time;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::Proxy;
+use crate::cache::{Object, Resource};
+use crate::fetch::Job;
+use crate::flight::{Flight, FlightKey, Outcome};
+use crate::origin::Failure;
+use crate::read::Read;
+use crate::reply::{self, Forward, Reason, Refusal, Response};
+use crate::rules::vary::Variant;
+use crate::rules::{credentials, fields};
+
+/// After this many waits that gave it nothing, a reader fetches alone.
+const MAX_WAITS: u8 = 4;
+
+enum Step {
+    Answer(Response),
+    Gather(Duration),
+    Join(Arc<Flight>),
+    Lead(Arc<Flight>, oneshot::Receiver<Response>),
+}
+
+struct Miss {
+    proxy: Arc<Proxy>,
+    read: Arc<Read>,
+    reader: Reader,
+    /// Set when the reader first has to wait.
+    reason: Option<Reason>,
+    /// The copy that it could not be given.
+    held: Option<Arc<Object>>,
+    /// Learned from a reply that turned out to be another variant.
+    variant: Option<Variant>,
+    waits_left: u8,
+    has_gathered: bool,
+    /// The origin has declined one fetch that this reader waited for.
+    was_declined: bool,
+    /// When the reader came, or its last fetch began. A finished fetch is news only if it began later.
+    since: Time,
+}
+
+pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
+    let since = proxy.clock.now();
+    let reader = proxy.gate.reader(since);
+    let mut miss = Miss {
+        proxy,
+        read,
+        reader,
+        reason: None,
+        held: None,
+        variant: None,
+        waits_left: MAX_WAITS,
+        has_gathered: false,
+        was_declined: false,
+        since,
+    };
+    loop {
+        let response = match miss.next_step() {
+            Step::Answer(response) => Some(response),
+            Step::Gather(time) => {
+                sleep(time).await;
+                None
+            }
+            Step::Join(flight) => miss.take_shared(flight.outcome.wait().await),
+            Step::Lead(flight, own) => {
+                let own = own.await.ok();
+                miss.take_own(flight.outcome.wait().await, own)
+            }
+        };
+        if let Some(response) = response {
+            return response;
+        }
+    }
+}
+
+impl Miss {
+    fn next_step(&mut self) -> Step {
+        let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
+        // A fetch stores its copy before it leaves this table, so a look under the lock finds one or the other.
+        let mut flights = proxy.flights.lock();
+        let now = proxy.clock.now();
+        let resource = proxy.store.get(&read.key).unwrap_or_default();
+        self.held = resource.select(&read.headers).cloned();
+        if let Some(response) = self.unchecked(Object::is_hit, now, reply::HIT, &proxy.metrics.hits) {
+            return Step::Answer(response);
+        }
+        let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
+        let key = (Arc::clone(&read.key), self.variant.clone().or_else(expected).unwrap_or_default());
+
+        let (cache_status, count) = (reply::HIT_WHILE_REVALIDATING, &proxy.metrics.stale);
+        if let Some(response) = self.unchecked(Object::serves_while_revalidating, now, cache_status, count) {
+            if !flights.contains_key(&key) {
+                flights.insert(key.clone(), self.begin(now, Some(key), false).0);
+            }
+            return Step::Answer(response);
+        }
+        if fields::has_member(&read.headers, &CACHE_CONTROL, "only-if-cached") {
+            return Step::Answer(
+                Refusal(StatusCode::GATEWAY_TIMEOUT, "no copy can be served unchecked").response(),
+            );
+        }
+        if self.reason.is_none() {
+            let reason = reason(&resource, self.held.as_deref(), now);
+            proxy.metrics.forwarded(reason).inc();
+            self.reason = Some(reason);
+        }
+
+        let as_sent = self.held.is_none() && resource.is_unshared(&read.headers, now);
+        if as_sent
+            || self.waits_left == 0
+            || self.held.as_ref().is_some_and(|held| held.freshness.is_single_use())
+        {
+            let (flight, own) = self.begin(now, None, as_sent);
+            return Step::Lead(flight, own);
+        }
+        let is_news = |flight: &Flight| !flight.outcome.initialized() || flight.fetch.began() > self.since;
+        let is_paced = |flight: &Flight| {
+            !self.reader.is_confirmed_for(&flight.fetch)
+                || flight.outcome.get().is_some_and(Outcome::is_failure)
+        };
+        match flights.get(&key) {
+            Some(flight) if is_news(flight) && self.reader.may_join(&flight.fetch) => {
+                self.waits_left -= 1;
+                (self.since, self.has_gathered) = (self.since.max(flight.fetch.began()), false);
+                Step::Join(flight.join())
+            }
+            Some(flight) if !self.has_gathered && is_paced(flight) => {
+                self.has_gathered = true;
+                Step::Gather(flight.gather_for(now))
+            }
+            _ => {
+                let (flight, own) = self.begin(now, Some(key.clone()), false);
+                flights.insert(key, Arc::clone(&flight));
+                self.since = now;
+                Step::Lead(flight, own)
+            }
+        }
+    }
+
+    /// The fetch has its own task, so it goes on for the others if this reader hangs up.
+    fn begin(
+        &self,
+        now: Time,
+        listed: Option<FlightKey>,
+        as_sent: bool,
+    ) -> (Arc<Flight>, oneshot::Receiver<Response>) {
+        let flight =
+            Flight::new(self.proxy.gate.begin_fetch(now, self.read.publisher.implicit(&self.read.url)));
+        let (leader, own) = oneshot::channel();
+        let job = Job {
+            proxy: Arc::clone(&self.proxy),
+            read: Arc::clone(&self.read),
+            flight: Arc::clone(&flight),
+            held: self.held.clone(),
+            listed,
+            as_sent,
+            is_confirmed: self.reader.is_confirmed_for(&flight.fetch),
+        };
+        tokio::spawn(job.run(leader));
+        (flight, own)
+    }
+
+    /// Answers from the held copy. For a reader who has waited on the origin, that is no hit.
+    fn unchecked(
+        &self,
+        allowed: fn(&Object, Time) -> bool,
+        now: Time,
+        cache_status: &'static str,
+        count: &Counter,
+    ) -> Option<Response> {
+        if self.reason.is_some() {
+            return Some(self.collapsed(self.held_if(allowed, now, None)?, None));
+        }
+        self.held_if(allowed, now, Some(cache_status)).inspect(|_| _ = count.inc())
+    }
+
+    fn collapsed(&self, response: Response, origin_status: Option<StatusCode>) -> Response {
+        self.proxy.metrics.collapsed.inc();
+        Forward { collapsed: true, ..self.forward(origin_status) }.label(response)
+    }
+
+    fn held_if(
+        &self,
+        allowed: fn(&Object, Time) -> bool,
+        now: Time,
+        cache_status: Option<&'static str>,
+    ) -> Option<Response> {
+        let object = self.held.as_deref().filter(|object| allowed(object, now))?;
+        reply::from_object(object, &self.read.method, &self.read.headers, now, cache_status)
+    }
+
+    fn forward(&self, origin_status: Option<StatusCode>) -> Forward {
+        Forward::new(self.reason.unwrap_or(Reason::UriMiss), origin_status)
+    }
+
+    /// `None` means to start over, here and in `take_shared`.
+    fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
+        match *outcome {
+            Outcome::Failed(failure) => Some(self.fail(failure)),
+            Outcome::Unshared { origin_status, .. } | Outcome::Declined { origin_status, .. } => {
+                Some(self.forward(Some(origin_status)).label(own?))
+            }
+            Outcome::Shared { ref object, origin_status, stored, .. } => {
+                let forward = Forward { stored, ..self.forward(Some(origin_status)) };
+                own.filter(|_| self.accepts(object)).map(|response| forward.label(response))
+            }
+        }
+    }
+
+    fn take_shared(&mut self, outcome: &Outcome) -> Option<Response> {
+        match *outcome {
+            Outcome::Failed(failure) => return Some(self.fail(failure)),
+            Outcome::Shared { ref object, .. } if !object.variant.matches(&self.read.headers) => {
+                self.variant = Some(object.variant.expected_for(&self.read.headers));
+            }
+            Outcome::Shared { ref object, origin_status, .. } if !object.freshness.is_single_use() => {
+                if self.accepts(object) {
+                    let Read { method, headers, .. } = &*self.read;
+                    let response = reply::from_object(object, method, headers, self.proxy.clock.now(), None)?;
+                    return Some(self.collapsed(response, Some(origin_status)));
+                }
+            }
+            Outcome::Declined { origin_status, ref retry_after } => {
+                let fallback = self.fallback();
+                // The other reader may have caused it, so the first time these readers ask again, together.
+                if fallback.is_some() || !std::mem::replace(&mut self.was_declined, true) {
+                    return fallback;
+                }
+                let mut response = Refusal(origin_status, "the origin is failing or overloaded").response();
+                if let Some(value) = retry_after {
+                    response.headers_mut().insert(RETRY_AFTER, value.clone());
+                }
+                return Some(self.collapsed(response, Some(origin_status)));
+            }
+            // Guests may still share a fetch of their own.
+            Outcome::Unshared { had_credentials: true, .. } if !credentials::are_in(&self.read.headers) => {}
+            Outcome::Shared { .. } | Outcome::Unshared { .. } => self.waits_left = 0,
+        }
+        None
+    }
+
+    fn accepts(&mut self, object: &Object) -> bool {
+        self.reader.offer(&object.stamp) == Delivery::Deliver
+    }
+
+    fn fallback(&self) -> Option<Response> {
+        self.held_if(Object::serves_on_error, self.proxy.clock.now(), Some(reply::STALE_IF_ERROR))
+            .inspect(|_| _ = self.proxy.metrics.stale.inc())
+    }
+
+    fn fail(&self, failure: Failure) -> Response {
+        let forward = self.forward(None);
+        self.fallback().unwrap_or_else(|| forward.label(Refusal::of(failure, forward.reason).response()))
+    }
+}
+
+fn reason(resource: &Resource, held: Option<&Object>, now: Time) -> Reason {
+    match held.map(|object| object.stamp.check(now)) {
+        None if resource.newest().is_some() => Reason::VaryMiss,
+        None => Reason::UriMiss,
+        Some(Verdict::Serve) => Reason::Expired,
+        Some(Verdict::Refetch) => Reason::Purged,
+        Some(Verdict::Revalidate(Doubt::SoftPurged)) => Reason::SoftPurged,
+        Some(Verdict::Revalidate(Doubt::Unconfirmed)) => Reason::Unconfirmed,
+    }
+}

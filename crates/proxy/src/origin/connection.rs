@@ -1,0 +1,201 @@
+//! Finds or opens a connection to an origin, and sends one request on it.
+
+use std::future::ready;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use http::uri::{Authority, Scheme};
+use http::{Request, Response, Uri};
+use hyper::body::Incoming;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
+use larkspur_node::tls;
+use larkspur_types::Fingerprint;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tower::{ServiceExt, service_fn};
+
+use super::Failure;
+use super::idle::Idle;
+use super::metered::{HeadCount, Metered};
+use super::names::{Names, Resolver};
+use crate::body::Body;
+use crate::memory::Shares;
+use crate::pool::Pool;
+
+/// For the name, and then for the connection with its TLS handshake.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// When the next address is tried as well (RFC 8305).
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+/// Keeps firewalls from forgetting a quiet connection, and finds out if one has.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+/// Some origins send a header line for each tag.
+const MAX_HEADER_LINES: usize = 8192;
+
+/// Requests with the same route can use the same connections.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Route {
+    authority: Authority,
+    is_tls: bool,
+    /// The request has no effect and no body, so it can be sent again if its connection proves dead.
+    is_repeatable: bool,
+}
+
+impl Route {
+    pub fn new(origin: &Uri, is_repeatable: bool) -> Self {
+        let authority = origin.authority().expect("an origin has a host").clone();
+        Self { authority, is_tls: origin.scheme() == Some(&Scheme::HTTPS), is_repeatable }
+    }
+
+    /// The buffers and tasks of a connection with narrow reads.
+    pub fn connection_bytes(&self) -> usize {
+        if self.is_tls { 64 << 10 } else { 40 << 10 }
+    }
+
+    /// A request that cannot be repeated gets only a connection that was alive a moment ago.
+    pub fn idle_timeout(&self) -> Duration {
+        Duration::from_secs(if self.is_repeatable { 30 } else { 1 })
+    }
+
+    fn host(&self) -> &str {
+        self.authority.host().trim_matches(['[', ']'])
+    }
+}
+
+pub struct Connection {
+    pub sender: SendRequest<Body>,
+    pub address: IpAddr,
+    head: HeadCount,
+}
+
+pub struct Connections {
+    names: Names,
+    idle: Arc<Idle>,
+    /// Made when first needed, since loading the system's authorities takes time and memory.
+    tls: OnceLock<TlsConnector>,
+    /// For each request in progress, by publisher.
+    pub memory: Pool<Fingerprint>,
+    wide_buffers: Pool<Fingerprint>,
+}
+
+impl Connections {
+    pub fn new(shares: Shares, extra_ca: Option<&Path>, resolver: Resolver) -> anyhow::Result<Self> {
+        let tls = extra_ca.map(|path| tls_connector(Some(path))).transpose()?;
+        Ok(Self {
+            names: Names::new(resolver),
+            idle: Idle::new(shares.idle_origin_connections),
+            tls: tls.map_or_else(OnceLock::new, OnceLock::from),
+            memory: Pool::new(shares.fetches),
+            wide_buffers: Pool::new(shares.wide_buffers),
+        })
+    }
+
+    /// Returns when the reply's head has come.
+    pub async fn send(
+        &self,
+        route: Route,
+        publisher: Fingerprint,
+        mut request: Request<Body>,
+    ) -> Result<Response<Incoming>, Failure> {
+        let addresses = reach(&route, self.names.addresses(route.host())).await?;
+        if let Some(mut connection) = self.idle.take(&route, &addresses) {
+            let (head, body) = request.into_parts();
+            let spare = route.is_repeatable.then(|| Request::from_parts(head.clone(), Body::EMPTY));
+            connection.head.begin();
+            request = match connection.sender.try_send_request(Request::from_parts(head, body)).await {
+                Ok(reply) => return Ok(self.release(route, connection, reply)),
+                Err(mut error) => {
+                    let unsent = error.take_message();
+                    let repeated = spare.filter(|_| !error.error().is_parse());
+                    if unsent.is_none() {
+                        self.idle.close_all(&route);
+                    }
+                    unsent.or(repeated).ok_or_else(|| bad_reply(&route, error.error()))?
+                }
+            };
+        }
+        let opening = Box::pin(self.open(&route, addresses, publisher));
+        let mut connection = reach(&route, opening).await?;
+        let reply =
+            connection.sender.send_request(request).await.map_err(|error| bad_reply(&route, &error))?;
+        Ok(self.release(route, connection, reply))
+    }
+
+    fn release(&self, route: Route, connection: Connection, reply: Response<Incoming>) -> Response<Incoming> {
+        let has_grown = connection.head.end();
+        if !has_grown {
+            tokio::spawn(Arc::clone(&self.idle).park(route, connection));
+        }
+        reply
+    }
+
+    async fn open(
+        &self,
+        route: &Route,
+        addresses: Vec<IpAddr>,
+        publisher: Fingerprint,
+    ) -> io::Result<Connection> {
+        let port = route.authority.port_u16().unwrap_or(if route.is_tls { 443 } else { 80 });
+        let addresses: Vec<_> = addresses.into_iter().map(|address| SocketAddr::new(address, port)).collect();
+        let known = service_fn(move |_| ready(io::Result::Ok(addresses.clone().into_iter())));
+        let mut connector = HttpConnector::new_with_resolver(known);
+        connector.set_nodelay(true);
+        connector.set_connection_attempt_delay(Some(NEXT_ADDRESS_DELAY));
+        connector.set_keepalive(Some(KEEPALIVE));
+        // A connection that was silently forgotten acknowledges nothing. Nor does an origin that is slow to
+        // read an upload, so that has no such limit.
+        connector.set_tcp_user_timeout(route.is_repeatable.then_some(CONNECT_TIMEOUT));
+        let uri = Uri::try_from(format!("http://origin:{port}")).map_err(io::Error::other)?;
+        let socket = connector.oneshot(uri).await.map_err(io::Error::other)?.into_inner();
+        let address = socket.peer_addr()?.ip();
+        self.names.prefer(route.host(), address);
+        if !route.is_tls {
+            return self.start(socket, address, publisher).await;
+        }
+        let tls =
+            self.tls.get_or_init(|| tls_connector(None).expect("only an extra authority can be invalid"));
+        let name = route.host().to_owned().try_into().map_err(io::Error::other)?;
+        self.start(tls.connect(name, socket).await?, address, publisher).await
+    }
+
+    async fn start(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        address: IpAddr,
+        publisher: Fingerprint,
+    ) -> io::Result<Connection> {
+        let head = HeadCount::default();
+        let (long_head, wide_buffers) = (self.memory.open(publisher), self.wide_buffers.open(publisher));
+        let (sender, connection) = http1::Builder::new()
+            .max_headers(MAX_HEADER_LINES)
+            // A proxy is to mend both (RFC 9112, sections 5.1 and 5.2).
+            .allow_spaces_after_header_name_in_responses(true)
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .handshake(TokioIo::new(Metered::new(stream, head.clone(), long_head, wide_buffers)))
+            .await
+            .map_err(io::Error::other)?;
+        tokio::spawn(connection);
+        Ok(Connection { sender, address, head })
+    }
+}
+
+async fn reach<T>(route: &Route, step: impl Future<Output = io::Result<T>>) -> Result<T, Failure> {
+    timeout(CONNECT_TIMEOUT, step).await.map_err(|_| Failure::Timeout)?.map_err(|error| {
+        tracing::debug!(origin = %route.authority, ?error, "cannot reach an origin");
+        Failure::Unreachable
+    })
+}
+
+fn bad_reply(route: &Route, error: &hyper::Error) -> Failure {
+    tracing::debug!(origin = %route.authority, ?error, "an origin request failed");
+    Failure::BadReply
+}
+
+fn tls_connector(extra_ca: Option<&Path>) -> anyhow::Result<TlsConnector> {
+    Ok(Arc::new(tls::client_config(extra_ca)?).into())
+}

@@ -1,0 +1,162 @@
+//! Requests to origins.
+
+mod connection;
+mod idle;
+mod metered;
+mod names;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http::header::{CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use larkspur_node::Clock;
+use larkspur_types::Fingerprint;
+use tokio::time::timeout;
+
+use self::connection::{Connections, Route};
+use crate::Settings;
+use crate::body::{Body, Chunks};
+use crate::memory::Shares;
+use crate::pool::{Lease, Pool};
+use crate::read::Read;
+use crate::rules::fields;
+
+/// An unwanted body up to this size costs less to read than a new connection would.
+const MAX_DISCARDED_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Failure {
+    Unreachable,
+    BadReply,
+    Timeout,
+    Overloaded,
+}
+
+/// An origin's reply, with a valid `Date` and without hop-by-hop headers.
+pub struct Reply {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: Chunks,
+    pub length: Option<u64>,
+    /// Tags or caching headers follow the body, too late to be checked. It turns true as the body ends
+    /// if the origin did not announce them.
+    pub has_late_headers: Arc<AtomicBool>,
+}
+
+impl Reply {
+    /// Reads a short body to its end, so that its connection can be used again.
+    pub fn discard(self) {
+        let count = |sum: usize, chunk: bytes::Bytes| async move {
+            Some(sum + chunk.len())
+                .filter(|&sum| sum <= MAX_DISCARDED_BYTES)
+                .ok_or(io::ErrorKind::FileTooLarge.into())
+        };
+        tokio::spawn(self.body.try_fold(0, count));
+    }
+}
+
+pub struct Origins {
+    connections: Connections,
+    /// One for each request, until its reply's body has ended.
+    slots: Pool<Fingerprint>,
+    timeout: Duration,
+    clock: Clock,
+}
+
+impl Origins {
+    pub fn new(settings: &Settings, shares: Shares, clock: Clock) -> Result<Self> {
+        Ok(Self {
+            connections: Connections::new(shares, settings.origin_ca.as_deref(), names::system_resolver())?,
+            slots: Pool::new(settings.max_fetches),
+            timeout: Duration::from_millis(settings.origin_timeout_ms),
+            clock,
+        })
+    }
+
+    /// Sets the memory for requests in progress.
+    pub fn resize(&self, bytes: usize) {
+        self.connections.memory.resize(bytes);
+    }
+
+    pub async fn send(
+        &self,
+        read: &Read,
+        method: Method,
+        headers: HeaderMap,
+        body: Body,
+    ) -> Result<Reply, Failure> {
+        let (publisher, uri) = (read.publisher.everything(), &read.origin_uri);
+        let route = Route::new(uri, method.is_safe() && body.is_end_stream());
+        // The head is held by the fetch, for a second attempt, and in the connection's buffer.
+        let bytes = route.connection_bytes() + 3 * (fields::bytes(&headers) + read.key.len());
+        let leases = self.slots.lease(publisher, 1).zip(self.connections.memory.lease(publisher, bytes));
+        let leases = leases.ok_or(Failure::Overloaded)?;
+        let (body, upload) = watch_upload(body);
+        let mut request = Request::new(body);
+        let target = uri.path_and_query().cloned().map_or_else(Uri::default, Uri::from);
+        (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, target, headers);
+        let reply = tokio::select! {
+            reply = self.connections.send(route, publisher, request) => reply?,
+            () = silence(upload, self.timeout) => return Err(Failure::Timeout),
+        };
+
+        let (http::response::Parts { status, mut headers, .. }, body) = reply.into_parts();
+        if status.is_informational() || !body.is_end_stream() && fields::has_transfer_coding(&headers) {
+            return Err(Failure::BadReply);
+        }
+        let governs_caching =
+            |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::governs_caching(&name));
+        let has_late_headers =
+            Arc::new(AtomicBool::new(fields::list(&headers, &TRAILER).any(governs_caching)));
+        if headers.contains_key(TRANSFER_ENCODING) {
+            headers.remove(CONTENT_LENGTH);
+        }
+        fields::remove_hop_by_hop(&mut headers, fields::governs_caching);
+        if fields::date(&headers, DATE).is_none() {
+            headers.extend(
+                HeaderValue::try_from(httpdate::fmt_http_date(self.clock.wall())).map(|now| (DATE, now)),
+            );
+        }
+        let length = body.size_hint().exact();
+        let late = Arc::clone(&has_late_headers);
+        let body = body.map_frame(move |frame| {
+            if frame.trailers_ref().is_some_and(|trailers| trailers.keys().any(fields::governs_caching)) {
+                late.store(true, Ordering::Relaxed);
+            }
+            frame
+        });
+        let body =
+            with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
+        Ok(Reply { status, headers, body, length, has_late_headers })
+    }
+}
+
+type Activity = Arc<tokio::sync::Notify>;
+
+/// A long upload is not the origin's delay, so each chunk of it starts the timeout again.
+fn watch_upload(body: Body) -> (Body, Activity) {
+    let activity = Activity::default();
+    let Body::Stream(chunks) = body else { return (body, activity) };
+    let signal = Arc::clone(&activity);
+    (Body::stream(chunks.inspect(move |_| signal.notify_one())), activity)
+}
+
+async fn silence(activity: Activity, limit: Duration) {
+    while timeout(limit, activity.notified()).await.is_ok() {}
+}
+
+fn with_timeout(chunks: Chunks, limit: Duration, leases: (Lease<Fingerprint>, Lease<Fingerprint>)) -> Chunks {
+    let next = move |(mut chunks, leases): (Chunks, _)| async move {
+        Ok(timeout(limit, chunks.try_next()).await??.map(|chunk| (chunk, (chunks, leases))))
+    };
+    stream::try_unfold((chunks, leases), next).boxed()
+}

@@ -1,0 +1,139 @@
+//! Real connections on loopback, to names that the test resolves.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http::Request;
+use larkspur_keys::Fingerprinter;
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+use super::Failure;
+use super::connection::{Connections, Route};
+use super::names::Resolver;
+use crate::body::Body;
+use crate::memory::Shares;
+
+const FIRST: [u8; 4] = [127, 0, 0, 1];
+const SECOND: [u8; 4] = [127, 0, 0, 2];
+
+/// Two listeners with one port, and room for one connection that has not been accepted.
+fn listeners() -> (u16, TcpListener, TcpListener) {
+    let listen = |address: SocketAddr| {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind(address).and_then(|()| socket.listen(0))
+    };
+    loop {
+        let first = listen((FIRST, 0).into()).unwrap();
+        let port = first.local_addr().unwrap().port();
+        if let Ok(second) = listen((SECOND, port).into()) {
+            return (port, first, second);
+        }
+    }
+}
+
+/// Answers every request with this status, and keeps connections open.
+fn serve(listener: TcpListener, status: u16) {
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut lines = BufReader::new(stream).lines();
+                while let Ok(Some(line)) = lines.next_line().await {
+                    if line.is_empty() {
+                        let reply = format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n");
+                        lines.get_mut().write_all(reply.as_bytes()).await.unwrap();
+                    }
+                }
+            });
+        }
+    });
+}
+
+/// With its backlog full, a listener ignores further attempts.
+async fn silence(listener: &TcpListener) -> TcpStream {
+    TcpStream::connect(listener.local_addr().unwrap()).await.unwrap()
+}
+
+fn connections(resolver: Resolver) -> Connections {
+    Connections::new(Shares::of(64), None, resolver).unwrap()
+}
+
+async fn get(connections: &Connections, host: &str, port: u16) -> Result<u16, Failure> {
+    let route = Route::new(&format!("http://{host}:{port}").parse().unwrap(), true);
+    let publisher = Fingerprinter::new([0; 32]).publisher(host).everything();
+    Ok(connections.send(route, publisher, Request::new(Body::EMPTY)).await?.status().as_u16())
+}
+
+#[tokio::test]
+async fn a_silent_address_gives_way_to_the_next() {
+    let (port, first, second) = listeners();
+    let _filler = silence(&first).await;
+    serve(second, 200);
+    let connections = connections(Arc::new(|_| Ok(vec![FIRST.into(), SECOND.into()])));
+    assert_eq!(get(&connections, "origin.test", port).await, Ok(200));
+}
+
+#[tokio::test]
+async fn an_origin_whose_only_address_is_silent_times_out() {
+    let (port, first, _) = listeners();
+    let _filler = silence(&first).await;
+    tokio::time::pause();
+    let began = tokio::time::Instant::now();
+    let connections = connections(Arc::new(|_| unreachable!("an address needs no lookup")));
+    assert_eq!(get(&connections, "127.0.0.1", port).await, Err(Failure::Timeout));
+    assert_eq!(began.elapsed().as_secs(), 5);
+}
+
+#[tokio::test]
+async fn requests_follow_a_changed_address_and_outlive_the_names_servers() {
+    let (port, first, second) = listeners();
+    serve(first, 201);
+    serve(second, 202);
+    let record = Arc::new(Mutex::new(None::<IpAddr>));
+    let published = Arc::clone(&record);
+    let connections = connections(Arc::new(move |_| {
+        published.lock().take().map(|address| vec![address]).ok_or_else(|| io::Error::other("no answer"))
+    }));
+    for (address, status) in [(Some(FIRST), 201), (Some(SECOND), 202), (None, 202)] {
+        *record.lock() = address.map(IpAddr::from);
+        let mut seen = None;
+        for _ in 0..30 {
+            seen = Some(get(&connections, "origin.test", port).await.unwrap());
+            sleep(Duration::from_millis(1100)).await;
+            if seen == Some(status) {
+                break;
+            }
+        }
+        assert_eq!(seen, Some(status));
+    }
+}
+
+#[tokio::test]
+async fn a_name_that_hangs_takes_one_lookup_and_delays_no_other() {
+    let (port, first, _) = listeners();
+    serve(first, 200);
+    let (release, hang) = std::sync::mpsc::channel::<()>();
+    let (hang, lookups) = (Mutex::new(hang), Arc::new(AtomicUsize::new(0)));
+    let counted = Arc::clone(&lookups);
+    let connections = connections(Arc::new(move |host| {
+        if host == "live.test" {
+            return Ok(vec![FIRST.into()]);
+        }
+        counted.fetch_add(1, Ordering::Relaxed);
+        Err(io::Error::other(hang.lock().recv().unwrap_err()))
+    }));
+    let dead = join_all((0..1200).map(|_| get(&connections, "dead.test", port)));
+    let live = async {
+        tokio::task::yield_now().await;
+        assert_eq!(get(&connections, "live.test", port).await, Ok(200));
+        drop(release);
+    };
+    assert!(tokio::join!(dead, live).0.iter().all(Result::is_err));
+    assert_eq!(lookups.load(Ordering::Relaxed), 1);
+}

@@ -1,0 +1,65 @@
+//! Requests that the cache has no part in, such as a POST.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::TryStreamExt;
+use http::header::{CONTENT_LENGTH, CONTENT_LOCATION, LOCATION, TRANSFER_ENCODING};
+use http::{HeaderMap, HeaderValue};
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
+use larkspur_keys::Url;
+use larkspur_types::Purge;
+
+use crate::Proxy;
+use crate::body::Body;
+use crate::read::Read;
+use crate::reply::{self, Forward, Reason, Refusal, Response};
+use crate::rules::fields;
+
+pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Response {
+    proxy.metrics.forwarded(Reason::Bypass).inc();
+    let mut headers = read.headers.clone();
+    // The framing is stated anew, so the origin cannot read the body differently from the edge.
+    match body.size_hint().exact() {
+        Some(0) if !headers.contains_key(CONTENT_LENGTH) => {}
+        Some(length) => _ = headers.insert(CONTENT_LENGTH, length.into()),
+        None => {
+            headers.remove(CONTENT_LENGTH);
+            headers.insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
+        }
+    }
+    let body = if body.is_end_stream() {
+        Body::EMPTY
+    } else {
+        Body::stream(body.into_data_stream().map_err(io::Error::other))
+    };
+    proxy.metrics.fetches.inc();
+    match proxy.origins.send(&read, read.method.clone(), headers, body).await {
+        Ok(mut reply) => {
+            if !read.method.is_safe() && reply.status.as_u16() < 400 {
+                invalidate(&proxy, &read, &reply.headers);
+            }
+            fields::take_hidden(&mut reply.headers);
+            let response = reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
+            Forward::new(Reason::Bypass, Some(reply.status)).label(response)
+        }
+        Err(failure) => {
+            proxy.metrics.fetch_failures.inc();
+            Forward::new(Reason::Bypass, None).label(Refusal::of(failure, Reason::Bypass).response())
+        }
+    }
+}
+
+/// RFC 9111, section 4.4. It reaches this edge alone: a reader must not be able to purge the world.
+fn invalidate(proxy: &Proxy, read: &Read, reply: &HeaderMap) {
+    let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
+    let base = url::Url::parse(&format!("http://{}{target}", read.url.host())).ok();
+    let named = [LOCATION, CONTENT_LOCATION].into_iter().filter_map(|name| {
+        let location = base.as_ref()?.join(&String::from_utf8_lossy(reply.get(name)?.as_bytes())).ok()?;
+        Url::parse(location.as_str()).ok().filter(|url| url.host() == read.url.host())
+    });
+    let purges: Vec<_> =
+        named.chain([read.url.clone()]).map(|url| Purge::new(read.publisher.url(&url), false)).collect();
+    proxy.gate.apply(purges, proxy.clock.now());
+}

@@ -1,0 +1,157 @@
+//! The way in for every request, and the whole path of a hit.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::Result;
+use http::header::{IF_MATCH, IF_UNMODIFIED_SINCE};
+use http::request::Parts;
+use http::{Method, Request, StatusCode};
+use hyper::body::{Body as _, Incoming};
+use ipnet::IpNet;
+use larkspur_gate::Gate;
+use larkspur_keys::Fingerprinter;
+use larkspur_node::tls::TlsAcceptor;
+use larkspur_node::{CancellationToken, Clock, LivePublishers};
+use tokio::net::TcpListener;
+
+use crate::cache::{Budget, Store};
+use crate::flight::Flights;
+use crate::forwarding::Peer;
+use crate::memory::Shares;
+use crate::metrics::Metrics;
+use crate::origin::Origins;
+use crate::read::{Aim, Read};
+use crate::reply::{self, Refusal, Response};
+use crate::rules::fields::{self, CDN_LOOP};
+use crate::{Settings, miss, pass};
+
+/// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
+pub struct Proxy {
+    pub(crate) gate: Gate,
+    pub(crate) clock: Clock,
+    pub(crate) store: Store,
+    pub(crate) budget: Budget,
+    pub(crate) shares: Shares,
+    pub(crate) flights: Flights,
+    pub(crate) origins: Origins,
+    pub(crate) metrics: Metrics,
+    pub(crate) default_ttl_s: u64,
+    trusted_proxies: Vec<IpNet>,
+    publishers: LivePublishers,
+    fingerprinter: Fingerprinter,
+}
+
+enum Route {
+    Answered(Response),
+    Miss(Arc<Read>),
+    Pass(Arc<Read>),
+}
+
+impl Proxy {
+    pub fn new(
+        settings: &Settings,
+        gate: Gate,
+        publishers: LivePublishers,
+        fingerprinter: Fingerprinter,
+        clock: Clock,
+    ) -> Result<Arc<Self>> {
+        let shares = Shares::of(settings.memory_mib);
+        Ok(Arc::new(Self {
+            // A quarter more than the largest body leaves room for its headers and keys.
+            store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
+            budget: Budget::new(shares),
+            shares,
+            flights: Flights::default(),
+            origins: Origins::new(settings, shares, clock.clone())?,
+            metrics: Metrics::default(),
+            default_ttl_s: settings.default_ttl_s,
+            trusted_proxies: settings.trusted_proxies.clone(),
+            gate,
+            clock,
+            publishers,
+            fingerprinter,
+        }))
+    }
+
+    /// Serves readers. When it returns, no connection of this listener is open.
+    pub async fn serve(
+        self: Arc<Self>,
+        listener: TcpListener,
+        tls: Option<TlsAcceptor>,
+        shutdown: CancellationToken,
+    ) {
+        let is_tls = tls.is_some();
+        let handler =
+            move |request, address: SocketAddr| Arc::clone(&self).answer(request, address.ip(), is_tls);
+        larkspur_node::http::serve(listener, tls, Default::default(), shutdown, handler).await;
+    }
+
+    async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {
+        let (request, body) = request.into_parts();
+        let peer = Peer::new(address, is_tls, &self.trusted_proxies, &request.headers);
+        // The slow paths are boxed, so that a hit does not move their large futures about.
+        match self.route(&request, body.is_end_stream(), peer) {
+            Ok(Route::Answered(response)) => response,
+            Ok(Route::Miss(read)) => Box::pin(miss::answer(self, read)).await,
+            Ok(Route::Pass(read)) => Box::pin(pass::answer(self, read, body)).await,
+            Err(refusal) => {
+                self.metrics.refused.inc();
+                refusal.response()
+            }
+        }
+    }
+
+    fn route(&self, request: &Parts, is_empty: bool, peer: Peer<'_>) -> Result<Route, Refusal> {
+        let Parts { method, headers, .. } = request;
+        let is_read = method == Method::GET || method == Method::HEAD;
+        if !is_read {
+            refuse_misleading(method)?;
+        }
+        if !is_empty && fields::has_transfer_coding(headers) {
+            return Err(Refusal(StatusCode::NOT_IMPLEMENTED, "the only transfer coding allowed is chunked"));
+        }
+        // An edge in front of another would never see tags, and could refill from a copy not yet purged.
+        if fields::names_larkspur(headers, &CDN_LOOP) {
+            return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
+        }
+        let aim = Aim::of(request)?;
+        let publishers = self.publishers.current();
+        let site = publishers.by_host(aim.host.as_str()).ok_or_else(|| match publishers.version() {
+            0 => Refusal(StatusCode::SERVICE_UNAVAILABLE, "this edge has no publishers yet"),
+            _ => Refusal(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),
+        })?;
+
+        let is_cacheable = is_read
+            && is_empty
+            && !headers.contains_key(IF_MATCH)
+            && !headers.contains_key(IF_UNMODIFIED_SINCE);
+        if is_cacheable
+            && let Some(resource) = self.store.get(&aim.key(site, peer))
+            && let Some(object) = resource.select(headers)
+            && let now = self.clock.now()
+            && object.is_hit(now)
+            && let Some(response) = reply::from_object(object, method, headers, now, Some(reply::HIT))
+        {
+            self.metrics.hits.inc();
+            return Ok(Route::Answered(response));
+        }
+        let read = Arc::new(Read::new(request, aim, site, peer, &self.fingerprinter)?);
+        Ok(if is_cacheable { Route::Miss(read) } else { Route::Pass(read) })
+    }
+}
+
+/// Many origins answer 200 to any method, which the sender would take for a purge.
+fn refuse_misleading(method: &Method) -> Result<(), Refusal> {
+    let name = method.as_str().to_ascii_uppercase();
+    if name.contains("PURGE") || name.ends_with("BAN") || name == "REFRESH" {
+        return Err(Refusal(
+            StatusCode::METHOD_NOT_ALLOWED,
+            "nothing was purged: send purges to an intake, not an edge",
+        ));
+    }
+    if method == Method::CONNECT {
+        return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, "an edge opens no tunnels"));
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! A reader's request: where it is aimed, and how an origin is to see it.
+
+use http::header::HOST;
+use http::request::Parts;
+use http::uri::PathAndQuery;
+use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
+use larkspur_keys::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
+use larkspur_node::{Publisher, Site};
+use smallvec::SmallVec;
+
+use crate::cache::Key;
+use crate::forwarding::{self, Peer};
+use crate::reply::Refusal;
+use crate::rules::credentials;
+
+/// The host and target, as the reader spelled them.
+pub struct Aim<'a> {
+    pub host: Host,
+    authority: &'a [u8],
+    target: &'a str,
+    authorised: bool,
+}
+
+impl<'a> Aim<'a> {
+    pub fn of(request: &'a Parts) -> Result<Self, Refusal> {
+        let mut hosts = request.headers.get_all(HOST).iter();
+        let authority = match (request.uri.authority(), hosts.next(), hosts.next()) {
+            (Some(authority), _, None) => authority.as_str().as_bytes(),
+            (None, Some(host), None) => host.as_bytes(),
+            _ => return Err(Refusal(StatusCode::BAD_REQUEST, "a request needs exactly one Host header")),
+        };
+        let host =
+            Host::parse(authority).map_err(|_| Refusal(StatusCode::BAD_REQUEST, "the host is not valid"))?;
+        let target = request.uri.path_and_query().map_or("/", PathAndQuery::as_str);
+        if target.len() > MAX_URL_BYTES {
+            return Err(Refusal(StatusCode::URI_TOO_LONG, "the URL is longer than the limit of 16 KiB"));
+        }
+        Ok(Self { host, authority, target, authorised: credentials::is_authorised(&request.headers) })
+    }
+
+    /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
+    /// Readers with credentials have their own copies: those that the origin marked as shared.
+    pub fn key(&self, site: Site<'_>, peer: Peer<'_>) -> SmallVec<[u8; 256]> {
+        let mut key = SmallVec::from_slice(self.authority);
+        key.make_ascii_lowercase();
+        key.extend_from_slice(&[b'\n', u8::from(peer.is_https), u8::from(self.authorised)]);
+        key.extend_from_slice(&site.generation.to_le_bytes());
+        key.extend_from_slice(self.target.as_bytes());
+        key
+    }
+}
+
+/// A request that may have to go to the origin.
+pub struct Read {
+    pub method: Method,
+    pub key: Key,
+    pub url: Url,
+    pub origin_uri: Uri,
+    /// As the origin is to see them.
+    pub headers: HeaderMap,
+    pub publisher: PublisherKeys,
+}
+
+impl Read {
+    pub fn new(
+        request: &Parts,
+        aim: Aim<'_>,
+        site: Site<'_>,
+        peer: Peer<'_>,
+        fingerprinter: &Fingerprinter,
+    ) -> Result<Self, Refusal> {
+        let invalid = Refusal(StatusCode::BAD_REQUEST, "the URL is not valid");
+        let authority = HeaderValue::from_bytes(&aim.authority.to_ascii_lowercase()).map_err(|_| invalid)?;
+        Ok(Self {
+            method: request.method.clone(),
+            key: Key::from(&aim.key(site, peer)[..]),
+            origin_uri: origin_uri(site.publisher, aim.target).ok_or(invalid)?,
+            headers: forwarding::headers(request, authority, peer),
+            publisher: fingerprinter.publisher(&site.publisher.id),
+            url: Url::from_request(aim.host, aim.target),
+        })
+    }
+}
+
+fn origin_uri(publisher: &Publisher, target: &str) -> Option<Uri> {
+    let origin = &publisher.origin;
+    Uri::builder().scheme(origin.scheme()).authority(origin.authority()).path_and_query(target).build().ok()
+}

@@ -1,0 +1,196 @@
+//! What a reader gets, and the `Cache-Status` (RFC 9211) that explains it.
+
+use std::fmt::Write;
+
+use bytes::Bytes;
+use http::header::{
+    AGE, ALLOW, CACHE_CONTROL, CACHE_STATUS, CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH,
+    CONTENT_RANGE, CONTENT_TYPE, RANGE, RETRY_AFTER,
+};
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use larkspur_types::Time;
+
+use crate::body::Body;
+use crate::cache::Object;
+use crate::origin::Failure;
+use crate::rules::range::{self, Part};
+use crate::rules::{conditional, fields};
+
+pub type Response = http::Response<Body>;
+
+/// Why a request went to the origin.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reason {
+    UriMiss,
+    VaryMiss,
+    Expired,
+    Purged,
+    SoftPurged,
+    Unconfirmed,
+    Bypass,
+}
+
+impl Reason {
+    pub const ALL: [Self; 7] = [
+        Self::UriMiss,
+        Self::VaryMiss,
+        Self::Expired,
+        Self::Purged,
+        Self::SoftPurged,
+        Self::Unconfirmed,
+        Self::Bypass,
+    ];
+
+    /// Its name in metrics, and its parameters in `Cache-Status`.
+    pub fn names(self) -> (&'static str, &'static str) {
+        match self {
+            Self::UriMiss => ("uri_miss", "fwd=uri-miss"),
+            Self::VaryMiss => ("vary_miss", "fwd=vary-miss"),
+            Self::Expired => ("expired", "fwd=stale"),
+            Self::Purged => ("purged", "fwd=miss; detail=purged"),
+            Self::SoftPurged => ("soft_purged", "fwd=stale; detail=soft-purged"),
+            Self::Unconfirmed => ("unconfirmed", "fwd=stale; detail=unconfirmed"),
+            Self::Bypass => ("bypass", "fwd=bypass"),
+        }
+    }
+}
+
+pub const HIT: &str = "larkspur; hit";
+pub const HIT_WHILE_REVALIDATING: &str = "larkspur; hit; detail=stale-while-revalidate";
+pub const STALE_IF_ERROR: &str = "larkspur; fwd=stale; detail=stale-if-error";
+
+/// How a forwarded request went.
+#[derive(Clone, Copy)]
+pub struct Forward {
+    pub reason: Reason,
+    pub origin_status: Option<StatusCode>,
+    pub stored: bool,
+    pub collapsed: bool,
+}
+
+impl Forward {
+    pub fn new(reason: Reason, origin_status: Option<StatusCode>) -> Self {
+        Self { reason, origin_status, stored: false, collapsed: false }
+    }
+
+    pub fn label(self, mut response: Response) -> Response {
+        let mut text = format!("larkspur; {}", self.reason.names().1);
+        if let Some(status) = self.origin_status {
+            let _ = write!(text, "; fwd-status={}", status.as_u16());
+        }
+        text += if self.stored { "; stored" } else { "" };
+        text += if self.collapsed { "; collapsed" } else { "" };
+        response.headers_mut().append(CACHE_STATUS, ascii(text));
+        response
+    }
+}
+
+fn ascii(text: String) -> HeaderValue {
+    HeaderValue::try_from(text).expect("built from names and numbers")
+}
+
+/// The edge's own error reply. Its text is fixed, so nothing that a reader sent comes back.
+#[derive(Clone, Copy)]
+pub struct Refusal(pub StatusCode, pub &'static str);
+
+impl Refusal {
+    pub fn of(failure: Failure, reason: Reason) -> Self {
+        match (failure, reason) {
+            (Failure::Overloaded, _) => {
+                Self(StatusCode::SERVICE_UNAVAILABLE, "this edge has too many origin requests in progress")
+            }
+            (_, Reason::Unconfirmed) => Self(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "this edge cannot confirm that it holds every purge, and the origin did not answer",
+            ),
+            (Failure::Timeout, _) => Self(StatusCode::GATEWAY_TIMEOUT, "the origin did not reply in time"),
+            (Failure::Unreachable, _) => Self(StatusCode::BAD_GATEWAY, "the origin cannot be reached"),
+            (Failure::BadReply, _) => Self(StatusCode::BAD_GATEWAY, "the origin gave no valid reply"),
+        }
+    }
+
+    pub fn response(self) -> Response {
+        let Self(status, message) = self;
+        let mut headers = HeaderMap::new();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
+        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if status == StatusCode::METHOD_NOT_ALLOWED {
+            headers.insert(ALLOW, HeaderValue::from_static("GET, HEAD, POST, PUT, PATCH, DELETE, OPTIONS"));
+        }
+        assemble(status, headers, Body::Whole(Bytes::from(format!("{message}\n"))))
+    }
+}
+
+pub fn assemble(status: StatusCode, headers: HeaderMap, body: Body) -> Response {
+    let mut response = Response::new(body);
+    (*response.status_mut(), *response.headers_mut()) = (status, headers);
+    response
+}
+
+/// Answers from a copy, with `cache_status` if no fetch is to be described. `None` if its body is lost.
+pub fn from_object(
+    object: &Object,
+    method: &Method,
+    request: &HeaderMap,
+    now: Time,
+    cache_status: Option<&'static str>,
+) -> Option<Response> {
+    let body = object.open()?;
+    let mut headers = object.headers.clone();
+    headers.insert(AGE, object.freshness.age(object.elapsed(now)).into());
+    if let Some(text) = cache_status {
+        headers.append(CACHE_STATUS, HeaderValue::from_static(text));
+    }
+    Some(tailor(assemble(object.status, headers, body), method, request))
+}
+
+/// Cuts a whole reply down to what the reader asked for: a 304, the headers, or a range.
+pub fn tailor(mut response: Response, method: &Method, request: &HeaderMap) -> Response {
+    if response.status() == StatusCode::OK && conditional::reader_has(request, response.headers()) {
+        for name in [CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_TYPE] {
+            response.headers_mut().remove(name);
+        }
+        *response.status_mut() = StatusCode::NOT_MODIFIED;
+        *response.body_mut() = Body::EMPTY;
+    } else if method == Method::HEAD {
+        if let Body::Whole(body) = std::mem::replace(response.body_mut(), Body::EMPTY)
+            && !body.is_empty()
+        {
+            response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+        }
+    } else if let Some(range) = request.get(RANGE)
+        && response.status() == StatusCode::OK
+        && conditional::range_applies(request, response.headers())
+    {
+        return cut(response, range);
+    }
+    response
+}
+
+fn cut(mut response: Response, range: &HeaderValue) -> Response {
+    let length = match response.body() {
+        Body::Whole(bytes) => Some(bytes.len() as u64),
+        Body::Stream(_) => {
+            response.headers().get(CONTENT_LENGTH).and_then(|value| fields::number(value.as_bytes()))
+        }
+    };
+    let Some(length) = length else { return response };
+    match range::select(range.as_bytes(), length) {
+        Part::Whole => response,
+        Part::Unsatisfiable => {
+            let mut refusal =
+                Refusal(StatusCode::RANGE_NOT_SATISFIABLE, "the range is beyond the end").response();
+            refusal.headers_mut().insert(CONTENT_RANGE, ascii(format!("bytes */{length}")));
+            refusal
+        }
+        Part::Bytes(part) => {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+            let headers = response.headers_mut();
+            headers.insert(CONTENT_RANGE, ascii(format!("bytes {}-{}/{length}", part.start, part.end - 1)));
+            headers.insert(CONTENT_LENGTH, (part.end - part.start).into());
+            response.map(|body| body.slice(part))
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Header names, list syntax, and the headers that stop at a proxy.
+
+use std::time::SystemTime;
+
+use http::header::{
+    AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, EXPIRES, PRAGMA, PROXY_AUTHENTICATE,
+    PROXY_AUTHORIZATION, SET_COOKIE, TE, TRAILER, TRANSFER_ENCODING, UPGRADE, VARY,
+};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use larkspur_keys::Tag;
+
+pub static CDN_LOOP: HeaderName = HeaderName::from_static("cdn-loop");
+pub static SURROGATE_CAPABILITY: HeaderName = HeaderName::from_static("surrogate-capability");
+pub static SURROGATE_CONTROL: HeaderName = HeaderName::from_static("surrogate-control");
+pub static X_FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
+pub static X_FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
+
+/// The memory that headers take.
+pub fn bytes(headers: &HeaderMap) -> usize {
+    // A header's place in its map, and the rounding of its allocations.
+    const OVERHEAD: usize = 144;
+    headers.iter().map(|(name, value)| OVERHEAD + name.as_str().len() + value.len()).sum()
+}
+
+/// What an origin says to the edge alone.
+pub fn is_hidden(name: &HeaderName) -> bool {
+    Tag::is_header(name.as_str()) || name == SURROGATE_CONTROL
+}
+
+/// The members of a comma-separated list, over all its lines. A comma inside quotes separates nothing.
+pub fn list<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    headers.get_all(name).into_iter().flat_map(|line| members(line.as_bytes()))
+}
+
+pub fn members(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let (mut quoted, mut escaped) = (false, false);
+    let separates = move |&byte: &u8| {
+        quoted ^= byte == b'"' && !escaped;
+        escaped = quoted && !escaped && byte == b'\\';
+        byte == b',' && !quoted
+    };
+    line.split(separates).map(<[u8]>::trim_ascii).filter(|member| !member.is_empty())
+}
+
+pub fn unquote(value: &[u8]) -> &[u8] {
+    value.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\"")).unwrap_or(value)
+}
+
+/// Digits alone. A number too large for the type counts as the largest.
+pub fn number(digits: &[u8]) -> Option<u64> {
+    let add = |sum: u64, digit: &u8| sum.saturating_mul(10).saturating_add(u64::from(digit - b'0'));
+    (!digits.is_empty() && digits.iter().all(u8::is_ascii_digit)).then(|| digits.iter().fold(0, add))
+}
+
+pub fn date(headers: &HeaderMap, name: HeaderName) -> Option<SystemTime> {
+    httpdate::parse_http_date(single(headers, name)?.to_str().ok()?).ok()
+}
+
+/// `None` if the header is absent or repeated.
+pub fn single(headers: &HeaderMap, name: HeaderName) -> Option<&HeaderValue> {
+    let mut lines = headers.get_all(name).into_iter();
+    lines.next().filter(|_| lines.next().is_none())
+}
+
+pub fn is_token(text: &[u8]) -> bool {
+    !text.is_empty()
+        && text.iter().all(|byte| byte.is_ascii_alphanumeric() || b"!#$%&'*+-.^_`|~".contains(byte))
+}
+
+pub fn has_member(headers: &HeaderMap, name: &HeaderName, word: &str) -> bool {
+    list(headers, name).any(|member| member.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+/// The words of a header's name. CGI and its heirs read `X-Host`, `X_Host` and `X.Host` as one name.
+pub fn words(name: &HeaderName) -> impl Iterator<Item = &str> {
+    name.as_str().split(|letter: char| !letter.is_ascii_alphanumeric())
+}
+
+/// Whether a Larkspur edge is in a list of caches, such as `CDN-Loop` or `Cache-Status`.
+pub fn names_larkspur(headers: &HeaderMap, name: &HeaderName) -> bool {
+    list(headers, name).any(|member| member.split(|&byte| byte == b';').next() == Some(b"larkspur"))
+}
+
+/// Whether the body is still encoded after hyper has undone one `chunked`.
+pub fn has_transfer_coding(headers: &HeaderMap) -> bool {
+    let mut codings =
+        list(headers, &TRANSFER_ENCODING).filter(|coding| !coding.eq_ignore_ascii_case(b"identity"));
+    codings.next().is_some_and(|first| !first.eq_ignore_ascii_case(b"chunked")) || codings.next().is_some()
+}
+
+/// Whether a reply's header says who may have the reply, for how long, or what purges it.
+pub fn governs_caching(name: &HeaderName) -> bool {
+    is_hidden(name)
+        || [AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONTENT_ENCODING, EXPIRES, PRAGMA, SET_COOKIE, VARY]
+            .contains(name)
+}
+
+/// Those that `is_kept` stay even if `Connection` names them.
+pub fn remove_hop_by_hop(headers: &mut HeaderMap, is_kept: fn(&HeaderName) -> bool) {
+    let listed: Vec<_> =
+        list(headers, &CONNECTION).filter_map(|name| HeaderName::from_bytes(name).ok()).collect();
+    let standard =
+        [CONNECTION, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE, TRAILER, TRANSFER_ENCODING, UPGRADE];
+    for name in listed.iter().filter(|name| !is_kept(name)).chain(&standard) {
+        headers.remove(name);
+    }
+    for name in ["keep-alive", "proxy-connection", "proxy-authentication-info"] {
+        headers.remove(name);
+    }
+}
+
+/// Removes what readers must not see, and returns it.
+pub fn take_hidden(headers: &mut HeaderMap) -> HeaderMap {
+    let mut hidden = HeaderMap::new();
+    for (name, value) in headers.iter().filter(|(name, _)| is_hidden(name)) {
+        hidden.append(name, value.clone());
+    }
+    for name in hidden.keys() {
+        headers.remove(name);
+    }
+    hidden
+}

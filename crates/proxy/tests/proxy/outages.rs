@@ -1,0 +1,91 @@
+//! Origins that fail or shed load, and what an unconfirmed edge asks of them.
+
+use std::time::Instant;
+
+use futures_util::future::try_join_all;
+use larkspur_proxy::Settings;
+use tokio::task::JoinHandle;
+
+use crate::rig::{FRESH, Got, Rig, tag};
+
+/// Gives every request the same reply until the readers are done.
+async fn answer_all(rig: &Rig, readers: Vec<JoinHandle<Got>>, status: u16, headers: &str) -> Vec<Got> {
+    let mut readers = try_join_all(readers);
+    loop {
+        tokio::select! {
+            got = &mut readers => return got.unwrap(),
+            asked = rig.asked() => asked.reply(status, headers, "for the leader").await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_failure_neither_deletes_nor_replaces_nor_hides_a_copy() {
+    let rig = Rig::unconfirmed(Settings::default()).await;
+    rig.miss_as("Accept: a", "/", &format!("{FRESH}\nVary: Accept"), "page").await;
+    for status in [408, 429, 500, 501, 503, 599] {
+        for (request, headers) in [("Accept: a", ""), ("Accept: a", FRESH), ("Accept: b", FRESH)] {
+            assert_eq!(rig.read(request, "/", status, headers).await.0.status, status);
+        }
+    }
+    rig.confirm();
+    assert_eq!(rig.hit_as("Accept: a", "/").await.body, "page");
+}
+
+#[tokio::test]
+async fn readers_go_on_sharing_and_see_nothing_of_the_leaders_reply() {
+    let expired = "Cache-Control: max-age=0, stale-if-error=60";
+    for (status, headers) in [(503, "Set-Cookie: id=1"), (429, "Set-Cookie: id=1"), (500, expired)] {
+        let rig = Rig::new().await;
+        rig.miss("/", FRESH, "old").await;
+        rig.purge(tag("t"), false);
+        for round in 1..=2 {
+            let readers = (0..30).map(|_| rig.get("/")).collect();
+            rig.until_forwarded(1 + 30 * round).await;
+            let got = answer_all(&rig, readers, status, &format!("{headers}\nRetry-After: 7")).await;
+            assert!(got.iter().all(|got| got.status == status && got.header("retry-after") == "7"));
+            let saw_reply =
+                |got: &&Got| got.body == "for the leader" || got.headers.contains_key("set-cookie");
+            assert_eq!(got.iter().filter(saw_reply).count(), 2);
+            assert_eq!(rig.metric("origin_requests"), 1 + 2 * round);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_failure_that_one_reader_caused_does_not_reach_the_others() {
+    let rig = Rig::new().await;
+    let limited = rig.get("/");
+    let asked = rig.asked().await;
+    let others = (0..10).map(|_| rig.get("/")).collect();
+    rig.until_forwarded(11).await;
+    asked.reply(429, "", "slow down").await;
+    assert_eq!(limited.await.unwrap().status, 429);
+    assert!(answer_all(&rig, others, 200, FRESH).await.iter().all(|got| got.status == 200));
+    assert_eq!(rig.metric("origin_requests"), 2);
+}
+
+#[tokio::test]
+async fn stale_if_error_covers_an_origin_that_sheds_load() {
+    let rig = Rig::new().await;
+    rig.miss("/", "Cache-Control: max-age=10, stale-if-error=3600\nAge: 20", "old").await;
+    assert_eq!(rig.read("", "/", 429, "").await.0.body, "old");
+}
+
+/// A busy machine only makes the time longer, so this cannot fail by chance.
+#[tokio::test]
+async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
+    for (is_confirmed, status) in [(false, 304), (false, 503), (true, 503)] {
+        let rig = Rig::unconfirmed(Settings::default()).await;
+        rig.miss("/", FRESH, "page").await;
+        if is_confirmed {
+            rig.confirm();
+            rig.purge(tag("t"), false);
+        }
+        let began = Instant::now();
+        for _ in 0..6 {
+            assert!(rig.read("", "/", status, "").await.1.is_some());
+        }
+        assert!(began.elapsed().as_millis() >= 200, "{status}");
+    }
+}

@@ -1,0 +1,109 @@
+//! What the edge refuses, what it tells an origin, and TLS on both sides.
+
+use std::sync::Arc;
+
+use larkspur_node::{TlsFiles, tls};
+use larkspur_proxy::Settings;
+use tokio::io::AsyncBufReadExt;
+use tokio::net::TcpStream;
+
+use crate::rig::{Asked, FRESH, Got, Rig, exchange, publishers, request};
+
+#[tokio::test]
+async fn bad_requests_and_purges_are_refused_without_asking_the_origin() {
+    let rig = Rig::new().await;
+    let long = format!("/{}", "a".repeat(17_000));
+    let cases = [
+        ("PURGE", "/", "", 405),
+        ("purge", "/", "Host: unknown.example", 405),
+        ("BAN", "/", "", 405),
+        ("GET", "/", "Host: unknown.example", 421),
+        ("GET", "/", "Host: p0.example\nHost: p1.example", 400),
+        ("GET", "/", "Host: p0.example:80@p1.example", 400),
+        ("GET", "/", "CDN-Loop: other, larkspur", 508),
+        ("GET", &long, "", 414),
+    ];
+    for (method, target, headers, status) in cases {
+        assert_eq!(rig.send(method, target, headers).await.unwrap().status, status, "{method} {headers}");
+    }
+    assert_eq!(rig.metric("origin_requests"), 0);
+}
+
+#[tokio::test]
+async fn an_edge_that_has_yet_to_get_the_publishers_disowns_no_host() {
+    let rig = Rig::new().await;
+    rig.publishers.replace(Default::default());
+    assert_eq!(rig.get("/").await.unwrap().status, 503);
+}
+
+#[tokio::test]
+async fn the_origin_sees_the_readers_host_and_no_forged_one() {
+    let rig = Rig::new().await;
+    let _reader =
+        rig.send("GET", "/a?b", "Host: P1.example\nX-Forwarded-Host: forged\nConnection: host, x\nX: forged");
+    let head = rig.asked().await.head;
+    assert!(head.starts_with("GET /a?b HTTP/1.1\r\n") && head.contains("\nhost: p1.example\r"), "{head}");
+    assert!(head.contains("x-forwarded-for: 127.0.0.1") && !head.contains("forged"), "{head}");
+}
+
+#[tokio::test]
+async fn a_successful_post_is_passed_on_and_invalidates_what_it_names() {
+    let rig = Rig::new().await;
+    for target in ["/a/form", "/a/result", "/a/other"] {
+        rig.miss(target, FRESH, "old").await;
+    }
+    let writer = rig.send("POST", "/a/form", "");
+    let (mut asked, mut body) = (rig.asked().await, String::new());
+    asked.stream.read_line(&mut body).await.unwrap();
+    assert_eq!(body, "form\n");
+    asked.reply(303, "Location: result\nCache-Tag: t", "").await;
+    assert_eq!(writer.await.unwrap().header("cache-tag"), "");
+    rig.miss("/a/form", FRESH, "new").await;
+    rig.miss("/a/result", FRESH, "new").await;
+    rig.hit("/a/other").await;
+}
+
+#[tokio::test]
+async fn a_silent_origin_times_out() {
+    let rig = Rig::with(Settings { origin_timeout_ms: 50, ..Settings::default() }).await;
+    assert_eq!(rig.get("/").await.unwrap().status, 504);
+}
+
+#[tokio::test]
+async fn an_origin_that_hangs_stops_neither_hits_nor_other_publishers() {
+    let rig = Rig::with(Settings { max_fetches: 2, ..Settings::default() }).await;
+    rig.miss("/hit", FRESH, "page").await;
+    let _held = (rig.get("/slow"), rig.asked().await);
+    assert_eq!(rig.get("/another").await.unwrap().status, 503);
+    rig.hit("/hit").await;
+    rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
+}
+
+#[tokio::test]
+async fn tls_works_on_both_sides_and_an_untrusted_origin_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let [trusted, untrusted] = ["trusted", "untrusted"].map(|name| {
+        let issued = rcgen::generate_simple_self_signed(["p0.example".into(), "127.0.0.1".into()]).unwrap();
+        let path = folder.path().join(name);
+        std::fs::write(&path, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
+        TlsFiles { certificate: path.clone(), key: path, hosts: None }
+    });
+    let origin_ca = Some(trusted.certificate.clone());
+    let client =
+        tokio_rustls::TlsConnector::from(Arc::new(tls::client_config(origin_ca.as_deref()).unwrap()));
+    let rig = Rig::with(Settings { tls: Some(trusted.clone()), origin_ca, ..Settings::default() }).await;
+    rig.publishers
+        .replace(publishers(&format!("https://{}", rig.origin.local_addr().unwrap()), ["p0", "p1"]));
+
+    for (files, status) in [(untrusted, 502), (trusted, 200)] {
+        let socket = TcpStream::connect(rig.edge).await.unwrap();
+        let stream = client.connect("p0.example".try_into().unwrap(), socket).await.unwrap();
+        let reader = tokio::spawn(exchange(stream, request("GET", "/", "")));
+        if let Ok(stream) = files.acceptor().unwrap().accept(rig.origin.accept().await.unwrap().0).await {
+            let asked = Asked::read(stream).await;
+            assert!(asked.head.contains("x-forwarded-proto: https"));
+            asked.reply(200, FRESH, "page").await;
+        }
+        assert_eq!(Got::read(reader.await.unwrap()).await.status, status);
+    }
+}

@@ -1,0 +1,104 @@
+//! An edge that cannot show that it holds every purge, and stale fallbacks.
+
+use futures_util::future::try_join_all;
+use larkspur_proxy::Settings;
+
+use crate::rig::{FRESH, Rig, tag, until};
+
+const EXPIRED: &str =
+    "Cache-Control: max-age=10, stale-while-revalidate=3600, stale-if-error=3600\nAge: 20\nSurrogate-Key: t";
+
+#[tokio::test]
+async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() {
+    let rig = Rig::unconfirmed(Settings::default()).await;
+    rig.miss("/", FRESH, "page").await;
+    let reader = rig.get("/");
+    rig.asked().await.reply(304, "", "").await;
+    let got = reader.await.unwrap();
+    assert_eq!(got.body, "page");
+    assert_eq!(got.header("cache-status"), "larkspur; fwd=stale; detail=unconfirmed; fwd-status=304; stored");
+
+    let reader = rig.get("/");
+    drop(rig.asked().await);
+    assert_eq!(reader.await.unwrap().status, 503);
+    assert_eq!(rig.send("GET", "/", "Cache-Control: only-if-cached").await.unwrap().status, 504);
+    rig.confirm();
+    assert_eq!(rig.hit("/").await.body, "page");
+}
+
+#[tokio::test]
+async fn its_readers_share_only_a_fetch_begun_after_they_arrived() {
+    let rig = Rig::unconfirmed(Settings::default()).await;
+    let early = rig.get("/");
+    let slow = rig.asked().await;
+    let mut late = try_join_all((0..20).map(|_| rig.get("/")));
+    let late = loop {
+        tokio::select! {
+            late = &mut late => break late.unwrap(),
+            asked = rig.asked() => asked.reply(200, FRESH, "new").await,
+        }
+    };
+    assert!(late.iter().all(|got| got.body == "new"));
+    slow.reply(200, FRESH, "old").await;
+    assert_eq!(early.await.unwrap().body, "old");
+    rig.confirm();
+    assert_eq!(rig.hit("/").await.body, "new");
+}
+
+#[tokio::test]
+async fn an_expired_copy_is_served_while_one_fetch_renews_it() {
+    let rig = Rig::new().await;
+    rig.miss("/", EXPIRED, "old").await;
+    for _ in 0..3 {
+        assert_eq!(rig.get("/").await.unwrap().body, "old");
+    }
+    rig.asked().await.reply(200, FRESH, "new").await;
+    until(|| rig.metric("gate_fetches") == 0).await;
+    assert_eq!(rig.hit("/").await.body, "new");
+    assert_eq!(rig.metric("origin_requests"), 2);
+}
+
+#[tokio::test]
+async fn no_stale_fallback_outlives_a_purge_or_a_confirmation() {
+    for purge in [Some(false), Some(true), None] {
+        let rig = Rig::unconfirmed(Settings::default()).await;
+        rig.miss("/", EXPIRED, "old").await;
+        if let Some(soft) = purge {
+            rig.confirm();
+            rig.purge(tag("t"), soft);
+        }
+        let reader = rig.get("/");
+        rig.asked().await.reply(500, "", "down").await;
+        assert_eq!(reader.await.unwrap().body, "down");
+    }
+}
+
+#[tokio::test]
+async fn stale_if_error_is_judged_when_the_origin_fails() {
+    let rig = Rig::new().await;
+    rig.miss("/", &EXPIRED.replace("stale-while-revalidate=3600,", ""), "old").await;
+    for (purged, expected) in [(false, "old"), (true, "down")] {
+        let reader = rig.get("/");
+        let asked = rig.asked().await;
+        if purged {
+            rig.purge(tag("t"), true);
+        }
+        asked.reply(503, "", "down").await;
+        assert_eq!(reader.await.unwrap().body, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_expired_copy_is_no_fallback_unless_the_origin_allowed_it() {
+    let rig = Rig::new().await;
+    for (target, headers) in [
+        ("/a", "Cache-Control: max-age=10"),
+        ("/b", "Cache-Control: max-age=10, stale-if-error=3600, must-revalidate"),
+        ("/c", "Cache-Control: stale-if-error=3600, no-cache"),
+    ] {
+        rig.miss(target, &format!("{headers}\nAge: 20\nETag: \"1\""), "old").await;
+        let reader = rig.get(target);
+        drop(rig.asked().await);
+        assert_eq!(reader.await.unwrap().status, 502);
+    }
+}

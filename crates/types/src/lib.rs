@@ -1,0 +1,8 @@
+//! What every other crate shares: a purge, its fingerprint, and the time that orders it against fetches.
+
+mod purge;
+pub mod sabotage;
+mod time;
+
+pub use purge::{Fingerprint, Purge};
+pub use time::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term, lease_wait};

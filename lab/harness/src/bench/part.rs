@@ -1,0 +1,100 @@
+//! This process's place among the parts of a benchmark. On one machine it is the only part.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::thread::available_parallelism;
+
+use anyhow::{Context, Result, ensure};
+use larkspur_node::Key;
+use larkspur_scenario::Plan;
+
+use super::clocks::Clocks;
+use super::team::Team;
+use super::{BenchArgs, placement};
+use crate::blueprint::{Addresses, RootKey};
+use crate::ports::Reservation;
+
+const LEAST_KEY_BYTES: usize = 16;
+
+pub struct Part {
+    pub number: usize,
+    pub cores: usize,
+    pub team: Team,
+    pub clocks: Clocks,
+    pub key: RootKey,
+    /// Of every node in the world.
+    pub addresses: Vec<Addresses>,
+    /// The nodes that this part runs.
+    pub nodes: Vec<usize>,
+    pub ports: Option<Reservation>,
+}
+
+impl Part {
+    pub async fn join(args: &BenchArgs, plan: &Plan) -> Result<Self> {
+        let cores = available_parallelism()?.get();
+        let Some((number, key)) = args.part.zip(args.key.as_ref()) else { return Self::alone(plan, cores) };
+        ensure!(number < args.parts.len(), "--part counts from 0, and --parts lists {}", args.parts.len());
+        ensure!(key.len() >= LEAST_KEY_BYTES, "--key needs at least {LEAST_KEY_BYTES} characters");
+        let key = RootKey::new(key.as_bytes());
+        let city =
+            |part: &String| part.split_once('=').map(|(city, _)| plan.world.find_city(city)).transpose();
+        let cities = args.parts.iter().map(city).collect::<Result<Vec<_>, _>>().context("in --parts")?;
+        let parts = resolve(&args.parts).await?;
+        let listener = larkspur_node::http::listen(parts[number])?;
+        let probes =
+            UdpSocket::bind(parts[number]).with_context(|| format!("cannot use {}", parts[number]))?;
+        let clocks = Clocks::start(probes, (number > 0).then_some(parts[0]))?;
+
+        let mut team =
+            Team::assemble(listener, number, &parts, key.derive(&essence(args, plan, &parts))).await?;
+        let mut all_cores = team.share(vec![(number, cores)], Vec::extend).await?;
+        all_cores.sort_unstable();
+        if number > 0 {
+            clocks.settle().await?;
+        }
+        let places = if cities.iter().any(Option::is_some) {
+            placement::place_by_city(&plan.world, &cities)?
+        } else {
+            let cores: Vec<usize> = all_cores.into_iter().map(|(_, cores)| cores).collect();
+            placement::place(&plan.world, &cores, |edge| placement::will_catch_up(plan, edge))
+        };
+        let nodes = (0..places.len()).filter(|&node| places[node] == number).collect();
+        let addresses = placement::addresses(&places, &parts)?;
+        Ok(Self { number, cores, team, clocks, key, addresses, nodes, ports: None })
+    }
+
+    fn alone(plan: &Plan, cores: usize) -> Result<Self> {
+        let ports = Reservation::new(plan.world.nodes().len())?;
+        Ok(Self {
+            number: 0,
+            cores,
+            team: Team::default(),
+            clocks: Clocks::alone(),
+            key: RootKey::new(&Key::generate().0),
+            addresses: ports.for_nodes(),
+            nodes: (0..plan.world.nodes().len()).collect(),
+            ports: Some(ports),
+        })
+    }
+}
+
+async fn resolve(names: &[String]) -> Result<Vec<SocketAddr>> {
+    let mut addresses = Vec::new();
+    for name in names {
+        let name = name.split_once('=').map_or(&**name, |(_, address)| address);
+        let found = tokio::net::lookup_host(name.trim()).await.ok().and_then(Iterator::min);
+        let address = found.with_context(|| format!("in --parts, `{name}` is not a known HOST:PORT"))?;
+        ensure!(!addresses.contains(&address), "--parts lists {address} twice");
+        addresses.push(address);
+    }
+    Ok(addresses)
+}
+
+/// What parts must agree on. Paths may differ between machines, so it is taken from the plan.
+fn essence(args: &BenchArgs, plan: &Plan, parts: &[SocketAddr]) -> String {
+    let Plan { world, seed, tuning, end_us, purges, schedule, table, .. } = plan;
+    let version = env!("CARGO_PKG_VERSION");
+    format!(
+        "{:?}",
+        (version, parts, args.real_links, world, seed, tuning, end_us, purges, &schedule.faults, table)
+    )
+}

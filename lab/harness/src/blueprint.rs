@@ -1,0 +1,195 @@
+//! What a cluster is made of, and the files that tell each node so.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use aws_lc_rs::hmac;
+use larkspur_node::lab::{Faults, Map};
+use larkspur_node::{
+    Config, IntakeEntry, Key, LabConfig, Publisher, RoleSettings, Secrets, TokenHash, files, publishers_file,
+};
+use larkspur_protocol::Tuning;
+use larkspur_world::{Role, World};
+use url::Url;
+
+/// `service` is for both HTTP and the protocol's UDP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Addresses {
+    pub service: SocketAddr,
+    pub admin: SocketAddr,
+}
+
+impl Addresses {
+    /// Where the protocol moves when the node's machine is replaced.
+    pub fn successor(self) -> SocketAddr {
+        SocketAddr::new(self.service.ip(), self.admin.port())
+    }
+}
+
+/// The one secret from which a cluster's keys and tokens follow, so that machines need share no more.
+pub struct RootKey(hmac::Key);
+
+impl RootKey {
+    pub fn new(secret: &[u8]) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, secret))
+    }
+
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        hmac::sign(&self.0, purpose.as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
+    pub fn token(&self, holder: &str) -> String {
+        format!("lk_{}", hex::encode(self.derive(&format!("token of {holder}"))))
+    }
+}
+
+pub fn publisher_id(number: usize) -> String {
+    format!("p{number}")
+}
+
+pub fn publisher_host(number: usize) -> String {
+    format!("p{number}.example")
+}
+
+pub struct NodeFiles {
+    pub config: PathBuf,
+    pub successor_config: PathBuf,
+    pub log: PathBuf,
+    pub data: PathBuf,
+    pub backups: PathBuf,
+    pub trace: PathBuf,
+}
+
+pub struct Blueprint {
+    /// The `larkspur` binary.
+    pub program: PathBuf,
+    /// An absolute path, where everything is written.
+    pub folder: PathBuf,
+    pub world: World,
+    /// Of every node in the world.
+    pub addresses: Vec<Addresses>,
+    /// The nodes that run on this machine, in order.
+    pub local: Vec<usize>,
+    pub key: RootKey,
+    pub publishers: usize,
+    pub origin: Url,
+    pub tuning: Tuning,
+    pub seed: u64,
+    pub intake_threads: usize,
+    pub retention_s: Option<u32>,
+    pub emulate_links: bool,
+    pub trace_applies: bool,
+    /// Whether a `rollback` may be asked for.
+    pub keep_backups: bool,
+}
+
+impl Blueprint {
+    pub fn files(&self, node: usize) -> NodeFiles {
+        let file = |name| self.folder.join(&self.world.nodes()[node].name).join(name);
+        NodeFiles {
+            config: file("config.toml"),
+            successor_config: file("successor.toml"),
+            log: file("output.log"),
+            data: file("data"),
+            backups: file("backups"),
+            trace: file("applied.trace"),
+        }
+    }
+
+    pub fn publishers_path(&self) -> PathBuf {
+        self.folder.join("publishers.jsonl")
+    }
+
+    pub fn faults_path(&self) -> PathBuf {
+        self.folder.join("faults.json")
+    }
+
+    pub fn write(&self) -> Result<()> {
+        let [secrets, map] = ["secrets.toml", "map.json"].map(|name| self.folder.join(name));
+        let publishers = self.publishers_path();
+        self.secrets().write(&secrets)?;
+        // An earlier run's file goes with the table that its intakes have saved.
+        if !publishers.exists() {
+            publishers_file::generate(
+                &publishers,
+                (0..self.publishers).map(|number| self.publisher(number)),
+            )?;
+        }
+        let nodes = self.addresses.iter().map(|addresses| addresses.service).collect();
+        Map { world: self.world.clone(), addresses: nodes }.write(&map)?;
+        Faults::default().write(&self.faults_path())?;
+        for &node in &self.local {
+            let paths = self.files(node);
+            let shared = [&*secrets, &publishers, &map];
+            let listen = self.addresses[node].service;
+            let config = |udp| match self.world.nodes()[node].role {
+                Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
+                Role::Edge => {
+                    self.config(node, udp, shared, larkspur_proxy::Settings { listen, ..Default::default() })
+                }
+            };
+            let (config, successor_config) = (config(listen)?, config(self.addresses[node].successor())?);
+            fs::create_dir_all(&paths.data)
+                .and_then(|()| crate::disks::remove_folder(&paths.backups))
+                .and_then(|()| fs::write(&paths.config, config))
+                .and_then(|()| fs::write(&paths.successor_config, successor_config))
+                .with_context(|| format!("cannot write in {}", files::folder_of(&paths.config).display()))?;
+        }
+        Ok(())
+    }
+
+    fn intake_settings(&self, listen: SocketAddr, data: &Path) -> larkspur_intake::Settings {
+        let settings = larkspur_intake::Settings::new(listen, data);
+        larkspur_intake::Settings {
+            retention_s: self.retention_s.unwrap_or(settings.retention_s),
+            ..settings
+        }
+    }
+
+    pub fn secrets(&self) -> Secrets {
+        let [fingerprint_key, packet_key] =
+            ["fingerprints", "packets"].map(|purpose| Key(self.key.derive(purpose)));
+        Secrets { fingerprint_key, packet_key, next_packet_key: None, previous_packet_key: None }
+    }
+
+    pub fn publisher(&self, number: usize) -> Publisher {
+        Publisher {
+            tokens: vec![TokenHash::of(self.key.token(&publisher_id(number)).as_bytes())],
+            ..Publisher::new(publisher_id(number), vec![publisher_host(number)], self.origin.clone())
+        }
+    }
+
+    fn config(
+        &self,
+        node: usize,
+        udp: SocketAddr,
+        [secrets, publishers, map]: [&Path; 3],
+        role: impl RoleSettings,
+    ) -> Result<String> {
+        let (cities, details) = (self.world.cities(), &self.world.nodes()[node]);
+        let city = &cities[details.city];
+        let intakes = self.world.intakes().iter().enumerate().map(|(intake, &city)| IntakeEntry {
+            city: cities[city].id.clone(),
+            address: if intake == node { udp } else { self.addresses[intake].service },
+        });
+        let lab = LabConfig {
+            map: self.emulate_links.then(|| map.to_owned()),
+            faults: self.faults_path(),
+            trace: (self.trace_applies && details.role == Role::Edge).then(|| self.files(node).trace),
+            seed: self.seed,
+        };
+        let config = Config {
+            location: Some((city.lat as f32, city.lon as f32)),
+            admin: self.addresses[node].admin,
+            secrets: secrets.to_owned(),
+            publishers: publishers.to_owned(),
+            threads: Some(if details.role == Role::Intake { self.intake_threads } else { 1 }),
+            protocol: self.tuning.clone(),
+            lab: Some(lab),
+            ..Config::new(udp, &city.id, intakes.collect(), role)
+        };
+        config.to_toml()
+    }
+}

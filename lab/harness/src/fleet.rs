@@ -1,0 +1,190 @@
+//! The nodes that run on this machine: starting them, striking them and stopping them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use larkspur_node::boot_time;
+use larkspur_node::lab::{ClockFault, Faults};
+use larkspur_types::Time;
+use larkspur_world::{Fault, FaultKind, NodeFault, Role};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
+
+use crate::blueprint::Blueprint;
+use crate::client::{self, Client};
+use crate::machine_time::sleep_until;
+use crate::process::raise_open_file_limit;
+use crate::supervisor::{Order, State, Supervisor};
+
+/// How long a start may go without one more node becoming ready.
+const STALL_TIME: Duration = Duration::from_secs(90);
+/// Each datagram costs time for each fault of links that is held.
+const MAX_EMULATED_FAULTS: usize = 10_000;
+/// A frozen node learns only when it wakes what befell its clock.
+const CLOCK_FAULTS_KEPT_MS: f64 = 600_000.0;
+
+/// What a node takes under load, with room for the rest of the machine.
+const NODE_BYTES: u64 = 20 << 20;
+
+pub struct Fleet {
+    pub blueprint: Blueprint,
+    orders: BTreeMap<usize, mpsc::UnboundedSender<Order>>,
+    /// Of each local node, in order.
+    pub states: watch::Receiver<Vec<State>>,
+    emulated: Mutex<Faults>,
+}
+
+/// Why real processes cannot suffer this fault, if they cannot.
+pub fn unsupported(fault: &Fault) -> Option<String> {
+    use NodeFault::{DiskFull, SlowCpu, SlowDisk, SyncFailure};
+    matches!(
+        fault.kind,
+        FaultKind::Node { action: DiskFull | SyncFailure | SlowDisk { .. } | SlowCpu { .. }, .. }
+    )
+    .then(|| format!("only the simulator can apply a `{}` fault", fault.name()))
+}
+
+impl Fleet {
+    /// Writes the nodes' files, and starts none of them yet.
+    pub fn new(blueprint: Blueprint) -> Result<Arc<Self>> {
+        check_memory(blueprint.local.len())?;
+        raise_open_file_limit()?;
+        blueprint.write()?;
+        let (publisher, states) = watch::channel(vec![State::Starting; blueprint.local.len()]);
+        let supervise = |(slot, &node): (usize, &usize)| {
+            let role = blueprint.world.nodes()[node].role;
+            // An edge keeps nothing on disk.
+            let keep_backups = blueprint.keep_backups && role == Role::Intake;
+            let (program, files) = (blueprint.program.clone(), blueprint.files(node));
+            let (sender, receiver) = mpsc::unbounded_channel();
+            tokio::spawn(
+                Supervisor::new(program, role, files, keep_backups, (publisher.clone(), slot)).run(receiver),
+            );
+            (node, sender)
+        };
+        let orders = blueprint.local.iter().enumerate().map(supervise).collect();
+        Ok(Arc::new(Self { blueprint, orders, states, emulated: Mutex::default() }))
+    }
+
+    /// Each node that has ended unasked, with the reason.
+    pub fn failures(&self) -> Vec<String> {
+        let describe = |(state, &node): (&State, &usize)| match state {
+            State::Failed(reason) => {
+                Some(format!("{} failed: {reason}", self.blueprint.world.nodes()[node].name))
+            }
+            _ => None,
+        };
+        self.states.borrow().iter().zip(&self.blueprint.local).filter_map(describe).collect()
+    }
+
+    /// Starts the chosen nodes, and waits until each edge is confirmed and each intake accepts purges.
+    pub async fn start(&self, is_chosen: impl Fn(usize) -> bool) -> Result<()> {
+        let client = Client::default();
+        let chosen = || self.orders.iter().filter(|(node, _)| is_chosen(**node));
+        for (_, orders) in chosen() {
+            let _ = orders.send(Order::Start);
+        }
+        for (&node, _) in chosen() {
+            let deadline = Instant::now() + STALL_TIME;
+            loop {
+                let request = client::get(self.blueprint.addresses[node].admin, "/readyz");
+                let answer = match client.send(request, Bytes::new(), Duration::from_secs(5)).await {
+                    Ok(reply) if reply.status().is_success() => break,
+                    Ok(reply) => String::from_utf8_lossy(reply.body()).into_owned(),
+                    Err(error) => format!("{error:#}"),
+                };
+                if let Some(failure) = self.failures().first() {
+                    bail!("{failure}");
+                }
+                let name = &self.blueprint.world.nodes()[node].name;
+                ensure!(
+                    Instant::now() < deadline,
+                    "{name} was not ready after {STALL_TIME:?}: {}",
+                    answer.trim()
+                );
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Schedules each fault, with its victims, for its `at_ms` after `zero`, which is the same in every
+    /// call. Victims on other machines are left to those.
+    pub fn schedule<'a>(
+        &self,
+        zero: Time,
+        faults: impl IntoIterator<Item = (&'a Fault, &'a [usize])>,
+    ) -> Result<()> {
+        let now_ms = (boot_time() - zero).as_secs_f64() * 1e3;
+        let mut emulated = self.emulated.lock();
+        emulated.zero = zero;
+        emulated.links.retain(|fault| fault.at_ms + fault.for_ms > now_ms);
+        emulated.clocks.retain(|fault| fault.at_ms + fault.for_ms + CLOCK_FAULTS_KEPT_MS > now_ms);
+        let held = emulated.links.len() + emulated.clocks.len();
+        ensure!(held < MAX_EMULATED_FAULTS, "{held} faults are in force already");
+        let mut strikes = Vec::new();
+        for (fault, victims) in faults {
+            let &Fault { at_ms, for_ms, .. } = fault;
+            let skew = |ppm, step_ms| ClockFault { nodes: victims.to_vec(), at_ms, for_ms, ppm, step_ms };
+            match fault.kind {
+                FaultKind::Link(_) => emulated.links.push(fault.clone()),
+                FaultKind::Node { action: NodeFault::ClockRate { ppm }, .. } => {
+                    emulated.clocks.push(skew(ppm, 0.0))
+                }
+                FaultKind::Node { action: NodeFault::ClockStep { ms }, .. } => {
+                    emulated.clocks.push(skew(0.0, ms))
+                }
+                FaultKind::Node { action, .. } => {
+                    if action == NodeFault::Replace {
+                        emulated.moved.extend(
+                            victims.iter().map(|&node| (self.blueprint.addresses[node].successor(), node)),
+                        );
+                    }
+                    let targets = victims.iter().filter_map(|node| self.orders.get(node)).cloned().collect();
+                    let [from, until] =
+                        [fault.start_ns(), fault.end_ns()].map(|ns| zero + Duration::from_nanos(ns));
+                    strikes.push(strike(targets, action, from, until));
+                }
+            }
+        }
+        emulated.moved.sort_unstable();
+        emulated.moved.dedup();
+        emulated.write(&self.blueprint.faults_path())?;
+        strikes.into_iter().for_each(|strike| drop(tokio::spawn(strike)));
+        Ok(())
+    }
+
+    /// Returns once every process has ended.
+    pub async fn stop(&self) {
+        for orders in self.orders.values() {
+            let _ = orders.send(Order::Stop);
+        }
+        for orders in self.orders.values() {
+            orders.closed().await;
+        }
+    }
+}
+
+fn check_memory(nodes: usize) -> Result<()> {
+    let system = rustix::system::sysinfo();
+    let most = system.totalram as u64 * u64::from(system.mem_unit) / NODE_BYTES;
+    ensure!(
+        nodes as u64 <= most,
+        "this machine has memory for about {most} nodes, not {nodes}: lower --servers"
+    );
+    Ok(())
+}
+
+async fn strike(targets: Vec<mpsc::UnboundedSender<Order>>, fault: NodeFault, from: Time, until: Time) {
+    for (time, order) in [(from, Order::Begin(fault)), (until, Order::End(fault))] {
+        sleep_until(time).await;
+        for target in &targets {
+            // A supervisor is gone only once the cluster is stopping.
+            let _ = target.send(order);
+        }
+    }
+}

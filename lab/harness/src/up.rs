@@ -1,0 +1,261 @@
+//! `larkspur up` and `larkspur fault`: a whole cluster on this machine, and a way to break it.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use axum::Router;
+use axum::routing::post;
+use http::header::AUTHORIZATION;
+use http::{HeaderMap, StatusCode};
+use larkspur_node::{Key, TokenHash, boot_time, files};
+use larkspur_types::Time;
+use larkspur_world::{Fault, FaultKind, World};
+use tokio::net::TcpListener;
+use url::Url;
+
+use crate::blueprint::{Addresses, Blueprint, RootKey, publisher_host, publisher_id};
+use crate::client::{self, Client};
+use crate::fleet::{Fleet, unsupported};
+use crate::manifest::{self, Control, Manifest, NodeEntry, PublisherEntry};
+use crate::ports::Reservation;
+use crate::supervisor::State;
+use crate::{origin, process, publishers};
+
+/// Long enough for every node to have read the file of faults again.
+const FAULT_TAKES_HOLD: Duration = Duration::from_millis(100);
+const SERVERS_BY_DEFAULT: usize = 60;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct UpArgs {
+    /// Where cluster.json and each node's config, log and data go. A later run keeps the publishers, tokens and saved purges
+    #[arg(long, value_name = "FOLDER")]
+    pub dir: PathBuf,
+    /// A folder with cities.csv and perhaps rtt_ms.csv [default: the built-in world]
+    #[arg(long, value_name = "FOLDER")]
+    pub world: Option<PathBuf>,
+    /// Scales the world to this many edges [default: 60, or all of a smaller world]
+    #[arg(long, value_name = "N")]
+    pub servers: Option<usize>,
+    /// Puts the intakes in these cities instead
+    #[arg(long, value_name = "CITIES", value_delimiter = ',')]
+    pub intakes: Vec<String>,
+    /// Publisher pN, from p0, owns the host pN.example
+    #[arg(long, value_name = "P", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub publishers: u32,
+    /// Every publisher's origin [default: a built-in one, where a POST to a page changes it]
+    #[arg(long, value_name = "URL")]
+    pub origin: Option<Url>,
+    /// Changes a setting of the protocol on every node, such as push=false
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub tune: Vec<String>,
+}
+
+impl UpArgs {
+    fn world(&self) -> Result<World> {
+        let mut world = World::open(self.world.as_deref(), None)?;
+        if !self.intakes.is_empty() {
+            world = world.with_intakes(&self.intakes)?;
+        }
+        Ok(world.scaled(self.servers.unwrap_or(world.servers().min(SERVERS_BY_DEFAULT)))?)
+    }
+}
+
+/// A cluster on loopback. Its processes are killed when the runtime ends, if not stopped before.
+pub struct Cluster {
+    pub fleet: Arc<Fleet>,
+    _ports: Reservation,
+    _lock: File,
+}
+
+impl Cluster {
+    pub async fn start(args: &UpArgs) -> Result<Self> {
+        let (world, tuning) = (args.world()?, larkspur_scenario::tuning(&args.tune)?);
+        let ports = Reservation::new(world.nodes().len())?;
+        let (folder, lock) = claim_folder(&args.dir)?;
+        let origin = match &args.origin {
+            Some(origin) => origin.clone(),
+            None => format!("http://{}", serve_on_loopback(origin::router()).await?).parse()?,
+        };
+        let blueprint = Blueprint {
+            program: std::env::current_exe()?,
+            addresses: ports.for_nodes(),
+            local: (0..world.nodes().len()).collect(),
+            key: load_key(&folder.join("root.key"))?,
+            publishers: args.publishers as usize,
+            seed: fastrand::u32(..).into(),
+            intake_threads: 1,
+            retention_s: None,
+            emulate_links: true,
+            trace_applies: false,
+            keep_backups: true,
+            folder,
+            world,
+            origin,
+            tuning,
+        };
+        Ok(Self { fleet: Fleet::new(blueprint)?, _ports: ports, _lock: lock })
+    }
+}
+
+/// Makes the folder for the nodes' files, and keeps other clusters out of it.
+pub fn claim_folder(dir: &Path) -> Result<(PathBuf, File)> {
+    let folder = std::path::absolute(dir.join("nodes"))?;
+    let lock = fs::create_dir_all(&folder)
+        .and_then(|()| File::create(folder.join("lock")))
+        .with_context(|| format!("cannot write in {}", dir.display()))?;
+    lock.try_lock().map_err(|_| anyhow!("a cluster is already running in {}", dir.display()))?;
+    Ok((folder, lock))
+}
+
+fn load_key(path: &Path) -> Result<RootKey> {
+    if !path.exists() {
+        files::replace(path, hex::encode(Key::generate().0).as_bytes(), files::PRIVATE)?;
+    }
+    Ok(RootKey::new(files::read_text(path)?.trim().as_bytes()))
+}
+
+pub async fn serve_on_loopback(router: Router) -> Result<SocketAddr> {
+    let listener: TcpListener = larkspur_node::http::listen((Ipv4Addr::LOCALHOST, 0).into())?;
+    let address = listener.local_addr()?;
+    serve(listener, router);
+    Ok(address)
+}
+
+pub fn serve(listener: TcpListener, router: Router) {
+    let listener = axum::serve::ListenerExt::tap_io(listener, |stream| drop(stream.set_nodelay(true)));
+    tokio::spawn(axum::serve(listener, router).into_future());
+}
+
+/// Applies a fault from now on, and says what it did.
+pub async fn apply_fault(fleet: &Fleet, json: &str) -> Result<String> {
+    let (fault, world): (Fault, _) = (json.parse()?, &fleet.blueprint.world);
+    world.check(&fault)?;
+    if let Some(reason) = unsupported(&fault) {
+        bail!(reason);
+    }
+    let victims = world.victims(&fault, fastrand::u64(..))?;
+    let names: Vec<&str> = victims.iter().map(|&node| world.nodes()[node].name.as_str()).collect();
+    let whom = match fault.kind {
+        FaultKind::Link(_) => String::new(),
+        _ if names.is_empty() => bail!("no node of this cluster matches that fault"),
+        _ => format!(": {}", names.join(" ")),
+    };
+    let at_ms = boot_time().as_nanos() as f64 / 1e6 + fault.at_ms;
+    fleet.schedule(Time::ZERO, [(&Fault { at_ms, ..fault.clone() }, &*victims)])?;
+    tokio::time::sleep(FAULT_TAKES_HOLD).await;
+    Ok(format!("{} for {} ms{whom}", fault.name(), fault.for_ms))
+}
+
+async fn serve_control(fleet: Arc<Fleet>) -> Result<Control> {
+    let token = fleet.blueprint.key.token("the operator");
+    let expected = TokenHash::of(format!("Bearer {token}").as_bytes());
+    let take_fault = async move |headers: HeaderMap, json: String| {
+        if headers.get(AUTHORIZATION).map(|value| TokenHash::of(value.as_bytes())) != Some(expected) {
+            return (StatusCode::UNAUTHORIZED, "that is not this cluster's control token".into());
+        }
+        match apply_fault(&fleet, &json).await {
+            Ok(summary) => (StatusCode::OK, summary),
+            Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
+        }
+    };
+    Ok(Control { address: serve_on_loopback(Router::new().route("/faults", post(take_fault))).await?, token })
+}
+
+fn describe(blueprint: &Blueprint, control: Control) -> Manifest {
+    let node = |(node, addresses): (&larkspur_world::Node, &Addresses)| {
+        let city = &blueprint.world.cities()[node.city];
+        NodeEntry {
+            name: node.name.clone(),
+            role: node.role,
+            city: city.id.clone(),
+            continent: city.continent,
+            pid: None,
+            http: format!("http://{}", addresses.service),
+            admin: format!("http://{}", addresses.admin),
+        }
+    };
+    let publisher = |number| {
+        let id = publisher_id(number);
+        PublisherEntry { token: blueprint.key.token(&id), host: publisher_host(number), id }
+    };
+    Manifest {
+        nodes: blueprint.world.nodes().iter().zip(&blueprint.addresses).map(node).collect(),
+        publishers: (0..blueprint.publishers).map(publisher).collect(),
+        origin: blueprint.origin.as_str().trim_end_matches('/').into(),
+        control,
+    }
+}
+
+/// Runs a cluster until a signal asks it to stop.
+pub async fn up(args: UpArgs) -> Result<()> {
+    let stop_requested = process::stop_requested()?;
+    let cluster = Cluster::start(&args).await?;
+    let outcome = tokio::select! {
+        outcome = attend(&cluster.fleet, &args.dir) => outcome,
+        () = stop_requested => Ok(()),
+    };
+    cluster.fleet.stop().await;
+    // Its process ids would soon belong to other programs.
+    let _ = fs::remove_file(args.dir.join(manifest::FILE_NAME));
+    outcome
+}
+
+/// Keeps `cluster.json` current, and tells of nodes that fail.
+async fn attend(fleet: &Arc<Fleet>, dir: &Path) -> Result<()> {
+    let mut manifest = describe(&fleet.blueprint, serve_control(Arc::clone(fleet)).await?);
+    let mut states = fleet.states.clone();
+    fleet.start(|_| true).await?;
+    publishers::bring_up_to_date(fleet).await?;
+    let (mut announced, mut reported) = (false, HashSet::new());
+    loop {
+        for (node, state) in manifest.nodes.iter_mut().zip(states.borrow_and_update().iter()) {
+            node.pid = if let State::Running { pid } = *state { Some(pid) } else { None };
+        }
+        manifest.write(dir)?;
+        if !std::mem::replace(&mut announced, true) {
+            announce(&manifest, dir);
+        }
+        let failures: HashSet<String> = fleet.failures().into_iter().collect();
+        failures.difference(&reported).for_each(|failure| eprintln!("{failure}"));
+        reported = failures;
+        states.changed().await?;
+    }
+}
+
+fn announce(manifest: &Manifest, dir: &Path) {
+    let (edges, intakes) = (manifest.edges().count(), manifest.intakes().count());
+    let (edge, intake) = (&manifest.nodes[intakes], &manifest.nodes[0]);
+    let cities: HashSet<_> = manifest.nodes.iter().map(|node| &node.city).collect();
+    let path = dir.join(manifest::FILE_NAME);
+    eprintln!("read a page:  curl -i -H 'Host: p0.example' {}/news", edge.http);
+    eprintln!(
+        "purge it:     curl {}/v1/purges -H \"Authorization: Bearer $(jq -r '.publishers[0].token' {})\" \
+         -d '{{\"urls\": [\"https://p0.example/news\"]}}'",
+        intake.http,
+        path.display()
+    );
+    eprintln!("live map:     {}/\norigin:       {}", intake.admin, manifest.origin);
+    println!(
+        "ready: {edges} edges and {intakes} intakes in {} cities, listed in {}",
+        cities.len(),
+        path.display()
+    );
+}
+
+/// Asks the cluster in `dir` to apply a fault, and gives its answer.
+pub async fn fault(dir: &Path, json: &str) -> Result<String> {
+    let Control { address, token } = Manifest::read(dir)?.control;
+    let request = client::post_json(address, "/faults", &token);
+    let reply = (Client::default().send(request, json.to_owned().into(), client::PATIENCE).await)
+        .with_context(|| {
+            format!("the cluster in {} does not answer: is `larkspur up` still running?", dir.display())
+        })?;
+    let answer = String::from_utf8_lossy(reply.body()).into_owned();
+    ensure!(reply.status().is_success(), answer);
+    Ok(answer)
+}

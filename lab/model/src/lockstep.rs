@@ -1,0 +1,143 @@
+//! Runs the protocol's own `quorum.rs` beside the model, and panics if they ever decide differently.
+
+use larkspur_types::Time;
+
+use crate::bounds::MAX_DELAYED;
+use crate::process::{self, Process};
+use crate::quorum::{Phase, Quorum};
+use crate::stream::Frames;
+use crate::wire::{Nonce, Report};
+use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, State};
+
+pub struct Lockstep<'a> {
+    bounds: &'a Bounds,
+    quorums: Vec<Quorum>,
+    delayed: [Option<Report>; MAX_DELAYED],
+    /// What had been acknowledged before each step. A step takes a nanosecond.
+    acknowledged: Vec<Frames>,
+}
+
+impl<'a> Lockstep<'a> {
+    /// `None` if the bounds make the model differ on purpose, or forget what the real code keeps.
+    pub fn new(bounds: &'a Bounds, first_boot: &State) -> Option<Self> {
+        let is_comparable = bounds.without.is_none_or(|rule| rule == crate::Rule::BadDisksAddUp)
+            && bounds.slow_disks
+            && bounds.confirmers.len() >= bounds.seats;
+        let mut lockstep =
+            Self { bounds, quorums: Vec::new(), delayed: Default::default(), acknowledged: vec![0] };
+        lockstep.quorums =
+            first_boot.processes().map(|process| lockstep.start(process, first_boot)).collect();
+        is_comparable.then_some(lockstep)
+    }
+
+    fn now(&self) -> Time {
+        Time::from_nanos(self.acknowledged.len() as u64 - 1)
+    }
+
+    fn fences(&self, fences: &[process::Fence]) -> PerIntake<Fence> {
+        let widen = |fence: &process::Fence| Fence {
+            epoch: fence.epoch.into(),
+            claimant: fence.claimant.map(u64::from),
+        };
+        fences[..self.bounds.seats].iter().map(widen).collect()
+    }
+
+    fn synced(&self, process: &Process, state: &State) -> Positions {
+        let mut synced = Positions::zero(self.bounds.seats);
+        synced[0] = Position(state.stream.prefix(process.disk.frames).into());
+        synced
+    }
+
+    fn start(&self, process: &Process, state: &State) -> Quorum {
+        let (fences, synced) = (self.fences(&process.disk.fences), self.synced(process, state));
+        Quorum::new(
+            process.seat as u8,
+            process.incarnation.into(),
+            false,
+            fences,
+            (synced, Default::default()),
+        )
+    }
+
+    fn report(&self, from: usize, seat: usize, state: &State) -> Report {
+        let (quorum, process) = (&self.quorums[from], &state.machines[from].process);
+        Report {
+            index: process.seat as u8,
+            epoch: quorum.epoch(),
+            recovered: quorum.phase() == Phase::Recovered,
+            nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
+            echo: quorum.latest(seat as u8).map(|(report, _)| report.nonce),
+            index_taken: false,
+            lacks_frames: false,
+            fences: quorum.synced_fences().clone(),
+            synced: quorum.synced().clone(),
+            table: Default::default(),
+        }
+    }
+
+    /// `state` is the model's, after the action.
+    pub fn follow(&mut self, action: Action, state: &State) {
+        let now = self.now();
+        match action {
+            Action::Seal { .. } | Action::Receive { .. } | Action::BackUp { .. } => {}
+            Action::Sync { machine } => {
+                let (fences, synced) = (
+                    self.quorums[machine].fences().clone(),
+                    self.synced(&state.machines[machine].process, state),
+                );
+                self.quorums[machine].handle_synced(fences, synced);
+            }
+            Action::Report { from, to } => {
+                let report = self.report(from, state.machines[to].process.seat, state);
+                self.quorums[to].hear(now, &report);
+            }
+            Action::Delay { from, seat, slot } => self.delayed[slot] = Some(self.report(from, seat, state)),
+            Action::Deliver { slot, to } => {
+                self.quorums[to].hear(now, self.delayed[slot].as_ref().expect("the model delivered it"));
+            }
+            // The model may claim at any time, where the real code waits for a rival to fall silent.
+            Action::Claim { machine } => self.quorums[machine].claim_if_free(Time::NEVER),
+            Action::GiveWay { machine } => self.quorums[machine].give_way(0),
+            Action::Restart { disk: Disk::Replaced, .. } => {
+                self.quorums.push(self.start(&state.machines[self.quorums.len()].process, state));
+            }
+            Action::Restart { machine, .. } => {
+                self.quorums[machine] = self.start(&state.machines[machine].process, state)
+            }
+        }
+        self.acknowledged.push(state.acknowledged);
+        for machine in 0..self.quorums.len() {
+            self.quorums[machine].try_recover();
+            self.compare(&self.quorums[machine], &state.machines[machine].process, state);
+        }
+    }
+
+    fn compare(&self, quorum: &Quorum, process: &Process, state: &State) {
+        let phase = match process.phase {
+            process::Phase::Recovering => Phase::Recovering,
+            process::Phase::Recovered => Phase::Recovered,
+            process::Phase::Outbid => Phase::Superseded,
+        };
+        assert_eq!(
+            (quorum.phase(), quorum.epoch()),
+            (phase, process.epoch.into()),
+            "the model is out of date"
+        );
+        assert_eq!(
+            *quorum.fences(),
+            self.fences(&process.memory.fences),
+            "the model's fences are out of date"
+        );
+        if process.seat == 0 {
+            let saved = Position(process.saved(&state.stream, self.bounds).into());
+            assert_eq!(quorum.saved()[0], saved, "the model's saving is out of date");
+        }
+        let confirmed =
+            quorum.confirmed_as_of(self.now()).map_or(0, |time| self.acknowledged[time.as_nanos() as usize]);
+        assert_eq!(
+            confirmed,
+            process.confirmed_as_of(state.acknowledged, self.bounds),
+            "the model's confirming is out of date"
+        );
+    }
+}

@@ -1,0 +1,121 @@
+//! Holds what an edge tells its cache against true time.
+//!
+//! The checker sees only the purges that readers watch, at the moments when they read. This sees every
+//! acknowledged purge, and finds a broken promise even if no reader happened to come by.
+
+use std::time::Duration;
+
+use larkspur_protocol::{FrameRef, Position, Positions, PurgeId};
+use larkspur_scenario::Micros;
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
+
+use crate::surroundings::Host;
+
+const BOUND_US: Micros = STALENESS_BOUND.as_micros() as Micros;
+/// The harness's clock counts whole microseconds, and turning a reading into true time rounds too.
+const ROUNDING_NS: u64 = 2000;
+
+/// The frames that hold acknowledged purges, for each stream in order.
+pub struct Book {
+    streams: Vec<Vec<Entry>>,
+    /// How many of each stream's entries some intake has called done.
+    done: Vec<usize>,
+}
+
+struct Entry {
+    position: Position,
+    /// Of its last request to arrive.
+    arrived_ns: u64,
+    acknowledged_ns: u64,
+    done_ns: u64,
+}
+
+impl Book {
+    pub fn new(intakes: usize) -> Self {
+        Self { streams: (0..intakes).map(|_| Vec::new()).collect(), done: vec![0; intakes] }
+    }
+
+    pub fn enter(&mut self, id: PurgeId, arrived_ns: u64, acknowledged_ns: u64) {
+        let entries = &mut self.streams[usize::from(id.stream)];
+        for before_last in (0..u64::from(id.frames)).rev() {
+            let position = Position(id.position.0.saturating_sub(before_last));
+            match entries.last_mut() {
+                Some(last) if last.position == position => last.arrived_ns = last.arrived_ns.max(arrived_ns),
+                // Numbers used twice are the checker's to find.
+                Some(last) if last.position > position => {}
+                _ => entries.push(Entry { position, arrived_ns, acknowledged_ns, done_ns: u64::MAX }),
+            }
+        }
+    }
+
+    /// An intake would say now that everything up to these positions is done.
+    pub fn mark_done(&mut self, positions: &Positions, now_ns: u64) {
+        for ((entries, done), &through) in self.streams.iter_mut().zip(&mut self.done).zip(positions.iter()) {
+            for entry in entries[*done..].iter_mut().take_while(|entry| entry.position <= through) {
+                entry.done_ns = now_ns;
+                *done += 1;
+            }
+        }
+    }
+
+    fn find(&self, frame: &FrameRef) -> Option<&Entry> {
+        let entries = &self.streams[usize::from(frame.stream)];
+        entries.last().filter(|last| last.position >= frame.position)?;
+        entries
+            .binary_search_by_key(&frame.position, |entry| entry.position)
+            .ok()
+            .map(|place| &entries[place])
+    }
+}
+
+/// What one cache has been told so far.
+#[derive(Default)]
+pub struct Beliefs {
+    /// In true time. It has no copy from before this.
+    pub emptied_ns: u64,
+    /// On its own clock.
+    pub confirmed_as_of: Time,
+}
+
+impl Beliefs {
+    /// Judges a frame that is applied only now. It shows nothing unless it is acknowledged already.
+    pub fn judge(&self, frame: &FrameRef, issued_by: Time, Host { around, card, clock, .. }: &mut Host) {
+        let (plan, book, epoch, now_ns) =
+            (around.stage.plan, around.stage.book.read(), around.epoch, around.now_ns);
+        let Some(entry) = book.find(frame).filter(|entry| entry.arrived_ns > self.emptied_ns) else { return };
+        let (server, arrived_us) = (card.node, epoch.harness_us(entry.arrived_ns));
+
+        let misdated = clock.read(entry.arrived_ns - ROUNDING_NS) - issued_by;
+        let overconfirmed = self.confirmed_as_of - clock.read(entry.acknowledged_ns + ROUNDING_NS);
+        let served_until_ns = match self.confirmed_as_of {
+            Time::ZERO => 0,
+            as_of => clock.reaches(as_of + lease_term(STALENESS_BOUND)),
+        };
+        let overrun_ns =
+            served_until_ns.min(now_ns).saturating_sub(entry.done_ns.saturating_add(ROUNDING_NS));
+        let overrun = Duration::from_nanos(overrun_ns);
+
+        let misdating_us = || plan.schedule.misdating_us(server, frame.stream.into(), arrived_us);
+        let overrun_us = || {
+            plan.schedule.lease_overrun_us(server, epoch.harness_us(served_until_ns.min(now_ns)), BOUND_US)
+                + plan.schedule.haste_us(arrived_us - BOUND_US..epoch.harness_us(entry.done_ns))
+        };
+        let rules: [(Duration, &dyn Fn() -> Micros, &str); 3] = [
+            (misdated, &misdating_us, "it dated the frame before a request in it arrived"),
+            (overconfirmed, &|| 0, "it was confirmed past the frame's acknowledgement"),
+            (overrun, &overrun_us, "it could serve unchecked after the frame was called done"),
+        ];
+        let mut broken = rules.iter().filter(|(by, ..)| !by.is_zero()).peekable();
+        let is_kept = broken.peek().is_none();
+        let unexcused = broken.find(|(by, excuse_us, _)| by.as_nanos() > excuse_us() as u128 * 1000);
+        around.audit.judge(is_kept, || unexcused.is_none(), || {
+            let (by, what) = unexcused.map_or((0.0, ""), |(by, _, what)| (by.as_secs_f64() * 1e3, what));
+            let (at_s, name) = (epoch.harness_us(now_ns) as f64 / 1e6, &plan.world.nodes()[server].name);
+            let (epoch, sequence) = (frame.position.epoch(), frame.position.sequence());
+            format!(
+                "at {at_s:.3} s, {name} applied frame {sequence} of stream {}, epoch {epoch}: {what}, by {by:.3} ms",
+                frame.stream
+            )
+        });
+    }
+}

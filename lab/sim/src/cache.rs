@@ -1,0 +1,174 @@
+//! An edge's cache in miniature: the production gate, with a version number for a body.
+
+use larkspur_gate::{Delivery, Doubt, Fetch, Gate, Reader, Stamp, Verdict};
+use larkspur_protocol::FrameRef;
+use larkspur_publishers::Publishers;
+use larkspur_scenario::{Owner, Reply, Served};
+use larkspur_types::{Fingerprint, STALENESS_BOUND, Time};
+use rustc_hash::FxHashMap;
+
+use crate::audit::Beliefs;
+use crate::event::Input;
+use crate::surroundings::Host;
+
+/// Each way. It is small, so that a stale copy cannot hide behind a slow origin.
+const ORIGIN_NS: u64 = 1_000_000;
+
+#[derive(Default)]
+pub struct Cache {
+    gate: Gate,
+    beliefs: Beliefs,
+    copies: FxHashMap<Key, Copy>,
+    /// In the order in which they began.
+    flights: Vec<Flight>,
+    next_fetch: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Key {
+    object: usize,
+    /// Of its host.
+    generation: u64,
+}
+
+struct Copy {
+    stamp: Stamp,
+    reply: Reply,
+}
+
+struct Flight {
+    number: u64,
+    key: Key,
+    tag: Option<Fingerprint>,
+    fetch: Fetch,
+    /// What the origin has said, or will say.
+    reply: Reply,
+    /// The version that a conditional request named.
+    validator: Option<u32>,
+    waiting: Vec<Waiter>,
+}
+
+struct Waiter {
+    read: u32,
+    reader: Reader,
+    key: Key,
+    /// Whether the host was the heir's when the read came.
+    is_heirs: bool,
+}
+
+impl Cache {
+    pub fn new(now_ns: u64) -> Self {
+        Self { beliefs: Beliefs { emptied_ns: now_ns, ..Beliefs::default() }, ..Self::default() }
+    }
+
+    pub fn apply(&mut self, frame: &FrameRef, issued_by: Time, host: &mut Host) {
+        self.gate.apply(frame.purges(), issued_by);
+        self.beliefs.judge(frame, issued_by, host);
+    }
+
+    pub fn invalidate_all(&mut self, host: &Host) {
+        self.gate.invalidate_all();
+        self.beliefs.emptied_ns = host.around.now_ns;
+    }
+
+    pub fn confirm(&mut self, as_of: Time) {
+        self.gate.confirm(as_of);
+        self.beliefs.confirmed_as_of = as_of.max(self.beliefs.confirmed_as_of);
+    }
+
+    pub fn follow_table(&self, now: Time, old: &Publishers, new: &Publishers, host: &Host) {
+        for (id, entry) in new.bounds_since(old) {
+            let bound = entry.map_or(STALENESS_BOUND, |entry| entry.publisher.staleness_bound());
+            self.gate.set_bound(host.around.stage.fingerprinter.publisher(id).everything(), bound, now);
+        }
+    }
+
+    /// A site that the plan leaves out of the table is taken to be there, unchanged.
+    pub fn read(&mut self, now: Time, read: u32, table: &Publishers, host: &mut Host) {
+        let plan = host.around.stage.plan;
+        if table.version() == 0 && !plan.table.is_empty() {
+            return host.around.end_read(read, None);
+        }
+        let object = plan.readers.reads[read as usize].object;
+        let first = Owner { site: plan.readers.objects[object].publisher, is_heir: false };
+        let site = table.by_host(&first.host());
+        let key = Key { object, generation: site.map_or(0, |site| site.generation) };
+        let is_heirs = site.is_some_and(|site| site.publisher.id != first.id());
+        self.serve(now, Waiter { read, reader: self.gate.reader(now), key, is_heirs }, host);
+    }
+
+    fn serve(&mut self, now: Time, waiter: Waiter, host: &mut Host) {
+        let stage = host.around.stage;
+        let planned = &stage.plan.readers.reads[waiter.read as usize];
+        let (key, object) = (waiter.key, planned.object);
+        let (served, validator) = match self.copies.get(&key).map(|copy| (copy.stamp.check(now), copy.reply))
+        {
+            Some((Verdict::Serve, reply)) => {
+                return host.around.end_read(waiter.read, Some(Reply { served: Served::Hit, ..reply }));
+            }
+            Some((Verdict::Revalidate(Doubt::SoftPurged), reply)) => {
+                (Served::Revalidated, Some(reply.version))
+            }
+            Some((Verdict::Revalidate(Doubt::Unconfirmed), reply)) => {
+                (Served::Unconfirmed, Some(reply.version))
+            }
+            Some((Verdict::Refetch, _)) | None => (Served::Fetched, None),
+        };
+        let joinable = |flight: &&mut Flight| flight.key == key && waiter.reader.may_join(&flight.fetch);
+        if let Some(flight) = self.flights.iter_mut().rev().find(joinable) {
+            return flight.waiting.push(waiter);
+        }
+
+        let keys = &stage.object_keys[object][usize::from(waiter.is_heirs)];
+        let fetch = self.gate.begin_fetch(now, keys.implicit.iter().copied());
+        let stamp_us = host.around.epoch.harness_us(host.around.now_ns + ORIGIN_NS);
+        let version = stage.plan.readers.objects[object].version_at(stamp_us);
+        let served = if served == Served::Revalidated && validator != Some(version) {
+            Served::Fetched
+        } else {
+            served
+        };
+        let number = self.next_fetch;
+        self.next_fetch += 1;
+        let reply = Reply { version, stamp_us, served };
+        self.flights.push(Flight {
+            number,
+            key,
+            tag: keys.tag,
+            fetch,
+            reply,
+            validator,
+            waiting: vec![waiter],
+        });
+        host.complete(
+            2 * ORIGIN_NS + planned.origin_delay_us as u64 * 1000,
+            Input::OriginReply { fetch: number },
+        );
+    }
+
+    pub fn handle_reply(&mut self, now: Time, number: u64, host: &mut Host) {
+        let Some(place) = self.flights.iter().position(|flight| flight.number == number) else { return };
+        let Flight { key, tag, fetch, reply, validator, waiting, .. } = self.flights.remove(place);
+        let stored = self.copies.get(&key);
+        let renewed =
+            stored.filter(|copy| validator == Some(reply.version) && copy.reply.version == reply.version);
+        let stamp = fetch.finish(tag, renewed.map(|copy| &copy.stamp));
+
+        let mut unserved = Vec::new();
+        for mut waiter in waiting {
+            match waiter.reader.offer(&stamp) {
+                Delivery::Deliver => host.around.end_read(waiter.read, Some(reply)),
+                Delivery::FetchAgain => unserved.push(waiter),
+            }
+        }
+        if stamp.may_store() && stored.is_none_or(|copy| copy.stamp.began() <= stamp.began()) {
+            self.copies.insert(key, Copy { stamp, reply });
+        }
+        unserved.into_iter().for_each(|waiter| self.serve(now, waiter, host));
+    }
+
+    /// The reads that wait for the origin.
+    pub fn open_reads(&self) -> impl Iterator<Item = u32> {
+        self.flights.iter().flat_map(|flight| &flight.waiting).map(|waiter| waiter.read)
+    }
+}

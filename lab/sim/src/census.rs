@@ -1,0 +1,184 @@
+//! Looks at every node once a second, for the record's costs and the summary.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use larkspur_protocol::{NodeStatus, Role};
+use larkspur_scenario::{Micros, NodeCost, Plan, Record, SECOND};
+use larkspur_types::STALENESS_BOUND;
+
+use crate::network::Traffic;
+use crate::simulation::Simulation;
+
+const ROLES: [Role; 5] = [Role::Intake, Role::Head, Role::Relay, Role::Leaf, Role::Joining];
+
+pub struct Census<'plan> {
+    plan: &'plan Plan,
+    taken_us: Micros,
+    nodes: Vec<Tracked>,
+    traffic: Vec<larkspur_scenario::Traffic>,
+    counters_at_start: Counters,
+    summary: Summary,
+}
+
+#[derive(Default)]
+struct Tracked {
+    traffic: Traffic,
+    cost: NodeCost,
+    /// How many of its earlier processes are in `cost`.
+    lives_counted: usize,
+}
+
+type Counters = BTreeMap<String, u64>;
+
+/// Where the traffic went. A node counts under the role that it had at the end of each second.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Summary {
+    /// How long after they were switched on every node was confirmed, if that happened.
+    pub confirmed_after_ms: Option<u64>,
+    load_s: f64,
+    roles: [RoleSummary; ROLES.len()],
+    /// The protocol's counters, summed over every process, from the start of the load to its end.
+    pub counters_under_load: Counters,
+    /// The same, to the end of the run.
+    pub counters: Counters,
+    pub queue_drops: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct RoleSummary {
+    node_seconds: f64,
+    reader_seconds: f64,
+    total: Traffic,
+    /// Of any one node in any one second.
+    most: Traffic,
+    largest_state_bytes: usize,
+}
+
+impl<'plan> Census<'plan> {
+    /// At the start of the load.
+    pub fn new(plan: &'plan Plan, simulation: &Simulation, confirmed_after_ms: Option<u64>) -> Self {
+        let track = |machine: &crate::machine::Machine| Tracked {
+            traffic: machine.card.traffic,
+            cost: NodeCost { node: machine.card.node, ..NodeCost::default() },
+            lives_counted: 0,
+        };
+        Self {
+            plan,
+            taken_us: 0,
+            nodes: simulation.machines().map(track).collect(),
+            traffic: Vec::new(),
+            counters_at_start: counters(simulation),
+            summary: Summary { confirmed_after_ms, load_s: plan.load_us as f64 / 1e6, ..Summary::default() },
+        }
+    }
+
+    /// Call it at least at each whole second and at the end of the load.
+    pub fn take(&mut self, simulation: &Simulation) {
+        let (plan, now_us) = (self.plan, simulation.now_us());
+        let (seconds, second) = ((now_us - self.taken_us) as f64 / 1e6, (self.taken_us / SECOND) as u32);
+        self.taken_us = now_us;
+        let mut cities: Vec<_> = (0..plan.world.cities().len())
+            .map(|city| larkspur_scenario::Traffic { city, second, datagrams: 0, bytes: 0 })
+            .collect();
+        for (node, (machine, tracked)) in simulation.machines().zip(&mut self.nodes).enumerate() {
+            let traffic =
+                machine.card.traffic - std::mem::replace(&mut tracked.traffic, machine.card.traffic);
+            self.summary.queue_drops += traffic.queue_drops;
+            if node >= plan.world.intakes().len() {
+                let city = &mut cities[plan.world.nodes()[node].city];
+                city.datagrams += traffic.datagrams_received;
+                city.bytes += traffic.bytes_received;
+            }
+            let status = machine.status(simulation.now_ns);
+            let statuses = || machine.past_lives.iter().chain(&status);
+            tracked.cost.last_resorts = statuses().map(|status| status.counters.last_resorts).sum();
+            statuses().skip(tracked.lives_counted).for_each(|status| note(&mut tracked.cost, status));
+            tracked.lives_counted = machine.past_lives.len();
+
+            let Some(status) = status else { continue };
+            let role =
+                &mut self.summary.roles[ROLES.iter().position(|&role| role == status.role).unwrap_or(0)];
+            role.largest_state_bytes = role.largest_state_bytes.max(status.state_bytes);
+            if now_us <= plan.load_us {
+                role.node_seconds += seconds;
+                role.reader_seconds +=
+                    if plan.readers.servers.binary_search(&node).is_ok() { seconds } else { 0.0 };
+                role.total += traffic;
+                role.most = role.most.max(traffic);
+            }
+        }
+        self.traffic.extend(cities.into_iter().filter(|city| city.datagrams > 0));
+        if now_us == plan.load_us {
+            self.summary.counters_under_load = self.counters_since_start(simulation);
+        }
+    }
+
+    fn counters_since_start(&self, simulation: &Simulation) -> Counters {
+        let since = |(name, total): (String, u64)| {
+            let at_start = self.counters_at_start.get(&name).copied().unwrap_or(0);
+            (name, total.saturating_sub(at_start))
+        };
+        counters(simulation).into_iter().map(since).collect()
+    }
+
+    pub fn finish(self, simulation: &Simulation) -> (Record, Summary) {
+        let summary = Summary { counters: self.counters_since_start(simulation), ..self.summary };
+        let nodes = self.nodes.into_iter().map(|tracked| tracked.cost).collect();
+        (Record { nodes, traffic: self.traffic, ..Record::default() }, summary)
+    }
+}
+
+fn note(cost: &mut NodeCost, status: &NodeStatus) {
+    cost.largest_digest_bytes = cost.largest_digest_bytes.max(status.largest_digest_bytes);
+    cost.peak_state_bytes = cost.peak_state_bytes.max(status.state_bytes);
+    cost.lapsed |= status.confirmation_age_ms.is_some_and(|ms| u128::from(ms) >= STALENESS_BOUND.as_millis());
+}
+
+fn counters(simulation: &Simulation) -> Counters {
+    let mut sums = Counters::new();
+    for machine in simulation.machines() {
+        for status in machine.past_lives.iter().chain(&machine.status(simulation.now_ns)) {
+            let counters = serde_json::to_value(status.counters).and_then(serde_json::from_value::<Counters>);
+            for (name, count) in counters.expect("counters are a flat map of numbers") {
+                *sums.entry(name).or_default() += count;
+            }
+        }
+    }
+    sums
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(ms) = self.confirmed_after_ms {
+            writeln!(out, "Every node was confirmed {ms} ms after the start.")?;
+        }
+        writeln!(out, "Under load, a second for each node (mean / most):")?;
+        let titles = ["datagrams in", "kB in", "datagrams out", "kB out"].map(|title| format!("{title:>18}"));
+        writeln!(out, "  role      nodes   read{}   drops  state, kB", titles.concat())?;
+        for (role, summary) in ROLES.iter().zip(&self.roles).filter(|(_, summary)| summary.node_seconds > 0.0)
+        {
+            let RoleSummary { node_seconds, reader_seconds, total, most, largest_state_bytes } = summary;
+            let (nodes, read) = (node_seconds / self.load_s, reader_seconds / self.load_s);
+            write!(out, "  {:<8}{nodes:>7.0}{read:>7.0}", format!("{role:?}").to_lowercase())?;
+            for (total, most, unit) in [
+                (total.datagrams_received, most.datagrams_received, 1),
+                (total.bytes_received, most.bytes_received, 1000),
+                (total.datagrams_sent, most.datagrams_sent, 1),
+                (total.bytes_sent, most.bytes_sent, 1000),
+            ] {
+                write!(
+                    out,
+                    "{:>18}",
+                    format!("{:.0} / {}", (total / unit) as f64 / node_seconds, most / unit)
+                )?;
+            }
+            writeln!(out, "{:>8}{:>11}", total.queue_drops, largest_state_bytes / 1000)?;
+        }
+        writeln!(out, "{:<30}{:>16}{:>16}", "Counters", "under load", "whole run")?;
+        for (name, total) in &self.counters {
+            writeln!(out, "  {name:<28}{:>16}{total:>16}", self.counters_under_load.get(name).unwrap_or(&0))?;
+        }
+        writeln!(out, "  {:<44}{:>16}", "dropped by full queues", self.queue_drops)
+    }
+}

@@ -1,0 +1,139 @@
+//! What can happen to a machine, and a city's list of what is due.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use larkspur_protocol::{Read, TableBatch, TableUpdate};
+use larkspur_scenario::Micros;
+use larkspur_world::NodeFault;
+
+use crate::intake::Submission;
+use crate::operators::Errand;
+
+pub struct Event {
+    pub at_ns: u64,
+    /// Decides between events at the same time.
+    pub rank: u32,
+    pub node: u32,
+    pub what: What,
+}
+
+/// Makes events whose order does not depend on when they reach an agenda.
+pub struct Author(u32);
+
+impl Author {
+    /// Enough for the most cities that a world can have, and a few more authors.
+    const BITS: u32 = 10;
+    pub const PUBLISHERS: Self = Self((1 << Self::BITS) - 1);
+    pub const SCHEDULE: Self = Self((1 << Self::BITS) - 2);
+    pub const READERS: Self = Self((1 << Self::BITS) - 3);
+
+    pub fn city(city: usize) -> Self {
+        Self(city as u32)
+    }
+
+    #[inline]
+    pub fn event(&mut self, at_ns: u64, node: usize, what: What) -> Event {
+        self.0 = self.0.wrapping_add(1 << Self::BITS);
+        Event { at_ns, rank: self.0, node: node as u32, what }
+    }
+}
+
+pub enum What {
+    /// A datagram reaches the queues at the receiving end.
+    Arrival {
+        port: u16,
+        from_another_city: bool,
+        message: Arc<[u8]>,
+    },
+    Timer,
+    Boot,
+    /// Comes from outside, for whichever process runs then.
+    Input(Input),
+    /// Ends something that the process with this number began, and is void if that one has died.
+    Completion {
+        life: u32,
+        input: Input,
+    },
+    FaultStart {
+        fault: u32,
+        action: NodeFault,
+    },
+    FaultEnd {
+        fault: u32,
+        action: NodeFault,
+    },
+    /// Takes the copy of the disk that this fault will roll back to.
+    Backup {
+        fault: u32,
+    },
+}
+
+/// What a process is handed. While it is paused, these wait.
+pub enum Input {
+    Message(Arc<[u8]>),
+    /// By its place in the plan.
+    Read(u32),
+    OriginReply {
+        fetch: u64,
+    },
+    Submit(Box<Submission>),
+    Synced,
+    DiskRead(Read),
+    Edit(Errand),
+    WriteTable(Box<TableBatch>),
+    TableSynced,
+    Install(Box<TableUpdate>),
+    /// Each token that the plan revokes.
+    TryTokens {
+        started_us: Micros,
+    },
+}
+
+/// Events in order of time and rank.
+pub struct Agenda {
+    /// The heap moves only times, ranks and slot numbers.
+    order: BinaryHeap<Reverse<u128>>,
+    slots: Vec<Option<(u32, What)>>,
+    free_slots: Vec<u32>,
+    pub author: Author,
+}
+
+impl Agenda {
+    pub fn new(author: Author) -> Self {
+        Self { order: BinaryHeap::new(), slots: Vec::new(), free_slots: Vec::new(), author }
+    }
+
+    /// Adds an event of the city's own.
+    #[inline]
+    pub fn plan(&mut self, at_ns: u64, node: usize, what: What) {
+        let event = self.author.event(at_ns, node, what);
+        self.add(event);
+    }
+
+    #[inline]
+    pub fn add(&mut self, Event { at_ns, rank, node, what }: Event) {
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u32 - 1
+        });
+        self.slots[slot as usize] = Some((node, what));
+        self.order.push(Reverse(u128::from(at_ns) << 64 | u128::from(rank) << 32 | u128::from(slot)));
+    }
+
+    pub fn next_ns(&self) -> u64 {
+        self.order.peek().map_or(u64::MAX, |&Reverse(key)| (key >> 64) as u64)
+    }
+
+    #[inline]
+    pub fn take_before(&mut self, end_ns: u64) -> Option<Event> {
+        if self.next_ns() >= end_ns {
+            return None;
+        }
+        let Reverse(key) = self.order.pop()?;
+        let (at_ns, rank, slot) = ((key >> 64) as u64, (key >> 32) as u32, key as u32);
+        self.free_slots.push(slot);
+        self.slots[slot as usize].take().map(|(node, what)| Event { at_ns, rank, node, what })
+    }
+}

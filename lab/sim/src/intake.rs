@@ -1,0 +1,236 @@
+//! A simulated intake: the production protocol, log and table, and what the daemon does around them.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_log::{Log, Options, TableStore};
+use larkspur_protocol::{
+    Batch, Config, Intake, IntakeHost, Network, PurgeId, Read, Refusal, Seat, TableBatch, TableHost,
+    TableRefusal, TableUpdate, Terms,
+};
+use larkspur_publishers::Publishers;
+use larkspur_scenario::{Owner, Table, TokenTry};
+use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_term};
+
+use crate::disk::{Disk, READ_NS};
+use crate::event::Input;
+use crate::operators::Errand;
+use crate::surroundings::{Host, News};
+use crate::table;
+
+/// How long a request waits for the intake to be sure of its tokens.
+const TOKEN_PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct IntakeProcess {
+    pub core: Intake,
+    daemon: Daemon,
+    store: TableStore,
+    table: Publishers,
+    /// Each with its deadline.
+    unauthorised: VecDeque<(Time, Submission)>,
+}
+
+pub struct Submission {
+    pub ticket: u64,
+    pub purges: Vec<Purge>,
+    /// Who sends it, if it has URLs. Only their host's owner may.
+    pub claim: Option<Owner>,
+}
+
+/// What the protocol's calls act on.
+struct Daemon {
+    log: Log,
+    /// The batch that awaits its sync, unless appending it failed.
+    appended: Option<Batch>,
+    tokens_until: Time,
+    /// The first has been proposed, if `is_proposing`.
+    errands: VecDeque<Errand>,
+    is_proposing: bool,
+}
+
+impl IntakeProcess {
+    pub fn open(
+        config: Config,
+        now: Time,
+        disk: &Disk,
+        host: &mut Host,
+    ) -> Result<Self, larkspur_log::Error> {
+        let index = host.card.node as u8;
+        let mut options = Options::new(index, config.intakes.len(), config.incarnation);
+        if let Some(retention_us) = host.around.stage.plan.retention_us {
+            options.retention = Duration::from_micros(retention_us as u64);
+        }
+        let (log, stored) = Log::open(disk.log.clone(), options, now)?;
+        let (store, stored_table) = TableStore::open(disk.table.clone())?;
+        host.tell(News::Opened(stored.held.clone()));
+        Ok(Self {
+            core: Intake::new(config, Seat { index, trust_disks: false }, stored, stored_table, now),
+            daemon: Daemon {
+                log,
+                appended: None,
+                tokens_until: Time::ZERO,
+                errands: VecDeque::new(),
+                is_proposing: false,
+            },
+            store,
+            table: Publishers::default(),
+            unauthorised: VecDeque::new(),
+        })
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
+        let Self { core, daemon, .. } = self;
+        match input {
+            Input::Message(message) => {
+                core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon })
+            }
+            Input::Submit(submission) => self.unauthorised.push_back((now + TOKEN_PATIENCE, *submission)),
+            Input::Synced => {
+                match daemon.appended.take().and_then(|batch| Some((batch, daemon.log.sync().ok()?))) {
+                    Some((batch, discarded)) => {
+                        host.tell(News::Synced(batch.frames));
+                        core.handle_synced(now, &discarded);
+                    }
+                    None => core.handle_disk_failure(),
+                }
+            }
+            Input::DiskRead(read) => core.handle_read(now, read, daemon.log.reader().read(read)),
+            Input::Edit(errand) => daemon.errands.push_back(errand),
+            Input::WriteTable(batch) => match self.store.write(&batch) {
+                Ok(()) => {
+                    let synced_ns = host.around.random.u64(READ_NS);
+                    host.complete(synced_ns, Input::TableSynced)
+                }
+                Err(_) => core.handle_disk_failure(),
+            },
+            Input::TableSynced => core.handle_table_synced(now),
+            Input::Install(update) => {
+                core.handle_table_installed(now, table::install(&mut self.table, &update, host));
+            }
+            Input::TryTokens { started_us } => {
+                let (around, intake) = (&mut *host.around, host.card.node);
+                for change in around.stage.plan.table.revocations() {
+                    let token = Table::spare_token(change, &table::token);
+                    let was_taken =
+                        now < daemon.tokens_until && self.table.by_token(token.as_bytes()).is_some();
+                    let ended_us = around.epoch.harness_us(around.now_ns);
+                    around.record.token_tries.push(TokenTry {
+                        change,
+                        intake,
+                        started_us,
+                        ended_us,
+                        was_taken,
+                    });
+                }
+            }
+            Input::Read(_) | Input::OriginReply { .. } => unreachable!("an intake has no cache"),
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
+        let Self { core, daemon, table, unauthorised, .. } = self;
+        let host = &mut DiskHost { host, now, disk, daemon };
+        let takes_tokens = now < host.daemon.tokens_until;
+        while let Some((_, Submission { ticket, purges, claim })) =
+            unauthorised.pop_front_if(|(deadline, _)| takes_tokens || *deadline <= now)
+        {
+            let owns =
+                |owner: Owner| table.by_host(&owner.host()).is_none_or(|it| it.publisher.id == owner.id());
+            if takes_tokens && claim.is_none_or(owns) {
+                core.submit(now, ticket, &purges, host);
+            } else {
+                host.host.tell(News::Settled { ticket, id: None });
+            }
+        }
+        while let Some(&errand) = host.daemon.errands.front().filter(|_| !host.daemon.is_proposing) {
+            let request = if let Errand::Change(change) = errand { change as u64 + 2 } else { 1 };
+            let plan = || table.plan(request, &table::operations(&host.host.around.stage.plan.table, errand));
+            // A change that does nothing here, or is refused, has met a table that lacks the one before it.
+            match table.version_made_by(request).ok_or_else(plan) {
+                Err(Ok(change)) if !change.updates().is_empty() => {
+                    host.daemon.is_proposing = true;
+                    core.propose_table(now, request, table.version(), table::content(change.encode()), host);
+                    // Even a refusal that comes at once ends this turn, so that a conflict cannot spin.
+                    break;
+                }
+                outcome => host.finish_errand(outcome.ok()),
+            }
+        }
+        core.poll(now, host)
+    }
+
+    pub fn is_done(&self, now: Time, id: PurgeId, owner: Owner) -> bool {
+        let version = self.table.version();
+        let entry = self.table.entry(&owner.id());
+        let terms = entry.map(|it| Terms { version, since: it.since, bound: it.publisher.staleness_bound() });
+        now < self.daemon.tokens_until && self.core.receipt(now, id, terms).done
+    }
+}
+
+struct DiskHost<'a, 'host, 'stage> {
+    host: &'a mut Host<'host, 'stage>,
+    now: Time,
+    disk: &'a Disk,
+    daemon: &'a mut Daemon,
+}
+
+impl DiskHost<'_, '_, '_> {
+    fn finish_errand(&mut self, version: Option<u64>) {
+        if let Some(errand) = self.daemon.errands.pop_front() {
+            self.host.tell(News::Edited { errand, version });
+        }
+    }
+}
+
+impl Network for DiskHost<'_, '_, '_> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.host.send(to, message);
+    }
+}
+
+impl TableHost for DiskHost<'_, '_, '_> {
+    fn install_table(&mut self, update: TableUpdate) {
+        table::begin_install(update, self.host);
+    }
+}
+
+impl IntakeHost for DiskHost<'_, '_, '_> {
+    fn write(&mut self, batch: Batch) {
+        assert!(self.daemon.appended.is_none(), "the protocol began a batch before the last one was synced");
+        let bytes = batch.frames.iter().map(|frame| frame.payload.len()).sum();
+        let sync_ns = self.disk.sync_ns(bytes, &mut self.host.around.random);
+        self.daemon.appended = match self.daemon.log.append(self.now, &batch) {
+            Ok(()) => Some(batch),
+            Err(error @ larkspur_log::Error::BadBatch(_)) => panic!("{error}"),
+            Err(_) => None,
+        };
+        self.host.complete(sync_ns, Input::Synced);
+    }
+
+    fn read(&mut self, read: Read) {
+        let read_ns = self.host.around.random.u64(READ_NS);
+        self.host.complete(read_ns, Input::DiskRead(read));
+    }
+
+    fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
+        self.host.tell(News::Settled { ticket, id: outcome.ok() });
+    }
+
+    /// The store appends and syncs in one call, which is made near the end of the time that it takes.
+    fn write_table(&mut self, batch: TableBatch) {
+        let sync_ns = self.disk.sync_ns(0, &mut self.host.around.random);
+        self.host.complete(sync_ns, Input::WriteTable(Box::new(batch)));
+    }
+
+    fn settle_table(&mut self, _: u64, outcome: Result<u64, TableRefusal>) {
+        self.daemon.is_proposing = false;
+        if outcome != Err(TableRefusal::Conflict) {
+            self.finish_errand(outcome.ok());
+        }
+    }
+
+    fn confirm_table(&mut self, as_of: Time) {
+        self.daemon.tokens_until = self.daemon.tokens_until.max(as_of + lease_term(STALENESS_BOUND));
+    }
+}

@@ -1,0 +1,119 @@
+//! Those who change the table of publishers, and a thief who keeps trying the tokens that they revoke.
+//! They act between rounds, and sit beside the intakes, so no partition keeps them from one.
+
+use std::ops::Range;
+
+use larkspur_scenario::{Change, ChangeRecord, Micros, OPERATOR_GAP_US, Plan, Save};
+
+use crate::event::Input;
+use crate::stage::Epoch;
+
+/// An operator gives up on an intake after this long, and sends the same change to the next.
+const TIMEOUT_NS: u64 = 3_000_000_000;
+
+/// A request to change the table. Its number is the same in every retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    /// Makes the table that the load starts with.
+    Prepare,
+    /// By its place in the plan.
+    Change(usize),
+}
+
+struct Operator {
+    errand: Errand,
+    /// Of its latest try.
+    intake: usize,
+    tried_ns: Option<u64>,
+    retry_ns: u64,
+    version: Option<u64>,
+}
+
+pub struct Operators<'plan> {
+    plan: &'plan Plan,
+    /// One for each change, and last the one that prepares the table.
+    operators: Vec<Operator>,
+    records: Vec<ChangeRecord>,
+    /// The highest version that an intake has said is in force everywhere.
+    done: u64,
+    next_theft_us: Micros,
+}
+
+impl<'plan> Operators<'plan> {
+    pub fn new(plan: &'plan Plan) -> Self {
+        let changes =
+            plan.table.changes.iter().enumerate().map(|(number, it)| (Errand::Change(number), it.intake));
+        let operators = changes
+            .chain((!plan.table.is_empty()).then_some((Errand::Prepare, 0)))
+            .map(|(errand, intake)| Operator { errand, intake, tried_ns: None, retry_ns: 0, version: None });
+        let record = |(change, it): (usize, &Change)| ChangeRecord {
+            change,
+            sent_us: it.at_us,
+            saved: None,
+            done_us: None,
+        };
+        let records = plan.table.changes.iter().enumerate().map(record).collect();
+        Self { plan, operators: operators.collect(), records, done: 0, next_theft_us: plan.start_us }
+    }
+
+    /// Whether the first table is in force everywhere.
+    pub fn are_ready(&self) -> bool {
+        self.operators.last().is_none_or(|last| last.version.is_some_and(|version| version <= self.done))
+    }
+
+    /// Sends all that is due in the coming round.
+    pub fn send(&mut self, epoch: Epoch, round_ns: Range<u64>, mut post: impl FnMut(u64, usize, Input)) {
+        let (table, intakes) = (&self.plan.table, self.plan.world.intakes().len());
+        for number in 0..self.operators.len() {
+            let change = table.changes.get(number);
+            let waits =
+                change.and_then(|it| it.follows).is_some_and(|it| self.operators[it].version.is_none());
+            let operator = &mut self.operators[number];
+            let due_ns = change.map_or(0, |change| epoch.true_ns(change.at_us));
+            let at_ns = due_ns.max(operator.retry_ns).max(round_ns.start);
+            if waits || operator.version.is_some() || at_ns >= round_ns.end {
+                continue;
+            }
+            if operator.tried_ns.replace(at_ns).is_some() {
+                operator.intake = (operator.intake + 1) % intakes;
+            }
+            operator.retry_ns = at_ns + TIMEOUT_NS;
+            post(at_ns, operator.intake, Input::Edit(operator.errand));
+        }
+
+        let theft_ns = epoch.true_ns(self.next_theft_us);
+        if theft_ns < round_ns.end && table.revocations().next().is_some() {
+            let at_ns = theft_ns.max(round_ns.start);
+            let started_us = epoch.harness_us(at_ns);
+            (0..intakes).for_each(|intake| post(at_ns, intake, Input::TryTokens { started_us }));
+            self.next_theft_us = started_us + OPERATOR_GAP_US;
+        }
+    }
+
+    /// `now_ns` is the end of the round in which the intake answered, with the version or a refusal.
+    pub fn hear(&mut self, epoch: Epoch, now_ns: u64, intake: usize, errand: Errand, version: Option<u64>) {
+        let is_waiting =
+            |it: &&mut Operator| it.errand == errand && it.intake == intake && it.version.is_none();
+        let Some(operator) = self.operators.iter_mut().find(is_waiting) else { return };
+        (operator.version, operator.retry_ns) = (version, now_ns + OPERATOR_GAP_US as u64 * 1000);
+        if let (Errand::Change(change), Some(version), Some(tried_ns)) = (errand, version, operator.tried_ns)
+        {
+            let [sent_us, at_us] = [tried_ns, now_ns].map(|true_ns| epoch.harness_us(true_ns));
+            self.records[change].saved = Some(Save { intake, sent_us, at_us, version });
+        }
+    }
+
+    /// An intake says that this version is in force everywhere.
+    pub fn hear_done(&mut self, now_us: Micros, version: u64) {
+        self.done = self.done.max(version);
+        for record in &mut self.records {
+            if record.saved.is_some_and(|saved| saved.version <= version) {
+                record.done_us.get_or_insert(now_us);
+            }
+        }
+    }
+
+    pub fn finish(self) -> Vec<ChangeRecord> {
+        self.records
+    }
+}

@@ -1,0 +1,155 @@
+//! The production state machines, with simulated hosts in place of the daemons.
+
+use std::net::SocketAddr;
+
+use larkspur_protocol::{
+    Config, Edge, EdgeHost, FrameRef, Network, NodeStatus, Skip, TableHost, TableUpdate,
+};
+use larkspur_publishers::Publishers;
+use larkspur_scenario::Micros;
+use larkspur_types::Time;
+
+use crate::cache::Cache;
+use crate::disk::Disk;
+use crate::event::Input;
+use crate::intake::IntakeProcess;
+use crate::surroundings::Host;
+use crate::table;
+
+pub enum Process {
+    Edge(Box<EdgeProcess>),
+    Intake(Box<IntakeProcess>),
+}
+
+pub struct EdgeProcess {
+    core: Edge,
+    server: Server,
+    table: Publishers,
+}
+
+/// What surrounds the protocol in an edge.
+struct Server {
+    /// Only where there are readers.
+    cache: Option<Cache>,
+    /// A new edge may skip ahead several times. The last time before it is confirmed is its start.
+    skipped_us: Option<Micros>,
+}
+
+impl Process {
+    pub fn edge(config: Config, now: Time, cache: Option<Cache>) -> Self {
+        Self::Edge(Box::new(EdgeProcess {
+            core: Edge::new(config, now),
+            server: Server { cache, skipped_us: None },
+            table: Publishers::default(),
+        }))
+    }
+
+    #[inline]
+    pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
+        match self {
+            Self::Edge(edge) => edge.handle(now, input, host),
+            Self::Intake(intake) => intake.handle(now, input, disk, host),
+        }
+    }
+
+    #[inline]
+    pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
+        match self {
+            Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, server: &mut edge.server }),
+            Self::Intake(intake) => intake.poll(now, disk, host),
+        }
+    }
+
+    /// Ends the process. A graceful end says goodbye.
+    pub fn stop(self, graceful: bool, host: &mut Host) {
+        match self {
+            Self::Edge(edge) => {
+                edge.server
+                    .cache
+                    .iter()
+                    .flat_map(Cache::open_reads)
+                    .for_each(|read| host.around.end_read(read, None));
+                if graceful {
+                    edge.core.leave(host);
+                }
+            }
+            Self::Intake(_) => {}
+        }
+    }
+
+    pub fn status(&self, now: Time) -> NodeStatus {
+        match self {
+            Self::Edge(edge) => edge.core.status(now),
+            Self::Intake(intake) => intake.core.status(now).node,
+        }
+    }
+}
+
+impl EdgeProcess {
+    #[inline]
+    fn handle(&mut self, now: Time, input: Input, host: &mut Host) {
+        match (input, &mut self.server.cache) {
+            (Input::Message(message), _) => {
+                self.core.handle_message(now, &message, &mut CacheHost { host, server: &mut self.server });
+            }
+            (Input::Read(read), Some(cache)) => cache.read(now, read, &self.table, host),
+            (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
+            (Input::Install(update), cache) => {
+                let old = self.table.clone();
+                let snapshot = table::install(&mut self.table, &update, host);
+                cache.iter().for_each(|cache| cache.follow_table(now, &old, &self.table, host));
+                self.core.handle_table_installed(
+                    now,
+                    snapshot,
+                    &mut CacheHost { host, server: &mut self.server },
+                );
+            }
+            _ => unreachable!("an edge has no disk or publishers, and only one with a cache has readers"),
+        }
+    }
+}
+
+struct CacheHost<'a, 'host, 'stage> {
+    host: &'a mut Host<'host, 'stage>,
+    server: &'a mut Server,
+}
+
+impl Network for CacheHost<'_, '_, '_> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.host.send(to, message);
+    }
+}
+
+impl TableHost for CacheHost<'_, '_, '_> {
+    fn install_table(&mut self, update: TableUpdate) {
+        table::begin_install(update, self.host);
+    }
+}
+
+impl EdgeHost for CacheHost<'_, '_, '_> {
+    #[inline]
+    fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
+        if let Some(cache) = &mut self.server.cache {
+            cache.apply(&frame, issued_by, self.host);
+        }
+        self.host.around.applied(self.host.card.node, &frame);
+    }
+
+    fn invalidate_all(&mut self, cause: Skip) {
+        if let Some(cache) = &mut self.server.cache {
+            cache.invalidate_all(self.host);
+        }
+        if cause == Skip::FreshStart {
+            self.server.skipped_us = Some(self.host.around.epoch.harness_us(self.host.around.now_ns));
+        }
+    }
+
+    fn confirm(&mut self, as_of: Time) {
+        if let Some(cache) = &mut self.server.cache {
+            cache.confirm(as_of);
+        }
+        if let Some(skipped_us) = self.server.skipped_us.take() {
+            self.host.around.meter.fresh_start(self.host.card.node, skipped_us);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! One run from start to end: warm up, load, settle.
+
+use anyhow::Result;
+use larkspur_protocol::IntakeState;
+use larkspur_scenario::{Harness, MILLISECOND, Micros, Plan, Progress, Record, Report, SECOND, Verdict};
+use rayon::ThreadPoolBuilder;
+
+use crate::Summary;
+use crate::census::Census;
+use crate::simulation::{self, Simulation};
+use crate::stage::Stage;
+use crate::watch::Watch;
+
+/// The name of the simulator's own safety check.
+pub const AUDIT: &str = "audit";
+
+const STEP_US: Micros = 50 * MILLISECOND;
+/// The load starts regardless if the cluster is not confirmed by then.
+const LONGEST_WARM_UP_US: Micros = 20 * SECOND;
+/// From the last node's confirmation to the load, for routes to settle.
+const ROUTING_US: Micros = 3 * SECOND;
+/// With fewer, a thread spends its time on waiting for the others.
+const SERVERS_PER_THREAD: usize = 60;
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// It changes nothing but the time taken. The default suits the world and the machine.
+    pub threads: Option<usize>,
+    pub show_progress: bool,
+    /// Selectors, or `intakes`: the nodes whose status is printed as the run goes on.
+    pub watch: Vec<String>,
+    /// Rounded up to whole steps of 50 ms.
+    pub watch_every_ms: u32,
+}
+
+pub struct Outcome {
+    pub record: Record,
+    pub summary: Summary,
+    /// Of frames that were applied after their acknowledgement: had the edge claimed too much before?
+    pub audit: Verdict,
+    /// What each intake said of itself at the end, if it was running.
+    pub intake_states: Vec<Option<IntakeState>>,
+}
+
+impl Outcome {
+    pub fn report(&self, plan: &Plan) -> Report {
+        let mut harness = Harness { simulated: true, ..Harness::default() };
+        if self.summary.confirmed_after_ms.is_none() {
+            harness.warnings.push("Some nodes were still unconfirmed when the load began.".to_owned());
+        }
+        harness.extra.insert("queue_drops".to_owned(), self.summary.queue_drops.into());
+        harness.extra.insert("counters".to_owned(), serde_json::json!(self.summary.counters));
+        let mut report = Report::new(plan, &self.record, harness);
+        report.checks.insert(AUDIT, self.audit.clone());
+        report.checks_failed += usize::from(self.audit.violations > 0);
+        report.safety_violations += self.audit.violations;
+        report
+    }
+}
+
+pub fn run(plan: &Plan, options: &Options) -> Result<Outcome> {
+    let cores = std::thread::available_parallelism()?.get();
+    match options.threads.unwrap_or((plan.world.servers() / SERVERS_PER_THREAD).min(cores)) {
+        0 | 1 => carry_out(plan, options, false),
+        threads => {
+            ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| carry_out(plan, options, true))
+        }
+    }
+}
+
+fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcome> {
+    let shards = simulation::shards(&plan.world);
+    let stage = Stage::new(plan, &shards)?;
+    let mut run = Run {
+        simulation: Simulation::new(&stage, &shards, is_parallel)?,
+        watch: Watch::new(plan, &options.watch)?,
+        watch_steps: (options.watch_every_ms as u64).div_ceil((STEP_US / MILLISECOND) as u64).max(1),
+        progress: options.show_progress.then(|| Progress::new(plan)),
+    };
+
+    let confirmed_after_ms = run.warm_up()?;
+    // On a whole second, so that steps and the watch line up with the load.
+    let earliest_ns = run.simulation.now_ns + nanos(ROUTING_US.max(-plan.start_us));
+    run.simulation.schedule(earliest_ns.next_multiple_of(nanos(SECOND)));
+    run.advance_to(0)?;
+
+    let mut census = Census::new(plan, &run.simulation, confirmed_after_ms);
+    let mut stops_us: Vec<Micros> = (SECOND..plan.end_us).step_by(SECOND as usize).collect();
+    stops_us.extend([plan.load_us, plan.end_us]);
+    stops_us.sort_unstable();
+    stops_us.dedup();
+    for stop_us in stops_us {
+        run.advance_to(stop_us)?;
+        census.take(&run.simulation);
+    }
+
+    let intake_states = intake_states(&run.simulation, plan.world.intakes().len());
+    let (costs, summary) = census.finish(&run.simulation);
+    let audit = run.simulation.audit();
+    let mut record = run.simulation.finish();
+    record.merge(costs);
+    Ok(Outcome { record, summary, audit, intake_states })
+}
+
+struct Run<'stage> {
+    simulation: Simulation<'stage>,
+    watch: Watch<'stage>,
+    watch_steps: u64,
+    progress: Option<Progress>,
+}
+
+impl Run<'_> {
+    /// Returns when every node was confirmed, and had the table.
+    fn warm_up(&mut self) -> Result<Option<u64>> {
+        while self.simulation.now_ns < nanos(LONGEST_WARM_UP_US) {
+            self.step(u64::MAX, true)?;
+            let now_ns = self.simulation.now_ns;
+            let mut statuses = self.simulation.machines().map(|machine| machine.status(now_ns));
+            if self.simulation.has_table()
+                && statuses.all(|status| status.is_some_and(|status| status.confirmation_age_ms.is_some()))
+            {
+                return Ok(Some(now_ns / nanos(MILLISECOND)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn advance_to(&mut self, end_us: Micros) -> Result<()> {
+        let end_ns = self.simulation.epoch.true_ns(end_us);
+        while self.simulation.now_ns < end_ns {
+            self.step(end_ns, false)?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, limit_ns: u64, is_warming_up: bool) -> Result<()> {
+        let simulation = &mut self.simulation;
+        simulation.step_to((simulation.now_ns + 1).next_multiple_of(nanos(STEP_US)).min(limit_ns))?;
+        if simulation.now_ns.is_multiple_of(self.watch_steps * nanos(STEP_US)) {
+            let time = if is_warming_up {
+                format!("boot+{:.2}", simulation.now_ns as f64 / 1e9)
+            } else {
+                format!("{:.2}", simulation.now_us() as f64 / 1e6)
+            };
+            self.watch.print(&time, simulation)?;
+        }
+        if let Some(progress) = &mut self.progress {
+            progress.update(simulation.now_us(), simulation.purges_acknowledged());
+        }
+        Ok(())
+    }
+}
+
+fn intake_states(simulation: &Simulation, intakes: usize) -> Vec<Option<IntakeState>> {
+    let state =
+        |node| simulation.machine(node).intake(simulation.now_ns).map(|(it, now)| it.core.status(now).state);
+    (0..intakes).map(state).collect()
+}
+
+fn nanos(us: Micros) -> u64 {
+    us as u64 * 1000
+}

@@ -1,0 +1,197 @@
+//! Moves all the cities through time in rounds. Between rounds, the publishers act.
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use larkspur_scenario::{MILLISECOND, Micros, Record, Verdict};
+use larkspur_world::{NodeFault, ROLLBACK_MS, World, ms_to_ns};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use crate::city::City;
+use crate::event::{Author, Event, What};
+use crate::machine::Machine;
+use crate::publishers::Publishers;
+use crate::round::{Neighbours, Round};
+use crate::stage::{Epoch, Stage};
+use crate::surroundings::Surroundings;
+
+/// Publishers hear from the intakes only between rounds, which makes retries and receipts up to this late.
+const ROUND_NS: u64 = 5_000_000;
+/// A world with many servers needs many threads, and each round's end makes them wait for each other.
+const LONG_ROUND_NS: u64 = 25_000_000;
+const MANY_SERVERS: usize = 500;
+
+pub struct Simulation<'stage> {
+    stage: &'stage Stage<'stage>,
+    cities: Vec<City<'stage>>,
+    publishers: Publishers<'stage>,
+    neighbours: Neighbours,
+    round_ns: u64,
+    is_parallel: bool,
+    pub epoch: Epoch,
+    pub now_ns: u64,
+    /// For each city.
+    inboxes: Vec<Vec<Event>>,
+    publishers_author: Author,
+}
+
+/// The nodes of each city that has any. The busiest come first, so that no thread starts one last.
+pub fn shards(world: &World) -> Vec<Vec<usize>> {
+    let mut shards = vec![Vec::new(); world.cities().len()];
+    world.nodes().iter().enumerate().for_each(|(node, details)| shards[details.city].push(node));
+    shards.retain(|nodes| !nodes.is_empty());
+    shards.sort_by_key(|nodes| Reverse((nodes[0] < world.intakes().len(), nodes.len())));
+    shards
+}
+
+impl<'stage> Simulation<'stage> {
+    pub fn new(stage: &'stage Stage, shards: &[Vec<usize>], is_parallel: bool) -> Result<Self> {
+        let world = &stage.plan.world;
+        let round_ns = if world.servers() < MANY_SERVERS { ROUND_NS } else { LONG_ROUND_NS };
+        Ok(Self {
+            stage,
+            cities: shards.iter().map(|nodes| City::new(Surroundings::new(stage, nodes), nodes)).collect(),
+            publishers: Publishers::new(stage)?,
+            neighbours: Neighbours::new(world, shards, round_ns),
+            round_ns,
+            is_parallel,
+            epoch: Epoch::UNDECIDED,
+            now_ns: 0,
+            inboxes: shards.iter().map(|_| Vec::new()).collect(),
+            publishers_author: Author::PUBLISHERS,
+        })
+    }
+
+    /// Fixes the start of the load, and with it the time of every read and fault.
+    pub fn schedule(&mut self, load_start_ns: u64) {
+        let (stage, epoch) = (self.stage, Epoch { load_start_ns });
+        self.epoch = epoch;
+        for city in &mut self.cities {
+            (city.around.epoch, city.around.wires.faults_start_ns) = (epoch, load_start_ns);
+        }
+        for (read, planned) in stage.plan.readers.reads.iter().enumerate().rev() {
+            self.cities[stage.places[planned.server].shard].unread.push(read as u32);
+        }
+        let mut author = Author::SCHEDULE;
+        for (fault, scheduled) in (0..).zip(&stage.plan.schedule.faults) {
+            let Some(action) = scheduled.action() else { continue };
+            let start_ns = epoch.true_ns(scheduled.start_us);
+            for &node in &scheduled.victims {
+                let mut add = |at_ns, what| {
+                    self.inboxes[stage.places[node].shard].push(author.event(at_ns, node, what))
+                };
+                if action == NodeFault::Rollback {
+                    // Before the load, one copy of a disk is as good as another.
+                    add(
+                        start_ns.saturating_sub(ms_to_ns(ROLLBACK_MS)).max(self.now_ns),
+                        What::Backup { fault },
+                    );
+                }
+                add(start_ns, What::FaultStart { fault, action });
+                add(epoch.true_ns(scheduled.end_us).max(start_ns + 1), What::FaultEnd { fault, action });
+            }
+        }
+    }
+
+    /// Keep steps well under a second: what the edges applied is counted only at the end of one.
+    pub fn step_to(&mut self, end_ns: u64) -> Result<()> {
+        let since_load = |true_ns: u64| true_ns.saturating_sub(self.epoch.load_start_ns);
+        let links = self.stage.plan.schedule.links.during(since_load(self.now_ns)..since_load(end_ns));
+        self.cities.iter_mut().for_each(|city| city.around.wires.links = links.clone());
+        while self.now_ns < end_ns {
+            self.run_round(end_ns.min(self.now_ns + self.round_ns), end_ns)?;
+        }
+        Ok(())
+    }
+
+    fn run_round(&mut self, end_ns: u64, step_end_ns: u64) -> Result<()> {
+        let (stage, epoch, start_ns) = (self.stage, self.epoch, self.now_ns);
+        self.publishers.send(epoch, start_ns..end_ns, |at_ns, intake, what| {
+            self.inboxes[stage.places[intake].shard].push(self.publishers_author.event(at_ns, intake, what));
+        })?;
+
+        let (ledger, known_until_us) = (&self.publishers.ledger, epoch.harness_us(start_ns) - MILLISECOND);
+        let settle = |city: &mut City| {
+            if end_ns == step_end_ns {
+                city.around.meter.settle(ledger, known_until_us);
+            }
+        };
+        let cities = self.cities.iter_mut().zip(&mut self.inboxes);
+        let round = Round::new(stage, &self.neighbours, cities, start_ns..end_ns, settle);
+        if self.is_parallel {
+            round.run_in_parallel()
+        } else {
+            round.run_on_this_thread()
+        }
+        drop(round);
+        self.now_ns = end_ns;
+
+        let mut news = Vec::new();
+        for City { around, .. } in &mut self.cities {
+            news.append(&mut around.news);
+        }
+        news.sort_by_key(|bulletin| bulletin.at_ns);
+        news.into_iter().for_each(|bulletin| self.publishers.hear(epoch, end_ns, bulletin));
+        let intakes =
+            self.machines().take(stage.plan.world.intakes().len()).filter_map(|it| it.intake(end_ns));
+        let mut done_version = 0;
+        for (intake, _) in intakes {
+            stage.book.write().mark_done(intake.core.done(), end_ns);
+            done_version = done_version.max(intake.core.table_done());
+        }
+        self.publishers.operators.hear_done(epoch.harness_us(end_ns), done_version);
+        self.publishers.receipts.ask(stage, epoch.harness_us(end_ns), |intake, id, owner| {
+            let place = stage.places[intake];
+            let running = self.cities[place.shard].machines[place.machine].intake(end_ns);
+            running.is_some_and(|(intake, now)| intake.is_done(now, id, owner))
+        });
+        Ok(())
+    }
+
+    pub fn now_us(&self) -> Micros {
+        self.epoch.harness_us(self.now_ns)
+    }
+
+    pub fn has_table(&self) -> bool {
+        self.publishers.operators.are_ready()
+    }
+
+    pub fn purges_acknowledged(&self) -> u64 {
+        self.publishers.purges_acknowledged
+    }
+
+    pub fn machine(&self, node: usize) -> &Machine {
+        let place = self.stage.places[node];
+        &self.cities[place.shard].machines[place.machine]
+    }
+
+    /// In the order of the nodes.
+    pub fn machines(&self) -> impl Iterator<Item = &Machine> {
+        (0..self.stage.places.len()).map(|node| self.machine(node))
+    }
+
+    pub fn audit(&self) -> Verdict {
+        self.cities.iter().map(|city| city.around.audit.clone()).fold(Verdict::default(), Verdict::and)
+    }
+
+    pub fn finish(self) -> Record {
+        let Publishers { attempts, ledger, receipts, operators, .. } = self.publishers;
+        let close = |mut city: City| {
+            city.machines.iter_mut().for_each(|machine| machine.switch_off(&mut city.around));
+            Record { tally: city.around.meter.finish(&ledger), ..city.around.record }
+        };
+        let parts: Vec<Record> = if self.is_parallel {
+            self.cities.into_par_iter().map(close).collect()
+        } else {
+            self.cities.into_iter().map(close).collect()
+        };
+        let mut record = Record {
+            attempts,
+            receipts: receipts.finish(),
+            changes: operators.finish(),
+            ..Record::default()
+        };
+        parts.into_iter().for_each(|part| record.merge(part));
+        record
+    }
+}

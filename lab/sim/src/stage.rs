@@ -1,0 +1,88 @@
+//! What every city may read during a run, and none may change.
+
+use parking_lot::RwLock;
+
+use anyhow::{Context, Result};
+use larkspur_keys::{Fingerprinter, PublisherKeys, Tag, Url};
+use larkspur_scenario::{Micros, Object, Owner, Plan};
+use larkspur_types::Fingerprint;
+
+use crate::audit::Book;
+
+pub struct Stage<'plan> {
+    pub plan: &'plan Plan,
+    /// For each node.
+    pub places: Vec<Place>,
+    /// For each of the readers' objects, under its first owner and under the heir.
+    pub object_keys: Vec<[ObjectKeys; 2]>,
+    /// For each site, likewise.
+    pub publisher_keys: Vec<[PublisherKeys; 2]>,
+    pub fingerprinter: Fingerprinter,
+    /// Written only between rounds.
+    pub book: RwLock<Book>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    pub shard: usize,
+    pub machine: usize,
+}
+
+pub struct ObjectKeys {
+    pub implicit: Vec<Fingerprint>,
+    /// Known to a cache only from the origin's reply.
+    pub tag: Option<Fingerprint>,
+}
+
+impl<'plan> Stage<'plan> {
+    /// `shards` lists the nodes of each.
+    pub fn new(plan: &'plan Plan, shards: &[Vec<usize>]) -> Result<Self> {
+        let mut places = vec![Place::default(); plan.world.nodes().len()];
+        for (shard, nodes) in shards.iter().enumerate() {
+            nodes.iter().enumerate().for_each(|(machine, &node)| places[node] = Place { shard, machine });
+        }
+        let fingerprinter = Fingerprinter::new(std::array::from_fn(|byte| plan.seed.to_le_bytes()[byte % 8]));
+        let publisher_keys: Vec<_> = (0..plan.publishers.max(1))
+            .map(|site| [false, true].map(|is_heir| fingerprinter.publisher(&Owner { site, is_heir }.id())))
+            .collect();
+        let keys_of = |object: &Object| {
+            let url = Url::parse(format!("https://{}{}", object.host(), object.path))?;
+            let tag = object.tag.as_ref().map(Tag::parse).transpose()?;
+            anyhow::Ok(publisher_keys[object.publisher as usize].map(|keys: PublisherKeys| ObjectKeys {
+                implicit: keys.implicit(&url).collect(),
+                tag: tag.as_ref().map(|tag| keys.tag(tag)),
+            }))
+        };
+        let object_keys = (plan.readers.objects.iter())
+            .map(|object| keys_of(object).with_context(|| format!("cannot read {}", object.path)))
+            .collect::<Result<_>>()?;
+        Ok(Self {
+            plan,
+            places,
+            object_keys,
+            publisher_keys,
+            fingerprinter,
+            book: Book::new(plan.world.intakes().len()).into(),
+        })
+    }
+}
+
+/// Joins true time, in nanoseconds since the machines were switched on, to the harness's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Epoch {
+    pub load_start_ns: u64,
+}
+
+impl Epoch {
+    /// While the cluster warms up, the load is an hour away.
+    pub const UNDECIDED: Self = Self { load_start_ns: 3_600_000_000_000 };
+
+    #[inline]
+    pub fn harness_us(self, true_ns: u64) -> Micros {
+        (true_ns as i64 - self.load_start_ns as i64).div_euclid(1000)
+    }
+
+    pub fn true_ns(self, harness_us: Micros) -> u64 {
+        self.load_start_ns.saturating_add_signed(harness_us.saturating_mul(1000))
+    }
+}

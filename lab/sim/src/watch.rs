@@ -1,0 +1,80 @@
+//! Prints what chosen nodes say of themselves as a run goes on.
+
+use std::io::Write;
+
+use anyhow::Result;
+use larkspur_scenario::Plan;
+use serde_json::{Value, json};
+
+use crate::network::node_at;
+use crate::simulation::Simulation;
+
+pub struct Watch<'plan> {
+    plan: &'plan Plan,
+    /// Each node, with its counters when they were last printed.
+    nodes: Vec<(usize, Value)>,
+}
+
+impl<'plan> Watch<'plan> {
+    pub fn new(plan: &'plan Plan, selectors: &[String]) -> Result<Self> {
+        let mut nodes = Vec::new();
+        for selector in selectors {
+            let intakes = 0..plan.world.intakes().len();
+            let chosen =
+                if selector == "intakes" { intakes.collect() } else { plan.world.select(selector)? };
+            nodes.extend(chosen.into_iter().map(|node| (node, Value::Null)));
+        }
+        Ok(Self { plan, nodes })
+    }
+
+    /// One line for each node, on standard error. Counters show how much they have risen.
+    pub fn print(&mut self, time: &str, simulation: &Simulation) -> Result<()> {
+        let mut out = std::io::stderr().lock();
+        for (node, printed) in &mut self.nodes {
+            let machine = simulation.machine(*node);
+            let mut status = json!(machine.status(simulation.now_ns));
+            if let Some((intake, now)) = machine.intake(simulation.now_ns) {
+                let mut whole = json!(intake.core.status(now));
+                // There is a line for each city in it, which would drown the rest.
+                whole["cities"] = whole["cities"].as_array().map_or(0, Vec::len).into();
+                whole["node"].take();
+                status["intake"] = whole;
+            }
+            if let Some(counters) = status.get_mut("counters") {
+                let earlier = std::mem::replace(printed, counters.clone());
+                counters.as_object_mut().into_iter().for_each(|counters| {
+                    counters.retain(|name, count| {
+                        let (now, before) =
+                            (count.as_u64().unwrap_or(0), earlier[name].as_u64().unwrap_or(0));
+                        *count = now.checked_sub(before).unwrap_or(now).into();
+                        *count != 0
+                    });
+                });
+            }
+            let text = if status.is_null() { "down".to_owned() } else { terse(self.plan, &status) };
+            let paused = if machine.is_paused() { " paused" } else { "" };
+            writeln!(out, "{time} {}{paused} {text}", self.plan.world.nodes()[*node].name)?;
+        }
+        Ok(())
+    }
+}
+
+/// JSON without quotes or nulls, and with nodes' names for their addresses.
+fn terse(plan: &Plan, value: &Value) -> String {
+    match value {
+        Value::Object(fields) => {
+            let fields = fields.iter().filter(|(_, value)| !value.is_null());
+            let fields: Vec<_> =
+                fields.map(|(name, value)| format!("{name}={}", terse(plan, value))).collect();
+            format!("{{{}}}", fields.join(" "))
+        }
+        Value::Array(items) => {
+            format!("[{}]", items.iter().map(|it| terse(plan, it)).collect::<Vec<_>>().join(" "))
+        }
+        Value::String(text) => {
+            let node = text.parse().ok().and_then(node_at).and_then(|node| plan.world.nodes().get(node));
+            node.map_or(text, |node| &node.name).clone()
+        }
+        other => other.to_string(),
+    }
+}
