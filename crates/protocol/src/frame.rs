@@ -84,7 +84,7 @@ pub struct PurgeId {
 }
 
 impl PurgeId {
-    pub(crate) fn is_within(&self, positions: &Positions) -> bool {
+    pub fn is_within(&self, positions: &Positions) -> bool {
         positions.get(usize::from(self.stream)).is_some_and(|&reached| reached >= self.position)
     }
 }

@@ -42,7 +42,7 @@ pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payl
 pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHost};
 pub use intake::Intake;
 pub use lease::Terms;
-pub use position::{MAX_INTAKES, PerIntake, Position, Positions};
+pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use replication::Seat;
 pub use seal::PacketKey;
 pub use span::{Span, SpanSet};

@@ -81,8 +81,8 @@ impl DerefMut for Positions {
 }
 
 /// How far a node has come, or must come: in every stream, and in the table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Progress {
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
     pub positions: Positions,
     pub table: u64,
 }

@@ -1,8 +1,15 @@
-//! A model of how intakes save, open epochs, recover and confirm. README.md says what it covers.
+//! A model of how intakes save, open epochs, recover and confirm, and one of [`leases`]. README.md says what they cover.
 
 mod bounds;
+#[path = "../../../crates/protocol/src/lease/grants.rs"]
+#[allow(dead_code, reason = "the model does not choose among grantors")]
+mod grants;
 mod invariants;
+pub mod leases;
 mod lockstep;
+#[path = "../../../crates/protocol/src/lease/peer_clocks.rs"]
+#[allow(dead_code, reason = "the model shows no disagreements")]
+mod peer_clocks;
 mod process;
 #[path = "../../../crates/protocol/src/replication/quorum.rs"]
 #[allow(dead_code, reason = "the model has no use for its timeouts")]
@@ -19,7 +26,21 @@ mod timing;
 mod wire;
 
 // The files that are compiled in from the protocol name its public types by these paths.
-use {larkspur_protocol as disk, larkspur_protocol as position};
+use {
+    larkspur_protocol as disk, larkspur_protocol as frame, larkspur_protocol as position,
+    larkspur_protocol as status,
+};
+
+mod streams {
+    /// All that a lease asks of a node's streams: their prefixes.
+    pub struct Streams(pub crate::Positions);
+
+    impl Streams {
+        pub fn covers(&self, positions: &crate::Positions) -> bool {
+            self.0.covers(positions)
+        }
+    }
+}
 
 pub use bounds::{Bounds, Disk, Rule};
 pub use invariants::*;

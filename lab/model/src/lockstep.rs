@@ -67,11 +67,9 @@ impl<'a> Lockstep<'a> {
             recovered: quorum.phase() == Phase::Recovered,
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
             echo: quorum.latest(seat as u8).map(|(report, _)| report.nonce),
-            index_taken: false,
-            lacks_frames: false,
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
-            table: Default::default(),
+            ..Report::default()
         }
     }
 

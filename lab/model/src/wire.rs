@@ -1,17 +1,18 @@
-//! The part of the protocol's report that its `quorum.rs` reads.
+//! The parts of the protocol's messages that the files compiled into the model read.
 
 use larkspur_types::Time;
 
+use crate::position::Progress;
 use crate::table::Registers;
 use crate::{Fence, PerIntake, Positions};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Nonce {
     pub incarnation: u64,
     pub sent: Time,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Report {
     pub index: u8,
     pub epoch: u32,
@@ -23,4 +24,19 @@ pub struct Report {
     pub fences: PerIntake<Fence>,
     pub synced: Positions,
     pub table: Registers,
+    pub progress: Progress,
+    pub settled: Progress,
+}
+
+pub struct HolderReport {
+    pub progress: Progress,
+    pub leaves_out: Option<u64>,
+    pub wants_grant: bool,
+}
+
+pub struct Grant {
+    pub demand: Progress,
+    pub as_of: Time,
+    #[allow(dead_code, reason = "the model does not choose among grantors")]
+    pub depth: u8,
 }

@@ -23,6 +23,7 @@ pub(crate) use tokens::TokenLease;
 use crate::context::Context;
 use crate::event::{Event, Events};
 use crate::position::Progress;
+use crate::replication::Quorum;
 use crate::streams::Streams;
 use crate::wire::{Grant, HolderReport, Nonce};
 use grants::{Confirmation, Lease, LeaseTable};

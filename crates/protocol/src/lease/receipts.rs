@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
+use super::Quorum;
 use super::grants::LeaseTable;
 use super::peer_clocks::PeerClocks;
 use crate::frame::PurgeId;
 use crate::position::{Positions, Progress};
-use crate::replication::Quorum;
 use crate::table::saved_version;
 use crate::wire::Report;
 

@@ -1,0 +1,172 @@
+//! The protocol's own leases, peer clocks and receipts, driven in the model's terms.
+
+#[path = "../../../../crates/protocol/src/lease/receipts.rs"]
+#[allow(dead_code, reason = "the model has no table of publishers")]
+mod receipts;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::{STALENESS_BOUND, Time, lease_term, lease_wait};
+
+use super::bounds::{Bounds, Node};
+use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, TERM, Tick, Votes};
+use crate::grants::{self, Lease, LeaseTable};
+use crate::peer_clocks::{self, PeerClocks};
+use crate::position::Progress;
+use crate::streams::Streams;
+use crate::wire::{self, Nonce, Report};
+use crate::{Position, Positions};
+use quorum::Quorum;
+use receipts::Receipts;
+
+/// Long enough that the protocol's term, its wait and the bound all end in the same tick.
+const TICK_MS: u64 = 3400;
+const _: () = assert!(lease_term(STALENESS_BOUND).as_millis() as u64 > TICK_MS * (TERM as u64 - 1));
+const _: () = assert!(STALENESS_BOUND.as_millis() as u64 <= TICK_MS * TERM as u64);
+const START: Duration = Duration::from_secs(100);
+
+fn time(tick: Tick) -> Time {
+    Time::ZERO + START + Duration::from_millis(TICK_MS * u64::from(tick))
+}
+
+fn tick(time: Time) -> Tick {
+    ((time - Time::ZERO - START).as_millis() as u64 / TICK_MS) as Tick
+}
+
+fn positions(has_purge: bool) -> Positions {
+    [Position(has_purge.into())].into_iter().collect()
+}
+
+fn progress(has_purge: bool) -> Progress {
+    Progress { positions: positions(has_purge), table: 0 }
+}
+
+fn has_purge(progress: &Progress) -> bool {
+    progress.positions[0] > Position(0)
+}
+
+fn address(node: Node) -> SocketAddr {
+    ([127, 0, 0, 1], node.into()).into()
+}
+
+fn nonce(name: Name, reading: Tick) -> Nonce {
+    Nonce { incarnation: name.incarnation.into(), sent: time(reading) }
+}
+
+/// Stands in for the quorum, which has a model of its own.
+mod quorum {
+    use super::{Position, Positions, Report, Votes, positions};
+    use crate::table::Registers;
+
+    pub struct Quorum(pub Votes, pub Positions);
+
+    impl Quorum {
+        pub fn synced(&self) -> &Positions {
+            &self.1
+        }
+
+        pub fn saved(&self) -> Positions {
+            positions(self.0.saved)
+        }
+
+        pub fn majority(&self) -> usize {
+            self.0.majority
+        }
+
+        pub fn agreed(&self, settled: &Positions, _: impl Fn(&Report) -> &Positions) -> Positions {
+            positions(self.0.others_settled + usize::from(settled[0] > Position(0)) >= self.0.majority)
+        }
+
+        pub fn synced_version(&self) -> u64 {
+            0
+        }
+
+        pub fn agreed_version(&self, _: u64, _: impl Fn(&Report) -> u64) -> u64 {
+            0
+        }
+
+        pub fn table_votes(&self) -> Vec<Registers> {
+            Vec::new()
+        }
+    }
+}
+
+pub struct Real {
+    lease: Lease,
+    lease_table: LeaseTable,
+    clocks: PeerClocks,
+    receipts: Receipts,
+}
+
+impl Leasing for Real {
+    fn start(name: Name, took_over: Option<Tick>, bounds: &Bounds) -> Self {
+        let mut receipts = Receipts::new(name.incarnation.into(), 1, false);
+        receipts.recovered(time(took_over.unwrap_or(0)), 1 + u32::from(took_over.is_some()));
+        Self {
+            lease: Lease::default(),
+            lease_table: LeaseTable::new(name.incarnation.into(), 1),
+            clocks: PeerClocks::new(bounds.intakes == 1 && name.node == 0),
+            receipts,
+        }
+    }
+
+    fn hear_clock(&mut self, now: Tick, asked: Tick, peer: Name, reading: Tick) {
+        self.clocks.hear(time(now), time(asked), address(peer.node), nonce(peer, reading));
+    }
+
+    fn before(&self, peer: Name, reading: Tick) -> Option<Tick> {
+        self.clocks.before(nonce(peer, reading)).map(tick)
+    }
+
+    fn offer(&mut self, now: Tick, Confirmation { as_of, demand }: Confirmation) {
+        self.lease.offer(
+            time(now),
+            grants::Confirmation { demand: progress(demand), as_of: time(as_of), depth: 0 },
+        );
+    }
+
+    fn keep_house(&mut self, now: Tick, has_purge: bool) -> bool {
+        self.lease.adopt(&Streams(positions(has_purge)), 0);
+        self.lease_table.expire(self.clocks.horizon(time(now), lease_wait(STALENESS_BOUND)));
+        self.lease.is_valid(time(now))
+    }
+
+    fn report(&mut self, own: bool, grantor: Node, wants_grant: bool) -> HolderReport {
+        let report = self.lease_table.report(progress(own), address(grantor), wants_grant);
+        let leaves_out = report.leaves_out.map(|incarnation| incarnation as u8);
+        HolderReport { progress: has_purge(&report.progress), leaves_out, wants_grant: report.wants_grant }
+    }
+
+    fn grant(&mut self, now: Tick, holder: Name, report: HolderReport) -> Option<Confirmation> {
+        let report = wire::HolderReport {
+            progress: progress(report.progress),
+            leaves_out: report.leaves_out.map(u64::from),
+            wants_grant: report.wants_grant,
+        };
+        let holder = (address(holder.node), holder.incarnation.into());
+        let grant = self.lease.grant(time(now), holder, &report, &mut self.lease_table)?;
+        Some(Confirmation { as_of: tick(grant.as_of), demand: has_purge(&grant.demand) })
+    }
+
+    fn has_holders(&self) -> bool {
+        self.lease_table.has_holders()
+    }
+
+    fn release(&mut self, holder: Name) {
+        self.lease_table.release(holder.incarnation.into());
+    }
+
+    fn hear_intake(&mut self, now: Tick, intake: Name, theirs: bool, answered: bool) {
+        let report = Report { nonce: nonce(intake, 0), progress: progress(theirs), ..Report::default() };
+        self.receipts.hear(time(now), address(intake.node), &report, answered);
+    }
+
+    fn tick_receipts(&mut self, now: Tick, own: bool, votes: Votes) -> Standing {
+        let (progress, quorum) =
+            (self.lease_table.progress(progress(own)), Quorum(votes, positions(votes.synced)));
+        self.receipts.tick(time(now), progress.clone(), &quorum, &self.clocks);
+        let (settled, done) = (has_purge(self.receipts.settled()), has_purge(self.receipts.done()));
+        Standing { progress: has_purge(&progress), settled, done }
+    }
+}

@@ -1,0 +1,334 @@
+//! The nodes, their clocks and their messages. This restates how the protocol's nodes call the lease rules.
+
+use arrayvec::ArrayVec;
+
+use super::bounds::{Action, Bounds, Clock, Node, Rule};
+use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, TERM, Tick, Votes};
+
+const MAX_INTAKES: usize = 3;
+const MAX_NODES: usize = 6;
+const MAX_LINGERING: usize = 4;
+const WARM_TICKS: Tick = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Nonce {
+    name: Name,
+    sent: Tick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Report {
+    nonce: Nonce,
+    echo: Option<Nonce>,
+    synced: bool,
+    progress: bool,
+    settled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Message {
+    Ask { nonce: Nonce, holder: HolderReport },
+    Answer { asked: Nonce, clock: Nonce, grant: Option<Confirmation> },
+    Report(Report),
+}
+
+/// What an intake has heard from another's present process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Peer {
+    latest: Option<Nonce>,
+    synced: bool,
+    settled: bool,
+    /// When the newest answer that this intake has caught up with was asked for, and one that it has not.
+    met: Option<Tick>,
+    unmet: Option<Tick>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Machine {
+    name: Name,
+    clock: Tick,
+    /// Its own clock has lost time, so nothing is promised of what it serves.
+    is_excused: bool,
+    has_left: bool,
+    has_purge: bool,
+    synced: bool,
+    has_lease: bool,
+    standing: Standing,
+    peers: [Peer; MAX_INTAKES],
+}
+
+/// All but the leasing rules' own state.
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Facts {
+    machines: ArrayVec<Machine, MAX_NODES>,
+    lingering: ArrayVec<(Node, Message), MAX_LINGERING>,
+    /// True time since the run began, and when a majority first had the purge synced.
+    now: Tick,
+    saved_at: Option<Tick>,
+    /// Whether any receipt has said done.
+    pub done: bool,
+    messages: u8,
+    restarts: u8,
+    has_leapt: bool,
+}
+
+impl Facts {
+    fn serving(&self, bounds: &Bounds) -> impl Iterator<Item = &Machine> {
+        self.machines[bounds.intakes.into()..].iter().filter(|edge| edge.has_lease && !edge.has_left)
+    }
+
+    pub fn is_anyone_serving(&self, bounds: &Bounds) -> bool {
+        self.serving(bounds).next().is_some()
+    }
+
+    pub fn serves_old_copy(&self, bounds: &Bounds) -> bool {
+        self.serving(bounds).any(|edge| !edge.has_purge && !edge.is_excused)
+    }
+
+    pub fn is_past_the_bound(&self) -> bool {
+        self.saved_at.is_some_and(|saved| self.now >= saved + TERM)
+    }
+
+    pub fn actions(&self, bounds: &Bounds, actions: &mut Vec<Action>) {
+        if self.now < bounds.ticks {
+            actions.push(Action::Tick);
+            actions.extend(matches!(bounds.clock, Clock::Stops(_)).then_some(Action::TickStopped));
+        }
+        actions.extend((matches!(bounds.clock, Clock::Leaps(_)) && !self.has_leapt).then_some(Action::Leap));
+        for (node, machine) in (0..).zip(&self.machines) {
+            let (is_edge, is_up) = (bounds.is_edge(node), !machine.has_left);
+            actions.extend((is_up && !machine.has_purge).then_some(Action::Receive(node)));
+            actions.extend((!is_edge && machine.has_purge && !machine.synced).then_some(Action::Sync(node)));
+            if bounds.victims.contains(&node) && self.restarts < bounds.restarts {
+                actions.push(Action::Restart(node));
+                actions.extend((is_edge && is_up).then_some(Action::Leave(node)));
+            }
+        }
+        if bounds.messages.is_some_and(|most| self.messages >= most) {
+            return;
+        }
+        actions.extend((0..self.lingering.len()).map(Action::Deliver));
+        for &(from, to) in bounds.links.iter().filter(|(from, _)| !self.machines[usize::from(*from)].has_left)
+        {
+            let (is_edge, may_linger) = (bounds.is_edge(from), bounds.lingering > 0);
+            actions.push(Action::Send(from, to));
+            actions.extend(is_edge.then_some(Action::Inform(from, to)));
+            actions.extend(may_linger.then_some(Action::Delay(from, to)));
+            actions.extend((may_linger && is_edge).then_some(Action::DelayAnswer(from, to)));
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct World<L> {
+    pub facts: Facts,
+    pub processes: ArrayVec<L, MAX_NODES>,
+}
+
+impl<L: Leasing> World<L> {
+    pub fn warm(bounds: &Bounds) -> Self {
+        let mut world = Self { facts: Facts::default(), processes: ArrayVec::new() };
+        for node in 0..bounds.intakes + bounds.edges {
+            let name = Name { node, incarnation: node };
+            world.facts.machines.push(Machine::start(name, 0));
+            world.processes.push(L::start(name, None, bounds));
+        }
+        let (asks, reports): (Vec<_>, Vec<_>) =
+            bounds.warm_links.iter().partition(|link| bounds.is_edge(link.0));
+        for _ in 0..WARM_TICKS {
+            world.apply(Action::Tick, bounds);
+            let round = reports.iter().chain(&reports).chain(&asks);
+            round.for_each(|&(from, to)| world.apply(Action::Send(from, to), bounds));
+        }
+        (world.facts.now, world.facts.messages) = (0, 0);
+        world
+    }
+
+    pub fn apply(&mut self, action: Action, bounds: &Bounds) {
+        use Action::*;
+        let is_message = matches!(action, Send(..) | Inform(..) | Delay(..) | DelayAnswer(..) | Deliver(_));
+        self.facts.messages += u8::from(is_message && bounds.messages.is_some());
+        match action {
+            Tick | TickStopped => {
+                self.facts.now += 1;
+                for (node, machine) in (0..).zip(&mut self.facts.machines) {
+                    let is_stopped = action == TickStopped && bounds.clock == Clock::Stops(node);
+                    machine.clock += u8::from(!is_stopped);
+                    machine.is_excused |= is_stopped;
+                }
+            }
+            Leap => {
+                let Clock::Leaps(node) = bounds.clock else { unreachable!("no clock leaps") };
+                self.at(node).0.clock += TERM;
+                self.facts.has_leapt = true;
+            }
+            Receive(node) => {
+                let machine = self.at(node).0;
+                (machine.has_purge, machine.synced) = (true, !bounds.slow_disks);
+            }
+            Sync(node) => self.at(node).0.synced = true,
+            Send(from, to) | Inform(from, to) => {
+                let message = self.compose(from, to, matches!(action, Send(..)), bounds);
+                self.exchange(to, message, bounds);
+            }
+            Delay(from, to) => {
+                let message = self.compose(from, to, true, bounds);
+                self.linger((to, message), bounds);
+            }
+            DelayAnswer(from, to) => {
+                let ask = self.compose(from, to, true, bounds);
+                self.deliver(to, ask, bounds).into_iter().for_each(|answer| self.linger(answer, bounds));
+            }
+            Deliver(slot) => {
+                self.exchange(self.facts.lingering[slot].0, self.facts.lingering[slot].1, bounds)
+            }
+            Leave(node) => {
+                let (machine, process) = self.at(node);
+                machine.has_left = true;
+                let name = machine.name;
+                if !process.has_holders() || !bounds.has(Rule::LeaveWithoutHolders) {
+                    self.processes.iter_mut().for_each(|grantor| grantor.release(name));
+                }
+            }
+            Restart(node) => self.restart(node, bounds),
+        }
+        (0..bounds.intakes + bounds.edges).for_each(|node| self.tick(node, bounds));
+        let intakes = &self.facts.machines[..bounds.intakes.into()];
+        if intakes.iter().filter(|intake| intake.synced).count() >= bounds.majority() {
+            self.facts.saved_at.get_or_insert(self.facts.now);
+        }
+        self.facts.done |= intakes.iter().any(|intake| intake.standing.done);
+    }
+
+    fn at(&mut self, node: Node) -> (&mut Machine, &mut L) {
+        (&mut self.facts.machines[usize::from(node)], &mut self.processes[usize::from(node)])
+    }
+
+    fn linger(&mut self, message: (Node, Message), bounds: &Bounds) {
+        if self.facts.lingering.len() == bounds.lingering {
+            self.facts.lingering.remove(0);
+        }
+        self.facts.lingering.push(message);
+    }
+
+    fn compose(&mut self, from: Node, to: Node, wants_grant: bool, bounds: &Bounds) -> Message {
+        let (machine, process) = self.at(from);
+        let nonce = Nonce { name: machine.name, sent: machine.clock };
+        if bounds.is_edge(from) {
+            return Message::Ask { nonce, holder: process.report(machine.has_purge, to, wants_grant) };
+        }
+        let (Standing { progress, settled, .. }, echo) =
+            (machine.standing, machine.peers[usize::from(to)].latest);
+        Message::Report(Report { nonce, echo, synced: machine.synced, progress, settled })
+    }
+
+    fn exchange(&mut self, to: Node, message: Message, bounds: &Bounds) {
+        if let Some((asker, answer)) = self.deliver(to, message, bounds) {
+            self.deliver(asker, answer, bounds);
+        }
+    }
+
+    /// Returns the answer, if there is one.
+    fn deliver(&mut self, to: Node, message: Message, bounds: &Bounds) -> Option<(Node, Message)> {
+        let (machine, process) = self.at(to);
+        let now = machine.clock;
+        match message {
+            _ if machine.has_left => {}
+            Message::Ask { nonce, holder } => {
+                let (clock, grant) =
+                    (Nonce { name: machine.name, sent: now }, process.grant(now, nonce.name, holder));
+                return Some((nonce.name.node, Message::Answer { asked: nonce, clock, grant }));
+            }
+            Message::Answer { asked, .. } if asked.name != machine.name && bounds.has(Rule::OwnNonce) => {}
+            Message::Answer { asked, clock, grant } => {
+                process.hear_clock(now, asked.sent, clock.name, clock.sent);
+                let grant = grant?;
+                let as_of = match bounds.without {
+                    Some(Rule::DatedByAsk) => now,
+                    Some(Rule::NoAges) => asked.sent.checked_sub(clock.sent - grant.as_of)?,
+                    Some(Rule::TiesProveNothing) if clock.sent == grant.as_of => asked.sent,
+                    _ => process.before(clock.name, grant.as_of)?,
+                };
+                process.offer(now, Confirmation { as_of, ..grant });
+            }
+            Message::Report(report) => self.hear(to, report),
+        }
+        None
+    }
+
+    fn hear(&mut self, to: Node, report: Report) {
+        let sender = report.nonce.name;
+        let holds_seat = self.at(sender.node).0.name == sender;
+        let (machine, process) = self.at(to);
+        let peer = &mut machine.peers[usize::from(sender.node)];
+        let is_newest = holds_seat && peer.latest.is_none_or(|latest| latest.sent <= report.nonce.sent);
+        process.hear_intake(machine.clock, sender, report.progress, is_newest);
+        if !is_newest {
+            return;
+        }
+        (peer.latest, peer.synced, peer.settled) = (Some(report.nonce), report.synced, report.settled);
+        if let Some(echo) = report.echo.filter(|echo| echo.name == machine.name) {
+            process.hear_clock(machine.clock, echo.sent, sender, report.nonce.sent);
+            if machine.synced || !report.synced {
+                (peer.met, peer.unmet) = (Some(echo.sent), None);
+            } else {
+                peer.unmet.get_or_insert(echo.sent);
+            }
+        }
+    }
+
+    /// An intake's recovery tells the others of the new process, and copies what they have synced.
+    fn restart(&mut self, node: Node, bounds: &Bounds) {
+        let name = Name { node, incarnation: bounds.intakes + bounds.edges + self.facts.restarts };
+        self.facts.restarts += 1;
+        let mut synced = false;
+        if !bounds.is_edge(node) {
+            for intake in &mut self.facts.machines[..bounds.intakes.into()] {
+                intake.peers[usize::from(node)] = Peer::default();
+                synced |= intake.synced;
+            }
+        }
+        let (machine, process) = self.at(node);
+        *process = L::start(name, Some(machine.clock), bounds);
+        *machine = Machine { has_purge: synced, synced, ..Machine::start(name, machine.clock) };
+    }
+
+    fn tick(&mut self, node: Node, bounds: &Bounds) {
+        let (machine, process) = self.at(node);
+        let (now, synced, majority) = (machine.clock, machine.synced, bounds.majority());
+        if bounds.is_edge(node) {
+            machine.has_lease = process.keep_house(now, machine.has_purge);
+            return;
+        }
+        for peer in machine.peers.iter_mut().filter(|_| synced) {
+            peer.met = peer.unmet.take().or(peer.met);
+        }
+        let mut asked = machine.peers.map(|peer| peer.met);
+        asked[usize::from(node)] = Some(now);
+        asked.sort_unstable();
+        if let Some(as_of) = asked[MAX_INTAKES - majority] {
+            process.offer(now, Confirmation { as_of, demand: synced });
+        }
+        machine.has_lease = process.keep_house(now, machine.has_purge);
+        let count = |says: fn(&&Peer) -> bool| machine.peers.iter().filter(says).count();
+        let saved = count(|peer| peer.synced) + usize::from(synced) >= majority;
+        let votes = Votes { synced, saved, others_settled: count(|peer| peer.settled), majority };
+        machine.standing = process.tick_receipts(now, machine.has_purge, votes);
+    }
+}
+
+impl Machine {
+    fn start(name: Name, clock: Tick) -> Self {
+        Self {
+            name,
+            clock,
+            is_excused: false,
+            has_left: false,
+            has_purge: false,
+            synced: false,
+            has_lease: false,
+            standing: Standing::default(),
+            peers: Default::default(),
+        }
+    }
+}
