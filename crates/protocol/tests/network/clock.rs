@@ -27,4 +27,8 @@ impl Clock {
     pub fn jump(&mut self, by: Duration) {
         self.reading = self.reading + by;
     }
+
+    pub fn rewind(&mut self, by: Duration) {
+        self.reading = self.reading - by;
+    }
 }

@@ -75,6 +75,11 @@ impl Machine {
         self.clock.jump(by);
     }
 
+    /// As a reboot does. Restart the process next.
+    pub fn rewind_clock(&mut self, by: Duration) {
+        self.clock.rewind(by);
+    }
+
     pub(super) fn start(&mut self, incarnation: u64) {
         self.config.incarnation = incarnation;
         self.host =

@@ -29,6 +29,8 @@ fn the_newest_frames_of_a_long_gap_do_not_wait_for_catch_up() {
     net.heal();
     net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
     net.run_until(secs(2), |net| net.status(edge).catching_up);
+    // Pulls from before it knew the size of the gap are given up.
+    net.run(secs(2));
 
     net.heal();
     net.drop_if(|packet| packet.kind() == kind::CHUNK_PIECE);

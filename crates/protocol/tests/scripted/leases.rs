@@ -76,3 +76,17 @@ fn a_done_purge_stays_applied_at_an_edge_that_lacks_a_later_version() {
     let receipt = net[0].intake().unwrap().receipt(net[0].now(), net.outcome(purge).unwrap().unwrap(), None);
     assert_eq!((receipt.done, receipt.applied, receipt.barred), (true, 1, 0));
 }
+
+#[test]
+fn an_answer_to_the_process_before_a_reboot_renews_no_lease() {
+    let mut net = Net::new(5);
+    // Intake 4 goes deaf, and keeps answering the last ask that it heard.
+    net.drop_if(|packet| packet.to == 4);
+    net[0].rewind_clock(secs(12));
+    net.restart(0);
+    net.run_until(secs(1), |net| net.takes_tokens(0));
+    net.isolate(&[2, 3]);
+    net.run(secs(9));
+    // The new clock passes the time in that ask.
+    net.run_while(secs(6), |net| !net.takes_tokens(0));
+}

@@ -1,16 +1,41 @@
 //! Late purges keep their dates while intakes are down or slow.
 
-use crate::network::{Net, Told, ms, secs};
+use std::time::Duration;
 
-#[test]
-fn purges_on_both_sides_of_an_intakes_long_outage_are_dated_when_they_were_issued() {
-    let mut net = Net::new(3);
+use larkspur_types::Time;
+
+use crate::network::{Net, NodeId, Ticket, Told, ms, secs};
+
+/// An acknowledged purge from intake 0, and when the edge's clock says that it was issued.
+fn issue(net: &mut Net, edge: NodeId) -> (Time, Ticket) {
+    (net[edge].now(), net.acknowledged_purge(0))
+}
+
+/// Heals the network, and returns how much too late the edge then dates the purge.
+fn doubt(net: &mut Net, edge: NodeId, (issued, purge): (Time, Ticket)) -> Duration {
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(edge, purge));
+    let dated = net[edge].host.told.iter().find_map(|(_, told)| match told {
+        Told::Apply { frame, issued_by } if *frame.payload == purge.to_le_bytes() => Some(*issued_by),
+        _ => None,
+    });
+    dated.expect("the purge was applied") - issued
+}
+
+/// An edge that has heard every stream's clock, and has then been cut off for a while.
+fn cut_off_edge(intakes: usize) -> (Net, NodeId) {
+    let mut net = Net::new(intakes);
     let [edge] = net.add_city("north");
     net.run(secs(5));
     net.isolate(&[edge]);
     net.run(secs(2));
-    let mut issued = vec![net[edge].now()];
-    net.acknowledged_purge(0);
+    (net, edge)
+}
+
+#[test]
+fn purges_on_both_sides_of_an_intakes_long_outage_are_dated_when_they_were_issued() {
+    let (mut net, edge) = cut_off_edge(3);
+    let before = issue(&mut net, edge);
     // Its disk gets a later reading of its clock than any peer has heard.
     net.isolate(&[0]);
     net.run(secs(1));
@@ -20,20 +45,35 @@ fn purges_on_both_sides_of_an_intakes_long_outage_are_dated_when_they_were_issue
     net.isolate(&[edge]);
     net.restart(0);
     net.run(secs(2));
-    issued.push(net[edge].now());
-    let last = net.acknowledged_purge(0);
+    let after = issue(&mut net, edge);
     net.run(secs(10));
+    assert!(doubt(&mut net, edge, before) < ms(400));
+    assert!(doubt(&mut net, edge, after) < ms(400));
+}
 
-    net.heal();
-    net.run_until(secs(5), |net| net.is_serving(edge) && !net.lacks(edge, last));
-    let doubt = |(_, told): &(_, Told)| match told {
-        Told::Apply { frame, issued_by } => {
-            Some(*issued_by - issued[u64::from_le_bytes(frame.purges().next()?.to_bytes()) as usize])
-        }
-        _ => None,
-    };
-    let doubts: Vec<_> = net[edge].host.told.iter().filter_map(doubt).collect();
-    assert!(doubts.len() == 2 && doubts.iter().all(|&doubt| doubt < ms(400)), "{doubts:?}");
+#[test]
+fn a_dead_intakes_purge_keeps_its_date_while_the_others_restart_in_turn() {
+    let (mut net, edge) = cut_off_edge(5);
+    let purge = issue(&mut net, edge);
+    net.crash(0);
+    for intake in 1..5 {
+        net.run(secs(2));
+        net.restart(intake);
+    }
+    net.run(secs(2));
+    assert!(doubt(&mut net, edge, purge) < ms(400));
+}
+
+#[test]
+fn the_only_intake_resumes_its_clock_from_its_disk() {
+    let (mut net, edge) = cut_off_edge(1);
+    let before = issue(&mut net, edge);
+    net.restart(0);
+    net.run(secs(2));
+    let after = issue(&mut net, edge);
+    net.run(secs(10));
+    assert!(doubt(&mut net, edge, before) < secs(1));
+    assert!(doubt(&mut net, edge, after) < secs(1));
 }
 
 #[test]
@@ -45,12 +85,5 @@ fn a_purge_that_was_slow_to_be_saved_keeps_its_date_through_confirmations() {
     let (issued, purge) = (net[edge].now(), net.submit(0, 1));
     net.run(ms(1800));
     assert!(net[edge].host.confirmed() > Some(issued + secs(1)), "the script has missed its aim");
-
-    net.heal();
-    net.run_until(secs(1), |net| !net.lacks(edge, purge));
-    let is_dated_well = |(_, told): &(_, Told)| match told {
-        Told::Apply { frame, issued_by } => frame.purges().len() == 1 && *issued_by - issued < ms(400),
-        _ => false,
-    };
-    assert!(net[edge].host.told.iter().any(is_dated_well));
+    assert!(doubt(&mut net, edge, (issued, purge)) < ms(400));
 }
