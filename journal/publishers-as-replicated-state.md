@@ -61,5 +61,5 @@ but nobody starves.
 ## Do the tests bite?
 
 Sixteen rules were broken one at a time. The tests caught fifteen. The other was "in force only once a majority has synced it as chosen",
-which now has its own test. Two rules of a new leader, fetching and finishing what its backers hold, are caught only by the rules' unit tests:
-the random faults never reached a state where they matter.
+which now has its own test. The random faults never reached a state where a new leader must fetch and finish what its backers hold.
+The [model](model-check-table.md) found one, and it is scripted now.

@@ -1,4 +1,5 @@
-//! A model of how intakes save, open epochs, recover and confirm, and one of [`leases`]. README.md says what they cover.
+//! Models of how intakes save, open epochs, recover and confirm, of [`leases`], and of the table of
+//! [`publishers`]. README.md says what they cover.
 
 mod bounds;
 #[path = "../../../crates/protocol/src/lease/grants.rs"]
@@ -11,6 +12,7 @@ mod lockstep;
 #[allow(dead_code, reason = "the model shows no disagreements")]
 mod peer_clocks;
 mod process;
+pub mod publishers;
 #[path = "../../../crates/protocol/src/replication/quorum.rs"]
 #[allow(dead_code, reason = "the model has no use for its timeouts")]
 mod quorum;

@@ -1,0 +1,139 @@
+//! The protocol's own quorum, receipts, lease for tokens and peer clocks, joined as an intake joins them.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
+
+use super::bounds::{Bounds, Rule};
+use super::receipts::Receipts;
+use super::seat::Seat;
+use super::tokens::TokenLease;
+use crate::peer_clocks::PeerClocks;
+use crate::position::Progress;
+use crate::quorum::{Phase, Quorum};
+use crate::table::Registers;
+use crate::wire::{Nonce, Report};
+use crate::{Fence, PerIntake, Positions};
+
+pub struct Real {
+    seat: usize,
+    incarnation: u64,
+    quorum: Quorum,
+    receipts: Receipts,
+    clocks: PeerClocks,
+    table: Registers,
+    progress: Progress,
+    lease: TokenLease,
+}
+
+impl Seat for Real {
+    type Report = Report;
+    type Fences = PerIntake<Fence>;
+    const STEP: Duration = Duration::from_millis(1);
+
+    fn no_fences(bounds: &Bounds) -> Self::Fences {
+        (0..bounds.seats).map(|_| Fence::default()).collect()
+    }
+
+    fn start(seat: usize, number: u8, (fences, table): (Self::Fences, Registers), bounds: &Bounds) -> Self {
+        let incarnation = seat as u64 * 256 + u64::from(number);
+        Self {
+            seat,
+            incarnation,
+            quorum: Quorum::new(
+                seat as u8,
+                incarnation,
+                false,
+                fences,
+                (Positions::zero(bounds.seats), table),
+            ),
+            receipts: Receipts::new(incarnation, bounds.seats, false),
+            clocks: PeerClocks::new(false),
+            table,
+            progress: Progress::zero(bounds.seats),
+            lease: TokenLease::default(),
+        }
+    }
+
+    fn phase(&self) -> Phase {
+        self.quorum.phase()
+    }
+
+    fn epoch(&self) -> u32 {
+        self.quorum.epoch()
+    }
+
+    fn claim(&mut self) {
+        // The model may claim at any time, where the protocol waits for a rival to fall silent.
+        self.quorum.claim_if_free(Time::NEVER);
+    }
+
+    fn report(&self, now: Time, to: usize, _: &Bounds) -> Report {
+        Report {
+            index: self.seat as u8,
+            epoch: self.quorum.epoch(),
+            recovered: self.phase() == Phase::Recovered,
+            nonce: Nonce { incarnation: self.incarnation, sent: now },
+            echo: self.quorum.latest(to as u8).map(|(report, _)| report.nonce),
+            fences: self.quorum.synced_fences().clone(),
+            synced: self.quorum.synced().clone(),
+            table: self.table,
+            progress: self.progress.clone(),
+            settled: self.receipts.settled().clone(),
+            ..Report::default()
+        }
+    }
+
+    fn hear(&mut self, now: Time, report: &Report, bounds: &Bounds) -> Option<Registers> {
+        let from = SocketAddr::from(([127, 0, 0, 1], report.index.into()));
+        let is_newest = if self.phase() == Phase::Recovered || bounds.has(Rule::CopyBeforeVoting) {
+            self.quorum.hear(now, report)
+        } else {
+            self.quorum.hear(now, &Report { table: Registers::default(), ..report.clone() })
+        };
+        self.receipts.hear(now, from, report, is_newest && bounds.has(Rule::AskersCounted));
+        if let Some(echo) = report.echo.filter(|echo| is_newest && echo.incarnation == self.incarnation) {
+            self.clocks.hear(now, echo.sent, from, report.nonce);
+        }
+        is_newest.then_some(report.table)
+    }
+
+    fn vote(&mut self, registers: Registers) {
+        self.table = registers;
+        self.quorum.handle_table_synced(registers);
+    }
+
+    fn sync_fences(&mut self) -> Self::Fences {
+        self.quorum.handle_synced(self.quorum.fences().clone(), self.quorum.synced().clone());
+        self.quorum.fences().clone()
+    }
+
+    fn poll(&mut self, now: Time, installed: u64, bounds: &Bounds) -> bool {
+        let has_recovered = self.quorum.try_recover();
+        if has_recovered {
+            self.receipts.recovered(now, if bounds.has(Rule::RecoveryGuard) { self.epoch() } else { 1 });
+        }
+        let shown = if bounds.has(Rule::DemandInForce) { installed } else { u64::MAX };
+        self.lease.renew(now, self.quorum.table_demand(now), shown);
+        self.progress.table = installed;
+        self.receipts.tick(now, self.progress.clone(), &self.quorum, &self.clocks);
+        has_recovered
+    }
+
+    fn votes(&self) -> PerIntake<Registers> {
+        self.quorum.table_votes()
+    }
+
+    fn demand(&self, now: Time, _: &Bounds) -> Option<(Time, u64)> {
+        self.quorum.table_demand(now)
+    }
+
+    fn takes_tokens(&self, now: Time) -> bool {
+        now - self.lease.as_of() < lease_term(STALENESS_BOUND)
+    }
+
+    fn done(&self) -> u64 {
+        self.receipts.done().table
+    }
+}
