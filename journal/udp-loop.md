@@ -9,7 +9,7 @@ most 32 datagrams with `recvmmsg`, reads the clock, runs the core, sends with `s
 nanosecond timeouts. Tokio's timers tick in milliseconds, as coarse as the batching itself, so the thread does not use
 Tokio. A message for many peers is sealed once and shared by their headers.
 
-`cargo run --release -p larkspur-node --example datagram_cost -- PATTERN` runs the real loop with a core that only
+`cargo run --release -p larkspur-emulator --example datagram_cost -- PATTERN` runs the real loop with a core that only
 counts. The figures are from a 32-core AMD EPYC virtual machine, on loopback, shared with other work (load average 6 to
 8 unless given).
 

@@ -3,15 +3,15 @@
 use std::fs::Permissions;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use larkspur_keys::Fingerprinter;
 use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
-use larkspur_node::{Admin, CancellationToken, Config, Installer, Node, Protocol, TlsFiles, http};
 use larkspur_protocol::{Intake, Seat, Stored, StoredTable};
+use larkspur_runtime::{Protocol, Seams};
+use larkspur_service::{Admin, CancellationToken, Config, Installer, Node, TlsFiles, http};
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
 use tokio::task::JoinHandle;
@@ -33,10 +33,8 @@ const RESERVED_DESCRIPTORS: usize = 512;
 const TABLE_FOLDER: &str = "table";
 const BASELINE_FILE: &str = "last-file";
 
-/// Runs the intake that a config file describes, until SIGINT or SIGTERM.
-pub fn run(config: &Path, trust_disks: bool) -> Result<()> {
-    let config = Config::<Settings>::load(config)?;
-    larkspur_node::init_logging();
+/// Runs an intake until SIGINT or SIGTERM.
+pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<()> {
     let folder = Folder::lock(&config.role.data)?;
     let table_path = config.role.data.join(TABLE_FOLDER);
     let table_folder = Folder::lock(&table_path)?;
@@ -45,7 +43,7 @@ pub fn run(config: &Path, trust_disks: bool) -> Result<()> {
         .with_context(|| format!("cannot make {} private", table_path.display()))?;
     config
         .runtime()?
-        .block_on(async { Daemon::start(&config, folder, table_folder, trust_disks)?.stopped().await })
+        .block_on(async { Daemon::start(config, seams, folder, table_folder, trust_disks)?.stopped().await })
 }
 
 pub struct Daemon {
@@ -60,6 +58,7 @@ impl Daemon {
     /// Needs a tokio runtime. For `trust_disks`, see [`Seat::trust_disks`].
     pub fn start(
         config: &Config<Settings>,
+        seams: Seams,
         storage: impl Storage + 'static,
         table_storage: impl Storage + 'static,
         trust_disks: bool,
@@ -68,7 +67,7 @@ impl Daemon {
         let seat =
             Seat { index: config.seat().context("[[intakes]] does not list this intake")?, trust_disks };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
-        let mut node = Node::start(config)?;
+        let mut node = Node::start(config, seams)?;
         let (log, stored) = open_log(storage, settings, seat, &node)?;
         let started_empty = table_storage.list()?.is_empty();
         let (store, stored_table) = open_table(table_storage, settings)?;

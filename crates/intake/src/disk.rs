@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use larkspur_log::{Log, Reader, TableStore};
-use larkspur_node::{Clock, Protocol};
 use larkspur_protocol::{Batch, Read, TableBatch};
+use larkspur_runtime::{Clock, Protocol};
 
 use crate::machine::{Command, IntakeMachine};
 

@@ -6,7 +6,6 @@
 
 mod admission;
 mod api;
-pub mod client;
 mod daemon;
 mod disk;
 mod failure;
@@ -21,8 +20,12 @@ mod service;
 mod settings;
 mod waiters;
 
+pub use admission::MAX_BODY_BYTES;
+pub use api::native::{Progress, Saved};
 pub use daemon::{Daemon, run};
 pub use id::parse_id;
+pub use meaning::{Kind, without_comment};
+pub use order::count_readings;
 pub use settings::{Limits, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.

@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_node::{Installer, LivePublishers, Machine, Outbox, Report};
 use larkspur_protocol::{
     Batch, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read, Receipt,
     Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
+use larkspur_runtime::{Machine, Outbox, Report};
+use larkspur_service::{Installer, LivePublishers};
 use larkspur_types::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use larkspur_keys::{Fingerprinter, Host, Prefix, PublisherKeys, Tag, Url};
-use larkspur_node::{Publisher, Publishers};
 use larkspur_protocol::MAX_REQUEST_PURGES;
+use larkspur_publishers::{Publisher, Publishers};
 use larkspur_types::{Fingerprint, Purge};
 
 use crate::failure::{Failure, quote};
@@ -18,6 +18,13 @@ pub struct Order<'a> {
     /// How many keys the sender wrote. One of them can have several readings.
     written: usize,
     soft: bool,
+}
+
+/// How many purges an intake will make of one key, or why it will refuse the key whoever sends it.
+pub fn count_readings(kind: Kind, text: &[u8]) -> anyhow::Result<usize> {
+    let order = Order::new(false).with(kind, [text])?.within(1)?;
+    order.check_form()?;
+    Ok(order.size())
 }
 
 impl<'a> Order<'a> {

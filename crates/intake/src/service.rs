@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_keys::Fingerprinter;
-use larkspur_node::{CancellationToken, Clock, LivePublishers, Protocol, Publisher, Publishers};
 use larkspur_protocol::{PurgeId, Receipt, Refusal};
+use larkspur_publishers::{Publisher, Publishers};
+use larkspur_runtime::{Clock, Protocol};
+use larkspur_service::{CancellationToken, LivePublishers};
 use larkspur_types::Purge;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use larkspur_log::Options;
-use larkspur_node::{RoleSettings, TlsFiles};
+use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use larkspur_node::Publisher;
 use larkspur_protocol::{Position, Positions, PurgeId};
+use larkspur_publishers::Publisher;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;

@@ -1,4 +1,5 @@
 mod commands;
+mod config;
 
 use std::process::ExitCode;
 
@@ -12,23 +13,27 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version)]
 enum Command {
     #[command(flatten)]
-    Cluster(commands::cluster::Command),
-    #[command(flatten)]
-    Intake(commands::intake::Command),
-    #[command(flatten)]
-    Edge(commands::edge::Command),
+    Daemon(commands::daemon::Command),
+    /// Purge URLs, tags, prefixes, hosts or everything
+    Purge(larkspur_client::purge::Args),
     #[command(flatten)]
     Operate(commands::operate::Command),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Cluster(commands::cluster::Command),
+    #[cfg(feature = "lab")]
     #[command(flatten)]
     Simulate(commands::simulate::Command),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Cluster(command) => command.run(),
-        Command::Intake(command) => command.run(),
-        Command::Edge(command) => command.run(),
+        Command::Daemon(command) => command.run(),
+        Command::Purge(args) => larkspur_client::purge::run(args),
         Command::Operate(command) => command.run(),
+        #[cfg(feature = "lab")]
+        Command::Cluster(command) => command.run(),
+        #[cfg(feature = "lab")]
         Command::Simulate(command) => command.run(),
     };
     // Status 1 is kept for a command that ran and has bad news, such as a failed safety check.

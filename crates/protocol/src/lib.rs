@@ -24,7 +24,6 @@ mod multicast;
 mod node;
 mod position;
 mod replication;
-mod seal;
 mod span;
 mod status;
 mod streams;
@@ -44,7 +43,6 @@ pub use intake::Intake;
 pub use lease::Terms;
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use replication::Seat;
-pub use seal::PacketKey;
 pub use span::{Span, SpanSet};
 pub use status::{
     CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,

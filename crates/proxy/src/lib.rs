@@ -1,4 +1,4 @@
-//! The edge daemon: a caching reverse proxy that obeys purges.
+//! The built-in edge: a caching reverse proxy that obeys purges.
 //!
 //! `rules` is HTTP caching with no state, `cache` holds copies, and every decision about purges is the gate's.
 
@@ -15,7 +15,6 @@ mod origin;
 mod pass;
 mod pool;
 mod proxy;
-mod publishers;
 mod read;
 mod reply;
 mod rules;

@@ -9,10 +9,12 @@ use http::request::Parts;
 use http::{Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
 use ipnet::IpNet;
+use larkspur_agent::Guard;
 use larkspur_gate::Gate;
 use larkspur_keys::Fingerprinter;
-use larkspur_node::tls::TlsAcceptor;
-use larkspur_node::{CancellationToken, Clock, LivePublishers};
+use larkspur_runtime::Clock;
+use larkspur_service::tls::TlsAcceptor;
+use larkspur_service::{CancellationToken, LivePublishers};
 use tokio::net::TcpListener;
 
 use crate::cache::{Budget, Store};
@@ -49,13 +51,8 @@ enum Route {
 }
 
 impl Proxy {
-    pub fn new(
-        settings: &Settings,
-        gate: Gate,
-        publishers: LivePublishers,
-        fingerprinter: Fingerprinter,
-        clock: Clock,
-    ) -> Result<Arc<Self>> {
+    pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
+        let Guard { gate, clock, publishers, fingerprinter } = guard;
         let shares = Shares::of(settings.memory_mib);
         Ok(Arc::new(Self {
             // A quarter more than the largest body leaves room for its headers and keys.
@@ -84,7 +81,7 @@ impl Proxy {
         let is_tls = tls.is_some();
         let handler =
             move |request, address: SocketAddr| Arc::clone(&self).answer(request, address.ip(), is_tls);
-        larkspur_node::http::serve(listener, tls, Default::default(), shutdown, handler).await;
+        larkspur_service::http::serve(listener, tls, Default::default(), shutdown, handler).await;
     }
 
     async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {

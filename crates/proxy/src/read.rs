@@ -5,7 +5,7 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use larkspur_keys::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
-use larkspur_node::{Publisher, Site};
+use larkspur_publishers::{Publisher, Site};
 use smallvec::SmallVec;
 
 use crate::cache::Key;

@@ -3,7 +3,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
-use larkspur_node::{Publisher, RoleSettings, TlsFiles};
+use larkspur_publishers::Publisher;
+use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// The `[edge]` section of a config file.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use larkspur_node::http;
+use larkspur_service::http;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 

@@ -6,11 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
-use larkspur_node::lab::{Faults, Map};
-use larkspur_node::{
-    Config, IntakeEntry, Key, LabConfig, Publisher, RoleSettings, Secrets, TokenHash, files, publishers_file,
-};
+use larkspur_emulator::{Faults, LabConfig, Map};
 use larkspur_protocol::Tuning;
+use larkspur_publishers::{Publisher, TokenHash};
+use larkspur_service::{Config, IntakeEntry, Key, RoleSettings, Secrets, files, publishers_file};
 use larkspur_world::{Role, World};
 use url::Url;
 
@@ -187,7 +186,7 @@ impl Blueprint {
             publishers: publishers.to_owned(),
             threads: Some(if details.role == Role::Intake { self.intake_threads } else { 1 }),
             protocol: self.tuning.clone(),
-            lab: Some(lab),
+            lab: Some(lab.to_section()?),
             ..Config::new(udp, &city.id, intakes.collect(), role)
         };
         config.to_toml()

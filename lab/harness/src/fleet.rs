@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use larkspur_node::boot_time;
-use larkspur_node::lab::{ClockFault, Faults};
+use larkspur_emulator::{ClockFault, Faults};
+use larkspur_runtime::boot_time;
 use larkspur_types::Time;
 use larkspur_world::{Fault, FaultKind, NodeFault, Role};
 use parking_lot::Mutex;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_node::boot_time;
+use larkspur_runtime::boot_time;
 use larkspur_types::Time;
 
 const SHORT_WAIT: Duration = Duration::from_millis(10);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use larkspur_node::files;
+use larkspur_service::files;
 use larkspur_world::{Continent, Role};
 use serde::{Deserialize, Serialize};
 

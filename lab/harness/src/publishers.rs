@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_intake::publishers::{Action, Endpoint, Intakes};
-use larkspur_node::publishers_file;
+use larkspur_client::publishers::{Action, Endpoint, Intakes};
 use larkspur_publishers::{Fields, Operation, Publisher, Publishers, PublishersFile};
+use larkspur_service::publishers_file;
 
 use crate::blueprint::{Addresses, Blueprint};
 use crate::fleet::Fleet;

@@ -12,7 +12,9 @@ use axum::Router;
 use axum::routing::post;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
-use larkspur_node::{Key, TokenHash, boot_time, files};
+use larkspur_publishers::TokenHash;
+use larkspur_runtime::boot_time;
+use larkspur_service::{Key, files};
 use larkspur_types::Time;
 use larkspur_world::{Fault, FaultKind, World};
 use tokio::net::TcpListener;
@@ -120,7 +122,7 @@ fn load_key(path: &Path) -> Result<RootKey> {
 }
 
 pub async fn serve_on_loopback(router: Router) -> Result<SocketAddr> {
-    let listener: TcpListener = larkspur_node::http::listen((Ipv4Addr::LOCALHOST, 0).into())?;
+    let listener: TcpListener = larkspur_service::http::listen((Ipv4Addr::LOCALHOST, 0).into())?;
     let address = listener.local_addr()?;
     serve(listener, router);
     Ok(address)

@@ -30,7 +30,7 @@ struct Row {
 impl World {
     /// Ninety cities, 4,000 servers and seven intakes, with round trips modelled from distance.
     pub fn built_in() -> Self {
-        Self::parse(include_str!("cities.csv"), None).expect("the built-in world is valid")
+        Self::parse(larkspur_cities::CSV, None).expect("the built-in world is valid")
     }
 
     /// What `--world` and `--servers` ask for.

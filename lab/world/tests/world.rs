@@ -126,3 +126,11 @@ fn victims_follow_the_seed_and_the_selector() {
         assert_eq!((node.role, world.cities()[node.city].continent), (Role::Edge, Continent::Europe));
     }
 }
+
+#[test]
+fn the_product_finds_each_built_in_city_where_the_world_has_it() {
+    for city in World::built_in().cities() {
+        assert_eq!(larkspur_cities::location(&city.id), Some((city.lat, city.lon)));
+    }
+    assert_eq!(["city", "atlantis"].map(larkspur_cities::location), [None; 2]);
+}

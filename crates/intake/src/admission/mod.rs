@@ -6,7 +6,8 @@ mod turnstile;
 
 use std::time::Duration;
 
-use larkspur_node::{Clock, Publisher};
+use larkspur_publishers::Publisher;
+use larkspur_runtime::Clock;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_keys::Tag;
-use larkspur_node::Publisher;
 use larkspur_protocol::MAX_REQUEST_PURGES;
+use larkspur_publishers::Publisher;
 use percent_encoding::percent_decode;
 use serde::Deserialize;
 use serde_json::json;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use http::header::{AUTHORIZATION, HOST};
 use larkspur_keys::Host;
-use larkspur_node::Publisher;
+use larkspur_publishers::Publisher;
 
 use super::{BEARER_HEADER, Reply, bearer_token, fastly, selection};
 use crate::failure::{Failure, quote};

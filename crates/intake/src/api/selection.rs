@@ -1,7 +1,7 @@
 //! Which pages a `PURGE` or a `BAN` picks, by its target and the headers of Varnish's many clients.
 
 use larkspur_keys::{Host, Tag};
-use larkspur_node::Publisher;
+use larkspur_publishers::Publisher;
 
 use super::headers;
 use crate::failure::{Failure, quote};

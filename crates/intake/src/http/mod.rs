@@ -14,8 +14,8 @@ use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use larkspur_node::CancellationToken;
-use larkspur_node::http::Connection;
+use larkspur_service::CancellationToken;
+use larkspur_service::http::Connection;
 use parking_lot::Mutex;
 use tokio::time::{Instant, interval_at, timeout};
 

@@ -9,9 +9,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
-use larkspur_node::Verifier;
 use larkspur_protocol::MAX_TABLE_BYTES;
 use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile, Revision, Update};
+use larkspur_service::Verifier;
 use tokio::task::spawn_blocking;
 
 use super::editor::EditError;

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_node::{Clock, LivePublishers, Protocol, table_content};
 use larkspur_protocol::TableRefusal;
 use larkspur_publishers::{Change, Publishers};
+use larkspur_runtime::{Clock, Protocol};
+use larkspur_service::{LivePublishers, table_content};
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::spawn_blocking;
 

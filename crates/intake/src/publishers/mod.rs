@@ -1,24 +1,21 @@
 //! The table of publishers, as an intake holds and changes it.
 //!
-//! A change comes from a command (`client`, then `admin`) or from an edit of the file (`watcher`).
+//! A change comes from a command (through `admin`) or from an edit of the file (`watcher`).
 //! Either way `editor` has the protocol save it.
 
 pub(crate) mod admin;
-mod client;
 mod editor;
-mod messages;
+pub mod messages;
 mod watcher;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use larkspur_node::Clock;
+use larkspur_runtime::Clock;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::time::{sleep, timeout};
 
-pub use client::{Endpoint, Intakes, Outcome};
 pub(crate) use editor::Editor;
-pub use messages::{Action, FileState, Saved};
 pub(crate) use watcher::Watcher;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use larkspur_node::files::{self, Watch};
-use larkspur_node::{publishers_file, random_u64};
 use larkspur_publishers::{Baseline, Publishers, PublishersFile};
+use larkspur_service::files::{self, Watch};
+use larkspur_service::{publishers_file, random_u64};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;

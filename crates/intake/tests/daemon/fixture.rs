@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_keys::{Fingerprinter, Prefix, PublisherKeys, Tag, Url};
 use larkspur_log::{Log, MemoryDisk, Options};
-use larkspur_node::{Config, IntakeEntry, Publisher, Secrets, new_token, publishers_file};
 use larkspur_protocol::{Position, Read, Span};
+use larkspur_publishers::Publisher;
+use larkspur_service::{Config, IntakeEntry, Secrets, new_token, publishers_file};
 use larkspur_types::{Fingerprint, Purge, Time};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -69,7 +70,9 @@ impl Fixture {
 
         let (runtime, disk) = (config.runtime().unwrap(), MemoryDisk::default());
         let daemon = runtime
-            .block_on(async { Daemon::start(&config, disk.clone(), MemoryDisk::default(), trust_disks) })
+            .block_on(async {
+                Daemon::start(&config, Default::default(), disk.clone(), MemoryDisk::default(), trust_disks)
+            })
             .unwrap();
         let fingerprinter = Fingerprinter::new(secrets.fingerprint_key.0);
         let address = daemon.address;

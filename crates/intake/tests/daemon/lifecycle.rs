@@ -1,9 +1,10 @@
 use std::path::Path;
 
 use clap::{Args, FromArgMatches};
-use larkspur_intake::{Daemon, Limits, Settings, client};
+use larkspur_client::purge;
+use larkspur_intake::{Daemon, Limits, Settings};
 use larkspur_log::MemoryDisk;
-use larkspur_node::{Config, TlsFiles, publishers_file};
+use larkspur_service::{Config, TlsFiles, publishers_file};
 use serde_json::json;
 
 use crate::fixture::{Fixture, eventually, hard, issue_token, tags};
@@ -28,7 +29,9 @@ fn with_the_override_two_of_three_accept_but_one_alone_does_not() {
     let disk = MemoryDisk::default();
     let second = first
         .runtime
-        .block_on(async { Daemon::start(&config, disk.clone(), MemoryDisk::default(), true) })
+        .block_on(async {
+            Daemon::start(&config, Default::default(), disk.clone(), MemoryDisk::default(), true)
+        })
         .unwrap();
     eventually("a purge is saved", || first.purge(0, json!({"all": true})).status == 200);
     disk.set_syncs_fail(true);
@@ -51,8 +54,8 @@ fn the_purge_command_speaks_tls_only_to_an_intake_that_it_trusts() {
     let purge = |option: String| {
         let (url, token) = (format!("https://{}", intake.address), token.to_str().unwrap());
         let line = ["purge", "--all", "--intake", &url, "--token-file", token, &option];
-        let matches = client::Args::augment_args(clap::Command::new("purge")).get_matches_from(line);
-        client::run(client::Args::from_arg_matches(&matches).unwrap())
+        let matches = purge::Args::augment_args(clap::Command::new("purge")).get_matches_from(line);
+        purge::run(purge::Args::from_arg_matches(&matches).unwrap())
     };
     purge(format!("--ca={}", certificate.display())).unwrap();
     let error = purge("--timeout=1".into()).unwrap_err().to_string();

@@ -1,7 +1,7 @@
 use larkspur_intake::{ARRIVAL_HEADER, Daemon};
 use larkspur_keys::{Host, Prefix};
 use larkspur_log::MemoryDisk;
-use larkspur_node::{LabConfig, boot_time};
+use larkspur_runtime::boot_time;
 use larkspur_types::Purge;
 use serde_json::json;
 
@@ -35,11 +35,12 @@ fn the_arrival_time_is_reported_only_in_the_lab() {
     config.address.set_port(6500);
     config.admin.set_port(0);
     config.intakes[0].address = config.address;
-    config.lab =
-        Some(LabConfig { map: None, faults: plain.folder.path().join("none"), trace: None, seed: 0 });
+    config.lab = Some(Default::default());
     let lab = plain
         .runtime
-        .block_on(async { Daemon::start(&config, MemoryDisk::default(), MemoryDisk::default(), false) })
+        .block_on(async {
+            Daemon::start(&config, Default::default(), MemoryDisk::default(), MemoryDisk::default(), false)
+        })
         .unwrap();
     let before = boot_time().as_nanos();
     let reply = Wire::open(lab.address).send(request("GET /", &[], "")).reply();

@@ -1,5 +1,6 @@
+#[cfg(feature = "lab")]
 pub mod cluster;
-pub mod edge;
-pub mod intake;
+pub mod daemon;
 pub mod operate;
+#[cfg(feature = "lab")]
 pub mod simulate;

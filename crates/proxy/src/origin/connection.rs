@@ -13,7 +13,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
-use larkspur_node::tls;
+use larkspur_service::tls;
 use larkspur_types::Fingerprint;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;

@@ -18,7 +18,7 @@ use http::header::{CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use larkspur_node::Clock;
+use larkspur_runtime::Clock;
 use larkspur_types::Fingerprint;
 use tokio::time::timeout;
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use larkspur_node::{TlsFiles, tls};
 use larkspur_proxy::Settings;
+use larkspur_service::{TlsFiles, tls};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 

@@ -1,7 +1,7 @@
 //! What a 304 may and may not do to a copy.
 
-use larkspur_node::boot_time;
 use larkspur_proxy::Settings;
+use larkspur_runtime::boot_time;
 use larkspur_types::Purge;
 
 use crate::rig::{FRESH, Got, Rig, tag};

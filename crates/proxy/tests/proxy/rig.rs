@@ -8,10 +8,13 @@ use http::{HeaderMap, Request, Response};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
+use larkspur_agent::Guard;
 use larkspur_gate::Gate;
 use larkspur_keys::{Fingerprinter, PublisherKeys, Tag, Url};
-use larkspur_node::{CancellationToken, Clock, LivePublishers, Publisher, Publishers, boot_time};
 use larkspur_proxy::{Proxy, Settings};
+use larkspur_publishers::{Publisher, Publishers};
+use larkspur_runtime::{Clock, boot_time};
+use larkspur_service::{CancellationToken, LivePublishers};
 use larkspur_types::{Fingerprint, Purge};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -69,8 +72,13 @@ impl Rig {
         let (gate, edge) = (Gate::new(), listener.local_addr().unwrap());
         let table = publishers(&format!("http://{}", origin.local_addr().unwrap()), ["p0", "p1"]);
         let publishers = LivePublishers::new(table);
-        let proxy =
-            Proxy::new(&settings, gate.clone(), publishers.clone(), FINGERPRINTER, Clock::default()).unwrap();
+        let guard = Guard {
+            gate: gate.clone(),
+            clock: Clock::default(),
+            publishers: publishers.clone(),
+            fingerprinter: FINGERPRINTER,
+        };
+        let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());
         tokio::spawn(Arc::clone(&proxy).serve(listener, tls, CancellationToken::new()));
         Self { gate, proxy, publishers, edge, origin }

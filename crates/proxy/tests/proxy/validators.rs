@@ -1,7 +1,7 @@
 //! Which validators can show that a page has changed, a rollback included.
 
-use larkspur_node::boot_time;
 use larkspur_proxy::Settings;
+use larkspur_runtime::boot_time;
 use larkspur_types::Purge;
 
 use crate::rig::{DATED, FRESH, Rig, tag};

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkspur_node::{Report, Status};
 use larkspur_protocol::Role;
+use larkspur_runtime::Report;
 use larkspur_scenario::{Micros, NodeCost, SECOND, Traffic};
+use larkspur_service::Status;
 use serde::{Deserialize, Serialize};
 
 use super::stage::Stage;

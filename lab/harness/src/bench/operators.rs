@@ -8,11 +8,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use http::StatusCode;
-use larkspur_intake::publishers::{Action, Intakes};
-use larkspur_node::{Report, Status};
+use larkspur_client::publishers::{Action, Intakes};
+use larkspur_runtime::Report;
 use larkspur_scenario::{
     ChangeRecord, MILLISECOND, Micros, OPERATOR_GAP_US, Record, Save, Sighting, Table, TokenTry,
 };
+use larkspur_service::Status;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 

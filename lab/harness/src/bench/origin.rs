@@ -9,7 +9,7 @@ use axum::Router;
 use axum::response::{IntoResponse, Response};
 use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderValue, StatusCode};
-use larkspur_node::http::listen_shared;
+use larkspur_service::http::listen_shared;
 use tokio::net::TcpListener;
 
 use super::stage::Stage;

@@ -4,8 +4,8 @@ use std::net::{SocketAddr, UdpSocket};
 use std::thread::available_parallelism;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_node::Key;
 use larkspur_scenario::Plan;
+use larkspur_service::Key;
 
 use super::clocks::Clocks;
 use super::team::Team;
@@ -39,7 +39,7 @@ impl Part {
             |part: &String| part.split_once('=').map(|(city, _)| plan.world.find_city(city)).transpose();
         let cities = args.parts.iter().map(city).collect::<Result<Vec<_>, _>>().context("in --parts")?;
         let parts = resolve(&args.parts).await?;
-        let listener = larkspur_node::http::listen(parts[number])?;
+        let listener = larkspur_service::http::listen(parts[number])?;
         let probes =
             UdpSocket::bind(parts[number]).with_context(|| format!("cannot use {}", parts[number]))?;
         let clocks = Clocks::start(probes, (number > 0).then_some(parts[0]))?;

@@ -2,7 +2,7 @@
 //! notes when each edge had each version of the table.
 
 use anyhow::{Context, Result};
-use larkspur_node::lab::{TraceEvent, TraceRecord, read_trace};
+use larkspur_emulator::{TraceEvent, TraceRecord, read_trace};
 use larkspur_protocol::Skip;
 use larkspur_scenario::{Ledger, Meter, Micros, Plan, Record, SECOND, Sighting};
 

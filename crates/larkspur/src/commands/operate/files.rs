@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use larkspur_node::{Config, RoleSettings, Secrets, TlsFiles, files, publishers_file};
+use larkspur_service::{Config, RoleSettings, Secrets, TlsFiles, files, publishers_file};
 
 pub fn check(path: &Path) -> Result<()> {
     let table: toml::Table =
@@ -16,7 +16,7 @@ pub fn check(path: &Path) -> Result<()> {
 }
 
 fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) -> Result<()> {
-    let config = Config::<S>::load(path)?;
+    let config = crate::config::load::<S>(path)?;
     tls(&config.role).map(TlsFiles::acceptor).transpose()?;
     let keys = Secrets::load(&config.secrets)?.packet_keys_id();
     let file = config.publishers.exists().then(|| publishers_file::read(&config.publishers)).transpose()?;

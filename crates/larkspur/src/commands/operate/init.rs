@@ -4,8 +4,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_node::{Config, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, publishers_file};
-use larkspur_world::World;
+use larkspur_service::{Config, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, publishers_file};
 
 const INTAKE_UDP_PORT: u16 = 7400;
 const EDGE_UDP_PORT: u16 = 7410;
@@ -81,7 +80,6 @@ pub fn run(args: Args) -> Result<()> {
 impl Args {
     /// Each file's name and text, all checked before any is written.
     fn configs(&self) -> Result<Vec<(String, String)>> {
-        let world = World::built_in();
         let tls = self.tls.then(|| TlsFiles {
             certificate: "certificate.pem".into(),
             key: "key.pem".into(),
@@ -94,7 +92,7 @@ impl Args {
             role.listen =
                 if self.tls { (place.ip, role.listen.port()).into() } else { place.private(role.listen) };
             role.data = if place.ip.is_loopback() { role.data.join(&name) } else { DATA_FOLDER.into() };
-            configs.push((name + ".toml", self.config(&world, place, INTAKE_UDP_PORT, role)?));
+            configs.push((name + ".toml", self.config(place, INTAKE_UDP_PORT, role)?));
         }
         for (index, place) in self.edges.iter().enumerate() {
             let earlier = &self.edges[..index];
@@ -112,13 +110,13 @@ impl Args {
             }
             configs.push((
                 format!("edge-{}-{number}.toml", place.city),
-                self.config(&world, place, EDGE_UDP_PORT, role)?,
+                self.config(place, EDGE_UDP_PORT, role)?,
             ));
         }
         Ok(configs)
     }
 
-    fn config(&self, world: &World, place: &Place, port: u16, role: impl RoleSettings) -> Result<String> {
+    fn config(&self, place: &Place, port: u16, role: impl RoleSettings) -> Result<String> {
         let entry = |intake: &Place| IntakeEntry {
             city: intake.city.clone(),
             address: (intake.ip, INTAKE_UDP_PORT).into(),
@@ -126,8 +124,7 @@ impl Args {
         let mut config =
             Config::new((place.ip, port).into(), &place.city, self.intakes.iter().map(entry).collect(), role);
         config.admin = place.private(config.admin);
-        let known = world.find_city(&place.city).ok().map(|city| &world.cities()[city]);
-        config.location = known.map(|city| (city.lat as f32, city.lon as f32));
+        config.location = larkspur_cities::location(&place.city).map(|(lat, lon)| (lat as f32, lon as f32));
         config.check()?;
         config.to_toml()
     }

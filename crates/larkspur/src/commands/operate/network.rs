@@ -5,12 +5,12 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use larkspur_client::publishers::{Action, Endpoint, FileState, Intakes, Saved};
 use larkspur_intake::Settings;
-use larkspur_intake::publishers::{Action, Endpoint, FileState, Intakes, Saved};
-use larkspur_node::files::{self, Watch};
-use larkspur_node::{Config, Secrets, publishers_file, random_u64};
 use larkspur_protocol::IntakeStatus;
 use larkspur_publishers::{Operation, Publishers, PublishersFile, Revision};
+use larkspur_service::files::{self, Watch};
+use larkspur_service::{Config, Secrets, publishers_file, random_u64};
 
 #[derive(clap::Args)]
 pub struct Network {

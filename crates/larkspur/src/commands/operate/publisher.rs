@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
-use larkspur_node::new_token;
 use larkspur_publishers::{Fields, Operation, Publisher, TokenHash};
+use larkspur_service::new_token;
 use url::Url;
 
 use super::network::Network;

@@ -1,11 +1,10 @@
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use larkspur_harness::Manifest;
-use larkspur_node::{Report, Status, is_up};
 use larkspur_protocol::{CityStatus, ClockDisagreement, IntakeStatus};
+use larkspur_runtime::Report;
+use larkspur_service::{Status, is_up};
 
 use super::table;
 
@@ -17,19 +16,28 @@ pub struct Args {
     #[arg(value_name = "ADMIN", default_values = ["127.0.0.1:7401", "127.0.0.1:7411"])]
     admins: Vec<String>,
     /// Ask the intakes of the cluster that `larkspur up` runs in this folder
+    #[cfg(feature = "lab")]
     #[arg(long, value_name = "FOLDER", conflicts_with = "admins")]
-    dir: Option<PathBuf>,
+    dir: Option<std::path::PathBuf>,
     /// Print the node's whole /status
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Args { mut admins, dir, json }: Args) -> Result<ExitCode> {
-    if let Some(dir) = dir {
-        admins = Manifest::read(&dir)?.intakes().map(|intake| intake.admin.clone()).collect();
+impl Args {
+    fn admins(&self) -> Result<Vec<String>> {
+        #[cfg(feature = "lab")]
+        if let Some(dir) = &self.dir {
+            let manifest = larkspur_harness::Manifest::read(dir)?;
+            return Ok(manifest.intakes().map(|intake| intake.admin.clone()).collect());
+        }
+        Ok(self.admins.clone())
     }
-    let (admin, status) = ask_first(&admins)?;
-    if json {
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (admin, status) = ask_first(&args.admins()?)?;
+    if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
         print_node(&status);

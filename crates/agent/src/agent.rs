@@ -1,0 +1,96 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use larkspur_gate::Gate;
+use larkspur_keys::Fingerprinter;
+use larkspur_protocol::Edge;
+use larkspur_runtime::{Clock, Protocol, Seams};
+use larkspur_service::{Admin, CancellationToken, Config, Installer, LivePublishers, Node, RoleSettings};
+use prometheus_client::registry::Registry;
+
+use crate::machine::{EdgeMachine, Effects, TableInstalled};
+use crate::publishers;
+
+/// What a cache consults on each request.
+#[derive(Clone)]
+pub struct Guard {
+    /// Says whether a copy or a reply may be served.
+    pub gate: Gate,
+    /// Every time that is given to the gate must come from this clock.
+    pub clock: Clock,
+    /// Says whose a host is.
+    pub publishers: LivePublishers,
+    /// Turns a publisher's URLs and tags into the gate's keys.
+    pub fingerprinter: Fingerprinter,
+}
+
+/// An agent whose files are read and whose ports are bound, but which has yet to join the network.
+pub struct Agent {
+    node: Node,
+    gate: Gate,
+    publishers_file: PathBuf,
+}
+
+impl Agent {
+    /// Call it inside a Tokio runtime. `S` is the cache's own section of the config.
+    pub fn open<S: RoleSettings>(config: &Config<S>, seams: Seams) -> Result<Self> {
+        let node = Node::start(config, seams)?;
+        Ok(Self { node, gate: Gate::new(), publishers_file: config.publishers.clone() })
+    }
+
+    pub fn guard(&self) -> Guard {
+        Guard {
+            gate: self.gate.clone(),
+            clock: self.node.clock.clone(),
+            publishers: self.node.publishers.clone(),
+            fingerprinter: Fingerprinter::new(self.node.fingerprint_key),
+        }
+    }
+
+    /// For the cache's own metrics.
+    pub fn registry(&mut self) -> &mut Registry {
+        &mut self.node.registry
+    }
+
+    /// Fires on SIGINT or SIGTERM, or if the protocol thread ends.
+    pub fn shutdown(&self) -> CancellationToken {
+        self.node.shutdown.clone()
+    }
+
+    /// Joins the network, and returns when the cache may take its first readers.
+    pub async fn run(mut self, admin: Admin) -> Result<Running> {
+        let protocol = Protocol::new();
+        let effects = Effects {
+            gate: self.gate.clone(),
+            installer: self.start_installer(protocol.clone())?,
+            observer: self.node.observer.clone(),
+        };
+        let core = Edge::new(self.node.protocol.clone(), self.node.clock.now());
+        let protocol = self.node.run_with(protocol, EdgeMachine { core, effects }, admin)?;
+        publishers::await_first(&self.node, &self.gate, &self.publishers_file).await?;
+        Ok(Running(protocol))
+    }
+
+    fn start_installer(&self, protocol: Protocol<EdgeMachine>) -> std::io::Result<Installer> {
+        let Guard { gate, clock, publishers: live, fingerprinter } = self.guard();
+        let observer = self.node.observer.clone();
+        Installer::start(
+            live.clone(),
+            move |old, new| publishers::prepare(&gate, &fingerprinter, old, new, clock.now()),
+            move |snapshot| {
+                observer.iter().for_each(|observer| observer.installed(live.current().version()));
+                protocol.send(TableInstalled(snapshot));
+            },
+        )
+    }
+}
+
+pub struct Running(Protocol<EdgeMachine>);
+
+impl Running {
+    /// Tells the network that receipts need no longer wait for this server. Call it only when the cache can
+    /// serve no more copies. If the process just ends, receipts wait for its lease to run out, which is safe.
+    pub async fn leave(self) {
+        self.0.stop().await;
+    }
+}

@@ -1,0 +1,25 @@
+//! All that a cache needs in order to obey purges.
+//!
+//! An [`Agent`] is the network's edge. It keeps a gate and the table of publishers up to date on threads of its
+//! own, and serves the admin port. It holds no copies and never sees a reader. The cache does those things, and
+//! asks the gate before it stores or serves anything.
+//!
+//! ```no_run
+//! # use larkspur_agent::Agent;
+//! # use larkspur_service::{Admin, Config, RoleSettings};
+//! # async fn example(config: Config<impl RoleSettings>) -> anyhow::Result<()> {
+//! let agent = Agent::open(&config, Default::default())?;
+//! let (guard, shutdown) = (agent.guard(), agent.shutdown());
+//! let running = agent.run(Admin::default()).await?;
+//! // Serve readers with `guard`, and stop doing so after this:
+//! shutdown.cancelled().await;
+//! running.leave().await;
+//! # Ok(())
+//! # }
+//! ```
+
+mod agent;
+mod machine;
+mod publishers;
+
+pub use agent::{Agent, Guard, Running};

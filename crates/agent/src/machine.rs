@@ -1,0 +1,85 @@
+//! The protocol's edge, as the protocol thread drives it. All that it decides is written to the gate.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use larkspur_gate::Gate;
+use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate};
+use larkspur_runtime::{Machine, Observer, Outbox, Report};
+use larkspur_service::Installer;
+use larkspur_types::Time;
+
+pub struct EdgeMachine {
+    pub core: Edge,
+    pub effects: Effects,
+}
+
+pub struct Effects {
+    pub gate: Gate,
+    pub installer: Installer,
+    pub observer: Option<Arc<dyn Observer>>,
+}
+
+/// With a snapshot, if the protocol asked for one.
+pub struct TableInstalled(pub Option<TableContent>);
+
+impl Machine for EdgeMachine {
+    type Command = TableInstalled;
+
+    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
+        self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
+    }
+
+    fn handle_command(&mut self, now: Time, TableInstalled(snapshot): TableInstalled, outbox: &mut Outbox) {
+        self.core.handle_table_installed(now, snapshot, &mut Host(&self.effects, outbox));
+    }
+
+    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+        self.core.poll(now, &mut Host(&self.effects, outbox))
+    }
+
+    fn report(&self, now: Time) -> Report {
+        Report::Edge(self.core.status(now))
+    }
+
+    fn stop(self, _: Time, outbox: &mut Outbox) {
+        self.core.leave(outbox);
+    }
+}
+
+struct Host<'a>(&'a Effects, &'a mut Outbox);
+
+impl Network for Host<'_> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.1.send(to, message);
+    }
+}
+
+impl TableHost for Host<'_> {
+    fn install_table(&mut self, update: TableUpdate) {
+        self.0.installer.install(update);
+    }
+}
+
+impl EdgeHost for Host<'_> {
+    fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
+        self.0.gate.apply(frame.purges(), issued_by);
+        if let Some(observer) = &self.0.observer {
+            observer.applied(frame.stream, frame.position);
+        }
+    }
+
+    fn invalidate_all(&mut self, cause: Skip) {
+        self.0.gate.invalidate_all();
+        if cause != Skip::FreshStart {
+            tracing::warn!(?cause, "invalidated every copy, because missed purges cannot be caught up");
+        }
+        if let Some(observer) = &self.0.observer {
+            observer.skipped(cause);
+        }
+    }
+
+    fn confirm(&mut self, as_of: Time) {
+        self.0.gate.confirm(as_of);
+    }
+}

@@ -1,0 +1,164 @@
+//! The commands' side of the admin port: find an intake that can save a change, and follow the change.
+
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use http::StatusCode;
+use http::header::AUTHORIZATION;
+pub use larkspur_intake::publishers::messages::{Action, FileState, Saved};
+use larkspur_intake::publishers::messages::{
+    CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest, READ_PATH, Standing,
+};
+use larkspur_protocol::IntakeStatus;
+use larkspur_publishers::PublishersFile;
+use larkspur_runtime::Report;
+use larkspur_service::{Secrets, Status, random_u64, sign};
+use reqwest::blocking::Client;
+
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+/// Enough to take over a very large file first.
+const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
+/// How long it goes on trying intakes that run but have no majority.
+const RETRY_TIME: Duration = Duration::from_secs(10);
+/// Intakes that have all just started recover within this time.
+const START_TIME: Duration = Duration::from_secs(3);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Clone)]
+pub struct Endpoint {
+    /// Such as `http://127.0.0.1:7401`.
+    pub admin: String,
+    pub secrets: Secrets,
+}
+
+pub struct Intakes {
+    endpoints: Vec<Endpoint>,
+    http: Client,
+}
+
+/// How far a version has spread.
+pub struct Outcome {
+    pub is_everywhere: bool,
+    /// The last that any intake reported.
+    pub status: Option<IntakeStatus>,
+}
+
+enum Probe {
+    Answered(Challenge),
+    /// Nothing listens, or a release that has no table.
+    Absent,
+    Silent,
+}
+
+impl Intakes {
+    pub fn new(endpoints: Vec<Endpoint>) -> Result<Self> {
+        // Admin ports have no TLS, and a minimal machine has no authorities to load.
+        Ok(Self { endpoints, http: Client::builder().tls_certs_only([]).no_proxy().build()? })
+    }
+
+    /// The latest table with its version, or `None` if no network is running.
+    pub fn read(&self) -> Result<Option<(u64, PublishersFile)>> {
+        let Some(reply) = self.send(READ_PATH, Vec::new())? else { return Ok(None) };
+        let (version, text) = str::from_utf8(&reply)?.split_once('\n').context("the reply is cut short")?;
+        Ok(Some((version.parse()?, PublishersFile::parse(text.as_bytes())?)))
+    }
+
+    /// Saves a change on a majority. `None` means that no network is running, and nothing was sent.
+    pub fn change(&self, action: Action, file: Option<FileState>) -> Result<Option<Saved>> {
+        let body = serde_json::to_vec(&ChangeRequest { request: random_u64(), action, file })?;
+        Ok(self.send(CHANGE_PATH, body)?.map(|reply| serde_json::from_slice(&reply)).transpose()?)
+    }
+
+    /// Waits until no node can serve a copy or take a token without `version`.
+    pub fn await_version(&self, version: u64, patience: Duration) -> Outcome {
+        let deadline = Instant::now() + patience;
+        let (sender, reports) = mpsc::channel();
+        self.for_each_endpoint(move |http, _, admin| {
+            while sender.send(intake_status(&http, &admin)).is_ok() {
+                thread::sleep(STATUS_INTERVAL);
+            }
+        });
+        let mut status = None;
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            status = reports.recv_timeout(left).ok().flatten().or(status);
+            if status.as_ref().is_some_and(|status: &IntakeStatus| status.table_done >= version) {
+                return Outcome { is_everywhere: true, status };
+            }
+        }
+        Outcome { is_everywhere: false, status }
+    }
+
+    /// Each in a thread that nobody joins, so that a frozen intake holds up nothing.
+    fn for_each_endpoint(&self, work: impl Fn(Client, usize, String) + Clone + Send + 'static) {
+        for (index, endpoint) in self.endpoints.iter().enumerate() {
+            let (work, http, admin) = (work.clone(), self.http.clone(), endpoint.admin.clone());
+            thread::spawn(move || work(http, index, admin));
+        }
+    }
+
+    fn send(&self, path: &str, body: Vec<u8>) -> Result<Option<Vec<u8>>> {
+        let (began, mut was_sent) = (Instant::now(), false);
+        loop {
+            let (sender, probes) = mpsc::channel();
+            self.for_each_endpoint(move |http, index, admin| _ = sender.send((index, probe(&http, &admin))));
+            let mut is_running = was_sent;
+            for (index, probe) in probes {
+                match probe {
+                    Probe::Answered(Challenge { challenge, standing: Standing::Ready }) => {
+                        (was_sent, is_running) = (true, true);
+                        if let Some(reply) = self.post(&self.endpoints[index], path, &challenge, &body)? {
+                            return Ok(Some(reply));
+                        }
+                    }
+                    Probe::Answered(Challenge { standing: Standing::New, .. }) => {
+                        is_running |= began.elapsed() < START_TIME;
+                    }
+                    Probe::Answered(_) | Probe::Silent => is_running = true,
+                    Probe::Absent => {}
+                }
+            }
+            if !is_running {
+                return Ok(None);
+            }
+            if began.elapsed() > RETRY_TIME {
+                let doubt =
+                    if was_sent && path == CHANGE_PATH { ". The change may still take effect" } else { "" };
+                bail!("no intake here can reach a majority of intakes: see `larkspur status`{doubt}");
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /// `None` if another try may succeed.
+    fn post(&self, endpoint: &Endpoint, path: &str, challenge: &str, body: &[u8]) -> Result<Option<Vec<u8>>> {
+        let request = (self.http.post(format!("{}{path}", endpoint.admin)))
+            .header(AUTHORIZATION, sign(&endpoint.secrets, challenge, body))
+            .timeout(REQUEST_PATIENCE);
+        let reply =
+            request.body(body.to_owned()).send().and_then(|reply| Ok((reply.status(), reply.bytes()?)));
+        match reply {
+            Ok((StatusCode::OK, bytes)) => Ok(Some(bytes.into())),
+            Ok((StatusCode::SERVICE_UNAVAILABLE, _)) | Err(_) => Ok(None),
+            Ok((StatusCode::CONFLICT, reason)) => Err(anyhow!("{}", String::from_utf8_lossy(&reason))),
+            Ok((_, reason)) => Err(anyhow!("{}: {}", endpoint.admin, String::from_utf8_lossy(&reason))),
+        }
+    }
+}
+
+fn probe(http: &Client, admin: &str) -> Probe {
+    match http.get(format!("{admin}{CHALLENGE_PATH}")).timeout(PROBE_PATIENCE).send() {
+        Ok(reply) if reply.status() == StatusCode::NOT_FOUND => Probe::Absent,
+        Ok(reply) => reply.json().map_or(Probe::Silent, Probe::Answered),
+        Err(error) if error.is_connect() && !error.is_timeout() => Probe::Absent,
+        Err(_) => Probe::Silent,
+    }
+}
+
+fn intake_status(http: &Client, admin: &str) -> Option<IntakeStatus> {
+    let status: Status =
+        http.get(format!("{admin}/status")).timeout(PROBE_PATIENCE).send().ok()?.json().ok()?;
+    if let Report::Intake(intake) = status.report { Some(intake) } else { None }
+}

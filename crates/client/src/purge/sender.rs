@@ -1,0 +1,123 @@
+//! Talks to intakes, moving on to the next when one fails. Sending a purge twice is harmless.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use larkspur_intake::{Progress, Saved};
+use reqwest::StatusCode;
+use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
+use reqwest::header::RETRY_AFTER;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use url::Url;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// An intake answers within about three seconds of having a request.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
+/// Waits are short, so that an intake which is itself cut off is soon passed over.
+const WAIT_S: u64 = 3;
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Sender {
+    client: Client,
+    /// The first is the one that answered last.
+    intakes: Vec<Url>,
+    token: String,
+    patience: Duration,
+    waiting_until: Option<Instant>,
+}
+
+enum Attempt<T> {
+    Answered(T),
+    Slower(Duration),
+    Elsewhere(anyhow::Error),
+}
+
+impl Sender {
+    pub fn new(client: ClientBuilder, intakes: Vec<Url>, token: &str, patience: Duration) -> Result<Self> {
+        // A redirect would turn the POST into a GET.
+        let client = client
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(REPLY_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none());
+        Ok(Self { client: client.build()?, intakes, token: token.into(), patience, waiting_until: None })
+    }
+
+    pub fn save(&mut self, body: &Value) -> Result<String> {
+        self.ask(|client, base| client.post(format!("{base}/v1/purges")).json(body))
+            .map(|saved: Saved| saved.id)
+    }
+
+    /// All waits share one deadline. After it, this returns what is known.
+    pub fn wait(&mut self, id: &str) -> Result<Progress> {
+        let deadline = *self.waiting_until.get_or_insert_with(|| Instant::now() + self.patience);
+        loop {
+            let began = Instant::now();
+            let seconds = (deadline - began).as_secs().min(WAIT_S);
+            let progress: Progress = self.ask(|client, base| {
+                client.get(format!("{base}/v1/purges/{id}?wait=applied&timeout_s={seconds}"))
+            })?;
+            if progress.done || Instant::now() >= deadline {
+                return Ok(progress);
+            }
+            self.intakes.rotate_left(1);
+            sleep(ROUND_PAUSE.saturating_sub(began.elapsed()));
+        }
+    }
+
+    /// Tries every intake at least once, however short the patience.
+    fn ask<T: DeserializeOwned>(&mut self, request: impl Fn(&Client, &str) -> RequestBuilder) -> Result<T> {
+        let deadline = Instant::now() + self.patience;
+        let mut failures = Vec::new();
+        loop {
+            let base = self.intakes[0].as_str().trim_end_matches('/');
+            match attempt(request(&self.client, base).bearer_auth(&self.token))? {
+                Attempt::Answered(answer) => return Ok(answer),
+                Attempt::Slower(pause) if Instant::now() + pause <= deadline => sleep(pause),
+                Attempt::Slower(pause) => {
+                    bail!("this publisher is over its rate limit; try again in {} s", pause.as_secs())
+                }
+                Attempt::Elsewhere(error) => {
+                    failures.push(format!("\n  {base}: {error}"));
+                    self.intakes.rotate_left(1);
+                }
+            }
+            if failures.len() == self.intakes.len() {
+                if Instant::now() + ROUND_PAUSE > deadline {
+                    bail!("no intake took the request:{}", failures.concat());
+                }
+                failures.clear();
+                sleep(ROUND_PAUSE);
+            }
+        }
+    }
+}
+
+/// Fails outright only on a refusal that every intake would give.
+fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> Result<Attempt<T>> {
+    let reply = match request.send() {
+        Ok(reply) => reply,
+        Err(error) => return Ok(Attempt::Elsewhere(anyhow!("{}", anyhow::Error::from(error).root_cause()))),
+    };
+    let status = reply.status();
+    if status.is_success() {
+        return Ok(reply.json().map_or_else(
+            |_| Attempt::Elsewhere(anyhow!("the reply is not an intake's")),
+            Attempt::Answered,
+        ));
+    }
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        let seconds =
+            reply.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
+        return Ok(Attempt::Slower(Duration::from_secs(seconds.unwrap_or(1).max(1).into())));
+    }
+    let body: Value = reply.json().unwrap_or_default();
+    match body["error"].as_str() {
+        Some(message) if status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT => {
+            bail!("{message} ({status})")
+        }
+        Some(message) => Ok(Attempt::Elsewhere(anyhow!("{message}"))),
+        None => Ok(Attempt::Elsewhere(anyhow!("{status}, and the reply is not an intake's"))),
+    }
+}

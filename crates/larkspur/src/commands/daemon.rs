@@ -1,0 +1,41 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use crate::config;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run one intake, which takes purges from publishers and saves them
+    Intake {
+        /// The node's TOML file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Recover from any majority of intakes, when the others are lost for good.
+        /// You vouch that none of their disks is empty or an old copy; if one is, acknowledged purges may be lost
+        #[arg(long)]
+        trust_disks: bool,
+    },
+    /// Run one edge: a caching reverse proxy that obeys purges
+    Edge {
+        /// The edge's TOML file, as `larkspur init` writes it
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        larkspur_service::init_logging();
+        match self {
+            Self::Intake { config, trust_disks } => {
+                let config = config::load(&config)?;
+                larkspur_intake::run(&config, config::seams(&config)?, trust_disks)?;
+            }
+            Self::Edge { config } => {
+                let config = config::load(&config)?;
+                larkspur_proxy::run(&config, config::seams(&config)?)?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

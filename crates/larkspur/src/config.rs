@@ -1,0 +1,34 @@
+//! Loads a node's config. This is the one place where the lab can get into a daemon.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+#[cfg(feature = "lab")]
+pub use larkspur_emulator::seams;
+use larkspur_service::{Config, RoleSettings};
+
+pub fn load<S: RoleSettings>(path: &Path) -> Result<Config<S>> {
+    let config = Config::load(path)?;
+    check_lab(&config).with_context(|| format!("in {}", path.display()))?;
+    Ok(config)
+}
+
+#[cfg(feature = "lab")]
+fn check_lab<S>(config: &Config<S>) -> Result<()> {
+    larkspur_emulator::LabConfig::of(config).map(drop)
+}
+
+#[cfg(not(feature = "lab"))]
+fn check_lab<S>(config: &Config<S>) -> Result<()> {
+    anyhow::ensure!(
+        config.lab.is_none(),
+        "this binary was built to deploy, so it has no emulated links or clocks: remove the [lab] section, \
+         or use a binary built without --no-default-features"
+    );
+    Ok(())
+}
+
+#[cfg(not(feature = "lab"))]
+pub fn seams<S>(_: &Config<S>) -> Result<larkspur_runtime::Seams> {
+    Ok(Default::default())
+}

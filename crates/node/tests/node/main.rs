@@ -1,9 +1,0 @@
-//! Real nodes on loopback, with a machine that only passes messages on.
-
-mod admin;
-mod config;
-mod datagrams;
-mod emulation;
-mod fixture;
-mod reloading;
-mod serving;

@@ -1,0 +1,99 @@
+//! A state machine joined to its clock and its socket.
+
+use std::net::SocketAddr;
+
+use larkspur_types::Time;
+
+use crate::clock::{Clock, boot_time};
+use crate::outbox::{Outbox, Traffic};
+use crate::report::Report;
+use crate::seal::Keyring;
+use crate::socket::Inbox;
+
+/// One role's protocol core, with whatever it needs to act as the core's host. No method may block.
+pub trait Machine: Send + Sized + 'static {
+    /// What other threads send it through a [`crate::Protocol`].
+    type Command: Send + 'static;
+
+    /// `message` is authentic, and `now` was read after it arrived.
+    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox);
+
+    fn handle_command(&mut self, now: Time, command: Self::Command, outbox: &mut Outbox);
+
+    /// Called after each batch of input, and at the time that it last returned.
+    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time;
+
+    fn report(&self, now: Time) -> Report;
+
+    /// Called once, by [`crate::Protocol::stop`].
+    fn stop(self, _now: Time, _outbox: &mut Outbox) {}
+}
+
+/// All that the protocol thread owns.
+pub struct Driver<M> {
+    pub machine: M,
+    pub clock: Clock,
+    pub(crate) outbox: Outbox,
+}
+
+impl<M: Machine> Driver<M> {
+    pub fn traffic(&self) -> Traffic {
+        let Outbox { paths, wire } = &self.outbox;
+        Traffic { receive_drops: wire.socket.kernel_drops(), paths: paths.counters(), ..wire.traffic }
+    }
+
+    pub fn small_mtu_peers(&self) -> Vec<SocketAddr> {
+        self.outbox.paths.small_mtu_peers()
+    }
+
+    pub fn set_keyring(&mut self, keyring: Keyring) {
+        self.outbox.wire.keyring = keyring;
+    }
+
+    /// Takes one batch, so that a flood cannot hold up timers and commands.
+    pub(crate) fn receive(&mut self, inbox: &mut Inbox) {
+        self.outbox.wire.socket.receive(inbox);
+        let real = boot_time();
+        for datagram in inbox.datagrams() {
+            let datagram = match &mut self.outbox.wire.transport {
+                Some(transport) => transport.receive(real, datagram),
+                None => Some(datagram),
+            };
+            if let Some(datagram) = datagram {
+                self.deliver(real, datagram);
+            }
+        }
+    }
+
+    pub(crate) fn deliver_delayed(&mut self) {
+        let Some(transport) = &mut self.outbox.wire.transport else { return };
+        let real = boot_time();
+        transport.poll(real);
+        while let Some(datagram) =
+            self.outbox.wire.transport.as_mut().and_then(|transport| transport.release_incoming(real))
+        {
+            self.deliver(real, &datagram);
+        }
+    }
+
+    fn deliver(&mut self, real: Time, datagram: &[u8]) {
+        let Outbox { paths, wire } = &mut self.outbox;
+        let Some(opened) = wire.keyring.open(datagram) else {
+            wire.traffic.datagrams_rejected += 1;
+            return;
+        };
+        wire.traffic.datagrams_received += 1;
+        wire.traffic.bytes_received += datagram.len() as u64;
+        if let Some(message) = paths.receive(real, opened, &mut |to, echo| wire.send(to, echo)) {
+            self.machine.handle_message(self.clock.at(real), &message, &mut self.outbox);
+        }
+    }
+
+    pub(crate) fn stop(mut self) {
+        self.machine.stop(self.clock.now(), &mut self.outbox);
+        if let Some(transport) = &mut self.outbox.wire.transport {
+            transport.stop_holding();
+        }
+        self.outbox.wire.flush();
+    }
+}

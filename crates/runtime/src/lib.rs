@@ -1,0 +1,23 @@
+//! Runs a protocol state machine on a real machine: its thread, UDP socket, clock and packet keys.
+//!
+//! Test equipment reaches a node only through its [`Seams`].
+
+mod clock;
+mod driver;
+mod mailbox;
+mod outbox;
+mod report;
+mod seal;
+mod seams;
+mod socket;
+mod thread;
+
+pub use clock::{Clock, ClockSource, boot_time, process_cpu_ns, thread_cpu_ns};
+pub use driver::{Driver, Machine};
+pub use mailbox::Protocol;
+pub use outbox::{Outbox, Traffic};
+pub use report::Report;
+pub use seal::Keyring;
+pub use seams::{Observer, Seams, Transport};
+pub use socket::{Batch, Socket, WANTED_BUFFER_BYTES};
+pub use thread::{Wiring, spawn};

@@ -1,0 +1,46 @@
+use larkspur_protocol::{IntakeState, IntakeStatus, NodeStatus};
+use larkspur_types::{STALENESS_BOUND, lease_term};
+use serde::{Deserialize, Serialize};
+
+/// What a role's protocol core says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Report {
+    Edge(NodeStatus),
+    Intake(IntakeStatus),
+}
+
+impl Report {
+    pub fn node(&self) -> &NodeStatus {
+        match self {
+            Self::Edge(node) => node,
+            Self::Intake(intake) => &intake.node,
+        }
+    }
+
+    /// Why the node should not be sent traffic, if it should not.
+    pub fn trouble(&self) -> Option<&'static str> {
+        let has_table = self.node().table_version > 0;
+        self.protocol_trouble().or((!has_table).then_some("waiting for the table of publishers"))
+    }
+
+    fn protocol_trouble(&self) -> Option<&'static str> {
+        match self {
+            Self::Edge(node) => match node.confirmation_age_ms {
+                None => Some("not confirmed yet"),
+                Some(age_ms) if u128::from(age_ms) >= lease_term(STALENESS_BOUND).as_millis() => {
+                    Some("no longer confirmed, so it revalidates every read")
+                }
+                Some(_) => None,
+            },
+            Self::Intake(intake) => match intake.state {
+                IntakeState::Accepting => None,
+                IntakeState::AwaitingPeers => Some("recovering: too few intakes have answered"),
+                IntakeState::Copying => Some("recovering: copying from the other intakes"),
+                IntakeState::NoMajority => Some("out of touch with a majority of intakes"),
+                IntakeState::Replaced => Some("another process has taken this intake's place"),
+                IntakeState::DiskFailed => Some("its disk has failed"),
+            },
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Where test equipment can attach to a node. A deployed node has nothing attached, and pays one branch for each.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use larkspur_protocol::{Position, Skip};
+use larkspur_types::Time;
+
+use crate::clock::Clock;
+use crate::socket::Batch;
+
+/// The default is the machine's own clock and network, and no observer.
+#[derive(Default)]
+pub struct Seams {
+    pub clock: Clock,
+    pub transport: Option<Box<dyn Transport>>,
+    pub observer: Option<Arc<dyn Observer>>,
+}
+
+/// Carries sealed datagrams between a node and its socket, and may delay or drop them.
+///
+/// Each `real` is a reading of [`crate::boot_time`], whatever the node's own clock shows.
+pub trait Transport: Send {
+    /// Takes a datagram from the node. Copies that may leave at once go into `batch`.
+    fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch);
+
+    /// Takes a datagram from the socket, and returns what the node may have at once.
+    fn receive<'a>(&mut self, real: Time, datagram: &'a [u8]) -> Option<&'a [u8]>;
+
+    /// Called once in each turn of the loop, before [`Transport::release_incoming`].
+    fn poll(&mut self, real: Time);
+
+    /// Moves held datagrams that are due to leave into `batch`.
+    fn release_outgoing(&mut self, real: Time, batch: &mut Batch);
+
+    /// The next held datagram that is due to arrive.
+    fn release_incoming(&mut self, real: Time) -> Option<Vec<u8>>;
+
+    /// When the loop must next turn, at the latest.
+    fn deadline(&self) -> Time;
+
+    /// The node is stopping, so all of its held datagrams are now due to leave.
+    fn stop_holding(&mut self);
+}
+
+/// Hears of each change to an edge's cache just after it has taken effect. Only `flush` may block.
+pub trait Observer: Send + Sync {
+    fn applied(&self, stream: u8, position: Position);
+
+    /// Every copy was invalidated.
+    fn skipped(&self, cause: Skip);
+
+    /// This version of the table of publishers is in force.
+    fn installed(&self, version: u64);
+
+    /// Called several times a second, and once more when the protocol thread has stopped.
+    fn flush(&self);
+}

@@ -1,0 +1,131 @@
+//! A [`Status`] as Prometheus metrics.
+
+use std::fmt::{self, Write};
+
+use larkspur_protocol::{CityStatus, IntakeStatus};
+use larkspur_runtime::Report;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelValue, LabelValueEncoder};
+use prometheus_client::metrics::MetricType;
+use serde::Serialize;
+
+use super::status::Status;
+
+impl Collector for Status {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (mut out, node) = (Metrics(encoder), self.report.node());
+        out.gauge("ready", "1 if this edge is confirmed or this intake is accepting", flag(self.ready))?;
+        out.gauge("uptime_seconds", "Time since the process started", self.uptime_s as f64)?;
+        let age = node.confirmation_age_ms.map(seconds).unwrap_or(self.uptime_s as f64);
+        out.gauge("confirmation_age_seconds", "Age of the newest confirmation, or the uptime if none", age)?;
+        out.gauge("catching_up", "1 while reading a gap from the intakes' logs", flag(node.catching_up))?;
+        out.gauge("subscribers", "Nodes that this one pushes to", node.subscribers as f64)?;
+        out.gauge("purge_state_bytes", "Memory for history and catch-up", node.state_bytes as f64)?;
+        out.gauge(
+            "small_mtu_peers",
+            "Peers whose paths drop datagrams of full size",
+            self.small_mtu_peers.len() as f64,
+        )?;
+        out.gauge("resident_bytes", "Resident memory of the process", self.resident_bytes as f64)?;
+        out.gauge("publishers", "Publishers in force", self.publishers as f64)?;
+        out.gauge("publishers_version", "The version of the publishers in force", node.table_version as f64)?;
+        out.gauge(
+            "broken_files",
+            "Edited files that could not be reloaded",
+            self.reload_errors.len() as f64,
+        )?;
+        out.counter(
+            "protocol_cpu_seconds",
+            "CPU time of the protocol thread",
+            self.protocol_cpu_ns as f64 / 1e9,
+        )?;
+        out.counter("process_cpu_seconds", "CPU time of the process", self.process_cpu_ns as f64 / 1e9)?;
+        out.totals(&self.traffic)?;
+        out.totals(&node.counters)?;
+        match &self.report {
+            Report::Intake(intake) => out.network(intake, &self.intake_cities),
+            Report::Edge(_) => Ok(()),
+        }
+    }
+}
+
+fn flag(value: bool) -> f64 {
+    u8::from(value).into()
+}
+
+fn seconds(ms: u64) -> f64 {
+    ms as f64 / 1e3
+}
+
+struct Metrics<'a>(DescriptorEncoder<'a>);
+
+impl Metrics<'_> {
+    fn network(&mut self, intake: &IntakeStatus, intake_cities: &[String]) -> fmt::Result {
+        self.gauge("epoch", "Rises at each start of this intake", intake.epoch.into())?;
+        self.gauge("unsaved_purges", "Purges that wait for a majority", intake.unsaved_purges as f64)?;
+        let everywhere = intake.table_done as f64;
+        self.gauge(
+            "publishers_version_everywhere",
+            "The version that is in force on every node",
+            everywhere,
+        )?;
+        self.gauge("intakes", "Intakes configured", intake.intakes.len() as f64)?;
+        let up =
+            intake_cities.iter().zip(&intake.intakes).map(|(city, peer)| (&**city, flag(super::is_up(peer))));
+        self.by_city("intake_up", "1 if that intake is recovered and was heard lately", up)?;
+        let mut cities = |name, help, value: fn(&CityStatus) -> f64| {
+            self.by_city(name, help, intake.cities.iter().map(|city| (&*city.name, value(city))))
+        };
+        cities("city_servers", "Edges known", |city| city.servers.into())?;
+        cities("city_confirmed_servers", "Edges that serve from cache", |city| city.confirmed.into())?;
+        cities("city_barred_servers", "Edges that can no longer serve unchecked", |city| city.barred.into())?;
+        cities("city_publishers_version", "The lowest version on its live edges", |city| {
+            city.table_version as f64
+        })?;
+        cities("city_lag_seconds", "Age of the oldest purge not reported applied", |city| {
+            seconds(city.lag_ms)
+        })?;
+        cities("city_silent_seconds", "Time since the city last reported", |city| seconds(city.silent_ms))?;
+        cities("city_loss_ratio", "Datagrams lost to other cities", |city| {
+            f64::from(city.loss_percent) / 100.0
+        })
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        metric.encode_counter::<prometheus_client::encoding::NoLabelSet, f64, f64>(&value, None)
+    }
+
+    /// A counter for each field of a flat struct.
+    fn totals(&mut self, totals: &impl Serialize) -> fmt::Result {
+        let fields = serde_json::to_value(totals).map_err(|_| fmt::Error)?;
+        fields.as_object().into_iter().flatten().try_for_each(|(name, value)| {
+            self.counter(name, &format!("Total of {}", name.replace('_', " ")), value.as_f64().unwrap_or(0.0))
+        })
+    }
+
+    fn by_city<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        mut values: impl Iterator<Item = (&'a str, f64)>,
+    ) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        values.try_for_each(|(city, value)| {
+            metric.encode_family(&[("city", Escaped(city))])?.encode_gauge(&value)
+        })
+    }
+}
+
+/// The library writes label values as they are.
+struct Escaped<'a>(&'a str);
+
+impl EncodeLabelValue for Escaped<'_> {
+    fn encode(&self, encoder: &mut LabelValueEncoder) -> fmt::Result {
+        encoder.write_str(&self.0.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))
+    }
+}

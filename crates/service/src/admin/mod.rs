@@ -1,0 +1,162 @@
+//! The admin port. Reading needs no authentication. A role's paths that do more take only signed requests.
+
+mod metrics;
+mod page;
+mod signature;
+mod status;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use larkspur_protocol::PeerStatus;
+use larkspur_runtime::{Machine, Protocol, boot_time, process_cpu_ns, thread_cpu_ns};
+use larkspur_types::Time;
+use prometheus_client::encoding::text::{encode, encode_registry};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+pub use signature::{Verifier, sign};
+pub use status::Status;
+
+use crate::http;
+use crate::publishers::LivePublishers;
+use crate::reload::Loaded;
+
+pub(crate) const METRIC_PREFIX: &str = "larkspur";
+const PROTOCOL_PATIENCE: Duration = Duration::from_secs(5);
+/// Intakes hear each other several times a second.
+const PEER_SILENCE_MS: u64 = 3000;
+
+/// Whether an intake can vote, as far as the one that reports on it knows.
+pub fn is_up(peer: &PeerStatus) -> bool {
+    peer.recovered && peer.silent_ms.is_some_and(|silent_ms| silent_ms < PEER_SILENCE_MS)
+}
+
+/// What a role adds to the admin port.
+pub struct Admin {
+    /// Becomes [`Status::details`].
+    pub details: Box<dyn Fn() -> serde_json::Value + Send + Sync>,
+    /// Joins [`Status::reload_errors`].
+    pub file_error: Box<dyn Fn() -> Option<String> + Send + Sync>,
+    pub routes: Router,
+}
+
+impl Default for Admin {
+    fn default() -> Self {
+        Self {
+            details: Box::new(|| serde_json::Value::Null),
+            file_error: Box::new(|| None),
+            routes: Router::new(),
+        }
+    }
+}
+
+pub(crate) struct Port<M: Machine> {
+    pub protocol: Protocol<M>,
+    pub role: Admin,
+    pub registry: Registry,
+    pub city: String,
+    pub address: SocketAddr,
+    pub intake_cities: Vec<String>,
+    pub started: Time,
+    pub publishers: LivePublishers,
+    pub loaded: watch::Receiver<Loaded>,
+    pub shutdown: CancellationToken,
+}
+
+type Failure = (StatusCode, String);
+
+impl<M: Machine> Port<M> {
+    /// Serves until the protocol thread has stopped.
+    pub async fn serve(self, listener: TcpListener) {
+        let (stopped, role_routes) = (self.protocol.stopped(), self.role.routes.clone());
+        let routes = Router::new()
+            .route("/healthz", get(Self::healthz))
+            .route("/readyz", get(Self::readyz))
+            .route("/status", get(Self::json))
+            .route("/metrics", get(Self::metrics))
+            .with_state(Arc::new(self))
+            .merge(page::routes())
+            .merge(role_routes);
+        let service = TowerToHyperService::new(routes);
+        let limits = http::Limits { max_connections: 256, ..http::Limits::default() };
+        http::serve(listener, None, limits, stopped, move |request, _| {
+            let reply = service.call(request);
+            async { reply.await.into_response() }
+        })
+        .await;
+    }
+
+    async fn healthz(State(port): State<Arc<Self>>) -> Result<&'static str, Failure> {
+        port.status().await.map(|_| "ok\n")
+    }
+
+    async fn readyz(State(port): State<Arc<Self>>) -> Result<&'static str, Failure> {
+        port.status().await?.trouble.map_or(Ok("ready\n"), |trouble| Err(unavailable(&trouble)))
+    }
+
+    async fn json(State(port): State<Arc<Self>>) -> Result<Json<Status>, Failure> {
+        port.status().await.map(Json)
+    }
+
+    async fn metrics(State(port): State<Arc<Self>>) -> Result<impl IntoResponse, Failure> {
+        let mut snapshot = Registry::with_prefix(METRIC_PREFIX);
+        snapshot.register_collector(Box::new(port.status().await?));
+        let mut text = String::new();
+        (encode_registry(&mut text, &port.registry).and_then(|()| encode(&mut text, &snapshot)))
+            .map_err(|_| unavailable("cannot encode the metrics"))?;
+        Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+    }
+
+    async fn status(&self) -> Result<Status, Failure> {
+        let asked = self.protocol.call_driver(|driver| {
+            (
+                driver.machine.report(driver.clock.now()),
+                driver.traffic(),
+                driver.small_mtu_peers(),
+                thread_cpu_ns(),
+            )
+        });
+        let Ok(Some((report, traffic, small_mtu_peers, protocol_cpu_ns))) =
+            tokio::time::timeout(PROTOCOL_PATIENCE, asked).await
+        else {
+            return Err(unavailable("the protocol thread does not answer"));
+        };
+        let trouble = if self.shutdown.is_cancelled() { Some("shutting down") } else { report.trouble() };
+        let loaded = self.loaded.borrow().clone();
+        Ok(Status {
+            version: env!("CARGO_PKG_VERSION").into(),
+            city: self.city.clone(),
+            address: self.address,
+            uptime_s: (boot_time() - self.started).as_secs(),
+            ready: trouble.is_none(),
+            trouble: trouble.map(String::from),
+            report,
+            intake_cities: self.intake_cities.clone(),
+            traffic,
+            small_mtu_peers,
+            protocol_cpu_ns,
+            process_cpu_ns: process_cpu_ns(),
+            resident_bytes: status::resident_bytes(),
+            publishers: self.publishers.current().len(),
+            packet_keys: loaded.packet_keys,
+            reload_errors: (self.role.file_error)().into_iter().chain(loaded.error).collect(),
+            details: (self.role.details)(),
+        })
+    }
+}
+
+fn unavailable(reason: &str) -> Failure {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
+}

@@ -1,0 +1,42 @@
+//! The body of `/status`.
+
+use std::net::SocketAddr;
+
+use larkspur_runtime::{Report, Traffic};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub version: String,
+    pub city: String,
+    pub address: SocketAddr,
+    pub uptime_s: u64,
+    /// An edge is confirmed, or an intake is accepting purges.
+    pub ready: bool,
+    /// Why it is not ready.
+    pub trouble: Option<String>,
+    /// Under the key `edge` or `intake`.
+    #[serde(flatten)]
+    pub report: Report,
+    /// In configured order.
+    pub intake_cities: Vec<String>,
+    pub traffic: Traffic,
+    /// The paths to these drop datagrams of full size, so large messages go in fragments.
+    pub small_mtu_peers: Vec<SocketAddr>,
+    pub protocol_cpu_ns: u64,
+    pub process_cpu_ns: u64,
+    pub resident_bytes: u64,
+    pub publishers: usize,
+    /// The same on nodes that are at the same step of a key rotation.
+    pub packet_keys: String,
+    /// Why an edit to the publishers or secrets file has not been taken up.
+    pub reload_errors: Vec<String>,
+    /// The role's own figures.
+    pub details: serde_json::Value,
+}
+
+pub(super) fn resident_bytes() -> u64 {
+    let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages: u64 = statm.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0);
+    pages * rustix::param::page_size() as u64
+}

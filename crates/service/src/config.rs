@@ -1,0 +1,202 @@
+//! A node's TOML file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use larkspur_protocol::{MAX_CITY_NAME_BYTES, MAX_INTAKES, Tuning};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::files;
+
+/// The section that holds one role's own settings.
+pub trait RoleSettings: Serialize + DeserializeOwned {
+    /// `edge` or `intake`.
+    const SECTION: &'static str;
+
+    /// Checks the values, and joins each path to the folder of the config file.
+    fn resolve(&mut self, folder: &Path) -> Result<()>;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IntakeEntry {
+    pub city: String,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, bound = "S: RoleSettings")]
+pub struct Config<S> {
+    /// The UDP address at which other nodes reach this one.
+    pub address: SocketAddr,
+    /// The local UDP address, if it differs, as behind one-to-one NAT.
+    pub bind: Option<SocketAddr>,
+    pub city: String,
+    /// Latitude and longitude, for the status map.
+    pub location: Option<(f32, f32)>,
+    #[serde(default = "default_admin::<S>")]
+    pub admin: SocketAddr,
+    #[serde(default = "default_secrets")]
+    pub secrets: PathBuf,
+    /// An intake takes up edits of it. It need not exist.
+    #[serde(default = "default_publishers")]
+    pub publishers: PathBuf,
+    /// Threads for HTTP: one for each core unless given. The protocol has another.
+    pub threads: Option<usize>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<SocketAddr>,
+    pub intakes: Vec<IntakeEntry>,
+    #[serde(default, skip_serializing_if = "is_default_tuning")]
+    pub protocol: Tuning,
+    /// For the test equipment, which reads it and gives the node its [`larkspur_runtime::Seams`].
+    pub lab: Option<toml::Table>,
+    /// Where the file is. Paths in `lab` are relative to it.
+    #[serde(skip)]
+    pub folder: PathBuf,
+    #[serde(rename = "edge", alias = "intake", skip_serializing)]
+    pub role: S,
+}
+
+/// The roles differ, so that one machine can run both.
+fn default_admin<S: RoleSettings>() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, if S::SECTION == "intake" { 7401 } else { 7411 }).into()
+}
+
+fn default_secrets() -> PathBuf {
+    "secrets.toml".into()
+}
+
+fn default_publishers() -> PathBuf {
+    "publishers.jsonl".into()
+}
+
+fn is_default_tuning(tuning: &Tuning) -> bool {
+    *tuning == Tuning::default()
+}
+
+impl<S: RoleSettings> Config<S> {
+    pub fn new(address: SocketAddr, city: impl Into<String>, intakes: Vec<IntakeEntry>, role: S) -> Self {
+        Self {
+            address,
+            bind: None,
+            city: city.into(),
+            location: None,
+            admin: default_admin::<S>(),
+            secrets: default_secrets(),
+            publishers: default_publishers(),
+            threads: None,
+            seeds: Vec::new(),
+            intakes,
+            protocol: Tuning::default(),
+            lab: None,
+            folder: PathBuf::new(),
+            role,
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        Self::parse(&files::read_text(path)?, files::folder_of(path))
+            .with_context(|| format!("in {}", path.display()))
+    }
+
+    pub fn parse(text: &str, folder: &Path) -> Result<Self> {
+        let role = S::SECTION;
+        ensure!(
+            text.parse::<toml::Table>()?.contains_key(role),
+            "there is no [{role}] section, so this is not an {role}'s config"
+        );
+        let mut config: Self = toml::from_str(text)?;
+        config.check()?;
+        config.secrets = folder.join(&config.secrets);
+        config.publishers = folder.join(&config.publishers);
+        config.folder = folder.to_owned();
+        config.role.resolve(folder).with_context(|| format!("in [{role}]"))?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        let role = std::collections::BTreeMap::from([(S::SECTION, &self.role)]);
+        Ok(format!("{}\n{}", toml::to_string(self)?, toml::to_string(&role)?))
+    }
+
+    /// The place in `intakes` of this city's intake. A loaded intake config always has one.
+    pub fn seat(&self) -> Option<u8> {
+        self.intakes.iter().position(|intake| intake.city == self.city).map(|index| index as u8)
+    }
+
+    /// The runtime for HTTP. With one thread, that thread is the caller of `block_on`.
+    pub fn runtime(&self) -> Result<Runtime> {
+        let threads =
+            self.threads.map_or_else(|| std::thread::available_parallelism().map(NonZeroUsize::get), Ok)?;
+        let mut builder =
+            if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+        Ok(builder.worker_threads(threads).thread_name("http").enable_all().build()?)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        check_city(&self.city)?;
+        ensure!(
+            self.threads.is_none_or(|threads| (1..=1024).contains(&threads)),
+            "`threads` must be from 1 to 1024"
+        );
+        if let Some((latitude, longitude)) = self.location {
+            ensure!(
+                latitude.abs() <= 90.0 && longitude.abs() <= 180.0,
+                "`location` must be [latitude, longitude], within ±90 and ±180"
+            );
+        }
+        let intakes = self.intakes.iter().map(|intake| &intake.address);
+        for address in [&self.address].into_iter().chain(intakes).chain(&self.seeds) {
+            ensure!(
+                !address.ip().is_unspecified() && address.port() != 0,
+                "other nodes cannot send to {address}: give a real address and port, and use `bind` for a wildcard"
+            );
+            ensure!(
+                address.is_ipv4() == self.bind.unwrap_or(self.address).is_ipv4(),
+                "a network is all IPv4 or all IPv6, and {address} is not of this node's kind"
+            );
+        }
+        self.check_intakes()
+    }
+
+    fn check_intakes(&self) -> Result<()> {
+        ensure!((1..=MAX_INTAKES).contains(&self.intakes.len()), "list from 1 to {MAX_INTAKES} [[intakes]]");
+        for (index, IntakeEntry { city, address }) in self.intakes.iter().enumerate() {
+            check_city(city)?;
+            for earlier in &self.intakes[..index] {
+                ensure!(
+                    earlier.city.to_lowercase() != city.to_lowercase(),
+                    "two intakes are in {city:?}: each needs a city of its own"
+                );
+                ensure!(earlier.address != *address, "two intakes have the address {address}");
+            }
+        }
+        let listed = self.intakes.iter().find(|intake| intake.address == self.address);
+        match (S::SECTION, listed) {
+            ("intake", Some(entry)) if entry.city == self.city => Ok(()),
+            ("intake", _) => {
+                bail!(
+                    "[[intakes]] must list this intake, with city {:?} and address {}",
+                    self.city,
+                    self.address
+                )
+            }
+            (_, Some(entry)) => bail!("`address` {} belongs to the intake in {:?}", self.address, entry.city),
+            (_, None) => Ok(()),
+        }
+    }
+}
+
+fn check_city(name: &str) -> Result<()> {
+    ensure!(
+        (1..=MAX_CITY_NAME_BYTES).contains(&name.len())
+            && name.trim() == name
+            && !name.contains(char::is_control),
+        "the city {name:?} must have 1 to {MAX_CITY_NAME_BYTES} bytes, no control characters and no spaces round it"
+    );
+    Ok(())
+}

@@ -1,0 +1,21 @@
+//! What makes a protocol thread into a daemon: its config, secrets, publishers, HTTP and TLS, and the admin port.
+
+mod admin;
+mod config;
+pub mod files;
+pub mod http;
+mod logging;
+mod node;
+mod publishers;
+mod reload;
+mod secrets;
+pub mod tls;
+
+pub use admin::{Admin, Status, Verifier, is_up, sign};
+pub use config::{Config, IntakeEntry, RoleSettings};
+pub use logging::init_logging;
+pub use node::Node;
+pub use publishers::{Installer, LivePublishers, file as publishers_file, table_content};
+pub use secrets::{Key, Secrets, new_token, random_u64};
+pub use tls::TlsFiles;
+pub use tokio_util::sync::CancellationToken;

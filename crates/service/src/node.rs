@@ -1,0 +1,193 @@
+//! Starts everything that a daemon has apart from its role.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use larkspur_path::Paths;
+use larkspur_protocol::City;
+use larkspur_runtime::{
+    Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
+};
+use prometheus_client::registry::Registry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::admin::{METRIC_PREFIX, Port};
+use crate::files::Watch;
+use crate::reload::{Loaded, Reloader};
+use crate::{Admin, Config, LivePublishers, RoleSettings, Secrets, Verifier, http};
+
+const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+const READINESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A node whose files are read and whose UDP and admin ports are bound. A role takes what it needs
+/// from the public fields, builds its [`Machine`] and calls [`Node::run`].
+pub struct Node {
+    pub clock: Clock,
+    pub protocol: larkspur_protocol::Config,
+    pub fingerprint_key: [u8; 32],
+    /// Empty until the role's [`crate::Installer`] puts the network's table in force.
+    pub publishers: LivePublishers,
+    /// For the role's signed paths on the admin port.
+    pub verifier: Arc<Verifier>,
+    /// Fires on SIGINT or SIGTERM.
+    pub shutdown: CancellationToken,
+    pub observer: Option<Arc<dyn Observer>>,
+    /// For the role's own metrics. Their names get the prefix `larkspur_`.
+    pub registry: Registry,
+    /// Taken by `run`.
+    idle: Option<(Wiring, Reloader, TcpListener)>,
+}
+
+impl Node {
+    /// Call it inside a Tokio runtime.
+    pub fn start<S: RoleSettings>(config: &Config<S>, seams: Seams) -> Result<Self> {
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        let shutdown = on_signals()?;
+
+        let secrets_file = Watch::new(&config.secrets);
+        let secrets = Secrets::load(&config.secrets)?;
+        let verifier = Arc::new(Verifier::new(&secrets));
+        let intake_cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.clone()).collect();
+
+        let protocol = protocol_config(config);
+        let wiring = Wiring {
+            socket: bind(config)?,
+            paths: Paths::new(protocol.address, protocol.incarnation),
+            keyring: secrets.keyring(&intake_cities),
+            seams,
+        };
+        let reloader = Reloader {
+            file: secrets_file,
+            verifier: Arc::clone(&verifier),
+            fingerprint_key: secrets.fingerprint_key,
+            intake_cities,
+            loaded: watch::Sender::new(Loaded { packet_keys: secrets.packet_keys_id(), error: None }),
+        };
+        let admin = http::listen(config.admin).context("for `admin`")?;
+        tracing::info!(
+            role = S::SECTION,
+            version = env!("CARGO_PKG_VERSION"),
+            city = config.city,
+            address = %config.address,
+            admin = %config.admin,
+            emulated_links = wiring.seams.transport.is_some(),
+            "starting"
+        );
+        Ok(Self {
+            clock: wiring.seams.clock.clone(),
+            protocol,
+            fingerprint_key: secrets.fingerprint_key.0,
+            publishers: LivePublishers::default(),
+            verifier,
+            shutdown,
+            observer: wiring.seams.observer.clone(),
+            registry: Registry::with_prefix(METRIC_PREFIX),
+            idle: Some((wiring, reloader, admin)),
+        })
+    }
+
+    /// Starts the protocol thread and the admin port, which run until [`Protocol::stop`].
+    /// Metrics must be registered by now.
+    pub fn run<M: Machine>(&mut self, machine: M, admin: Admin) -> Result<Protocol<M>> {
+        self.run_with(Protocol::new(), machine, admin)
+    }
+
+    /// Like [`Node::run`], for a machine whose parts needed the handle first.
+    pub fn run_with<M: Machine>(
+        &mut self,
+        protocol: Protocol<M>,
+        machine: M,
+        admin: Admin,
+    ) -> Result<Protocol<M>> {
+        let (wiring, reloader, listener) = self.idle.take().context("this node is already running")?;
+        larkspur_runtime::spawn(protocol.clone(), machine, wiring, self.shutdown.clone())?;
+        let port = Port {
+            protocol: protocol.clone(),
+            role: admin,
+            registry: std::mem::take(&mut self.registry),
+            city: self.protocol.city.name.clone(),
+            address: self.protocol.address,
+            intake_cities: reloader.intake_cities.clone(),
+            started: boot_time(),
+            publishers: self.publishers.clone(),
+            loaded: reloader.loaded.subscribe(),
+            shutdown: self.shutdown.clone(),
+        };
+        tokio::spawn(port.serve(listener));
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(reloader.run(protocol.clone())));
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(log_readiness(protocol.clone())));
+        if let Some(observer) = self.observer.clone() {
+            tokio::spawn(protocol.stopped().run_until_cancelled_owned(keep_flushing(observer)));
+        }
+        Ok(protocol)
+    }
+}
+
+fn bind<S>(config: &Config<S>) -> Result<Socket> {
+    let address = config.bind.unwrap_or(config.address);
+    let socket = Socket::bind(address).with_context(|| format!("cannot bind the UDP address {address}"))?;
+    let granted = socket.receive_buffer_bytes();
+    if granted < WANTED_BUFFER_BYTES {
+        tracing::warn!(
+            granted,
+            wanted = WANTED_BUFFER_BYTES,
+            "net.core.rmem_max limits the UDP receive buffer"
+        );
+    }
+    Ok(socket)
+}
+
+fn protocol_config<S>(config: &Config<S>) -> larkspur_protocol::Config {
+    larkspur_protocol::Config {
+        address: config.address,
+        city: City { name: config.city.clone(), location: config.location },
+        intakes: config.intakes.iter().map(|intake| intake.address).collect(),
+        seeds: config.seeds.clone(),
+        incarnation: crate::random_u64(),
+        tuning: config.protocol.clone(),
+    }
+}
+
+fn on_signals() -> Result<CancellationToken> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let shutdown = CancellationToken::new();
+    let token = shutdown.clone();
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        tracing::info!("shutting down");
+        token.cancel();
+    });
+    Ok(shutdown)
+}
+
+async fn log_readiness<M: Machine>(protocol: Protocol<M>) {
+    let mut logged = None;
+    loop {
+        tokio::time::sleep(READINESS_INTERVAL).await;
+        let Some(trouble) = protocol.call(|machine, now| machine.report(now).trouble()).await else {
+            continue;
+        };
+        if logged.replace(trouble) != Some(trouble) {
+            match trouble {
+                None => tracing::info!("ready"),
+                Some(reason) => tracing::warn!(reason, "not ready"),
+            }
+        }
+    }
+}
+
+async fn keep_flushing(observer: Arc<dyn Observer>) {
+    loop {
+        tokio::time::sleep(FLUSH_INTERVAL).await;
+        observer.flush();
+    }
+}

@@ -1,0 +1,157 @@
+//! TLS towards readers and publishers, and towards origins.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use larkspur_runtime::boot_time;
+use larkspur_types::Time;
+use parking_lot::Mutex;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+pub use tokio_rustls::TlsAcceptor;
+
+use crate::files::{Watch, read_text};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A listener's PEM files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The chain, with the server's own certificate first.
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// A folder of further certificates, chosen by the name that the client asks for. `www.a.example.pem`,
+    /// or else `_.a.example.pem`, holds both a chain and its key.
+    pub hosts: Option<PathBuf>,
+}
+
+impl TlsFiles {
+    pub fn resolve(&mut self, folder: &Path) {
+        for path in [&mut self.certificate, &mut self.key].into_iter().chain(&mut self.hosts) {
+            *path = folder.join(&path);
+        }
+    }
+
+    /// It takes up new and renewed certificates without a restart, which would cost an edge its cache.
+    pub fn acceptor(&self) -> Result<TlsAcceptor> {
+        let mut default = Identity::new(&self.certificate, &self.key);
+        default.load()?;
+        if let Some(folder) = &self.hosts {
+            folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
+        }
+        let identities =
+            Identities { default: default.into(), folder: self.hosts.clone(), hosts: Mutex::default() };
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(identities));
+        config.alpn_protocols = vec![b"http/1.1".to_vec()];
+        Ok(Arc::new(config).into())
+    }
+}
+
+/// A certificate and its key, which follow their files.
+#[derive(Debug)]
+struct Identity {
+    certificate: Watch,
+    key: Watch,
+    loaded: Option<Arc<CertifiedKey>>,
+    /// Until a load succeeds, since a failure may be passing.
+    behind: bool,
+    next_look: Time,
+}
+
+impl Identity {
+    fn new(certificate: &Path, key: &Path) -> Self {
+        let (certificate, key) = (Watch::new(certificate), Watch::new(key));
+        Self { certificate, key, loaded: None, behind: true, next_look: Time::ZERO }
+    }
+
+    fn load(&mut self) -> Result<()> {
+        let (certificate, key) = (&self.certificate.path, &self.key.path);
+        // The parser's own message can quote a line of the key.
+        let secret = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
+            .ok()
+            .with_context(|| format!("{} holds no unencrypted PEM private key", key.display()))?;
+        let loaded = CertifiedKey::from_der(certificates(certificate)?, secret, &provider())
+            .with_context(|| format!("cannot use {} with {}", certificate.display(), key.display()))?;
+        (self.loaded, self.behind) = (Some(Arc::new(loaded)), false);
+        Ok(())
+    }
+
+    /// The last good one.
+    fn current(&mut self) -> Option<Arc<CertifiedKey>> {
+        let now = boot_time();
+        if now >= self.next_look {
+            self.next_look = now + RENEWAL_INTERVAL;
+            self.behind |= self.certificate.changed() | self.key.changed();
+            if self.behind
+                && let Err(error) = self.load()
+            {
+                tracing::error!(error = format!("{error:#}"), "cannot load a certificate");
+            }
+        }
+        self.loaded.clone()
+    }
+}
+
+#[derive(Debug)]
+struct Identities {
+    default: Mutex<Identity>,
+    folder: Option<PathBuf>,
+    /// Loaded at first use. Only files have entries, so clients cannot grow it by making up names.
+    hosts: Mutex<HashMap<PathBuf, Identity>>,
+}
+
+impl Identities {
+    /// rustls has checked that `name` is a DNS name, so it has no slash, and put it in lower case.
+    fn for_host(&self, name: &str) -> Option<Arc<CertifiedKey>> {
+        let (folder, name) = (self.folder.as_ref()?, name.trim_end_matches('.'));
+        let wildcard = name.split_once('.').map(|(_, parent)| format!("_.{parent}.pem"));
+        let files = [format!("{name}.pem")].into_iter().chain(wildcard);
+        let path = files.map(|file| folder.join(file)).find(|path| path.is_file())?;
+        self.hosts.lock().entry(path).or_insert_with_key(|path| Identity::new(path, path)).current()
+    }
+}
+
+impl ResolvesServerCert for Identities {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        hello.server_name().and_then(|name| self.for_host(name)).or_else(|| self.default.lock().current())
+    }
+}
+
+/// Trusts the system's authorities, and those in `extra_ca`.
+pub fn client_config(extra_ca: Option<&Path>) -> Result<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    if let Some(path) = extra_ca {
+        for certificate in certificates(path)? {
+            roots.add(certificate).with_context(|| format!("cannot trust {}", path.display()))?;
+        }
+    }
+    Ok(ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth())
+}
+
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(read_text(path)?.as_bytes())
+        .collect::<Result<_, _>>()
+        .ok()
+        .with_context(|| format!("{} is not valid PEM", path.display()))?;
+    ensure!(!chain.is_empty(), "{} holds no PEM certificate", path.display());
+    Ok(chain)
+}

@@ -1,0 +1,8 @@
+//! Real nodes on loopback, with a machine that only passes messages on.
+
+mod admin;
+mod config;
+mod datagrams;
+mod fixture;
+mod reloading;
+mod serving;

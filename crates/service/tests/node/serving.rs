@@ -1,0 +1,155 @@
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::Response;
+use larkspur_service::http::{self, Limits};
+use larkspur_service::{CancellationToken, TlsFiles, tls};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_rustls::client::TlsStream;
+
+use crate::fixture::{PATIENCE, free_address};
+
+struct Server {
+    address: SocketAddr,
+    shutdown: CancellationToken,
+    /// Each request to `/held` is answered once its token fires.
+    held: mpsc::UnboundedReceiver<CancellationToken>,
+    task: JoinHandle<()>,
+}
+
+fn serve(tls: Option<tls::TlsAcceptor>, limits: Limits) -> Server {
+    let (address, shutdown, (hold, held)) =
+        (free_address(), CancellationToken::new(), mpsc::unbounded_channel());
+    let listener = http::listen(address).unwrap();
+    let task = tokio::spawn(http::serve(listener, tls, limits, shutdown.clone(), move |request, _| {
+        let hold = hold.clone();
+        async move {
+            if request.uri() == "/held" {
+                let release = CancellationToken::new();
+                hold.send(release.clone()).unwrap();
+                release.cancelled().await;
+            }
+            Response::new("hello".to_owned())
+        }
+    }));
+    Server { address, shutdown, held, task }
+}
+
+async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: &str) -> String {
+    let mut reply = Vec::new();
+    let _ = stream.write_all(request.as_bytes()).await;
+    let _ = timeout(PATIENCE, stream.read_to_end(&mut reply)).await.expect("the connection stayed open");
+    String::from_utf8(reply).unwrap()
+}
+
+async fn ask(server: &Server, request: &'static str) -> JoinHandle<String> {
+    tokio::spawn(exchange(TcpStream::connect(server.address).await.unwrap(), request))
+}
+
+async fn connect_tls(
+    server: &Server,
+    name: &'static str,
+    trusted: Option<&Path>,
+) -> io::Result<TlsStream<TcpStream>> {
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(tls::client_config(trusted).unwrap()));
+    connector.connect(name.try_into().unwrap(), TcpStream::connect(server.address).await?).await
+}
+
+const GET: &str = "GET / HTTP/1.0\r\n\r\n";
+const GET_HELD: &str = "GET /held HTTP/1.1\r\n\r\n";
+
+#[tokio::test]
+async fn a_shutdown_lets_a_request_finish() {
+    let mut server = serve(None, Limits { drain_timeout: PATIENCE, ..Limits::default() });
+    let reply = ask(&server, GET_HELD).await;
+    let release = server.held.recv().await.unwrap();
+    server.shutdown.cancel();
+    while TcpStream::connect(server.address).await.is_ok() {}
+    release.cancel();
+    assert!(reply.await.unwrap().ends_with("hello"));
+    server.task.await.unwrap();
+}
+
+#[tokio::test]
+async fn nothing_is_served_once_the_drain_is_over() {
+    let mut server = serve(None, Limits { drain_timeout: Duration::from_millis(10), ..Limits::default() });
+    let reply = ask(&server, GET_HELD).await;
+    let release = server.held.recv().await.unwrap();
+    server.shutdown.cancel();
+    server.task.await.unwrap();
+    release.cancel();
+    assert_eq!(reply.await.unwrap(), "");
+}
+
+#[tokio::test]
+async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
+    let head_timeout = Duration::from_secs(1);
+    let server = serve(None, Limits { max_connections: 1, head_timeout, ..Limits::default() });
+    let began = std::time::Instant::now();
+    let (slow, waiting) = (ask(&server, "GET / HT").await, ask(&server, GET).await);
+    assert!(waiting.await.unwrap().ends_with("hello") && began.elapsed() >= head_timeout);
+    assert!(!slow.await.unwrap().contains("hello"));
+}
+
+#[tokio::test]
+async fn tls_serves_a_client_that_trusts_the_certificate_and_follows_a_renewal() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = TlsFiles {
+        certificate: folder.path().join("chain.pem"),
+        key: folder.path().join("key.pem"),
+        hosts: None,
+    };
+    let [issued, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["a.example".into()]).unwrap());
+    std::fs::write(&files.certificate, issued.cert.pem()).unwrap();
+    std::fs::write(&files.key, other.signing_key.serialize_pem()).unwrap();
+    assert!(files.acceptor().is_err());
+    std::fs::write(&files.key, issued.signing_key.serialize_pem()).unwrap();
+    let server = serve(Some(files.acceptor().unwrap()), Limits::default());
+
+    let connect = |trusted| connect_tls(&server, "a.example", trusted);
+    assert!(connect(None).await.is_err());
+    assert!(exchange(connect(Some(&files.certificate)).await.unwrap(), GET).await.ends_with("hello"));
+
+    std::fs::write(&files.certificate, other.cert.pem()).unwrap();
+    std::fs::write(&files.key, other.signing_key.serialize_pem()).unwrap();
+    let renewed = async {
+        while connect(Some(&files.certificate)).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(PATIENCE, renewed).await.expect("the old certificate is still served");
+}
+
+#[tokio::test]
+async fn each_host_gets_its_own_certificate_even_one_added_later() {
+    let folder = tempfile::tempdir().unwrap();
+    let issue = |name: &str| {
+        let issued = rcgen::generate_simple_self_signed([name.into()]).unwrap();
+        let path = folder.path().join(format!("{}.pem", name.replace('*', "_")));
+        std::fs::write(&path, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
+        path
+    };
+    let default = issue("*.other.example");
+    let moved = folder.path().join("default");
+    std::fs::rename(default, &moved).unwrap();
+    let files =
+        TlsFiles { certificate: moved.clone(), key: moved.clone(), hosts: Some(folder.path().into()) };
+    let server = serve(Some(files.acceptor().unwrap()), Limits::default());
+    let (exact, wildcard) = (issue("www.a.example"), issue("*.a.example"));
+    std::fs::write(folder.path().join("broken.other.example.pem"), "not a key").unwrap();
+    for (name, trusted) in [
+        ("WWW.a.example", &exact),
+        ("shop.a.example", &wildcard),
+        ("unlisted.other.example", &moved),
+        ("broken.other.example", &moved),
+    ] {
+        assert!(connect_tls(&server, name, Some(trusted)).await.is_ok(), "{name}");
+    }
+}

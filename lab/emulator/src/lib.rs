@@ -1,0 +1,15 @@
+//! A config's `[lab]` section: emulated links, erring clocks and a trace, for tests and benchmarks.
+//!
+//! Each stands behind one of a node's seams, so the product knows nothing of them. Every node of a cluster
+//! has the section, or none has.
+
+mod bent_clock;
+mod config;
+mod delay_line;
+mod links;
+mod schedule;
+mod trace;
+
+pub use config::{LabConfig, seams};
+pub use schedule::{ClockFault, Faults, Map};
+pub use trace::{TraceEvent, TraceRecord, read_trace};

@@ -1,0 +1,201 @@
+//! Puts the world's link model between a node and its socket.
+//!
+//! The sender decides each datagram's fate. One for another city leaves at once, with its delay in a
+//! trailer, and waits in the receiver: so it outlives its sender, and no two clocks are compared.
+//! One for the same city waits in the sender, where a single wake-up serves a relay's whole fan-out.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use larkspur_runtime::{Batch, Transport};
+use larkspur_service::files::Watch;
+use larkspur_types::Time;
+use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, Queue, ms_to_ns};
+use rustc_hash::FxHashMap;
+
+use crate::delay_line::DelayLine;
+use crate::schedule::{FOLLOW_INTERVAL, Faults, Map};
+
+/// The model's clock starts this long before the schedule's zero, since nodes run before it does.
+const LEAD_MS: f64 = 86_400_000.0;
+/// How much longer the IPv6 header is than the IPv4 one that the model counts.
+const IPV6_EXTRA_BYTES: usize = 20;
+
+/// Microseconds still to wait.
+type Trailer = [u8; 4];
+
+enum Stage {
+    OnTheWire,
+    InCityQueue,
+}
+
+pub(crate) struct EmulatedLinks {
+    /// This node's place in the world.
+    pub node: usize,
+    nodes: FxHashMap<SocketAddr, u32>,
+    node_count: usize,
+    healthy: Links,
+    links: Links,
+    zero: Time,
+    faults_file: Watch,
+    next_follow: Time,
+    random: fastrand::Rng,
+    own_link: Queue,
+    /// A city's link is modelled in each of its nodes apart. Its head carries nearly all of the traffic.
+    city_out: Queue,
+    city_in: Queue,
+    outgoing: DelayLine<SocketAddr>,
+    incoming: DelayLine<Stage>,
+    holding: bool,
+}
+
+impl EmulatedLinks {
+    pub fn open(map: &Path, faults: &Path, seed: u64, address: SocketAddr) -> Result<Self> {
+        let Map { world, addresses } = Map::read(map)?;
+        let node_count = world.nodes().len();
+        ensure!(addresses.len() == node_count, "{} needs one address for each node", map.display());
+        let faults_file = Watch::new(faults);
+        let faults = Faults::read(faults)?;
+        let moved = || faults.moved.iter().find(|moved| moved.0 == address).map(|moved| moved.1);
+        let node = (addresses.iter().position(|&listed| listed == address).or_else(moved))
+            .with_context(|| format!("{address} is not in {}", map.display()))?;
+        let healthy = Links::new(&world, seed);
+        let mut emulator = Self {
+            node,
+            nodes: addresses.into_iter().zip(0..).collect(),
+            node_count,
+            links: healthy.clone(),
+            healthy,
+            zero: Time::ZERO,
+            faults_file,
+            next_follow: Time::ZERO,
+            random: fastrand::Rng::new(),
+            own_link: Queue::default(),
+            city_out: Queue::default(),
+            city_in: Queue::default(),
+            outgoing: DelayLine::new(),
+            incoming: DelayLine::new(),
+            holding: true,
+        };
+        emulator.adopt(faults)?;
+        Ok(emulator)
+    }
+
+    fn adopt(&mut self, Faults { zero, links: faults, moved, .. }: Faults) -> Result<()> {
+        let mut links = self.healthy.clone();
+        for fault in faults {
+            links.add(&Fault { at_ms: fault.at_ms + LEAD_MS, ..fault })?;
+        }
+        ensure!(moved.iter().all(|&(_, node)| node < self.node_count), "a moved node is not in the world");
+        self.nodes.extend(moved.into_iter().map(|(address, node)| (address, node as u32)));
+        (self.links, self.zero) = (links, zero);
+        Ok(())
+    }
+
+    fn model_ns(&self, real: Time) -> u64 {
+        (real.as_nanos() + ms_to_ns(LEAD_MS)).saturating_sub(self.zero.as_nanos())
+    }
+
+    fn delay(&mut self, real: Time, to: usize, wide: bool, bytes: usize) -> Option<Duration> {
+        let mut sent_ns = self.own_link.admit(real.as_nanos(), bytes, LINK_MBIT_S)?;
+        if wide {
+            sent_ns = self.city_out.admit(sent_ns, bytes, self.city_mbit_s(real))?;
+        }
+        let transit_ns =
+            self.links.transit(self.node, to, bytes + HEADER_BYTES, self.model_ns(real), &mut self.random)?;
+        Some(Duration::from_nanos(sent_ns - real.as_nanos() + transit_ns))
+    }
+
+    fn city_mbit_s(&self, real: Time) -> f64 {
+        self.links.wide_area_mbit_s(self.links.city_of(self.node), self.model_ns(real))
+    }
+}
+
+impl Transport for EmulatedLinks {
+    /// Takes up changes to the schedule.
+    fn poll(&mut self, real: Time) {
+        if real < self.next_follow {
+            return;
+        }
+        self.next_follow = real + FOLLOW_INTERVAL;
+        if self.faults_file.changed()
+            && let Err(error) = Faults::read(&self.faults_file.path).and_then(|faults| self.adopt(faults))
+        {
+            tracing::error!(error = format!("{error:#}"), "keeping the old faults");
+        }
+        self.links.forget_ended(self.model_ns(real));
+    }
+
+    fn deadline(&self) -> Time {
+        self.outgoing.deadline().min(self.incoming.deadline()).min(self.next_follow)
+    }
+
+    fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch) {
+        for &peer in to {
+            // An address that is not on the map, such as that of an edge started by hand, has a perfect link.
+            let Some(&node) = self.nodes.get(&peer) else {
+                enqueue(batch, peer, datagram, Duration::ZERO);
+                continue;
+            };
+            let wide = self.links.city_of(node as usize) != self.links.city_of(self.node);
+            match self.delay(
+                real,
+                node as usize,
+                wide,
+                datagram.len() + usize::from(peer.is_ipv6()) * IPV6_EXTRA_BYTES,
+            ) {
+                Some(delay) if wide => enqueue(batch, peer, datagram, delay),
+                Some(delay) => self.outgoing.push(real + delay, peer, datagram.to_vec()),
+                None => {}
+            }
+        }
+    }
+
+    fn release_outgoing(&mut self, real: Time, batch: &mut Batch) {
+        while let Some((_, peer, datagram)) = self.outgoing.pop(if self.holding { real } else { Time::NEVER })
+        {
+            enqueue(batch, peer, &datagram, Duration::ZERO);
+        }
+    }
+
+    fn stop_holding(&mut self) {
+        self.holding = false;
+    }
+
+    /// The datagram without its trailer, unless it has yet to wait.
+    fn receive<'a>(&mut self, real: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        let Some((datagram, &trailer)) = datagram.split_last_chunk() else { return Some(datagram) };
+        let delay = Duration::from_micros(u32::from_le_bytes(trailer).into());
+        if delay.is_zero() {
+            return Some(datagram);
+        }
+        self.incoming.push(real + delay, Stage::OnTheWire, datagram.to_vec());
+        None
+    }
+
+    fn release_incoming(&mut self, real: Time) -> Option<Vec<u8>> {
+        loop {
+            let (due, stage, datagram) = self.incoming.pop(real)?;
+            let Stage::OnTheWire = stage else { return Some(datagram) };
+            match self
+                .city_in
+                .admit(due.as_nanos(), datagram.len(), self.city_mbit_s(due))
+                .map(Time::from_nanos)
+            {
+                Some(through) if through <= real => return Some(datagram),
+                Some(through) => self.incoming.push(through, Stage::InCityQueue, datagram),
+                None => {}
+            }
+        }
+    }
+}
+
+fn enqueue(batch: &mut Batch, to: SocketAddr, datagram: &[u8], delay: Duration) {
+    let trailer: Trailer = u32::try_from(delay.as_micros()).unwrap_or(u32::MAX).to_le_bytes();
+    let start = batch.bytes.len();
+    batch.bytes.extend_from_slice(datagram);
+    batch.bytes.extend_from_slice(&trailer);
+    batch.push(to, start..batch.bytes.len());
+}
