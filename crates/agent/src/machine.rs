@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_gate::Gate;
-use larkspur_protocol::{Edge, EdgeHost, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate};
+use larkspur_protocol::{
+    Edge, EdgeHost, Events, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate,
+};
 use larkspur_runtime::{Machine, Observer, Outbox, Report};
 use larkspur_service::Installer;
 use larkspur_types::Time;
@@ -36,6 +38,10 @@ impl Machine for EdgeMachine {
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         self.core.poll(now, &mut Host(&self.effects, outbox))
+    }
+
+    fn events(&self) -> Option<&Events> {
+        Some(self.core.events())
     }
 
     fn report(&self, now: Time) -> Report {
@@ -71,9 +77,6 @@ impl EdgeHost for Host<'_> {
 
     fn invalidate_all(&mut self, cause: Skip) {
         self.0.gate.invalidate_all();
-        if cause != Skip::FreshStart {
-            tracing::warn!(?cause, "invalidated every copy, because missed purges cannot be caught up");
-        }
         if let Some(observer) = &self.0.observer {
             observer.skipped(cause);
         }

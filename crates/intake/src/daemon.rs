@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use larkspur_keys::Fingerprinter;
 use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
-use larkspur_protocol::{Intake, Seat, Stored, StoredTable};
+use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
 use larkspur_service::{Admin, CancellationToken, Config, Installer, Node, TlsFiles, http};
 use rustix::process::{Resource, getrlimit};
@@ -55,7 +55,7 @@ pub struct Daemon {
 }
 
 impl Daemon {
-    /// Needs a tokio runtime. For `trust_disks`, see [`Seat::trust_disks`].
+    /// Needs a tokio runtime. For `trust_disks`, see [`IntakeConfig::trust_disks`].
     pub fn start(
         config: &Config<Settings>,
         seams: Seams,
@@ -64,11 +64,13 @@ impl Daemon {
         trust_disks: bool,
     ) -> Result<Self> {
         let settings = &config.role;
-        let seat =
-            Seat { index: config.seat().context("[[intakes]] does not list this intake")?, trust_disks };
+        let intake_config = IntakeConfig {
+            index: config.intake_index().context("[[intakes]] does not list this intake")?,
+            trust_disks,
+        };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config, seams)?;
-        let (log, stored) = open_log(storage, settings, seat, &node)?;
+        let (log, stored) = open_log(storage, settings, intake_config, &node)?;
         let started_empty = table_storage.list()?.is_empty();
         let (store, stored_table) = open_table(table_storage, settings)?;
         let listener = http::listen(settings.listen)?;
@@ -96,14 +98,15 @@ impl Daemon {
         });
         let (reader, failure) = (log.reader(), DiskFailure::default());
         let disk = Disk::start(log, store, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
-        let intake = Intake::new(node.protocol.clone(), seat, stored, stored_table, node.clock.now());
+        let intake =
+            Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
         tokio::spawn(sample_metrics(Arc::clone(&service), reader.clone()));
         let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
         let results = protocol.clone();
         let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
-        let admin = Admin { details, ..take_changes(config, seat, &node, &service, started_empty) };
+        let admin = Admin { details, ..take_changes(config, intake_config, &node, &service, started_empty) };
         node.run_with(
             protocol.clone(),
             IntakeMachine::new(intake, disk, table, waiters, node.clock.now()),
@@ -130,7 +133,7 @@ impl Daemon {
 /// Starts to follow the publishers file, and gives the admin port the commands' paths.
 fn take_changes(
     config: &Config<Settings>,
-    seat: Seat,
+    intake_config: IntakeConfig,
     node: &Node,
     service: &Service,
     started_empty: bool,
@@ -143,7 +146,8 @@ fn take_changes(
         turn: Default::default(),
     });
     let baseline = config.role.data.join(TABLE_FOLDER).join(BASELINE_FILE);
-    let watcher = Arc::new(Watcher::new(Arc::clone(&editor), seat.index, &config.publishers, baseline));
+    let watcher =
+        Arc::new(Watcher::new(Arc::clone(&editor), intake_config.index, &config.publishers, baseline));
     tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(Arc::clone(&watcher).run()));
     let port =
         Port { editor, watcher: Arc::clone(&watcher), verifier: Arc::clone(&node.verifier), started_empty };
@@ -175,13 +179,13 @@ fn affordable(wanted: usize) -> usize {
 fn open_log(
     storage: impl Storage + 'static,
     settings: &Settings,
-    seat: Seat,
+    intake_config: IntakeConfig,
     node: &Node,
 ) -> Result<(Log, Stored)> {
     let options = Options {
         retention: Duration::from_secs(settings.retention_s.into()),
         max_disk_bytes: u64::from(settings.max_disk_mib) << 20,
-        ..Options::new(seat.index, node.protocol.intakes.len(), node.protocol.incarnation)
+        ..Options::new(intake_config.index, node.protocol.intakes.len(), node.protocol.incarnation)
     };
     let (log, stored) = Log::open(storage, options, node.clock.now())
         .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;

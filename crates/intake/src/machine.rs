@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::{
-    Batch, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read, Receipt,
-    Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
+    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
+    Receipt, Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Installer, LivePublishers};
@@ -24,7 +24,6 @@ const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// As often as the protocol ticks.
 const OWN_BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
-const SILENT_AFTER_MS: u64 = 2_000;
 
 type Outcome = oneshot::Sender<Result<PurgeId, Refusal>>;
 type TableOutcome = oneshot::Sender<Result<u64, TableRefusal>>;
@@ -187,6 +186,10 @@ impl Machine for IntakeMachine {
         deadline.min(self.next_state_check)
     }
 
+    fn events(&self) -> Option<&Events> {
+        Some(self.intake.events())
+    }
+
     fn report(&self, now: Time) -> Report {
         Report::Intake(self.intake.status(now))
     }
@@ -236,8 +239,7 @@ impl IntakeHost for Host<'_> {
 }
 
 fn explain(status: &IntakeStatus) {
-    let (heard, silent): (Vec<_>, Vec<_>) =
-        status.intakes.iter().partition(|peer| peer.silent_ms.is_some_and(|ms| ms < SILENT_AFTER_MS));
+    let (heard, silent): (Vec<_>, Vec<_>) = status.intakes.iter().partition(|peer| peer.is_heard());
     let silent: Vec<_> = silent.iter().map(|peer| peer.address).collect();
     let recovering: Vec<_> = heard.iter().filter(|peer| !peer.recovered).map(|peer| peer.address).collect();
     match status.state {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use larkspur_log::{Error, Folder, MemoryDisk, Storage, TableStore};
 use larkspur_protocol::{
-    Batch, City, Config, Intake, IntakeHost, Network, Positions, PurgeId, Read, Refusal, Seat, Stored,
-    StoredTable, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Tuning,
+    Batch, City, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal,
+    Stored, StoredTable, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Tuning,
 };
 use larkspur_types::Time;
 
@@ -71,7 +71,7 @@ impl Driver {
         };
         let now = Time::ZERO + Duration::from_secs(100);
         let intake =
-            Intake::new(config, Seat { index: 0, trust_disks: false }, Stored::empty(1), stored, now);
+            Intake::new(config, IntakeConfig { index: 0, trust_disks: false }, Stored::empty(1), stored, now);
         let mut driver =
             Self { intake, host: Host::default(), now, version: 0, table: Vec::new(), batches: Vec::new() };
         driver.run();

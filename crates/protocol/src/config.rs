@@ -27,6 +27,15 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
+/// Which intake a process is.
+#[derive(Clone, Copy, Debug)]
+pub struct IntakeConfig {
+    /// Its place in [`Config::intakes`].
+    pub index: u8,
+    /// The operator's override: recover from any majority, on the promise that none of its disks is old or empty.
+    pub trust_disks: bool,
+}
+
 /// Settings that trade speed against cost. None affects safety, and nodes need not agree on them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -14,7 +14,7 @@ use crate::status::IntakeState;
 const KEPT_EVENTS: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "event", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 pub enum Event {
     /// `head` is this edge's own address if it is now the head, and absent while it looks for one.
     HeadChanged {

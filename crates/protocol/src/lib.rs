@@ -7,7 +7,6 @@
 //! purge, `lease` bounds staleness and makes receipts true, `multicast` is fast, `catch_up` spares caches after a
 //! split, and `table` agrees on the publishers. docs/protocol.md argues each, and docs/glossary.md has the words.
 
-mod budget;
 mod catch_up;
 mod config;
 mod contact;
@@ -32,7 +31,7 @@ mod timing;
 mod window;
 mod wire;
 
-pub use config::{City, Config, MAX_CITY_NAME_BYTES, Tuning};
+pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use datagram::{MAX_DATAGRAM_BYTES, Network, TAG_BYTES};
 pub use disk::{Batch, CHUNK_FRAMES, ClockReading, Fence, Marks, Read, Stored};
 pub use edge::Edge;
@@ -42,7 +41,6 @@ pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHos
 pub use intake::Intake;
 pub use lease::Terms;
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
-pub use replication::Seat;
 pub use span::{Span, SpanSet};
 pub use status::{
     CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,

@@ -1,8 +1,11 @@
 //! What a node can tell about itself and the network.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::timing::{INTAKE_SHOWN_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 
 /// Totals since the process started. They serialise as a flat map, so exporters need not list them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -105,6 +108,22 @@ pub struct PeerStatus {
     #[serde(default)]
     pub table_version: u64,
     pub silent_ms: Option<u64>,
+}
+
+impl PeerStatus {
+    /// Whether its reports are recent enough to count towards a majority.
+    pub fn is_heard(&self) -> bool {
+        self.is_heard_within(INTAKE_UNHEARD_AFTER)
+    }
+
+    /// Whether it can vote, apart from brief pauses.
+    pub fn is_up(&self) -> bool {
+        self.recovered && self.is_heard_within(INTAKE_SHOWN_DOWN_AFTER)
+    }
+
+    fn is_heard_within(&self, limit: Duration) -> bool {
+        self.silent_ms.is_some_and(|silent_ms| Duration::from_millis(silent_ms) < limit)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

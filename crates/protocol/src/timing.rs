@@ -59,8 +59,8 @@ pub(crate) const DATING_RESOLUTION: Duration = ms(100);
 /// How long before its newest confirmation a node can still date frames exactly.
 pub(crate) const DATES_KEPT_FOR: Duration = secs(3);
 
-// Whatever was pushed can be repaired.
-fits!(FRAME_FRESH_FOR, STALE_PULL_AFTER => SHORT_HISTORY.saturating_add(TICK));
+// Whatever was pushed can be repaired, until catch-up takes over.
+fits!(FRAME_FRESH_FOR, GAP_NEEDS_CATCH_UP_AFTER => SHORT_HISTORY);
 // A frame can be acknowledged long after it was sealed, so a confirmation may lack one that old.
 fits!(SAVE_TIMEOUT => DATES_KEPT_FOR);
 
@@ -83,12 +83,15 @@ pub(crate) const INTAKE_UNHEARD_AFTER: Duration = secs(1);
 pub(crate) const INTAKE_DEAF_AFTER: Duration = secs(3);
 /// It has completed no chunk for this long. An intake that is copying from it turns to another.
 pub(crate) const INTAKE_STALLED_AFTER: Duration = secs(2);
+/// No report has come for this long. Status and metrics show the peer as down, so a brief pause raises no alarm.
+pub(crate) const INTAKE_SHOWN_DOWN_AFTER: Duration = secs(3);
 /// The process that holds an index has answered nothing newer than this. Another may claim the index.
 pub(crate) const INDEX_FREE_AFTER: Duration = secs(1);
 
 // Loss alone must not make a peer unheard, nor a long round trip make it deaf.
 fits!(REPORT_INTERVAL.saturating_mul(20) => INTAKE_UNHEARD_AFTER);
 fits!(INTAKE_UNHEARD_AFTER => INTAKE_DEAF_AFTER);
+fits!(INTAKE_UNHEARD_AFTER => INTAKE_SHOWN_DOWN_AFTER);
 
 // ---- Replication: epochs and recovery ----
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use larkspur_protocol::Events;
 use larkspur_types::Time;
 
 use crate::clock::{Clock, boot_time};
@@ -22,6 +23,11 @@ pub trait Machine: Send + Sized + 'static {
 
     /// Called after each batch of input, and at the time that it last returned.
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time;
+
+    /// What the protocol thread should log.
+    fn events(&self) -> Option<&Events> {
+        None
+    }
 
     fn report(&self, now: Time) -> Report;
 

@@ -4,6 +4,7 @@
 
 mod clock;
 mod driver;
+mod event_log;
 mod mailbox;
 mod outbox;
 mod report;

@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clock::boot_time;
 use crate::driver::{Driver, Machine};
+use crate::event_log::EventLog;
 use crate::mailbox::{Job, Protocol, Sleep};
 use crate::outbox::{Outbox, Wire};
 use crate::seal::Keyring;
@@ -57,7 +58,7 @@ pub fn spawn<M: Machine>(
 }
 
 fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
-    let (mut inbox, mut jobs) = (Inbox::new(), Vec::new());
+    let (mut inbox, mut jobs, mut event_log) = (Inbox::new(), Vec::new(), EventLog::default());
     let (mut readable, mut nap_until) = (false, Time::ZERO);
     loop {
         driver.outbox.wire.traffic.protocol_wakeups += 1;
@@ -80,6 +81,9 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         }
         let deadline = driver.machine.poll(driver.clock.now(), &mut driver.outbox);
         driver.outbox.wire.flush();
+        if let Some(events) = driver.machine.events() {
+            event_log.write_new(now, events);
+        }
         readable = wait(&driver, protocol, deadline, nap_until);
     }
 }

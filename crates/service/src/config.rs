@@ -124,7 +124,7 @@ impl<S: RoleSettings> Config<S> {
     }
 
     /// The place in `intakes` of this city's intake. A loaded intake config always has one.
-    pub fn seat(&self) -> Option<u8> {
+    pub fn intake_index(&self) -> Option<u8> {
         self.intakes.iter().position(|intake| intake.city == self.city).map(|index| index as u8)
     }
 

@@ -11,7 +11,7 @@ mod reload;
 mod secrets;
 pub mod tls;
 
-pub use admin::{Admin, Status, Verifier, is_up, sign};
+pub use admin::{Admin, Status, Verifier, sign};
 pub use config::{Config, IntakeEntry, RoleSettings};
 pub use logging::init_logging;
 pub use node::Node;

@@ -3,6 +3,8 @@
 mod purge;
 pub mod sabotage;
 mod time;
+mod token_bucket;
 
 pub use purge::{Fingerprint, Purge};
 pub use time::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term, lease_wait};
+pub use token_bucket::TokenBucket;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkspur_log::{Log, Options, TableStore};
 use larkspur_protocol::{
-    Batch, Config, Intake, IntakeHost, Network, PurgeId, Read, Refusal, Seat, TableBatch, TableHost,
+    Batch, Config, Intake, IntakeConfig, IntakeHost, Network, PurgeId, Read, Refusal, TableBatch, TableHost,
     TableRefusal, TableUpdate, Terms,
 };
 use larkspur_publishers::Publishers;
@@ -65,7 +65,7 @@ impl IntakeProcess {
         let (store, stored_table) = TableStore::open(disk.table.clone())?;
         host.tell(News::Opened(stored.held.clone()));
         Ok(Self {
-            core: Intake::new(config, Seat { index, trust_disks: false }, stored, stored_table, now),
+            core: Intake::new(config, IntakeConfig { index, trust_disks: false }, stored, stored_table, now),
             daemon: Daemon {
                 log,
                 appended: None,

@@ -1,7 +1,7 @@
 //! One node's machine: its clock, card and disk, the process on it, and what faults do to them.
 
 use larkspur_path::Paths;
-use larkspur_protocol::{City, Config, NodeStatus, TAG_BYTES};
+use larkspur_protocol::{City, Config, Events, NodeStatus, TAG_BYTES};
 use larkspur_types::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate};
 
@@ -253,6 +253,11 @@ impl Machine {
 
     pub fn is_paused(&self) -> bool {
         self.paused.is_some()
+    }
+
+    /// The running process's events, with its own time.
+    pub fn events(&self, now_ns: u64) -> Option<(&Events, Time)> {
+        self.process.as_ref().map(|process| (process.events(), self.clock.read(now_ns)))
     }
 
     pub fn status(&self, now_ns: u64) -> Option<NodeStatus> {

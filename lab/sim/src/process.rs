@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_protocol::{
-    Config, Edge, EdgeHost, FrameRef, Network, NodeStatus, Skip, TableHost, TableUpdate,
+    Config, Edge, EdgeHost, Events, FrameRef, Network, NodeStatus, Skip, TableHost, TableUpdate,
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::Micros;
@@ -74,6 +74,13 @@ impl Process {
                 }
             }
             Self::Intake(_) => {}
+        }
+    }
+
+    pub fn events(&self) -> &Events {
+        match self {
+            Self::Edge(edge) => edge.core.events(),
+            Self::Intake(intake) => intake.core.events(),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use anyhow::Result;
+use larkspur_protocol::EventCursor;
 use larkspur_scenario::Plan;
 use serde_json::{Value, json};
 
@@ -11,8 +12,8 @@ use crate::simulation::Simulation;
 
 pub struct Watch<'plan> {
     plan: &'plan Plan,
-    /// Each node, with its counters when they were last printed.
-    nodes: Vec<(usize, Value)>,
+    /// Each node, with its counters when they were last printed, and how far its events were.
+    nodes: Vec<(usize, Value, EventCursor)>,
 }
 
 impl<'plan> Watch<'plan> {
@@ -22,16 +23,30 @@ impl<'plan> Watch<'plan> {
             let intakes = 0..plan.world.intakes().len();
             let chosen =
                 if selector == "intakes" { intakes.collect() } else { plan.world.select(selector)? };
-            nodes.extend(chosen.into_iter().map(|node| (node, Value::Null)));
+            nodes.extend(chosen.into_iter().map(|node| (node, Value::Null, EventCursor::default())));
         }
         Ok(Self { plan, nodes })
     }
 
-    /// One line for each node, on standard error. Counters show how much they have risen.
+    /// Each node's new events and then its status, on standard error. Counters show how much they have risen.
     pub fn print(&mut self, time: &str, simulation: &Simulation) -> Result<()> {
         let mut out = std::io::stderr().lock();
-        for (node, printed) in &mut self.nodes {
-            let machine = simulation.machine(*node);
+        for (node, printed, cursor) in &mut self.nodes {
+            let (machine, name) = (simulation.machine(*node), &self.plan.world.nodes()[*node].name);
+            if let Some((events, now)) = machine.events(simulation.now_ns) {
+                let (missed, new) = events.read(cursor);
+                if missed > 0 {
+                    writeln!(out, "{time} {name} {missed} earlier events are not shown")?;
+                }
+                for (at, event) in new {
+                    writeln!(
+                        out,
+                        "{time} {name} {} ms ago {}",
+                        (now - at).as_millis(),
+                        terse(self.plan, &json!(event))
+                    )?;
+                }
+            }
             let mut status = json!(machine.status(simulation.now_ns));
             if let Some((intake, now)) = machine.intake(simulation.now_ns) {
                 let mut whole = json!(intake.core.status(now));
@@ -53,7 +68,7 @@ impl<'plan> Watch<'plan> {
             }
             let text = if status.is_null() { "down".to_owned() } else { terse(self.plan, &status) };
             let paused = if machine.is_paused() { " paused" } else { "" };
-            writeln!(out, "{time} {}{paused} {text}", self.plan.world.nodes()[*node].name)?;
+            writeln!(out, "{time} {name}{paused} {text}")?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{Time, TokenBucket};
 use rustc_hash::FxHashMap;
 
 use super::Turnstile;
@@ -28,8 +28,7 @@ pub struct Verdict {
 
 #[derive(Default)]
 struct Account {
-    /// When everything charged so far would have been sent, at the publisher's rate.
-    paid_until: Time,
+    bucket: TokenBucket,
     purges_in_window: u64,
     limit_per_s: u32,
     slowed_in_window: bool,
@@ -39,9 +38,7 @@ struct Account {
 
 impl Account {
     fn delay(&self, now: Time) -> Duration {
-        let burst = Duration::from_secs(1)
-            .min(Duration::from_secs(MAX_BURST_PURGES.into()) / self.limit_per_s.max(1));
-        self.paid_until - (now + burst)
+        self.bucket.ready_at() - now
     }
 }
 
@@ -84,13 +81,15 @@ impl Rates {
         };
         account.limit_per_s = limit_per_s;
         let purges_per_s = limit_per_s.min(self.fair_share_per_s).max(1);
+        let burst =
+            Duration::from_secs(1).min(Duration::from_secs(MAX_BURST_PURGES.into()) / limit_per_s.max(1));
+        account.bucket.set_rate(purges_per_s.into(), burst);
         let delay = account.delay(now);
         account.slowed_in_window |= !delay.is_zero();
         if delay > self.longest_delay {
             return Verdict { admitted: false, delay, purges_per_s, turnstile: None };
         }
-        let cost = Duration::from_nanos(purges as u64 * 1_000_000_000 / u64::from(purges_per_s));
-        account.paid_until = account.paid_until.max(now) + cost;
+        account.bucket.spend(now, purges);
         account.purges_in_window += purges as u64;
         self.purges_in_window += purges as u64;
         account.requests_in_window += u32::from(purges > 0);
@@ -112,7 +111,7 @@ impl Rates {
             if std::mem::take(&mut account.requests_in_window) <= QUIET_REQUESTS {
                 account.turnstile.take_if(|turnstile| !turnstile.is_in_use());
             }
-            account.paid_until > now || account.turnstile.is_some()
+            !account.bucket.is_unused(now) || account.turnstile.is_some()
         });
         self.fair_share_per_s = water_level(self.capacity_per_s, &mut demands);
         (self.window_began, self.purges_in_window) = (now, 0);

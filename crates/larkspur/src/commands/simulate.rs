@@ -25,7 +25,7 @@ pub struct SimArgs {
     /// Runs the seeds from A up to but not including B, and prints a line for each check that one fails
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "watch", "summary"])]
     seeds: Option<Range<u64>>,
-    /// Prints these nodes' status as the run goes on: nodes, cities, continents, `intakes` or `all`
+    /// Prints these nodes' events and status as the run goes on: nodes, cities, continents, `intakes` or `all`
     #[arg(long, value_name = "WHO,WHO", value_delimiter = ',')]
     watch: Vec<String>,
     /// How often --watch prints, in simulated time

@@ -2,10 +2,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use larkspur_types::Time;
+use larkspur_types::{Time, TokenBucket};
 
 use super::chunk::Chunk;
-use crate::budget::Budget;
 use crate::datagram::Network;
 use crate::timing::{CHUNK_BURST, CHUNK_BURST_PER_READER};
 use crate::window::stamp_us;
@@ -27,20 +26,20 @@ struct Job {
 struct Lane {
     address: SocketAddr,
     jobs: VecDeque<Job>,
-    budget: Budget,
+    budget: TokenBucket,
 }
 
 /// Sends the pieces that were asked for, paced, in turn, and in order for each reader.
 pub(super) struct Sender {
     readers: VecDeque<Lane>,
-    total: Budget,
-    per_reader: Budget,
+    total: TokenBucket,
+    per_reader: TokenBucket,
     due: Time,
 }
 
 impl Sender {
     pub fn new(total_mbit_s: u32, per_reader_mbit_s: u32) -> Self {
-        let budget = |mbit_s, burst| Budget::new(u64::from(mbit_s) * 125_000, burst);
+        let budget = |mbit_s, burst| TokenBucket::new(u64::from(mbit_s) * 125_000, burst);
         Self {
             readers: VecDeque::new(),
             total: budget(total_mbit_s, CHUNK_BURST),

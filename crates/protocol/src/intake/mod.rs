@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use larkspur_types::{Purge, Time};
 
-use crate::config::Config;
+use crate::config::{Config, IntakeConfig};
 use crate::contact::Turn;
 use crate::datagram::Network;
 use crate::disk::{Read, Stored};
@@ -17,7 +17,7 @@ use crate::lease::{CityCounts, Receipts, Terms};
 use crate::multicast::{Overlay, forward, send_to_intake};
 use crate::node::Node;
 use crate::position::{Positions, Progress};
-use crate::replication::{Replication, Seat};
+use crate::replication::Replication;
 use crate::status::{IntakeStatus, Receipt, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{FAILED_POLL_INTERVAL, LONG_HISTORY, TICK};
@@ -37,16 +37,16 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(config: Config, seat: Seat, stored: Stored, table: StoredTable, now: Time) -> Self {
+    pub fn new(config: Config, own: IntakeConfig, stored: Stored, table: StoredTable, now: Time) -> Self {
         let (intakes, incarnation) = (config.intakes.len(), config.incarnation);
-        let predates_table = table.version() == 0 && stored.marks.fences[usize::from(seat.index)].epoch > 0;
-        let overlay = Overlay::new(now, &config, Some(seat.index));
+        let predates_table = table.version() == 0 && stored.marks.fences[usize::from(own.index)].epoch > 0;
+        let overlay = Overlay::new(now, &config, Some(own.index));
         let mut node = Node::new(config, Some(&stored), now);
         node.catch_up.notice_discarded(&stored.marks.discarded);
-        node.streams.clock_mut(seat.index).keep_only_estimate();
+        node.streams.clock_mut(own.index).keep_only_estimate();
         let table = TableDuties::new(now, table, &mut node);
         Self {
-            replication: Replication::new(now, seat, incarnation, stored, table.synced()),
+            replication: Replication::new(now, own, incarnation, stored, table.synced()),
             receipts: Receipts::new(incarnation, intakes, predates_table),
             cities: CityCounts::default(),
             next_tick: now,

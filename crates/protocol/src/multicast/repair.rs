@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{Time, TokenBucket};
 
-use crate::budget::Budget;
 use crate::config::Tuning;
 use crate::contact::Source;
 use crate::datagram::Network;
@@ -50,7 +49,7 @@ pub(super) struct Puller {
     /// How long a gap is left for a repeated push to fill.
     grace: Duration,
     last_pushed: [Time; MAX_INTAKES],
-    waste: Budget,
+    waste: TokenBucket,
     backoff_until: Time,
 }
 
@@ -62,7 +61,7 @@ impl Puller {
             due: Time::NEVER,
             grace,
             last_pushed: [Time::ZERO; MAX_INTAKES],
-            waste: Budget::new(WASTE_BYTES_PER_S, REPAIR_BACKOFF_FOR / 2),
+            waste: TokenBucket::new(WASTE_BYTES_PER_S, REPAIR_BACKOFF_FOR / 2),
             backoff_until: Time::ZERO,
         }
     }
@@ -205,17 +204,17 @@ fn both_ends(spans: &[Span]) -> Vec<Span> {
 
 /// Answers pulls from the history. A request over budget is dropped, and the asker tries elsewhere.
 pub(super) struct Responder {
-    total: Budget,
-    per_asker: Budget,
-    askers: BTreeMap<SocketAddr, Budget>,
+    total: TokenBucket,
+    per_asker: TokenBucket,
+    askers: BTreeMap<SocketAddr, TokenBucket>,
 }
 
 impl Responder {
     pub fn new(tuning: &Tuning) -> Self {
         let bytes_per_s = u64::from(tuning.repair_mbit_s) * 125_000;
         Self {
-            total: Budget::new(bytes_per_s, REPAIR_BURST),
-            per_asker: Budget::new(bytes_per_s / 4, REPAIR_BURST_PER_ASKER),
+            total: TokenBucket::new(bytes_per_s, REPAIR_BURST),
+            per_asker: TokenBucket::new(bytes_per_s / 4, REPAIR_BURST_PER_ASKER),
             askers: BTreeMap::new(),
         }
     }

@@ -19,7 +19,7 @@ use larkspur_types::{Purge, Time};
 pub(crate) use quorum::Quorum;
 
 use crate::catch_up::CatchUp;
-use crate::config::Tuning;
+use crate::config::{IntakeConfig, Tuning};
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::disk::{Batch, Fence, Read, Stored};
@@ -42,15 +42,6 @@ use recovery_guard::{RecoveryGuard, avoid_forgotten_epoch};
 use reporter::Reporter;
 use writer::Writer;
 
-/// Which intake a process is.
-#[derive(Clone, Copy, Debug)]
-pub struct Seat {
-    /// Its place in [`Config::intakes`].
-    pub index: u8,
-    /// The operator's override: recover from any majority, on the promise that none of its disks is old or empty.
-    pub trust_disks: bool,
-}
-
 pub(crate) struct Replication {
     index: u8,
     quorum: Quorum,
@@ -71,15 +62,15 @@ pub(crate) struct Replication {
 
 impl Replication {
     /// `table` is what the table's own store holds.
-    pub fn new(now: Time, seat: Seat, incarnation: u64, stored: Stored, table: Registers) -> Self {
+    pub fn new(now: Time, own: IntakeConfig, incarnation: u64, stored: Stored, table: Registers) -> Self {
         let (fences, intakes) = (stored.marks.fences.clone(), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
         Self {
-            index: seat.index,
-            quorum: Quorum::new(seat.index, incarnation, seat.trust_disks, fences, (synced, table)),
-            guard: RecoveryGuard::new(now, seat.index, &stored),
+            index: own.index,
+            quorum: Quorum::new(own.index, incarnation, own.trust_disks, fences, (synced, table)),
+            guard: RecoveryGuard::new(now, own.index, &stored),
             writer: Writer::new(stored, now),
-            reporter: Reporter::new(seat.index, intakes),
+            reporter: Reporter::new(own.index, intakes),
             framer: None,
             pending: PendingQueue::default(),
             backfill: Backfill::new(intakes),

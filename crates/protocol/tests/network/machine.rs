@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_protocol::{Config, Edge, Intake, Seat};
+use larkspur_protocol::{Config, Edge, Intake, IntakeConfig};
 use larkspur_types::Time;
 
 use super::clock::Clock;
@@ -12,10 +12,10 @@ pub(super) enum Process {
     Edge(Box<Edge>),
 }
 
-/// A node with its clock and its disk. Changes to `config` and `seat` take effect at the next start.
+/// A node with its clock and its disk. Changes to `config` and `intake_config` take effect at the next start.
 pub struct Machine {
     pub config: Config,
-    pub seat: Option<Seat>,
+    pub intake_config: Option<IntakeConfig>,
     pub host: Host,
     /// While set, the process does nothing and its packets queue. Its clock runs on.
     pub is_paused: bool,
@@ -29,11 +29,16 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub(super) fn new(config: Config, seat: Option<Seat>, clock: Clock, now: Duration) -> Self {
+    pub(super) fn new(
+        config: Config,
+        intake_config: Option<IntakeConfig>,
+        clock: Clock,
+        now: Duration,
+    ) -> Self {
         Self {
             host: Host::new(Disk::empty(config.intakes.len()), now),
             config,
-            seat,
+            intake_config,
             is_paused: false,
             clock,
             process: Process::Stopped,
@@ -87,10 +92,10 @@ impl Machine {
         (self.is_paused, self.due, self.reviewed) = (false, Time::ZERO, 0);
         self.inbox.clear();
         let (config, now) = (self.config.clone(), self.now());
-        self.process = match self.seat {
-            Some(seat) => Process::Intake(Box::new(Intake::new(
+        self.process = match self.intake_config {
+            Some(intake_config) => Process::Intake(Box::new(Intake::new(
                 config,
-                seat,
+                intake_config,
                 self.host.disk.open(),
                 self.host.disk.open_table(),
                 now,

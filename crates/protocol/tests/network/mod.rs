@@ -25,7 +25,7 @@ mod table;
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
-use larkspur_protocol::{City, Config, IntakeState, IntakeStatus, NodeStatus, Role, Seat, Tuning};
+use larkspur_protocol::{City, Config, IntakeConfig, IntakeState, IntakeStatus, NodeStatus, Role, Tuning};
 use larkspur_types::{Purge, Time};
 
 use clock::Clock;
@@ -99,9 +99,9 @@ impl Net {
         net
     }
 
-    /// Starts a machine with an empty disk that claims this seat.
+    /// Starts a machine with an empty disk that claims this index.
     pub fn add_intake(&mut self, index: usize) -> NodeId {
-        self.add(&format!("intake-{index}"), Some(Seat { index: index as u8, trust_disks: false }))
+        self.add(&format!("intake-{index}"), Some(IntakeConfig { index: index as u8, trust_disks: false }))
     }
 
     /// Starts an edge. No time passes.
@@ -110,7 +110,7 @@ impl Net {
     }
 
     /// Starts edges one by one, until each is confirmed. The first of a new city is its head, and the
-    /// last is the head's first deputy.
+    /// last is the head's first standby.
     #[track_caller]
     pub fn add_city<const EDGES: usize>(&mut self, city: &str) -> [NodeId; EDGES] {
         let edges = std::array::from_fn(|_| {
@@ -123,7 +123,7 @@ impl Net {
         edges
     }
 
-    fn add(&mut self, city: &str, seat: Option<Seat>) -> NodeId {
+    fn add(&mut self, city: &str, intake_config: Option<IntakeConfig>) -> NodeId {
         let node = self.machines.len();
         let config = Config {
             address: address(node),
@@ -135,7 +135,7 @@ impl Net {
         };
         // No two clocks agree, and some are ahead of their neighbours' while others are behind.
         let clock = Clock::new(Time::ZERO + secs(100 + (node as u64 * 3700) % 10_007), self.now);
-        self.machines.push(Machine::new(config, seat, clock, self.now));
+        self.machines.push(Machine::new(config, intake_config, clock, self.now));
         self.restart(node);
         node
     }

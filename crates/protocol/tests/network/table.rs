@@ -112,7 +112,8 @@ impl Net {
             let checksum = BuildHasherDefault::<DefaultHasher>::new().hash_one(&table.public);
             let known = *self.table_promises.versions.entry(table.version).or_insert(checksum);
             assert_eq!(checksum, known, "{now:?}: node {node} has another version {}", table.version);
-            let secret = if machine.seat.is_some() { table.public.to_ascii_uppercase() } else { Vec::new() };
+            let secret =
+                if machine.intake_config.is_some() { table.public.to_ascii_uppercase() } else { Vec::new() };
             assert!(table.secret == secret, "{now:?}: node {node} has the wrong secrets");
         }
         let owed = self.table_promises.owed.entry(node).or_default();

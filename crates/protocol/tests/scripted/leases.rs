@@ -30,11 +30,11 @@ fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
 }
 
 #[test]
-fn a_former_sponsor_is_told_ten_times_a_second_until_its_lease_has_run_out() {
+fn a_former_grantor_is_told_ten_times_a_second_until_its_lease_has_run_out() {
     let mut net = Net::new(3);
-    let [head, deputy] = net.add_city("north");
+    let [head, standby] = net.add_city("north");
     net[head].is_paused = true;
-    net.run_until(secs(1), |net| net.is_head(deputy));
+    net.run_until(secs(1), |net| net.is_head(standby));
     net[head].is_paused = false;
     net.run_until(secs(1), |net| !net.is_head(head));
     let asks_in_five_seconds = [(); 4].map(|()| {

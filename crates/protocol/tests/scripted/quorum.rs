@@ -1,6 +1,6 @@
 //! Votes, epochs and recovery.
 
-use larkspur_protocol::{IntakeState, Refusal, Seat, Tuning};
+use larkspur_protocol::{IntakeConfig, IntakeState, Refusal, Tuning};
 
 use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
 
@@ -127,7 +127,7 @@ fn an_operator_who_trusts_the_disks_needs_any_majority() {
     net.ids().for_each(|intake| net.crash(intake));
     for intake in 0..3 {
         assert!((0..intake).all(|earlier| net.state(earlier) == IntakeState::AwaitingPeers));
-        net[intake].seat = Some(Seat { index: intake as u8, trust_disks: true });
+        net[intake].intake_config = Some(IntakeConfig { index: intake as u8, trust_disks: true });
         net.restart(intake);
         net.run(secs(2));
     }
@@ -189,7 +189,7 @@ fn a_late_vote_from_a_process_that_has_been_replaced_does_not_count() {
 }
 
 #[test]
-fn a_second_process_waits_while_the_seat_is_held() {
+fn a_second_process_waits_while_the_index_is_held() {
     let mut net = Net::new(3);
     let second = net.add_intake(0);
     net.run_while(secs(5), |net| accepts(net, 0) && !accepts(net, second));
@@ -216,7 +216,7 @@ fn a_replaced_process_that_comes_back_gives_way() {
 }
 
 #[test]
-fn of_two_processes_that_claim_a_seat_together_one_gets_it() {
+fn of_two_processes_that_claim_an_index_together_one_gets_it() {
     for delay_ms in [1, 5, 40] {
         let mut net = Net::new(3);
         let twin = net.add_intake(0);

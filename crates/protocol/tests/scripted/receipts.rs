@@ -88,7 +88,7 @@ fn progress_is_lowered_to_what_is_synced() {
 }
 
 #[test]
-fn an_intake_keeps_the_lease_of_a_leaver_that_has_wards() {
+fn an_intake_keeps_the_lease_of_a_leaver_that_has_leaseholders() {
     let mut net = Net::new(3);
     let [head, member] = net.add_city("north");
     net.isolate(&[member]);
@@ -98,7 +98,7 @@ fn an_intake_keeps_the_lease_of_a_leaver_that_has_wards() {
 }
 
 #[test]
-fn a_head_keeps_the_lease_of_a_leaver_that_has_wards() {
+fn a_head_keeps_the_lease_of_a_leaver_that_has_leaseholders() {
     let mut net = Net::new(3);
     let [relay] = net.add_city("north");
     let [head, member] = city_behind(&mut net, relay);
@@ -109,7 +109,7 @@ fn a_head_keeps_the_lease_of_a_leaver_that_has_wards() {
 }
 
 #[test]
-fn a_leaver_without_wards_delays_no_receipt() {
+fn a_leaver_without_leaseholders_delays_no_receipt() {
     let mut net = Net::new(3);
     let [_, member] = net.add_city("north");
     let [lone_head] = net.add_city("south");
@@ -119,7 +119,7 @@ fn a_leaver_without_wards_delays_no_receipt() {
 }
 
 #[test]
-fn a_leaver_whose_wards_have_all_expired_delays_no_receipt() {
+fn a_leaver_whose_leaseholders_have_all_expired_delays_no_receipt() {
     let mut net = Net::new(3);
     let [head, member] = net.add_city("north");
     net.crash(member);
@@ -156,7 +156,7 @@ fn a_receipt_waits_for_an_edge_that_is_cut_off_with_its_intake() {
 fn a_receipt_is_done_after_the_bound_even_if_an_edge_never_applies_the_purge() {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");
-    // The edge goes on asking, so it stays a ward that lags.
+    // The edge goes on asking, so it stays a leaseholder that lags.
     net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
     let purge = net.acknowledged_purge(0);
     assert_waits_for(&mut net, edge, purge);
@@ -175,14 +175,14 @@ fn a_citys_lag_is_the_age_of_the_oldest_purge_that_it_lacks() {
 }
 
 #[test]
-fn reports_to_former_sponsors_keep_receipts_prompt_after_a_change_of_head() {
+fn reports_to_former_grantors_keep_receipts_prompt_after_a_change_of_head() {
     let mut net = Net::new(3);
-    let [head, deputy] = net.add_city("north");
+    let [head, standby] = net.add_city("north");
     net[head].is_paused = true;
-    net.run_until(secs(1), |net| net.is_head(deputy));
+    net.run_until(secs(1), |net| net.is_head(standby));
     net[head].is_paused = false;
     net.run_until(secs(1), |net| !net.is_head(head));
-    // An intake still answers for the old head, and the old head for its deputy.
+    // An intake still answers for the old head, and the old head for its standby.
     for _ in 0..12 {
         assert_receipts_are_prompt(&mut net);
         net.run(ms(500));
@@ -190,7 +190,7 @@ fn reports_to_former_sponsors_keep_receipts_prompt_after_a_change_of_head() {
 }
 
 #[test]
-fn a_replaced_intake_that_gets_its_seat_back_waits_out_the_leases_on_its_successors_answers() {
+fn a_replaced_intake_that_gets_its_index_back_waits_out_the_leases_on_its_successors_answers() {
     let mut net = Net::new(3);
     let no_detours = |net: &mut Net| net.drop_if(|packet| packet.kind() == kind::FORWARD);
     no_detours(&mut net);

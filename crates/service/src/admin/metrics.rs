@@ -70,8 +70,7 @@ impl Metrics<'_> {
             everywhere,
         )?;
         self.gauge("intakes", "Intakes configured", intake.intakes.len() as f64)?;
-        let up =
-            intake_cities.iter().zip(&intake.intakes).map(|(city, peer)| (&**city, flag(super::is_up(peer))));
+        let up = intake_cities.iter().zip(&intake.intakes).map(|(city, peer)| (&**city, flag(peer.is_up())));
         self.by_city("intake_up", "1 if that intake is recovered and was heard lately", up)?;
         let mut cities = |name, help, value: fn(&CityStatus) -> f64| {
             self.by_city(name, help, intake.cities.iter().map(|city| (&*city.name, value(city))))

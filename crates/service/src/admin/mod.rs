@@ -17,7 +17,6 @@ use axum::routing::get;
 use axum::{Json, Router};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use larkspur_protocol::PeerStatus;
 use larkspur_runtime::{Machine, Protocol, boot_time, process_cpu_ns, thread_cpu_ns};
 use larkspur_types::Time;
 use prometheus_client::encoding::text::{encode, encode_registry};
@@ -35,13 +34,6 @@ use crate::reload::Loaded;
 
 pub(crate) const METRIC_PREFIX: &str = "larkspur";
 const PROTOCOL_PATIENCE: Duration = Duration::from_secs(5);
-/// Intakes hear each other several times a second.
-const PEER_SILENCE_MS: u64 = 3000;
-
-/// Whether an intake can vote, as far as the one that reports on it knows.
-pub fn is_up(peer: &PeerStatus) -> bool {
-    peer.recovered && peer.silent_ms.is_some_and(|silent_ms| silent_ms < PEER_SILENCE_MS)
-}
 
 /// What a role adds to the admin port.
 pub struct Admin {

@@ -4,7 +4,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use larkspur_protocol::{CityStatus, ClockDisagreement, IntakeStatus};
 use larkspur_runtime::Report;
-use larkspur_service::{Status, is_up};
+use larkspur_service::Status;
 
 use super::table;
 
@@ -120,7 +120,7 @@ fn print_node(status: &Status) {
 fn print_intakes(intake: &IntakeStatus, cities: &[String]) -> Result<()> {
     let rows = cities.iter().zip(&intake.intakes).map(|(city, peer)| {
         let heard = peer.silent_ms.map_or("never".into(), |silent_ms| format!("{silent_ms} ms ago"));
-        let state = if is_up(peer) { "up" } else { "DOWN" };
+        let state = if peer.is_up() { "up" } else { "DOWN" };
         [
             city.clone(),
             peer.address.to_string(),

@@ -1,8 +1,7 @@
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{Time, TokenBucket};
 
-use crate::budget::Budget;
 use crate::config::Tuning;
 use crate::timing::TAIL_PROBE_BURST;
 
@@ -17,7 +16,7 @@ pub(super) struct TailLossProbe {
     last_push: Time,
     probes: u32,
     due: Time,
-    budget: Budget,
+    budget: TokenBucket,
 }
 
 impl TailLossProbe {
@@ -27,7 +26,7 @@ impl TailLossProbe {
             last_push: Time::ZERO,
             probes: 0,
             due: Time::NEVER,
-            budget: Budget::new(PROBES_PER_S, TAIL_PROBE_BURST),
+            budget: TokenBucket::new(PROBES_PER_S, TAIL_PROBE_BURST),
         }
     }
 

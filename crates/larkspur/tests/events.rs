@@ -1,0 +1,48 @@
+//! An operator can learn why a head, a route or a lease changed.
+
+mod common;
+#[path = "operate/site.rs"]
+#[allow(dead_code, reason = "this only starts and stops daemons")]
+mod site;
+
+use std::fs::{self, File};
+
+use common::eventually;
+use serde_json::{Value, json};
+use site::{Daemon, NODES, Site};
+
+#[test]
+fn both_daemons_log_their_events() {
+    let site = Site::init(0);
+    let log = |node: usize| site.path().join(format!("{node}.log"));
+    let start = |node: usize| {
+        let role = NODES[node].split('-').next().unwrap();
+        let mut command = site.command(&format!("{role} --config {}.toml", NODES[node]));
+        Daemon(command.env("LARKSPUR_LOG", "info").stderr(File::create(log(node)).unwrap()).spawn().unwrap())
+    };
+    let await_line = |node: usize, fields: Value| {
+        let is_it =
+            |line: Value| fields.as_object().unwrap().iter().all(|(name, value)| line[name] == *value);
+        let text = || fs::read_to_string(log(node)).unwrap();
+        eventually(&fields.to_string(), || text().lines().flat_map(serde_json::from_str).any(is_it));
+    };
+
+    let (intakes, _edge) = ([0, 1, 2].map(start), start(3));
+    await_line(0, json!({"topic": "epoch", "epoch": 1}));
+    await_line(3, json!({"topic": "head", "cause": "Joined"}));
+    await_line(3, json!({"topic": "lease", "level": "INFO"}));
+    drop(intakes);
+    await_line(3, json!({"topic": "route", "stream": 2, "parent": null}));
+    await_line(3, json!({"topic": "lease", "level": "WARN"}));
+}
+
+#[test]
+#[cfg(feature = "lab")]
+fn the_simulator_prints_the_events_of_the_nodes_that_are_watched() {
+    let line = "sim steady --servers 60 --seconds 1 --rate 50 --settle 1 --threads 1 --watch tokyo-0";
+    let output = std::process::Command::new(common::LARKSPUR).args(line.split(' ')).output().unwrap();
+    let printed = String::from_utf8(output.stderr).unwrap();
+    for event in ["cause=joined", "ago lease_gained"] {
+        assert_eq!(printed.lines().filter(|line| line.contains(event)).count(), 1, "{event} in {printed}");
+    }
+}
