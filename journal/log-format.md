@@ -60,8 +60,40 @@ and every edge would flush its cache for a frame that never existed. So frames a
 
 **Corruption with nobody to repair it.** Leaving damaged frames out is right when peers have them. A lone intake took the
 hole for its unacknowledged tail, and opened its next epoch over it. In the simulator, with a region cut off meanwhile,
-`never-lost` failed in 6 seeds of 6. Now a lone intake's log calls the stream discarded, and edges flush: no stale read in
-the same seeds, at the price of `no-over-purge`.
+`never-lost` failed in 6 seeds of 6. The first cure had a lone intake's log call its whole stream discarded. The next section replaced it.
 
 Retention was going to compare frame stamps with the stream clocks. A clock of the log's own, which adds up running time,
 needs nothing from the protocol and works for a stream whose intake is dead.
+
+## Knowing what was lost
+
+Recovery saw only holes and gaps between files. On real processes an edge slept through a purge, and the purge's segment was then damaged, on a
+lone intake and on all of three. Release 0.1.0 said `done` and served the old page in 11 of 12 cases: the oldest or newest
+segments missing, the newest an old copy, all files but one gone, and on three intakes a middle segment an old copy. My first version of that test passed
+on the old release, because the push waited in the frozen edge's socket.
+
+| Option | Why not |
+|---|---|
+| Name the oldest segment in each `State` | Mends the example. The newest file can still vanish unseen, and three damaged intakes still skip the hole. |
+| Flush every edge whenever a majority reports damage | Old, mended damage is reported for an hour, so restarts would flush again. Edges that missed nothing would flush too. |
+| A damaged intake withholds its answers until it is mended | Needs nothing new on the wire. But one disk that loses an unacknowledged frame could then flush the world. |
+| **A checkpoint of how far each stream was held** | Chosen. It says exactly what is missing, whatever happened to the files. |
+
+These were weighed by argument, and only the last was built (775a636). An acknowledged frame was on a majority. So if it is lost everywhere, a majority lacks frames that it once held,
+and each says so in its reports. Nobody recovers until that is no longer a majority. They mend each other, and after a lull of 2 s call the
+rest discarded. This also replaced the wait for a visible gap, which could not see a lost tail.
+
+The checkpoint costs a second sync for each commit. Syncing it once a second would leave the last second unprotected after a power cut, which is when files get lost.
+Three alternating runs of 3,000 commits, in µs, on a very busy machine (load average 45 to 51 on 32 cores):
+
+| | 40,000/s: p50 | mean | 10 MB/s: p50 | mean |
+|---|---|---|---|---|
+| One sync (ab9aa33) | 344–543 | 933–1,266 | 563–1,971 | 667–3,902 |
+| Two | 462–565 | 988–2,045 | 673–785 | 1,294–2,539 |
+
+Earlier, at a load of 56 to 140, the p50 with two syncs was as high as 3,455 and with one 759. The noise is larger than the difference, so expect up to twice a disk's sync time.
+
+A segment deleted under three *running* intakes showed another fault. The first to restart waited for frames that the others claimed and could not read,
+and was not ready after 90 s. Now they give such frames up, and it was ready in 23 s.
+
+A whole folder that is put back from a backup on a majority still cannot be seen. Neither the disks nor a sleeping edge hold any trace of the purge.

@@ -42,3 +42,18 @@ These were found by reading the code, because the model has no time and stays wi
 - A corrupt disk counts as a lost one. If every disk of three has a little damage, each in another place, an owner can take
   its own hole for the unacknowledged tail before the others have mended theirs. The simulator then showed stale reads in
   4 seeds of 12. With the owner waiting until the others' copies of its stream stop growing, it showed none in 24.
+
+## Leases and receipts
+
+These rest on time, so they have a model of their own, with one purge and clocks that tick three times in a lease. Such coarse clocks are
+fair, because the real rules must allow for equal readings. They also let the real files run in lockstep with their own constants, at 3.4 s a tick. The
+code that drives the nodes is written once, over a trait that both the copy and the real files implement.
+
+No violation was found, in 34 million states and 200,000 random runs. Each of sixteen rules is needed.
+
+- **Time is what costs.** Three nodes with a change of head have 26,940 states in one tick, and passed 3 million in four ticks with only five
+  messages. So each fault is searched twice: briefly with many messages, or for a whole wait with few. Only random runs have both, and two faults at once.
+- **A search can be safe because it is short.** Three intakes in a line never reach `done` in three messages. Every search must now reach it.
+- **Lockstep found one difference,** and the copy was wrong. It let `settled` fall when the witnessed horizon fell, which the real code does not.
+- **One rule is not shown to be needed.** A grantor ignores a report that leaves out an earlier process at its own address. That process is dead, and its
+  leaseholders' leases came by way of other grantors, so I saw no run that needs the rule and did not try removing it.
