@@ -2,7 +2,18 @@
 
 use larkspur_protocol::Terms;
 
-use crate::network::{Fate, Net, kind, ms, secs};
+use crate::network::{Fate, Net, NodeId, kind, ms, secs};
+
+/// A city whose head was paused until it was replaced, and that former head.
+pub fn with_deposed_head() -> (Net, NodeId) {
+    let mut net = Net::new(3);
+    let [head, standby] = net.add_city("north");
+    net[head].is_paused = true;
+    net.run_until(secs(1), |net| net.is_head(standby));
+    net[head].is_paused = false;
+    net.run_until(secs(1), |net| !net.is_head(head));
+    (net, head)
+}
 
 #[test]
 fn an_edge_that_is_always_a_little_behind_stays_confirmed() {
@@ -31,12 +42,7 @@ fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
 
 #[test]
 fn a_former_grantor_is_told_ten_times_a_second_until_its_lease_has_run_out() {
-    let mut net = Net::new(3);
-    let [head, standby] = net.add_city("north");
-    net[head].is_paused = true;
-    net.run_until(secs(1), |net| net.is_head(standby));
-    net[head].is_paused = false;
-    net.run_until(secs(1), |net| !net.is_head(head));
+    let (mut net, head) = with_deposed_head();
     let asks_in_five_seconds = [(); 4].map(|()| {
         let packets = net.record(|net| net.run(secs(5)));
         packets

@@ -3,6 +3,7 @@
 use larkspur_protocol::IntakeState;
 use larkspur_types::STALENESS_BOUND;
 
+use crate::leases::with_deposed_head;
 use crate::network::{Net, NodeId, Ticket, address, kind, ms, secs};
 
 /// Runs until the receipt is done, which must be only after `edge` has stopped serving its old copy.
@@ -176,12 +177,7 @@ fn a_citys_lag_is_the_age_of_the_oldest_purge_that_it_lacks() {
 
 #[test]
 fn reports_to_former_grantors_keep_receipts_prompt_after_a_change_of_head() {
-    let mut net = Net::new(3);
-    let [head, standby] = net.add_city("north");
-    net[head].is_paused = true;
-    net.run_until(secs(1), |net| net.is_head(standby));
-    net[head].is_paused = false;
-    net.run_until(secs(1), |net| !net.is_head(head));
+    let (mut net, _) = with_deposed_head();
     // An intake still answers for the old head, and the old head for its standby.
     for _ in 0..12 {
         assert_receipts_are_prompt(&mut net);
