@@ -87,13 +87,9 @@ pub fn sample(bounds: &Bounds, seed: u64) -> Result<State, Violation> {
         }
         actions.clear();
         bounds.actions(&run.state, &mut actions);
-        let mut ticket =
-            random.f32() * actions.iter().map(|&action| odds.of(action, &run.state)).sum::<f32>();
-        let drawn = actions.iter().find(|&&action| {
-            ticket -= odds.of(action, &run.state);
-            ticket < 0.0
-        });
-        let Some(&action) = drawn else { continue };
+        let Some(action) = draw(&mut random, &actions, |&action| odds.of(action, &run.state)) else {
+            continue;
+        };
         run.step(action)?;
         if let Action::Restart { machine, .. } = action
             && random.bool()
@@ -102,6 +98,15 @@ pub fn sample(bounds: &Bounds, seed: u64) -> Result<State, Violation> {
         }
     }
     Ok(run.state)
+}
+
+/// One of the actions, each as often as its weight says.
+pub fn draw<A: Copy>(random: &mut fastrand::Rng, actions: &[A], weight: impl Fn(&A) -> f32) -> Option<A> {
+    let mut ticket = random.f32() * actions.iter().map(&weight).sum::<f32>();
+    actions.iter().copied().find(|action| {
+        ticket -= weight(action);
+        ticket < 0.0
+    })
 }
 
 struct Odds {

@@ -6,6 +6,7 @@ use super::bounds::{Action, Bounds};
 use super::miniature::Miniature;
 use super::real::Real;
 use super::world::{Facts, World};
+use crate::sampler::draw;
 
 pub const BOUNDED_STALENESS: &str = "no edge serves the old copy once the bound has passed since the save";
 pub const DONE_IS_TRUE: &str = "no edge serves the old copy once a receipt has said done";
@@ -113,10 +114,6 @@ pub fn sample(bounds: &Bounds, steps: usize, seed: u64) -> Outcome {
         steps.next()?;
         actions.clear();
         world.facts.actions(bounds, &mut actions);
-        let mut ticket = random.f32() * actions.iter().map(odds).sum::<f32>();
-        actions.iter().copied().find(|action| {
-            ticket -= odds(action);
-            ticket < 0.0
-        })
+        draw(&mut random, &actions, odds)
     })
 }

@@ -10,6 +10,7 @@ use super::sketch::Sketch;
 use super::world::{Machine, World};
 use crate::bounds::MAX_MACHINES;
 use crate::quorum::Phase;
+use crate::sampler::draw;
 
 const STEPS: usize = 1500;
 /// How many times rarer a starved action is.
@@ -93,13 +94,7 @@ pub fn sample(bounds: &Bounds, seed: u64) -> Outcome {
             world.machines.iter().position(knows).into_iter().for_each(|machine| odds.silence(machine));
         }
         let is_anyone_down = world.machines.iter().any(|machine| machine.seat.phase() == Phase::Recovering);
-        let weight = |action: Action| odds.of(action, is_anyone_down);
-        let mut ticket = random.f32() * possible.iter().copied().map(weight).sum::<f32>();
-        let drawn = possible.iter().find(|&&action| {
-            ticket -= weight(action);
-            ticket < 0.0
-        });
-        drawn.or(possible.last()).copied()
+        draw(&mut random, possible, |&action| odds.of(action, is_anyone_down)).or(possible.last().copied())
     })
 }
 
