@@ -13,8 +13,16 @@ pub struct Fetch {
     pub(crate) stamp: Stamp,
 }
 
+impl Gate {
+    /// Call it before the origin request is sent, with the keys known so far: those of the URL.
+    pub fn begin_fetch(&self, now: Time, keys: impl IntoIterator<Item = Fingerprint>) -> Fetch {
+        let marks = self.acquire(keys.into_iter().collect());
+        Fetch::new(self.clone(), now, self.enter_fetch(now), marks)
+    }
+}
+
 impl Fetch {
-    pub(crate) fn new(gate: Gate, began: Time, fetch_number: u64, marks: Box<[Arc<Mark>]>) -> Self {
+    fn new(gate: Gate, began: Time, fetch_number: u64, marks: Box<[Arc<Mark>]>) -> Self {
         Self {
             stamp: Stamp {
                 gate,

@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use crate::bounds::Bounds;
 use crate::index::{BATCH, Index, Mark};
 use crate::recent::Recent;
-use crate::{Fetch, Reader};
 
 /// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
 const KEYS_PER_LOCK: usize = 64;
@@ -91,10 +90,7 @@ impl Gate {
 
     /// Kills every copy and every fetch in flight. Call it before skipping any purges.
     pub fn invalidate_all(&self) {
-        self.0
-            .standing
-            .first_valid_fetch
-            .fetch_max(self.0.next_fetch.load(Ordering::SeqCst), Ordering::SeqCst);
+        self.0.standing.first_valid_fetch.fetch_max(self.next_fetch(), Ordering::SeqCst);
     }
 
     /// Says that every purge acknowledged before `as_of` has been applied.
@@ -126,20 +122,6 @@ impl Gate {
         Time::from_nanos(self.0.standing.confirmed_until.load(Ordering::Acquire)) - now
     }
 
-    /// Starts a read that no copy could serve. `now` is read after the request arrived.
-    pub fn reader(&self, now: Time) -> Reader {
-        Reader::new(self.0.next_fetch.load(Ordering::SeqCst), self.confirmed_for(now))
-    }
-
-    /// Call it before the origin request is sent, with the keys known so far: those of the URL.
-    pub fn begin_fetch(&self, now: Time, keys: impl IntoIterator<Item = Fingerprint>) -> Fetch {
-        let marks = self.acquire(keys.into_iter().collect());
-        let mut state = self.lock();
-        let number = self.0.next_fetch.fetch_add(1, Ordering::SeqCst);
-        state.in_flight.insert((now, number));
-        Fetch::new(self.clone(), now, number, marks)
-    }
-
     pub fn usage(&self) -> Usage {
         let state = self.lock();
         Usage {
@@ -147,6 +129,19 @@ impl Gate {
             fetches_in_flight: state.in_flight.len(),
             recent_bytes: state.recent.bytes(),
         }
+    }
+
+    /// The number that the next fetch will get.
+    pub(crate) fn next_fetch(&self) -> u64 {
+        self.0.next_fetch.load(Ordering::SeqCst)
+    }
+
+    /// Numbers a fetch, and counts it as in flight.
+    pub(crate) fn enter_fetch(&self, began: Time) -> u64 {
+        let mut state = self.lock();
+        let number = self.0.next_fetch.fetch_add(1, Ordering::SeqCst);
+        state.in_flight.insert((began, number));
+        number
     }
 
     pub(crate) fn lock(&self) -> parking_lot::MutexGuard<'_, State> {

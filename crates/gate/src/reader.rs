@@ -1,8 +1,9 @@
 use std::time::Duration;
 
+use larkspur_types::Time;
 use larkspur_types::sabotage::Sabotage;
 
-use crate::{Fetch, Stamp};
+use crate::{Fetch, Gate, Stamp};
 
 /// A read that waits for an origin. One that joins only what [`Reader::may_join`] allows is served
 /// by its second reply at the latest, however often the page is purged.
@@ -22,11 +23,18 @@ pub enum Delivery {
     FetchAgain,
 }
 
-impl Reader {
-    pub(crate) fn new(first_later_fetch: u64, confirmed_for: Duration) -> Self {
-        Self { first_later_fetch, confirmed_for, has_retried: false }
+impl Gate {
+    /// Starts a read that no copy could serve. `now` is read after the request arrived.
+    pub fn reader(&self, now: Time) -> Reader {
+        Reader {
+            first_later_fetch: self.next_fetch(),
+            confirmed_for: self.confirmed_for(now),
+            has_retried: false,
+        }
     }
+}
 
+impl Reader {
     /// Whether to wait for another reader's fetch. If not, begin a new one.
     pub fn may_join(&self, fetch: &Fetch) -> bool {
         if self.has_retried {

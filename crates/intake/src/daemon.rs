@@ -17,9 +17,9 @@ use serde_json::json;
 use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
-use crate::disk::{Disk, DiskFailure};
+use crate::disk::DiskFailure;
 use crate::id::IdKey;
-use crate::machine::{Command, IntakeMachine, Table};
+use crate::machine::{Command, Disk, IntakeMachine, Table};
 use crate::metrics::Metrics;
 use crate::publishers::admin::Port;
 use crate::publishers::{Confirmation, Editor, Watcher};

@@ -1,6 +1,6 @@
 //! The disk's threads. Reads and the table of publishers have their own, so that neither delays an acknowledgement.
 
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
@@ -8,14 +8,7 @@ use larkspur_log::{Log, Reader, TableStore};
 use larkspur_protocol::{Batch, Read, TableBatch};
 use larkspur_runtime::{Clock, Protocol};
 
-use crate::machine::{Command, IntakeMachine};
-
-/// The protocol bounds the queues: one batch of each kind at a time, and a few reads. The threads end when this is dropped.
-pub struct Disk {
-    pub writes: Sender<Batch>,
-    pub reads: Sender<Read>,
-    pub table_writes: Sender<TableBatch>,
-}
+use crate::machine::{Command, Disk, IntakeMachine};
 
 /// The error that ended voting, if one has.
 pub type DiskFailure = Arc<OnceLock<String>>;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use http::StatusCode;
 use larkspur_protocol::Refusal;
 
-use crate::admission::MAX_BODY_BYTES;
 use crate::meaning::Unclear;
+use crate::settings::MAX_BODY_BYTES;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {

@@ -6,9 +6,11 @@
 
 mod admission;
 mod api;
+mod body;
 mod daemon;
 mod disk;
 mod failure;
+mod head;
 mod http;
 mod id;
 mod machine;
@@ -20,13 +22,12 @@ mod service;
 mod settings;
 mod waiters;
 
-pub use admission::MAX_BODY_BYTES;
 pub use api::native::{Progress, Saved};
 pub use daemon::{Daemon, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};
 pub use order::count_readings;
-pub use settings::{Limits, Settings};
+pub use settings::{Limits, MAX_BODY_BYTES, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.
 pub const ARRIVAL_HEADER: &str = "larkspur-arrival-ns";

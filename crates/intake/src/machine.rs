@@ -1,7 +1,7 @@
 //! The protocol's intake, as the node's protocol thread drives it.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use larkspur_protocol::{
@@ -14,7 +14,6 @@ use larkspur_types::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use crate::disk::Disk;
 use crate::publishers::Confirmation;
 use crate::waiters::Waiters;
 
@@ -51,6 +50,14 @@ pub enum Command {
     TableInstalled {
         snapshot: Option<TableContent>,
     },
+}
+
+/// The queues to the disk's threads, which end when this is dropped. The protocol bounds them: one batch of
+/// each kind at a time, and a few reads.
+pub struct Disk {
+    pub writes: mpsc::Sender<Batch>,
+    pub reads: mpsc::Sender<Read>,
+    pub table_writes: mpsc::Sender<TableBatch>,
 }
 
 /// What joins the protocol's table to the rest of the intake.

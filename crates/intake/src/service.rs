@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::Limits;
 use crate::admission::{Admission, Verdict};
+use crate::body::Body;
 use crate::failure::Failure;
-use crate::http::Body;
 use crate::id::IdKey;
 use crate::machine::{Command, IntakeMachine};
 use crate::metrics::Metrics;

@@ -9,6 +9,9 @@ use larkspur_log::Options;
 use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Serialize};
 
+/// The largest request body that an intake takes.
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {

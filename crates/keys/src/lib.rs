@@ -3,8 +3,10 @@
 mod fingerprinter;
 mod host;
 mod key;
+mod limits;
 mod spelling;
 
 pub use fingerprinter::{Fingerprinter, PublisherKeys};
 pub use host::Host;
-pub use key::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES, Prefix, Tag, Url};
+pub use key::{Prefix, Tag, Url};
+pub use limits::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES};

@@ -3,10 +3,7 @@
 //! It is saved after each commit is synced and before the commit counts. So it never claims more than was
 //! on disk, and never less than was voted for.
 
-use larkspur_protocol::Positions;
-use serde::{Deserialize, Serialize};
-
-use crate::record::{self, Encoder, Record};
+use crate::record::{self, Checkpoint, Encoder, Record};
 use crate::{Error, File, Storage};
 
 const FILE_NAME: &str = "checkpoint";
@@ -17,19 +14,6 @@ pub const FILE_BYTES: usize = 2 * SLOT_BYTES;
 
 /// The file holds nothing that a publisher wrote, so it needs no secret.
 const SALT: u64 = 0;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub index: u8,
-    /// The newest epoch that this intake has claimed, which it must never claim again.
-    pub epoch: u32,
-    pub oldest_segment: u64,
-    pub newest_segment: u64,
-    /// Where the newest segment's records end.
-    pub end: u64,
-    /// The furthest that each stream has ever been held without a gap.
-    pub once_held: Positions,
-}
 
 /// The file as it was found.
 pub struct Found {

@@ -1,7 +1,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::segment::FORMAT_VERSION;
+use crate::record::FORMAT_VERSION;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,11 +7,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{Frame, FrameRef, Marks};
+use larkspur_protocol::{Frame, FrameRef, Marks, Positions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::checkpoint::Checkpoint;
+pub const FORMAT_VERSION: u32 = 1;
 
 const HEADER_BYTES: usize = 10;
 
@@ -44,6 +44,20 @@ pub struct State {
     pub segment_began: Duration,
     /// Where the previous segment's records end, which reveals a lost tail.
     pub previous_segment_end: u64,
+}
+
+/// How much the segments must hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: u8,
+    /// The newest epoch that this intake has claimed, which it must never claim again.
+    pub epoch: u32,
+    pub oldest_segment: u64,
+    pub newest_segment: u64,
+    /// Where the newest segment's records end.
+    pub end: u64,
+    /// The furthest that each stream has ever been held without a gap.
+    pub once_held: Positions,
 }
 
 /// Records on their way to one place in a segment.

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use larkspur_protocol::{Fence, Marks, Position, Span, SpanSet, Stored};
 
-use crate::checkpoint::Checkpoint;
-use crate::record::{self, Encoder, Record};
+use crate::record::{self, Checkpoint, Encoder, Record};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
 use crate::{Damage, Error, Options, Storage, retention};
 

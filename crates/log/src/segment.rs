@@ -5,8 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Error;
 use crate::index::Index;
-
-pub const FORMAT_VERSION: u32 = 1;
+use crate::record::FORMAT_VERSION;
 
 /// No segment grows this long, so offsets fit 32 bits and recovery can read one whole.
 pub const MAX_FILE_BYTES: u64 = 512 << 20;

@@ -5,10 +5,10 @@ use std::time::Duration;
 use larkspur_protocol::{Batch, Frame, MAX_STORED_FRAME_PURGES, Position, Positions, Span, SpanSet, Stored};
 use larkspur_types::{Purge, Time};
 
-use crate::checkpoint::{self, Checkpoint, CheckpointFile};
+use crate::checkpoint::{self, CheckpointFile};
 use crate::index::Extent;
 use crate::reader::Shared;
-use crate::record::{self, Encoder, Record, State};
+use crate::record::{self, Checkpoint, Encoder, Record, State};
 use crate::recovery::{self, Recovered};
 use crate::retention::{self, Expiry};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};

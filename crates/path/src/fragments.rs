@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_MESSAGE_BYTES;
-
+/// The longest message that is carried at all.
+pub const MAX_MESSAGE_BYTES: usize = 8192;
 /// The mark, the kind of packet and a [`Fragment`].
 const HEADER_BYTES: usize = 14;
 /// So many of the latest messages may be in pieces at once, which bounds the memory to 3 MiB.

@@ -15,11 +15,10 @@ use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub use fragments::MAX_MESSAGE_BYTES;
 use fragments::{Fragment, Reassembly};
 use probing::{Path, Size};
 
-/// The longest message that is carried at all.
-pub const MAX_MESSAGE_BYTES: usize = 8192;
 const FULL_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 /// What fits a packet of 576 bytes, under the headers of either version of IP.
 const SMALL_BYTES: usize = 576 - 48 - TAG_BYTES;

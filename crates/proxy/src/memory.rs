@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Proxy;
+use crate::shares::Shares;
 
-/// With less, the process itself would leave no room for work.
-const LEAST_PROCESS_BYTES: usize = 64 << 20;
 /// No load makes the process grow faster, so the further it is from the limit, the less often it is measured.
 const GROWTH_BYTES_PER_MS: usize = 2 << 20;
 const LEAST_INTERVAL_MS: usize = 5;
@@ -21,39 +20,6 @@ const MOST_INTERVAL_MS: usize = 500;
 const MARGIN_BYTES: usize = LEAST_INTERVAL_MS * GROWTH_BYTES_PER_MS;
 /// Huge pages make hits cheaper, but one byte makes 2 MiB resident. So they end this near to the limit.
 const HUGE_PAGE_MARGIN_BYTES: usize = 128 << 20;
-
-/// The most bytes for each use.
-#[derive(Clone, Copy)]
-pub struct Shares {
-    pub process: usize,
-    pub copies: usize,
-    /// What copies keep however short memory is.
-    pub least_copies: usize,
-    pub largest_body: usize,
-    pub arriving_bodies: usize,
-    pub lingering_bodies: usize,
-    pub fetches: usize,
-    pub idle_origin_connections: usize,
-    pub wide_buffers: usize,
-}
-
-impl Shares {
-    pub fn of(memory_mib: usize) -> Self {
-        let cache = memory_mib << 20;
-        let process = cache.max(LEAST_PROCESS_BYTES);
-        Self {
-            process,
-            copies: cache / 4 * 3,
-            least_copies: cache / 16,
-            largest_body: cache / 16,
-            arriving_bodies: cache / 4,
-            lingering_bodies: cache / 2,
-            fetches: process / 2,
-            idle_origin_connections: process / 4,
-            wide_buffers: process / 8,
-        }
-    }
-}
 
 /// The kernel's count of this process's pages.
 struct Resident(File);

@@ -1,16 +1,7 @@
-//! The cache's part of `/metrics` and `/status`.
+//! What the cache counts.
 
-use std::fmt;
-use std::sync::Arc;
-
-use prometheus_client::collector::Collector;
-use prometheus_client::encoding::DescriptorEncoder;
-use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::registry::Registry;
-use serde_json::{Map, Value};
 
-use crate::Proxy;
 use crate::reply::Reason;
 
 /// Why a reply was not stored.
@@ -22,7 +13,7 @@ pub enum Unstored {
     Overtaken,
 }
 
-const UNSTORED_NAMES: [&str; 4] = ["http_rules", "size", "tags", "overtaken"];
+pub const UNSTORED_NAMES: [&str; 4] = ["http_rules", "size", "tags", "overtaken"];
 
 #[derive(Default)]
 pub struct Metrics {
@@ -33,7 +24,7 @@ pub struct Metrics {
     pub fetches: Counter,
     pub fetch_failures: Counter,
     forwarded: [Counter; Reason::ALL.len()],
-    unstored: [Counter; UNSTORED_NAMES.len()],
+    pub unstored: [Counter; UNSTORED_NAMES.len()],
 }
 
 impl Metrics {
@@ -43,87 +34,5 @@ impl Metrics {
 
     pub fn unstored(&self, cause: Unstored) -> &Counter {
         &self.unstored[cause as usize]
-    }
-}
-
-struct Figure {
-    name: &'static str,
-    help: &'static str,
-    value: Reading,
-}
-
-enum Reading {
-    Count(u64),
-    Level(u64),
-    CountByReason(Vec<(&'static str, u64)>),
-}
-
-impl Proxy {
-    fn figures(&self) -> Vec<Figure> {
-        use Reading::{Count, CountByReason, Level};
-        let (counts, gate) = (&self.metrics, self.gate.usage());
-        let forwarded = Reason::ALL.map(|reason| (reason.names().0, counts.forwarded(reason).get()));
-        let unstored = UNSTORED_NAMES.into_iter().zip(counts.unstored.iter().map(Counter::get));
-        let figure = |name, help, value| Figure { name, help, value };
-        vec![
-            figure("cache_hits", "Reads served from a fresh copy", Count(counts.hits.get())),
-            figure("cache_stale", "Reads served from an expired copy", Count(counts.stale.get())),
-            figure("cache_forwarded", "Requests that needed the origin", CountByReason(forwarded.into())),
-            figure("cache_collapsed", "Reads served by another's fetch", Count(counts.collapsed.get())),
-            figure("cache_unstored", "Replies not stored", CountByReason(unstored.collect())),
-            figure("cache_refused", "Requests refused as invalid", Count(counts.refused.get())),
-            figure("cache_urls", "URLs held", Level(self.store.urls() as u64)),
-            figure("cache_bytes", "Memory counted for copies", Level(self.store.bytes() as u64)),
-            figure("origin_requests", "Requests to origins", Count(counts.fetches.get())),
-            figure("origin_failures", "Requests that origins failed", Count(counts.fetch_failures.get())),
-            figure("gate_keys", "Keys that copies carry", Level(gate.indexed_keys as u64)),
-            figure("gate_fetches", "Fetches waiting for headers", Level(gate.fetches_in_flight as u64)),
-            figure("gate_recent_bytes", "Purges kept for those fetches", Level(gate.recent_bytes as u64)),
-        ]
-    }
-
-    /// Every metric of the cache, by name.
-    pub fn status(&self) -> Value {
-        let value = |reading| match reading {
-            Reading::Count(number) | Reading::Level(number) => Value::from(number),
-            Reading::CountByReason(counts) => counts.into_iter().collect(),
-        };
-        let figures = self.figures().into_iter().map(|figure| (figure.name.to_owned(), value(figure.value)));
-        figures.collect::<Map<_, _>>().into()
-    }
-
-    pub(crate) fn register(self: &Arc<Self>, registry: &mut Registry) {
-        registry.register_collector(Box::new(Exporter(Arc::clone(self))));
-    }
-}
-
-struct Exporter(Arc<Proxy>);
-
-impl fmt::Debug for Exporter {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Exporter")
-    }
-}
-
-impl Collector for Exporter {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        type NoLabels = prometheus_client::encoding::NoLabelSet;
-        for Figure { name, help, value } in self.0.figures() {
-            let kind =
-                if matches!(value, Reading::Level(_)) { MetricType::Gauge } else { MetricType::Counter };
-            let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
-            match value {
-                Reading::Count(count) => metric.encode_counter::<NoLabels, _, u64>(&count, None)?,
-                Reading::Level(level) => metric.encode_gauge(&level)?,
-                Reading::CountByReason(counts) => {
-                    for (reason, count) in counts {
-                        metric
-                            .encode_family(&[("reason", reason)])?
-                            .encode_counter::<NoLabels, _, u64>(&count, None)?;
-                    }
-                }
-            }
-        }
-        Ok(())
     }
 }

@@ -3,46 +3,19 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use anyhow::Result;
 use http::header::{IF_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
 use http::{Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use ipnet::IpNet;
-use larkspur_agent::Guard;
-use larkspur_gate::Gate;
-use larkspur_keys::Fingerprinter;
-use larkspur_runtime::Clock;
+use larkspur_service::CancellationToken;
 use larkspur_service::tls::TlsAcceptor;
-use larkspur_service::{CancellationToken, LivePublishers};
 use tokio::net::TcpListener;
 
-use crate::cache::{Budget, Store};
-use crate::flight::Flights;
 use crate::forwarding::Peer;
-use crate::memory::Shares;
-use crate::metrics::Metrics;
-use crate::origin::Origins;
 use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
 use crate::rules::fields::{self, CDN_LOOP};
-use crate::{Settings, miss, pass};
-
-/// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
-pub struct Proxy {
-    pub(crate) gate: Gate,
-    pub(crate) clock: Clock,
-    pub(crate) store: Store,
-    pub(crate) budget: Budget,
-    pub(crate) shares: Shares,
-    pub(crate) flights: Flights,
-    pub(crate) origins: Origins,
-    pub(crate) metrics: Metrics,
-    pub(crate) default_ttl_s: u64,
-    trusted_proxies: Vec<IpNet>,
-    publishers: LivePublishers,
-    fingerprinter: Fingerprinter,
-}
+use crate::{Proxy, miss, pass};
 
 enum Route {
     Answered(Response),
@@ -51,26 +24,6 @@ enum Route {
 }
 
 impl Proxy {
-    pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
-        let Guard { gate, clock, publishers, fingerprinter } = guard;
-        let shares = Shares::of(settings.memory_mib);
-        Ok(Arc::new(Self {
-            // A quarter more than the largest body leaves room for its headers and keys.
-            store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
-            budget: Budget::new(shares),
-            shares,
-            flights: Flights::default(),
-            origins: Origins::new(settings, shares, clock.clone())?,
-            metrics: Metrics::default(),
-            default_ttl_s: settings.default_ttl_s,
-            trusted_proxies: settings.trusted_proxies.clone(),
-            gate,
-            clock,
-            publishers,
-            fingerprinter,
-        }))
-    }
-
     /// Serves readers. When it returns, no connection of this listener is open.
     pub async fn serve(
         self: Arc<Self>,

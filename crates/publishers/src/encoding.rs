@@ -3,40 +3,22 @@
 //! Each has a public part, which is all that an edge needs, and a secret part for intakes. Both are
 //! a byte for the format followed by Postcard, and they list the same publishers in the same order.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use aws_lc_rs::digest;
-use ipnet::IpNet;
+use anyhow::Result;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::history::{History, Step};
+use crate::record::{Public, Secret, public, read, secret, write};
 use crate::{Change, Entry, Publisher, Publishers, TokenHash, Update};
-
-const FORMAT: u8 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Encoded {
     pub public: Vec<u8>,
     /// Never sent to an edge.
     pub secret: Vec<u8>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Public<'a> {
-    hosts: Cow<'a, [String]>,
-    origin: &'a str,
-    staleness_bound_s: Option<u32>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Secret<'a> {
-    tokens: Vec<[u8; 32]>,
-    purges_per_s: Option<u32>,
-    purge_from: Cow<'a, [IpNet]>,
 }
 
 type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
@@ -80,41 +62,11 @@ struct StoredStep<'a> {
     records: Vec<Secret<'a>>,
 }
 
-fn public(publisher: &Publisher) -> Public<'_> {
-    let Publisher { hosts, origin, staleness_bound_s, .. } = publisher;
-    Public { hosts: hosts.into(), origin: origin.as_str(), staleness_bound_s: *staleness_bound_s }
-}
-
-fn secret(publisher: &Publisher) -> Secret<'_> {
-    let Publisher { tokens, purges_per_s, purge_from, .. } = publisher;
-    let tokens = tokens.iter().map(|token| token.0).collect();
-    Secret { tokens, purges_per_s: *purges_per_s, purge_from: purge_from.into() }
-}
-
 fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
     (
         updates.iter().map(|(id, publisher)| (&**id, publisher.as_deref().map(public))).collect(),
         updates.iter().filter_map(|(_, publisher)| publisher.as_deref().map(secret)).collect(),
     )
-}
-
-fn write(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![FORMAT]).expect("memory takes any value")
-}
-
-fn read<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    ensure!(
-        bytes.first() == Some(&FORMAT),
-        "the publishers are in a later release's format: upgrade this node"
-    );
-    postcard::from_bytes(&bytes[1..]).context("the encoded publishers are damaged")
-}
-
-/// One publisher's share of [`Publishers::digest`].
-pub(crate) fn digest(publisher: &Publisher) -> u64 {
-    let hash =
-        digest::digest(&digest::SHA256, &write(&(&publisher.id, public(publisher), secret(publisher))));
-    u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
 }
 
 /// Puts the two parts of each publisher together. Publishers with the same origin share one copy of it.

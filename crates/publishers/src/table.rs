@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::history::{History, Step};
 use crate::shards::{Keyed, Shards};
-use crate::{Change, Publisher, TokenHash, Update, encoding};
+use crate::{Change, Publisher, TokenHash, Update, record};
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
 #[derive(Clone, Default)]
@@ -211,7 +211,7 @@ impl Publishers {
             self.tokens.insert(TokenEntry { publisher: Arc::clone(publisher), index });
         }
         if !self.is_public {
-            self.digest = self.digest.wrapping_add(encoding::digest(publisher));
+            self.digest = self.digest.wrapping_add(record::digest(publisher));
         }
         self.ids.insert(entry);
         Ok(())
@@ -222,7 +222,7 @@ impl Publishers {
         publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
         publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(token));
         if !self.is_public {
-            self.digest = self.digest.wrapping_sub(encoding::digest(&publisher));
+            self.digest = self.digest.wrapping_sub(record::digest(&publisher));
         }
     }
 

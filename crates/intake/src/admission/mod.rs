@@ -19,8 +19,6 @@ use self::turnstile::Turnstile;
 use crate::Limits;
 use crate::failure::Failure;
 
-pub const MAX_BODY_BYTES: usize = 4 << 20;
-
 /// A client that retries the moment it is refused would otherwise spin, on our processor.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
 /// For a publisher with so many connections that even the short pause would leave it spinning.

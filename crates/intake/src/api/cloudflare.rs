@@ -4,10 +4,12 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
+use super::common::{BEARER_HEADER, Reply, bearer_token, require_method, split_once, vendor_reply};
+use super::headers;
 use super::json::{List, Text, parse_object};
-use super::{BEARER_HEADER, Reply, bearer_token, headers, require_method, split_once, vendor_reply};
+use crate::body::Body;
 use crate::failure::{Failure, quote};
-use crate::http::{Body, Head};
+use crate::head::Head;
 use crate::meaning::Kind;
 use crate::order::Order;
 use crate::service::Service;

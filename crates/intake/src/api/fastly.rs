@@ -11,10 +11,12 @@ use percent_encoding::percent_decode;
 use serde::Deserialize;
 use serde_json::json;
 
+use super::common::{Reply, require_method, split_once, vendor_reply};
+use super::headers;
 use super::json::{List, Text, parse_object};
-use super::{Reply, headers, require_method, split_once, vendor_reply};
+use crate::body::Body;
 use crate::failure::{Failure, quote};
-use crate::http::{Body, Head};
+use crate::head::Head;
 use crate::meaning::Kind;
 use crate::order::Order;
 use crate::service::Service;

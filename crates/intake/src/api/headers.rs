@@ -3,7 +3,7 @@
 use larkspur_keys::Tag;
 
 use crate::failure::{Failure, quote};
-use crate::http::Head;
+use crate::head::Head;
 
 /// What HTTP itself, clients, proxies and tracers add. `x-` is left off.
 #[rustfmt::skip]

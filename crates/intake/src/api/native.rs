@@ -7,10 +7,12 @@ use larkspur_protocol::{MAX_REQUEST_PURGES, Receipt, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::common::{BEARER_HEADER, Reply, bearer_token, json_reply, require_method, split_once};
+use super::headers;
 use super::json::{List, Text, parse_object};
-use super::{BEARER_HEADER, Reply, bearer_token, headers, json_reply, require_method, split_once};
+use crate::body::Body;
 use crate::failure::{Failure, quote};
-use crate::http::{Body, Head};
+use crate::head::Head;
 use crate::meaning::Kind;
 use crate::order::Order;
 use crate::service::Service;

@@ -6,9 +6,11 @@ use http::header::{AUTHORIZATION, HOST};
 use larkspur_keys::Host;
 use larkspur_publishers::Publisher;
 
-use super::{BEARER_HEADER, Reply, bearer_token, fastly, selection};
+use super::common::{BEARER_HEADER, Reply, bearer_token};
+use super::{fastly, selection};
+use crate::body::Body;
 use crate::failure::{Failure, quote};
-use crate::http::{Body, Head};
+use crate::head::Head;
 use crate::service::Service;
 
 /// The last two are FOSHttpCache's, for xkey and for Symfony's cache.

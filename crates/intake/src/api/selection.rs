@@ -5,7 +5,7 @@ use larkspur_publishers::Publisher;
 
 use super::headers;
 use crate::failure::{Failure, quote};
-use crate::http::Head;
+use crate::head::Head;
 use crate::meaning::{Kind, Unclear, pattern};
 use crate::order::Order;
 

@@ -1,6 +1,5 @@
-//! The publishers' port: connections, their timeouts, and request bodies.
+//! The publishers' port: connections and their timeouts.
 
-mod body;
 mod tap;
 
 use std::convert::Infallible;
@@ -9,8 +8,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::{CONNECTION, HOST};
-use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
+use http::header::CONNECTION;
+use http::{HeaderValue, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -19,10 +18,11 @@ use larkspur_service::http::Connection;
 use parking_lot::Mutex;
 use tokio::time::{Instant, interval_at, timeout};
 
-pub use self::body::Body;
 use self::tap::{Activity, Scanner, Sighting, Tap};
 use crate::ARRIVAL_HEADER;
 use crate::api::{self, Reply};
+use crate::body::Body;
+use crate::head::Head;
 use crate::service::Service;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -32,29 +32,6 @@ const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(2);
 /// One coarse timer for a connection is much cheaper than an exact one for each request.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-
-/// A request, up to its body.
-pub struct Head {
-    pub method: Method,
-    /// Exactly as sent.
-    pub target: Vec<u8>,
-    pub headers: HeaderMap,
-    pub peer: IpAddr,
-}
-
-impl Head {
-    pub fn header(&self, name: impl http::header::AsHeaderName) -> Option<&[u8]> {
-        self.headers.get(name).map(HeaderValue::as_bytes)
-    }
-
-    /// The host that the request names, and the rest of its target.
-    pub fn host_and_path(&self) -> (&[u8], &[u8]) {
-        match self.target.strip_prefix(b"http://").or_else(|| self.target.strip_prefix(b"https://")) {
-            Some(rest) => rest.split_at(memchr::memchr2(b'/', b'?', rest).unwrap_or(rest.len())),
-            None => (self.header(HOST).unwrap_or_default(), &self.target),
-        }
-    }
-}
 
 pub async fn serve(service: Arc<Service>, Connection { mut stream, peer, closing }: Connection) {
     let service = &*service;

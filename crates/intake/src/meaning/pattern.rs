@@ -5,7 +5,7 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{AssertionKind, Ast, ClassPerlKind, ClassSet, ClassSetItem, RepetitionKind};
 
-use super::{Kind, Unclear};
+use super::key::{Kind, Unclear};
 
 const MAX_DEPTH: u32 = 16;
 /// `(^|,)a(,|$)` spells each tag in four ways.

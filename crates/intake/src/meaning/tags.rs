@@ -7,13 +7,10 @@ use larkspur_keys::{KeyError, Tag};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use percent_encoding::percent_decode;
 
-use super::{Key, Kind, Unclear, visible};
-
-/// An edge takes no reply with more bytes of headers.
-pub const MAX_BYTES: usize = 400 << 10;
+use super::key::{Key, Kind, MAX_TAG_BYTES, Unclear, visible};
 
 pub fn readings(text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
-    if text.len() > MAX_BYTES {
+    if text.len() > MAX_TAG_BYTES {
         return Err(Unclear::LongTag);
     }
     if text.contains(&b'*') {

@@ -2,7 +2,8 @@
 
 use larkspur_keys::{KeyError, Url};
 
-use super::{Key, Kind, Unclear, pattern, visible, without_comment};
+use super::key::{Key, Kind, Unclear, visible, without_comment};
+use super::pattern;
 
 /// Templates that each escape the same URL give `&amp;amp;`.
 const MAX_HTML_LAYERS: usize = 3;

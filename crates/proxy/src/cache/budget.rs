@@ -6,8 +6,8 @@ use bytes::Bytes;
 use larkspur_types::Fingerprint;
 use parking_lot::Mutex;
 
-use crate::memory::Shares;
 use crate::pool::{Lease, Pool};
+use crate::shares::Shares;
 
 /// Up to this size a body costs a slow reader's connection no more than its buffers do.
 const SMALL_BYTES: usize = 64 << 10;

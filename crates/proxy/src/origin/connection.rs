@@ -7,10 +7,9 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use http::uri::{Authority, Scheme};
 use http::{Request, Response, Uri};
 use hyper::body::Incoming;
-use hyper::client::conn::http1::{self, SendRequest};
+use hyper::client::conn::http1;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use larkspur_service::tls;
@@ -24,9 +23,10 @@ use super::Failure;
 use super::idle::Idle;
 use super::metered::{HeadCount, Metered};
 use super::names::{Names, Resolver};
+use super::route::{Connection, Route};
 use crate::body::Body;
-use crate::memory::Shares;
 use crate::pool::Pool;
+use crate::shares::Shares;
 
 /// For the name, and then for the connection with its TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,42 +36,6 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// Some origins send a header line for each tag.
 const MAX_HEADER_LINES: usize = 8192;
-
-/// Requests with the same route can use the same connections.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Route {
-    authority: Authority,
-    is_tls: bool,
-    /// The request has no effect and no body, so it can be sent again if its connection proves dead.
-    is_repeatable: bool,
-}
-
-impl Route {
-    pub fn new(origin: &Uri, is_repeatable: bool) -> Self {
-        let authority = origin.authority().expect("an origin has a host").clone();
-        Self { authority, is_tls: origin.scheme() == Some(&Scheme::HTTPS), is_repeatable }
-    }
-
-    /// The buffers and tasks of a connection with narrow reads.
-    pub fn connection_bytes(&self) -> usize {
-        if self.is_tls { 64 << 10 } else { 40 << 10 }
-    }
-
-    /// A request that cannot be repeated gets only a connection that was alive a moment ago.
-    pub fn idle_timeout(&self) -> Duration {
-        Duration::from_secs(if self.is_repeatable { 30 } else { 1 })
-    }
-
-    fn host(&self) -> &str {
-        self.authority.host().trim_matches(['[', ']'])
-    }
-}
-
-pub struct Connection {
-    pub sender: SendRequest<Body>,
-    pub address: IpAddr,
-    head: HeadCount,
-}
 
 pub struct Connections {
     names: Names,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::connection::{Connection, Route};
+use super::route::{Connection, Route};
 use crate::pool::{Lease, Pool};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);

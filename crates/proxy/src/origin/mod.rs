@@ -1,9 +1,11 @@
 //! Requests to origins.
 
 mod connection;
+mod failure;
 mod idle;
 mod metered;
 mod names;
+mod route;
 #[cfg(test)]
 mod tests;
 
@@ -22,24 +24,18 @@ use larkspur_runtime::Clock;
 use larkspur_types::Fingerprint;
 use tokio::time::timeout;
 
-use self::connection::{Connections, Route};
+use self::connection::Connections;
+pub use self::failure::Failure;
+use self::route::Route;
 use crate::Settings;
 use crate::body::{Body, Chunks};
-use crate::memory::Shares;
 use crate::pool::{Lease, Pool};
 use crate::read::Read;
 use crate::rules::fields;
+use crate::shares::Shares;
 
 /// An unwanted body up to this size costs less to read than a new connection would.
 const MAX_DISCARDED_BYTES: usize = 64 << 10;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Failure {
-    Unreachable,
-    BadReply,
-    Timeout,
-    Overloaded,
-}
 
 /// An origin's reply, with a valid `Date` and without hop-by-hop headers.
 pub struct Reply {

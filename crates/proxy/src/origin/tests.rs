@@ -15,10 +15,11 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use super::Failure;
-use super::connection::{Connections, Route};
+use super::connection::Connections;
 use super::names::Resolver;
+use super::route::Route;
 use crate::body::Body;
-use crate::memory::Shares;
+use crate::shares::Shares;
 
 const FIRST: [u8; 4] = [127, 0, 0, 1];
 const SECOND: [u8; 4] = [127, 0, 0, 2];

@@ -5,8 +5,8 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body as _, Incoming};
 use tokio::time::timeout;
 
-use crate::admission::MAX_BODY_BYTES;
 use crate::failure::Failure;
+use crate::settings::MAX_BODY_BYTES;
 
 /// A body up to this size needs no reservation, since the number of connections already bounds them.
 const SMALL_BYTES: usize = 8 << 10;

@@ -1,0 +1,87 @@
+//! A key as it was sent: its kind, how it is trimmed, and why it may be refused.
+
+use std::borrow::Cow;
+
+use larkspur_keys::KeyError;
+
+/// An edge takes no reply with more bytes of headers.
+pub const MAX_TAG_BYTES: usize = 400 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Url,
+    Tag,
+    Prefix,
+    Host,
+    Everything,
+}
+
+impl Kind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Url => "URL",
+            Self::Tag => "tag",
+            Self::Prefix => "prefix",
+            Self::Host => "host",
+            Self::Everything => "publisher",
+        }
+    }
+}
+
+/// A key to take literally.
+pub type Key<'a> = (Kind, Cow<'a, [u8]>);
+
+/// Why a key is refused, and what to send instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unclear {
+    #[error(transparent)]
+    Malformed(#[from] KeyError),
+    #[error(
+        "it looks like a pattern, and the only one supported is a final /*, for everything under a path; \
+         if the {0} is really part of it, write %{code:02X}",
+        code = u32::from(*.0)
+    )]
+    UrlPattern(char),
+    #[error(
+        "it looks like several keys in one; send each by itself, or if the {0:?} is really part of it, \
+         write %{code:02X}",
+        code = u32::from(*.0)
+    )]
+    Several(char),
+    #[error(
+        "it looks like a pattern; list the tags or purge everything, or if the {0} is really part of it, \
+         write %{code:02X}",
+        code = u32::from(*.0)
+    )]
+    TagPattern(char),
+    #[error("no origin's header can hold a tag of over {MAX_TAG_BYTES} bytes")]
+    LongTag,
+    #[error(
+        "a pattern must spell out whole tags, as (^|,)(a|b)(,|$) does, or be .*; or list the tags in Surrogate-Key"
+    )]
+    NotTags,
+    #[error(
+        "a pattern must spell out whole paths, as ^/news$ does, or whole segments, as ^/news/.* does, or be .*"
+    )]
+    NotPaths,
+    #[error("a pattern must spell out whole hosts, as ^(a.example|b.example)$ does, or be .*")]
+    NotHosts,
+}
+
+/// Without the blanks and invisible marks that copying from a document leaves at either end.
+pub fn visible(text: &[u8]) -> &[u8] {
+    let is_invisible = |letter: char| {
+        letter.is_whitespace()
+            || matches!(letter, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
+    };
+    str::from_utf8(text).map_or(text.trim_ascii(), |text| text.trim_matches(is_invisible).as_bytes())
+}
+
+/// What comes before a ` # comment`.
+pub fn without_comment(text: &[u8]) -> &[u8] {
+    let is_comment = |at: &usize| {
+        text[..*at].last().is_some_and(u8::is_ascii_whitespace)
+            && text.get(at + 1).is_none_or(u8::is_ascii_whitespace)
+    };
+    memchr::memchr_iter(b'#', text).find(is_comment).map_or(text, |at| text[..at].trim_ascii_end())
+}

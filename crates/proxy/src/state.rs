@@ -1,0 +1,56 @@
+//! What all of a cache's requests share.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use ipnet::IpNet;
+use larkspur_agent::Guard;
+use larkspur_gate::Gate;
+use larkspur_keys::Fingerprinter;
+use larkspur_runtime::Clock;
+use larkspur_service::LivePublishers;
+
+use crate::Settings;
+use crate::cache::{Budget, Store};
+use crate::flight::Flights;
+use crate::metrics::Metrics;
+use crate::origin::Origins;
+use crate::shares::Shares;
+
+/// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
+pub struct Proxy {
+    pub(crate) gate: Gate,
+    pub(crate) clock: Clock,
+    pub(crate) store: Store,
+    pub(crate) budget: Budget,
+    pub(crate) shares: Shares,
+    pub(crate) flights: Flights,
+    pub(crate) origins: Origins,
+    pub(crate) metrics: Metrics,
+    pub(crate) default_ttl_s: u64,
+    pub(crate) trusted_proxies: Vec<IpNet>,
+    pub(crate) publishers: LivePublishers,
+    pub(crate) fingerprinter: Fingerprinter,
+}
+
+impl Proxy {
+    pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
+        let Guard { gate, clock, publishers, fingerprinter } = guard;
+        let shares = Shares::of(settings.memory_mib);
+        Ok(Arc::new(Self {
+            // A quarter more than the largest body leaves room for its headers and keys.
+            store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
+            budget: Budget::new(shares),
+            shares,
+            flights: Flights::default(),
+            origins: Origins::new(settings, shares, clock.clone())?,
+            metrics: Metrics::default(),
+            default_ttl_s: settings.default_ttl_s,
+            trusted_proxies: settings.trusted_proxies.clone(),
+            gate,
+            clock,
+            publishers,
+            fingerprinter,
+        }))
+    }
+}

@@ -1,0 +1,95 @@
+//! What an operator's requests come to on one version of the table.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::table::unknown;
+use crate::{Change, Operation, Publisher, Publishers, TokenHash, Update};
+
+impl Publishers {
+    /// Checks operations against this version. They take effect together or not at all.
+    pub fn plan(&self, request: u64, operations: &[Operation]) -> Result<Change> {
+        let mut draft = Draft { table: self, touched: BTreeMap::new() };
+        operations.iter().try_for_each(|operation| draft.apply(operation))?;
+        let mut touched: Vec<_> = draft.touched.into_iter().collect();
+        touched.sort_unstable_by_key(|(_, (order, _))| *order);
+        let updates = touched.into_iter().map(|(id, (_, mut publisher))| {
+            publisher.as_mut().map(Publisher::normalise).transpose()?;
+            Ok((id, publisher.map(Arc::new)))
+        });
+        self.plan_updates(request, updates.collect::<Result<_>>()?)
+    }
+
+    /// The change that makes this table equal to `wanted`, except that revoked tokens stay revoked.
+    pub fn plan_replacement(&self, request: u64, wanted: &Self) -> Result<Change> {
+        let mut updates = wanted.updates_since(self);
+        for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
+            if publisher.tokens.iter().any(|token| self.is_revoked(token)) {
+                Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(token));
+            }
+        }
+        self.plan_updates(request, updates)
+    }
+
+    /// `updates` are normalised, and name each publisher once.
+    pub fn plan_updates(&self, request: u64, mut updates: Vec<Update>) -> Result<Change> {
+        updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
+        let change = Change::new(request, updates);
+        self.after(self.version + 1, &change).map(|_| change)
+    }
+}
+
+struct Draft<'a> {
+    table: &'a Publishers,
+    /// Each record as it now is, with the order in which it was first touched.
+    touched: BTreeMap<String, (usize, Option<Publisher>)>,
+}
+
+impl Draft<'_> {
+    fn apply(&mut self, operation: &Operation) -> Result<()> {
+        match operation {
+            Operation::Add(publisher) => {
+                let record = self.record(&publisher.id);
+                ensure!(record.is_none(), "there is already a publisher {}", publisher.id);
+                *record = Some(publisher.clone());
+            }
+            Operation::Set { id, fields } => fields.apply(self.existing(id)?),
+            Operation::Remove { id } => {
+                self.existing(id)?;
+                *self.record(id) = None;
+            }
+            Operation::AddToken { id, token } => self.existing(id)?.tokens.push(*token),
+            Operation::RevokeToken { token_id } => self.revoke(token_id)?,
+        }
+        Ok(())
+    }
+
+    /// Revoking a token again succeeds, so that the command can be repeated to wait for the first.
+    fn revoke(&mut self, token_id: &str) -> Result<()> {
+        let (table, prefix) = (self.table, TokenHash::parse_id(token_id));
+        let is_named = |token: &&TokenHash| prefix.is_some_and(|prefix| token.0.starts_with(&prefix));
+        let named: Vec<_> = table.tokens().filter(is_named).collect();
+        ensure!(
+            !named.is_empty() || table.revoked.iter().any(|token| is_named(&token)),
+            "no publisher has that token: `larkspur token list` shows the IDs"
+        );
+        for token in named {
+            if let Some(Some(owner)) = table.by_token_hash(token).map(|owner| self.record(&owner.id)) {
+                owner.tokens.retain(|held| held != token);
+            }
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, id: &str) -> &mut Option<Publisher> {
+        let order = self.touched.len();
+        let current = || (order, self.table.by_id(id).map(|publisher| Publisher::clone(publisher)));
+        &mut self.touched.entry(id.to_owned()).or_insert_with(current).1
+    }
+
+    fn existing(&mut self, id: &str) -> Result<&mut Publisher> {
+        self.record(id).as_mut().with_context(|| unknown(id))
+    }
+}

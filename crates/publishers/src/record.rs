@@ -1,0 +1,56 @@
+//! One publisher as bytes, in a public part and a secret one. Intakes store them, so the format is fixed.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::Publisher;
+
+const FORMAT: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Public<'a> {
+    pub hosts: Cow<'a, [String]>,
+    pub origin: &'a str,
+    pub staleness_bound_s: Option<u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Secret<'a> {
+    pub tokens: Vec<[u8; 32]>,
+    pub purges_per_s: Option<u32>,
+    pub purge_from: Cow<'a, [IpNet]>,
+}
+
+pub fn public(publisher: &Publisher) -> Public<'_> {
+    let Publisher { hosts, origin, staleness_bound_s, .. } = publisher;
+    Public { hosts: hosts.into(), origin: origin.as_str(), staleness_bound_s: *staleness_bound_s }
+}
+
+pub fn secret(publisher: &Publisher) -> Secret<'_> {
+    let Publisher { tokens, purges_per_s, purge_from, .. } = publisher;
+    let tokens = tokens.iter().map(|token| token.0).collect();
+    Secret { tokens, purges_per_s: *purges_per_s, purge_from: purge_from.into() }
+}
+
+pub fn write(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("memory takes any value")
+}
+
+pub fn read<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    ensure!(
+        bytes.first() == Some(&FORMAT),
+        "the publishers are in a later release's format: upgrade this node"
+    );
+    postcard::from_bytes(&bytes[1..]).context("the encoded publishers are damaged")
+}
+
+/// One publisher's share of [`crate::Publishers::digest`].
+pub fn digest(publisher: &Publisher) -> u64 {
+    let hash =
+        digest::digest(&digest::SHA256, &write(&(&publisher.id, public(publisher), secret(publisher))));
+    u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+}

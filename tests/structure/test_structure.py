@@ -1,0 +1,90 @@
+"""Who may depend on whom, among crates and among each crate's files."""
+
+import re
+import subprocess
+import unittest
+from pathlib import Path
+
+from imports import Sources, find_circle, read_sources
+
+ROOT = Path(__file__).resolve().parents[2]
+PRODUCT = sorted(manifest.parent for manifest in ROOT.glob("crates/*/Cargo.toml"))
+
+
+def tree(package: str, *options: str) -> list[str]:
+    """A line for each crate that is linked into `package`: its name, version, folder if local, and features."""
+    command = [
+        "cargo",
+        "tree",
+        "--locked",
+        "--prefix=none",
+        "--edges=normal,no-proc-macro",
+        "--format={p} {f}",
+    ]
+    return subprocess.check_output(
+        [*command, "--package", package, *options], cwd=ROOT, text=True
+    ).splitlines()
+
+
+def linked(package: str, *options: str) -> set[str]:
+    return {line.split()[0] for line in tree(package, *options)} - {package}
+
+
+def package_of(folder: str) -> str:
+    return folder if folder == "larkspur" else f"larkspur-{folder}"
+
+
+def test_equipment(*options: str) -> list[str]:
+    return [line for line in tree("larkspur", *options) if f"({ROOT}/lab/" in line or "sabotage" in line]
+
+
+class Crates(unittest.TestCase):
+    def test_the_binary_to_deploy_has_nothing_of_the_lab(self) -> None:
+        self.assertEqual(test_equipment("--no-default-features"), [])
+        self.assertNotEqual(test_equipment(), [], "the check must see the lab where it is")
+
+    def test_the_gate_needs_only_a_handful(self) -> None:
+        direct = {"arrayvec", "larkspur-types", "parking_lot", "rustc-hash"}
+        for_locks = {"cfg-if", "libc", "lock_api", "parking_lot_core", "scopeguard", "smallvec"}
+        self.assertEqual(linked("larkspur-gate") - direct - for_locks - {"serde", "serde_core"}, set())
+
+    def test_the_protocol_has_no_io_and_the_daemons_have_no_command_line_or_client(self) -> None:
+        self.assertEqual(linked("larkspur-protocol") & {"aws-lc-rs", "libc", "tokio"}, set())
+        for daemon in ("larkspur-agent", "larkspur-intake", "larkspur-proxy"):
+            self.assertEqual(linked(daemon) & {"clap", "reqwest"}, set(), daemon)
+
+    def test_a_crate_uses_only_those_above_it_in_the_architectures_tables(self) -> None:
+        page = (ROOT / "docs/architecture.md").read_text()
+        order = [
+            package_of(name) for name in re.findall(r"^\| `(?:crates|lab)/([\w-]+)` \|", page, re.MULTILINE)
+        ]
+        folders = [
+            manifest.parent.name for top in ("crates", "lab") for manifest in ROOT.glob(f"{top}/*/Cargo.toml")
+        ]
+        self.assertCountEqual(order, map(package_of, folders))
+        for place, package in enumerate(order):
+            self.assertEqual(linked(package, "--no-default-features") & set(order[place:]), set(), package)
+
+
+class Files(unittest.TestCase):
+    def test_none_import_each_other_in_a_circle(self) -> None:
+        for crate in PRODUCT:
+            with self.subTest(crate.name):
+                self.assertEqual(find_circle(read_sources(crate / "src")), [])
+
+    def test_a_circle_is_found_however_it_is_written(self) -> None:
+        clean: Sources = {
+            (): "mod api; mod http; pub use http::{Head, Head as Start};",
+            ("api",): "mod native; pub fn answer() { native::answer() }",
+            ("api", "native"): "pub fn answer() {}",
+            ("http",): "use crate::api; pub struct Head;",
+        }
+        self.assertEqual(find_circle(clean), [])
+        for code in (
+            "use crate::Head;",
+            "use crate::Start;",
+            "use crate::{api::native, http::{self}};",
+            "use super::*;",
+            "fn read(head: super::super::http::Head) {}",
+        ):
+            self.assertIn("crate::api::native", find_circle(clean | {("api", "native"): code}), code)
