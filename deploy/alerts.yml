@@ -71,7 +71,18 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} ignores a broken edit, so a revoked token may still work"
+          summary: "{{ $labels.instance }} ignores an edit of its publishers or secrets; `larkspur status` says why"
+      - alert: LarkspurPublishersBehind
+        expr: larkspur_publishers_version < scalar(max(larkspur_publishers_version offset 1m))
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} lacks a change to the publishers"
+      - alert: LarkspurClocksDisagree
+        expr: increase(larkspur_clock_disagreements_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} or of a peer runs wrong; `larkspur status` names the peers"
       - alert: LarkspurDatagramsRejected
         expr: rate(larkspur_datagrams_rejected_total[5m]) > 1
         for: 10m

@@ -61,6 +61,7 @@ impl PublishersFile {
         ensure!(!line.contains("}\r{"), "lines end in a bare carriage return; use LF or CRLF");
         let (mut publisher, revision) = parse_object(line).map_err(|error| {
             let message = error.to_string().replace(" at line 1 column ", " at column ");
+            let message = message.replace("expected u32", "expected a whole number with no quotes or point");
             anyhow!("{message} (each line is one publisher, as a JSON object)")
         })?;
         self.is_whole = revision.is_some();

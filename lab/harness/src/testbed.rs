@@ -22,16 +22,24 @@ impl Testbed {
     /// Runs `PROGRAM up --dir NEW_FOLDER ARGS`, and waits until it is ready.
     pub fn start(program: impl AsRef<Path>, args: &[&str]) -> Result<Self> {
         let (program, dir) = (program.as_ref().to_owned(), tempfile::tempdir()?);
-        let mut command = Command::new(&program);
-        command.args(["up", "--dir"]).arg(dir.path()).args(args).stdout(Stdio::piped());
-        die_with_this_thread(&mut command);
-        let mut testbed = Self { up: command.spawn()?, program, dir };
+        let mut testbed = Self { up: spawn_up(&program, dir.path(), args)?, program, dir };
+        testbed.await_ready().map(|()| testbed)
+    }
+
+    /// Stops the cluster, and runs `up` again in the same folder.
+    pub fn restart(&mut self, args: &[&str]) -> Result<()> {
+        self.stop(Signal::TERM)?;
+        self.up = spawn_up(&self.program, self.dir(), args)?;
+        self.await_ready()
+    }
+
+    fn await_ready(&mut self) -> Result<()> {
         let mut line = String::new();
-        testbed.up.stdout.as_mut().map(|output| BufReader::new(output).read_line(&mut line)).transpose()?;
+        self.up.stdout.as_mut().map(|output| BufReader::new(output).read_line(&mut line)).transpose()?;
         if !line.starts_with("ready") {
-            bail!("`larkspur up` ended without becoming ready: {}", testbed.stop(Signal::TERM)?);
+            bail!("`larkspur up` ended without becoming ready: {}", self.stop(Signal::TERM)?);
         }
-        Ok(testbed)
+        Ok(())
     }
 
     pub fn dir(&self) -> &Path {
@@ -58,6 +66,13 @@ impl Testbed {
         }
         Ok(self.up.wait()?)
     }
+}
+
+fn spawn_up(program: &Path, dir: &Path, args: &[&str]) -> std::io::Result<Child> {
+    let mut command = Command::new(program);
+    command.args(["up", "--dir"]).arg(dir).args(args).stdout(Stdio::piped());
+    die_with_this_thread(&mut command);
+    command.spawn()
 }
 
 impl Drop for Testbed {

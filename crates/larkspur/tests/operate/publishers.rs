@@ -1,12 +1,13 @@
 //! The table of publishers is the same on every node, whatever happens to the files.
 
 use std::fs;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use larkspur_harness::Signal;
+use larkspur_harness::{Signal, Testbed};
 
-use crate::common::{client, eventually};
+use crate::common::{LARKSPUR, client, eventually};
 use crate::machines::{EDGE, Machines};
 use crate::site::{NODES, Site};
 
@@ -239,4 +240,32 @@ fn commands_work_when_the_data_folder_holds_the_files() {
     let token = site.add_publisher();
     site.ok("rotate-key");
     assert_eq!(site.purge(0, &token), 200);
+}
+
+#[test]
+fn commands_change_a_cluster_from_up_during_a_split_and_a_later_run_keeps_the_changes() {
+    let options = ["--servers", "4", "--intakes", "london,paris,chicago"];
+    let mut testbed = Testbed::start(LARKSPUR, &options).unwrap();
+    let (file, first) = (testbed.dir().join("nodes/publishers.jsonl"), testbed.manifest().unwrap());
+    testbed.fault(r#"{"fault": "partition", "sides": [["chicago"], ["rest"]], "for_ms": 3000}"#).unwrap();
+    for command in [["token", "revoke", &first.publishers[0].token], ["publisher", "remove", "p1"]] {
+        let output = Command::new(LARKSPUR).args(command).arg("--file").arg(&file).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("is in force everywhere"), "{output:?}");
+    }
+
+    testbed.restart(&[&options[..], &["--publishers", "5"]].concat()).unwrap();
+    let cluster = testbed.manifest().unwrap();
+    for (publisher, status) in cluster.publishers.iter().zip([401, 401, 200, 200, 200]) {
+        for intake in cluster.intakes() {
+            let purge = client().post(format!("{}/v1/purges", intake.http)).body(r#"{"all": true}"#);
+            assert_eq!(purge.bearer_auth(&publisher.token).send().unwrap().status(), status);
+        }
+        // The built-in origin has a new port.
+        for edge in cluster.edges() {
+            assert_eq!(
+                client().get(&edge.http).header("host", &publisher.host).send().unwrap().status(),
+                200
+            );
+        }
+    }
 }

@@ -29,6 +29,7 @@ fn each_mistake_is_named_with_its_line() {
         (other.replace("hosts", "host"), "unknown field `host`"),
         (other.replace("origin.example", "origin.example/path"), "with no path"),
         (other.replace('}', r#", "purges_per_s": 0}"#), "above zero"),
+        (other.replace('}', r#", "purges_per_s": "5"}"#), "a whole number"),
         (other.replace('}', r#", "staleness_bound_s": 1}"#), "from 2 to 10"),
         (other.replace('}', r#", "tokens": ["lk_pasted"]}"#), "larkspur token add"),
         (other.replace('}', r#", "revision": "7"}"#), "`revision`"),

@@ -38,13 +38,15 @@ pub struct Network {
 pub struct Made(Option<(Intakes, u64, Instant)>);
 
 impl Network {
-    /// The table, or the file if no network is running.
+    /// The table, or the file if no intake can give that.
     pub fn publishers(&self) -> Result<Publishers> {
-        let file = match self.required(self.intakes()?.read()?)? {
-            Some((_, file)) => file,
-            None => publishers_file::read(&self.file)?,
-        };
-        Ok(file.publishers)
+        match self.intakes()?.read().and_then(|table| self.required(table)) {
+            Ok(Some((_, table))) => return Ok(table.publishers),
+            Ok(None) => {}
+            Err(error) if self.needs_intake() => return Err(error),
+            Err(error) => eprintln!("warning: this is the file, which may be out of date: {error:#}"),
+        }
+        Ok(publishers_file::read(&self.file)?.publishers)
     }
 
     pub fn apply(&self, operation: Operation) -> Result<Made> {
@@ -161,8 +163,12 @@ impl Network {
         publishers_file::write(&self.file, &PublishersFile::new(new, Some(revision)))
     }
 
+    fn needs_intake(&self) -> bool {
+        self.wait || self.admin.is_some()
+    }
+
     fn required<T>(&self, answer: Option<T>) -> Result<Option<T>> {
-        ensure!(answer.is_some() || !self.wait && self.admin.is_none(), self.no_intake());
+        ensure!(answer.is_some() || !self.needs_intake(), self.no_intake());
         Ok(answer)
     }
 
