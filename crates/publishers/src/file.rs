@@ -37,10 +37,16 @@ impl PublishersFile {
         Self::new(table.clone(), Some(Revision::new(table.id(), table.version())))
     }
 
-    /// Whether a command wrote it from a version of `table`, and nobody has edited it since.
-    pub fn is_written_from(&self, table: &Publishers) -> bool {
-        let version = self.revision.as_ref().map_or(0, |revision| revision.version_in(table));
-        version > 0 && table.as_of(version).is_some_and(|then| then.digest() == self.publishers.digest())
+    /// The version of `table` that a command last wrote it from, or zero.
+    pub(crate) fn version_in(&self, table: &Publishers) -> u64 {
+        self.revision.as_ref().map_or(0, |revision| revision.version_in(table))
+    }
+
+    /// Whether a command wrote it from a later version of `table` than `previous`, and nobody has edited it since.
+    pub fn is_fresh_from(&self, table: &Publishers, previous: Option<&Self>) -> bool {
+        let version = self.version_in(table);
+        version > previous.map_or(0, |previous| previous.version_in(table))
+            && table.as_of(version).is_some_and(|then| then.digest() == self.publishers.digest())
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self> {

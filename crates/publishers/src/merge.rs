@@ -38,13 +38,11 @@ impl Publishers {
     /// What `file` asks for, given the file that came before it on the same intake.
     pub fn merge(&self, request: u64, file: &PublishersFile, baseline: Option<&Baseline>) -> Result<Merge> {
         let is_unedited = |baseline: &Baseline| baseline.file.publishers.digest == file.publishers.digest;
-        let written_at =
-            |file: &PublishersFile| file.revision.as_ref().map_or(0, |mark| mark.version_in(self));
-        let version = written_at(file);
+        let version = file.version_in(self);
         let change = match baseline {
             _ if self.version == 0 => return self.take_over(request, file),
             _ if file.publishers.digest == self.digest => Change::new(request, Vec::new()),
-            _ if version > baseline.map_or(0, |baseline| written_at(&baseline.file)) => {
+            _ if version > baseline.map_or(0, |baseline| baseline.file.version_in(self)) => {
                 ensure!(version <= self.version, "it is from version {version}, which this intake lacks");
                 let base = self.as_of(version).context(TOO_OLD)?;
                 let may_be_cut = !file.is_whole;
@@ -64,7 +62,7 @@ impl Publishers {
                 let (mark, earlier_mark) =
                     (file.revision.as_ref(), before.revision.clone().unwrap_or_default());
                 ensure!(
-                    mark.is_none_or(|mark| version == written_at(before) && !earlier_mark.follows(mark)),
+                    mark.is_none_or(|mark| version == before.version_in(self) && !earlier_mark.follows(mark)),
                     "it is an older copy than the file that it replaced"
                 );
                 ensure!(*base_version >= self.history.earliest, TOO_OLD);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use larkspur_publishers::{Baseline, Publishers, PublishersFile};
+use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile};
 use larkspur_service::files::{self, Watch};
 use larkspur_service::{publishers_file, random_u64};
 use tokio::sync::Mutex;
@@ -20,6 +20,7 @@ const INTERVAL: Duration = Duration::from_millis(200);
 const WAIT_PER_SEAT: Duration = Duration::from_millis(40);
 /// A change to many publishers takes longer to save, and costs more to propose in vain.
 const WAIT_PER_SEAT_AND_UPDATE: Duration = Duration::from_micros(25);
+const LONGEST_WAIT_PER_SEAT: Duration = Duration::from_secs(2);
 /// In a network with no table, an empty file gives another intake's file this long to come first.
 const WAIT_IF_EMPTY: Duration = Duration::from_secs(1);
 const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table, and `larkspur publisher push` does the reverse";
@@ -69,8 +70,10 @@ impl Watcher {
     }
 
     /// Takes up any edit now, and gives the last file that was taken up.
-    pub async fn catch_up(&self) -> Result<Option<Arc<Baseline>>, EditError> {
-        self.look(0).await?;
+    pub async fn catch_up(self: &Arc<Self>) -> Result<Option<Arc<Baseline>>, EditError> {
+        // In a task of its own, since an edit would be lost if a client that hung up ended this halfway.
+        let watcher = Arc::clone(self);
+        tokio::spawn(async move { watcher.look(0).await }).await.map_err(|_| EditError::Unavailable)??;
         Ok(self.state.lock().await.baseline.clone().flatten())
     }
 
@@ -154,16 +157,12 @@ impl Watcher {
             *baseline = spawn_blocking(move || load_baseline(&path, table_id).map(Arc::new)).await.ok();
         }
         let previous = baseline.clone().flatten();
-        if file.is_written_from(&table) {
+        if file.is_fresh_from(&table, previous.as_ref().map(|previous| &previous.file)) {
             // The table's history knows such a file, so no copy of it need be kept.
             *baseline =
                 Some(Some(Arc::new(Baseline::new(PublishersFile::clone(file), &table, previous.as_deref()))));
             return Ok(());
         }
-        let size = file.publishers.len().abs_diff(table.len()) as u32;
-        let wait = (WAIT_PER_SEAT + WAIT_PER_SEAT_AND_UPDATE * size) * seats_ahead.into();
-        wait_until(wait, || self.editor.table().digest() == file.publishers.digest()).await;
-
         let (request, dispute) = (random_u64(), Arc::new(parking_lot::Mutex::new(None)));
         let plan = {
             let (file, previous, dispute) = (Arc::clone(file), previous.clone(), Arc::clone(&dispute));
@@ -173,6 +172,12 @@ impl Watcher {
                 Ok(merge.change)
             }
         };
+        if seats_ahead > 0 {
+            let trial = plan.clone();
+            if let Ok(Ok(change)) = spawn_blocking(move || trial(&table)).await {
+                self.give_way(&change, seats_ahead).await;
+            }
+        }
         let table = self.editor.commit(request, plan).await?;
         if let Some(version) = table.version_made_by(request) {
             tracing::info!(version, "saved an edit of the publishers file");
@@ -187,6 +192,14 @@ impl Watcher {
             tracing::warn!(error = format!("{error:#}"), "cannot keep a copy of the publishers file");
         }
         Ok(())
+    }
+
+    /// Ends early once another intake has saved the change.
+    async fn give_way(&self, change: &Change, seats_ahead: u8) {
+        let Some((id, wanted)) = change.updates().first() else { return };
+        let per_seat = WAIT_PER_SEAT + WAIT_PER_SEAT_AND_UPDATE * change.updates().len() as u32;
+        let is_made = || self.editor.table().by_id(id) == wanted.as_ref();
+        wait_until(per_seat.min(LONGEST_WAIT_PER_SEAT) * seats_ahead.into(), is_made).await;
     }
 
     /// Logs each failure that differs from the last.

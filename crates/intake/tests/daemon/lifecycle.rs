@@ -108,6 +108,20 @@ fn tokens_are_added_and_revoked_without_a_restart() {
 }
 
 #[test]
+fn a_request_whose_token_is_revoked_while_its_body_arrives_purges_nothing() {
+    let mut intake = Fixture::start();
+    let whole = request("POST /v1/purges", &[&intake.bearer(0), "Expect: 100-continue"], r#"{"all": true}"#);
+    let (head, body) = whole.split_at(whole.len() - r#"{"all": true}"#.len());
+    let mut wire = intake.wire().send(head);
+    assert_eq!(wire.reply().status, 100);
+    intake.publishers[0].tokens.clear();
+    publishers_file::generate(&intake.config.publishers, intake.publishers.clone()).unwrap();
+    eventually("the token is refused", || intake.purge(0, json!({})).status == 401);
+    wire.send(body).reply().expect(503, "tokens changed");
+    intake.assert_nothing_was_purged();
+}
+
+#[test]
 fn a_broken_config_names_its_fault() {
     let common = "address = '127.0.0.1:1'\ncity = 'a'\nintakes = [{city = 'a', address = '127.0.0.1:1'}]\n";
     let parse =

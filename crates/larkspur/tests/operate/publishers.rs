@@ -95,6 +95,19 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
 }
 
 #[test]
+fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
+    let machines = Machines::start(19);
+    machines.run(0, "publisher remove p0");
+    let old = machines.file(0);
+    machines.put_file(0, &old.replace("p1.example", "edited.example"));
+    eventually("the edit is in force", || machines.read("edited.example").is_ok());
+    machines.run(0, "publisher list");
+    machines.put_file(0, &old);
+    machines.await_file_error(0, "as if it were an old copy");
+    assert!(machines.read("edited.example").is_ok());
+}
+
+#[test]
 fn a_confirmed_revocation_holds_at_an_intake_that_was_frozen_meanwhile() {
     let machines = Machines::start(10);
     let token = &machines.tokens[0];
