@@ -139,12 +139,12 @@ fn a_lower_bound_counts_at_once_for_old_and_new_copies_and_spares_the_rest() {
     let (old, bystander) = (copy(&[URL, TAG]), copy(&[URL]));
     gate.set_bound(TAG, Duration::from_secs(2), at(2));
     for stamp in [old, copy(&[TAG])] {
-        assert_eq!(stamp.check(at(1_400)), Verdict::Serve);
+        assert_eq!(stamp.check(at(1_280)), Verdict::Serve);
         assert_eq!(stamp.check(at(2_000)), Verdict::Revalidate(Doubt::Unconfirmed));
     }
     assert_eq!(bystander.check(at(7_000)), Verdict::Serve);
     gate.confirm(at(3_000));
-    assert_eq!(copy(&[TAG]).check(at(4_400)), Verdict::Serve);
+    assert_eq!(copy(&[TAG]).check(at(4_280)), Verdict::Serve);
     assert_eq!(copy(&[TAG]).check(at(5_000)), Verdict::Revalidate(Doubt::Unconfirmed));
 }
 

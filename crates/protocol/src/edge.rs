@@ -107,18 +107,22 @@ impl Edge {
             return;
         }
         let (asked, is_far) = (answer.nonce.sent, answer.profile.is_some());
+        if let Some(clock) = answer.clock {
+            self.node.leases.hear_clock(now, asked, (from, clock), &mut self.node.cx);
+        }
+        // Taken for silent, it is replaced as head, grantor and parent.
+        if self.node.leases.clocks().has_stopped(now, from) {
+            return;
+        }
         self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
         if let Some(goal) = answer.goal.filter(|_| self.grantors.present() == Some(from)) {
             self.node.catch_up.set_goal(now, asked, goal);
         }
-        if let Some(clock) = answer.clock {
-            self.node.leases.hear_clock(now, asked, (from, clock), &mut self.node.cx);
-            if let Some(grant) = answer.grant {
-                if self.node.leases.own().age(now).is_none() {
-                    self.start_from(now, grant.demand.clone(), host);
-                }
-                self.node.leases.handle_grant(now, clock, grant);
+        if let Some((clock, grant)) = answer.clock.zip(answer.grant) {
+            if self.node.leases.own().age(now).is_none() {
+                self.start_from(now, grant.demand.clone(), host);
             }
+            self.node.leases.handle_grant(now, clock, grant);
         }
         let source = self.city.source(now, from, is_far);
         self.read_offers(now, (&answer.digest, answer.table), source, host);

@@ -12,7 +12,7 @@ pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 ///
 /// It falls short of the bound so that [`lease_wait`] fits inside it too, with time to hear from a peer.
 pub const fn lease_term(bound: Duration) -> Duration {
-    Duration::from_millis((bound.as_millis() as u64 * 4 / 5).saturating_sub(150))
+    Duration::from_millis((bound.as_millis() as u64 * 82 / 100).saturating_sub(350))
 }
 
 /// How long another node waits to be sure that such a lease has run out. Linux lets a time daemon slew a

@@ -90,6 +90,7 @@ impl Intake {
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         self.table.hear_rumour(now, ask.table);
+        self.replication.hear_digest(now, &ask.digest);
         self.overlay.hear(now, from, ask.profile.clone(), None);
         let overlay = self.profile(now).map(|profile| (&self.overlay, profile));
         self.node.answer(now, (from, ask), overlay, None, network);

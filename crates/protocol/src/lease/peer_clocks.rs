@@ -11,9 +11,14 @@ use larkspur_types::{STALENESS_BOUND, Time};
 
 use crate::position::MAX_INTAKES;
 use crate::status::ClockDisagreement;
-use crate::timing::{PEER_CLOCK_COMPARISON, PEER_CLOCK_RESOLUTION, PEER_CLOCK_TOLERANCE};
+use crate::timing::{
+    PEER_CLOCK_COMPARISON, PEER_CLOCK_RESOLUTION, PEER_CLOCK_TOLERANCE, PEER_CLOCK_WATCH,
+    STOPPED_PEER_IGNORED_FOR,
+};
 use crate::wire::Nonce;
 
+/// A clock this much slower than the local one counts as stopped. The local one may be the one at fault.
+const STOPPED_BELOW_ONE_IN: u32 = 25;
 const MAX_SAMPLES: usize = 1024;
 /// Beyond this the peer that has been silent for longest is forgotten.
 const MAX_PEERS: usize = MAX_INTAKES + 3;
@@ -32,6 +37,8 @@ struct Peer {
     samples: VecDeque<Sample>,
     compared_from: Sample,
     disagreement: Option<(Time, i64)>,
+    watched_from: Sample,
+    has_stopped: bool,
 }
 
 impl Peer {
@@ -53,6 +60,14 @@ impl Peer {
             |old: &Sample| (sample.asked - old.asked).min(sample.reading - old.reading) > STALENESS_BOUND;
         while self.samples.len() > MAX_SAMPLES || self.samples.get(1).is_some_and(is_old) {
             self.samples.pop_front();
+        }
+    }
+
+    fn watch(&mut self, sample: Sample) {
+        let elapsed = sample.asked - self.watched_from.heard;
+        if elapsed >= PEER_CLOCK_WATCH {
+            self.has_stopped = sample.reading - self.watched_from.reading < elapsed / STOPPED_BELOW_ONE_IN;
+            self.watched_from = sample;
         }
     }
 
@@ -93,6 +108,7 @@ impl PeerClocks {
         let sample = Sample { asked, reading: clock.sent, heard: now };
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.incarnation == clock.incarnation) {
             peer.remember(sample);
+            peer.watch(sample);
             return peer.compare(sample);
         }
         self.peers.sort_by_key(|peer| std::cmp::Reverse(peer.newest().heard));
@@ -103,6 +119,8 @@ impl PeerClocks {
             samples: [sample].into(),
             compared_from: sample,
             disagreement: None,
+            watched_from: sample,
+            has_stopped: false,
         });
         false
     }
@@ -118,6 +136,17 @@ impl PeerClocks {
         let witnessed = self.peers.iter().filter_map(|peer| peer.asked_before(peer.newest().reading - wait));
         let witnessed = if self.is_alone { now } else { witnessed.max().unwrap_or(Time::ZERO) };
         witnessed.min(now - wait)
+    }
+
+    /// Such a peer still answers, but its timers never fire, and it calls an old confirmation fresh for ever.
+    pub fn has_stopped(&self, now: Time, address: SocketAddr) -> bool {
+        let is_recent = |peer: &Peer| now - peer.watched_from.heard < STOPPED_PEER_IGNORED_FOR;
+        let latest = self
+            .peers
+            .iter()
+            .filter(|peer| peer.address == address)
+            .max_by_key(|peer| peer.watched_from.heard);
+        latest.is_some_and(|peer| peer.has_stopped && is_recent(peer))
     }
 
     pub fn disagreements(&self, now: Time) -> Vec<ClockDisagreement> {

@@ -43,7 +43,8 @@ pub(super) struct Framer {
 
 impl Framer {
     /// Opens the epoch with a frame that covers everything above what recovery has copied.
-    pub fn open(now: Time, (stream, own): (u8, &Stream), epoch: u32, tuning: &Tuning) -> Self {
+    pub fn open(now: Time, (stream, own): (u8, &Stream), clock: ClockReading, tuning: &Tuning) -> Self {
+        let epoch = clock.epoch;
         let reuse = Sabotage::ReuseFrameNumbers.is_active() && epoch > 1;
         let opening = Position::new(if reuse { 1 } else { epoch }, 0);
 
@@ -51,7 +52,7 @@ impl Framer {
         let mut framer = Self {
             stream,
             opening,
-            clock_start: (own.clock.time(now).estimate_us(), now),
+            clock_start: (clock.micros, now),
             last_stamp_us: 0,
             next: opening,
             open: Vec::new(),

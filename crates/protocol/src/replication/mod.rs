@@ -22,7 +22,7 @@ use crate::catch_up::CatchUp;
 use crate::config::{IntakeConfig, Tuning};
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::disk::{Batch, Fence, Read, Stored};
+use crate::disk::{Batch, ClockReading, Fence, Read, Stored};
 use crate::event::{Event, Events};
 use crate::frame::Frame;
 use crate::host::{IntakeHost, MAX_REQUEST_PURGES, Refusal};
@@ -33,7 +33,7 @@ use crate::status::{IntakeState, PeerStatus};
 use crate::streams::Streams;
 use crate::table::Registers;
 use crate::timing::{INDEX_FREE_AFTER, REPLACED_AFTER, TICK};
-use crate::wire::{Body, LogStanding, Report};
+use crate::wire::{Body, Digest, LogStanding, Report};
 use backfill::Backfill;
 use framer::Framer;
 use pending::PendingQueue;
@@ -192,8 +192,10 @@ impl Replication {
             && self.guard.allows_opening(now, &self.quorum)
             && self.quorum.try_recover();
         if opens {
-            self.framer =
-                Some(Framer::open(now, (self.index, streams.get(self.index)), self.quorum.epoch(), tuning));
+            let own = streams.get(self.index);
+            let clock =
+                ClockReading { epoch: self.quorum.epoch(), micros: self.guard.clock_start_us(now, own) };
+            self.framer = Some(Framer::open(now, (self.index, own), clock, tuning));
         }
         debug_assert_eq!(self.framer.is_some(), self.is_recovered(), "only a recovered intake writes frames");
         opens.then(|| self.quorum.epoch())
@@ -267,6 +269,13 @@ impl Replication {
         }
         self.count_votes(now);
         is_newest
+    }
+
+    /// Takes what an asker knows of the own stream's clock, until an epoch is open.
+    pub fn hear_digest(&mut self, now: Time, digest: &Digest) {
+        if !self.is_recovered() {
+            self.guard.hear_own_clock(now, digest[usize::from(self.index)].clock);
+        }
     }
 
     fn count_votes(&mut self, now: Time) {

@@ -9,6 +9,9 @@
 //! Only then are clocks used. The offset from the stream's clock to the local one is known on both sides
 //! of the gap. If either clock ran fast, ran slow, jumped or stopped in between, the offset only moved one
 //! way, so the greater of the two is at least what it was when the frame was sealed.
+//!
+//! A new epoch's clock starts from an estimate, which is a second chance to err. So across a change of epoch
+//! the offsets are used only if they agree.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +19,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::disk::ClockReading;
-use crate::timing::{DATING_MARGIN, DATING_RESOLUTION};
+use crate::timing::{DATING_MARGIN, DATING_RESOLUTION, EPOCH_CLOCK_TOLERANCE};
 use crate::wire::StreamTime;
 
 /// Past this the oldest are merged, which can only make dates later.
@@ -67,11 +70,13 @@ impl StreamClock {
         // that age was measured by other nodes' clocks, so it may keep the offset from rising and no more.
         let first_hand_us = offset_us(now, time.reading.micros);
         let reported_us = offset_us(now, time.estimate_us());
-        let before_us = self.offset_us;
+        let (before_us, is_new_epoch) = (self.offset_us, time.reading.epoch != self.newest.reading.epoch);
+        let tolerance = EPOCH_CLOCK_TOLERANCE + (now - self.heard) / 1000;
         (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
 
-        let (through, offset_us) = (time.reading, before_us.max(self.offset_us));
-        self.intervals.push_back(Interval { through, opened: now, heard: now, offset_us });
+        let is_broken = is_new_epoch && Duration::from_micros(before_us.abs_diff(self.offset_us)) > tolerance;
+        let offset_us = if is_broken { UNKNOWN_OFFSET_US } else { before_us.max(self.offset_us) };
+        self.intervals.push_back(Interval { through: time.reading, opened: now, heard: now, offset_us });
         match self.intervals.len() {
             count @ 2.. if now - self.intervals[count - 2].opened < DATING_RESOLUTION => {
                 self.merge_into(count - 2)
@@ -89,8 +94,8 @@ impl StreamClock {
         }
     }
 
-    /// For intakes, whose estimate a new epoch starts from. One that has restarted does not know how long
-    /// it was down, so it takes the age of a reading from its peers.
+    /// For intakes. One that has restarted does not know how long it was down, so it takes the age of a
+    /// reading from its peers.
     pub fn observe_age(&mut self, now: Time, time: StreamTime) {
         if time.reading == self.newest.reading && time.age_ms > self.time(now).age_ms {
             (self.newest, self.heard) = (time, now);

@@ -147,3 +147,44 @@ fn a_late_frame_that_overtakes_every_digest_is_not_taken_for_a_prompt_one() {
     net.run_until(ms(100), |net| !net.lacks(member, purge));
     assert!(net.now() - issued - lateness(&net, member) < ms(700));
 }
+
+#[test]
+fn a_late_purge_is_not_dated_early_after_an_outage_of_every_intake_and_a_slew() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[edge]);
+    (0..3).for_each(|intake| net.crash(intake));
+    net.run(secs(10));
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run(secs(2));
+    net[0].set_clock_rate(1.08);
+    let purge = net.acknowledged_purge(0);
+    net.run(secs(20));
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(edge, purge));
+}
+
+#[test]
+fn a_grantor_whose_clock_has_stopped_is_replaced() {
+    for culprit in [0, 3] {
+        let (mut net, [_, member], south) = network();
+        net.excused.push(culprit);
+        net[culprit].set_clock_rate(0.0);
+        net.run_while(secs(20), |net| net.is_serving(member) && net.is_serving(south));
+    }
+}
+
+#[test]
+fn copies_fetched_in_a_split_survive_earlier_purges_if_any_edge_saw_how_long_the_intakes_were_down() {
+    let (mut net, _, south) = network();
+    net.isolate(&[south]);
+    (0..3).for_each(|intake| net.crash(intake));
+    net.run(secs(10));
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run(secs(2));
+    let (issued, purge) = (net.now(), net.acknowledged_purge(0));
+    net.run(secs(5));
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(south, purge));
+    assert!(net.now() - issued - lateness(&net, south) < ms(400));
+}
