@@ -84,6 +84,24 @@ async def stalled(memory: int) -> str:
     return ""
 
 
+async def streams(memory: int) -> str:
+    """With a full cache, 200 HTTP/2 connections open 100 streams each on new 1 MB bodies, and take none of them."""
+
+    def headers(stream: int, path: str) -> bytes:
+        block = b"\x82\x86\x01\x09127.0.0.1\x04" + bytes([len(path)]) + path.encode()
+        return len(block).to_bytes(3) + b"\x01\x05" + stream.to_bytes(4) + block
+
+    await get_all(new_pages(100_000, memory))
+    async with contextlib.AsyncExitStack() as readers:
+        for _ in range(200):
+            writer = (await readers.enter_async_context(connect())).writer
+            writer.write(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0")
+            writer.writelines(map(headers, range(1, 200, 2), new_pages(1_000_000, 1e8)))
+            await asyncio.sleep(0.02)
+        await asyncio.sleep(3)
+    return ""
+
+
 async def scans(memory: int) -> str:
     """Zipf reads of pages that would fill the cache ten times, with a scan of three times the cache between."""
     draw = random.Random(1)
@@ -97,7 +115,7 @@ async def scans(memory: int) -> str:
     return f"the Zipf reads {share_of_hits(hits)}"
 
 
-LOADS = {load.__name__: load for load in [misses, shift, slow_origin, heads, stalled, scans]}
+LOADS = {load.__name__: load for load in [misses, shift, slow_origin, heads, stalled, streams, scans]}
 
 
 def main() -> None:

@@ -84,6 +84,7 @@ impl Daemon {
         let confirmation = Arc::<Confirmation>::default();
         let service = Arc::new(Service {
             limits: limits.clone(),
+            capacity: crate::http::capacity(&limits),
             reports_arrival: config.lab.is_some(),
             clock: node.clock.clone(),
             publishers: node.publishers.clone(),
@@ -114,10 +115,10 @@ impl Daemon {
         )?;
 
         tracing::info!(%address, tls = tls.is_some(), "listening for purges");
-        let limits = http::Limits { max_connections: limits.connections, ..http::Limits::default() };
+        let (limits, capacity) = (crate::http::limits(&limits), Arc::clone(&service.capacity));
         let shutdown = service.shutdown.clone();
         let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
-        let serving = tokio::spawn(http::accept(listener, tls, limits, shutdown.clone(), serve));
+        let serving = tokio::spawn(http::accept(listener, tls, limits, capacity, shutdown.clone(), serve));
         Ok(Self { address, shutdown, serving, protocol })
     }
 

@@ -8,6 +8,7 @@ use larkspur_keys::Fingerprinter;
 use larkspur_protocol::{PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_runtime::{Clock, Protocol};
+use larkspur_service::http::Capacity;
 use larkspur_service::{CancellationToken, LivePublishers};
 use larkspur_types::Purge;
 use tokio::sync::oneshot;
@@ -33,6 +34,7 @@ const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Service {
     pub limits: Limits,
+    pub capacity: Arc<Capacity>,
     pub reports_arrival: bool,
     pub clock: Clock,
     pub publishers: LivePublishers,
@@ -47,10 +49,6 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn is_crowded(&self) -> bool {
-        self.metrics.connections.get() as usize >= self.limits.connections - self.limits.connections / 8
-    }
-
     /// Gives [`Service::publishers`] a moment to succeed, if it would not now.
     pub async fn await_publishers(&self) {
         if self.publishers().is_err() {

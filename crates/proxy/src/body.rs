@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::future::ready;
-use futures_util::stream::{BoxStream, Stream, StreamExt};
+use futures_util::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
 
 pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
@@ -27,15 +27,19 @@ impl Body {
     pub fn slice(self, range: Range<u64>) -> Self {
         match self {
             Self::Whole(bytes) => Self::Whole(bytes.slice(range.start as usize..range.end as usize)),
-            Self::Stream(chunks) => Self::stream(chunks.scan(0, move |offset, chunk| {
-                let start = *offset;
-                ready((start < range.end).then(|| {
-                    let chunk = chunk?;
-                    *offset += chunk.len() as u64;
-                    let within = |at: u64| (at.clamp(start, *offset) - start) as usize;
-                    Ok(chunk.slice(within(range.start)..within(range.end)))
-                }))
-            })),
+            Self::Stream(chunks) => {
+                let parts = chunks.scan(0, move |offset, chunk| {
+                    let start = *offset;
+                    ready((start < range.end).then(|| {
+                        let chunk = chunk?;
+                        *offset += chunk.len() as u64;
+                        let within = |at: u64| (at.clamp(start, *offset) - start) as usize;
+                        Ok(chunk.slice(within(range.start)..within(range.end)))
+                    }))
+                });
+                // HTTP/2 would send each empty one, and clients take many such frames for an attack.
+                Self::stream(parts.try_filter(|part| ready(!part.is_empty())))
+            }
         }
     }
 }

@@ -42,6 +42,11 @@ impl Proxy {
             figure("cache_refused", "Requests refused as invalid", Count(counts.refused.get())),
             figure("cache_urls", "URLs held", Level(self.store.urls() as u64)),
             figure("cache_bytes", "Memory counted for copies", Level(self.store.bytes() as u64)),
+            figure(
+                "reader_connections",
+                "Open connections from readers",
+                Level(self.readers.connections() as u64),
+            ),
             figure("origin_requests", "Requests to origins", Count(counts.fetches.get())),
             figure("origin_failures", "Requests that origins failed", Count(counts.fetch_failures.get())),
             figure("gate_keys", "Keys that copies carry", Level(gate.indexed_keys as u64)),

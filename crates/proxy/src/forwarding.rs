@@ -2,9 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use http::header::{CONNECTION, COOKIE, EXPECT, HOST, VIA};
+use http::header::{CONNECTION, EXPECT, HOST, VIA};
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue, Version};
 use ipnet::IpNet;
 
 use crate::rules::credentials;
@@ -83,7 +83,8 @@ pub fn headers(request: &Parts, authority: HeaderValue, peer: Peer<'_>) -> Heade
     headers
         .insert(&X_FORWARDED_PROTO, HeaderValue::from_static(if peer.is_https { "https" } else { "http" }));
     headers.insert(&SURROGATE_CAPABILITY, HeaderValue::from_static("larkspur=\"Surrogate/1.0\""));
-    headers.append(VIA, HeaderValue::from_static("1.1 larkspur"));
+    let via = if request.version == Version::HTTP_2 { "2 larkspur" } else { "1.1 larkspur" };
+    headers.append(VIA, HeaderValue::from_static(via));
     headers.append(&CDN_LOOP, HeaderValue::from_static("larkspur"));
     if credentials::log_in_the_connection(&headers) {
         headers.insert(CONNECTION, HeaderValue::from_static("close"));
@@ -94,6 +95,5 @@ pub fn headers(request: &Parts, authority: HeaderValue, peer: Peer<'_>) -> Heade
 /// Some origins read only one of a header's lines, while `Vary` compares them all.
 fn one_line(headers: &HeaderMap, name: &HeaderName) -> HeaderValue {
     let lines: Vec<_> = headers.get_all(name).iter().map(HeaderValue::as_bytes).collect();
-    let separator: &[u8] = if name == COOKIE { b"; " } else { b", " };
-    HeaderValue::from_bytes(&lines.join(separator)).expect("each line was valid")
+    HeaderValue::from_bytes(&lines.join(fields::separator(name))).expect("each line was valid")
 }

@@ -14,7 +14,6 @@ mod metrics;
 mod miss;
 mod origin;
 mod pass;
-mod pool;
 mod proxy;
 mod read;
 mod reply;

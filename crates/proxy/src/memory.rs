@@ -77,6 +77,7 @@ impl Proxy {
         let divisor = if room < least_copies { 4 } else { 1 };
         self.budget.arriving.resize(self.shares.arriving_bodies / divisor);
         self.budget.lingering.resize(self.shares.lingering_bodies / divisor);
+        self.readers.resize(self.shares.readers / divisor);
         self.origins.resize(self.shares.fetches / divisor);
     }
 }

@@ -31,10 +31,10 @@ impl Proxy {
         tls: Option<TlsAcceptor>,
         shutdown: CancellationToken,
     ) {
-        let is_tls = tls.is_some();
+        let (is_tls, readers) = (tls.is_some(), Arc::clone(&self.readers));
         let handler =
             move |request, address: SocketAddr| Arc::clone(&self).answer(request, address.ip(), is_tls);
-        larkspur_service::http::serve(listener, tls, Default::default(), shutdown, handler).await;
+        larkspur_service::http::serve(listener, tls, Default::default(), readers, shutdown, handler).await;
     }
 
     async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {

@@ -18,13 +18,13 @@ pub struct Settings {
     /// Load balancers and TLS terminators, whose word on the reader's address and scheme is believed.
     #[serde(deserialize_with = "networks")]
     pub trusted_proxies: Vec<IpNet>,
-    /// For copies, their index and bodies still arriving. One object may take a sixteenth.
+    /// For the whole process. Copies take three quarters at most, and one object a sixteenth.
     pub memory_mib: usize,
     /// The least lifetime of a reply that states none.
     pub default_ttl_s: u64,
     /// How long an origin may take over its headers, and then over each part of its body.
     pub origin_timeout_ms: u64,
-    /// Origin requests at once, of which one publisher gets half at most. Further misses get 503.
+    /// Origin requests at once if memory allows, of which one publisher gets half at most. Further misses get 503.
     pub max_fetches: usize,
     /// A PEM file of authorities to trust for origins, besides the system's.
     pub origin_ca: Option<PathBuf>,

@@ -9,6 +9,8 @@ use larkspur_gate::Gate;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::Clock;
 use larkspur_service::LivePublishers;
+use larkspur_service::http::Capacity;
+use rustix::process::{Resource, getrlimit};
 
 use crate::Settings;
 use crate::cache::{Budget, Store};
@@ -24,6 +26,7 @@ pub struct Proxy {
     pub(crate) store: Store,
     pub(crate) budget: Budget,
     pub(crate) shares: Shares,
+    pub(crate) readers: Arc<Capacity>,
     pub(crate) flights: Flights,
     pub(crate) origins: Origins,
     pub(crate) metrics: Metrics,
@@ -37,11 +40,14 @@ impl Proxy {
     pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
         let Guard { gate, clock, publishers, fingerprinter } = guard;
         let shares = Shares::of(settings.memory_mib);
+        // The other half of the descriptors is for origins.
+        let max_readers = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
         Ok(Arc::new(Self {
             // A quarter more than the largest body leaves room for its headers and keys.
             store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
             budget: Budget::new(shares),
             shares,
+            readers: Capacity::new(max_readers, shares.readers),
             flights: Flights::default(),
             origins: Origins::new(settings, shares, clock.clone())?,
             metrics: Metrics::default(),

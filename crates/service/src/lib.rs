@@ -6,6 +6,7 @@ pub mod files;
 pub mod http;
 mod logging;
 mod node;
+pub mod pool;
 mod publishers;
 mod reload;
 mod secrets;

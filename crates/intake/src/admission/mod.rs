@@ -1,6 +1,5 @@
 //! Keeps one publisher from taking another's turn, memory or connections.
 
-mod pool;
 mod rates;
 mod turnstile;
 
@@ -8,11 +7,10 @@ use std::time::Duration;
 
 use larkspur_publishers::Publisher;
 use larkspur_runtime::Clock;
+use larkspur_service::pool::{self, Pool};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-pub use self::pool::Lease;
-use self::pool::Pool;
 use self::rates::Rates;
 pub use self::rates::Verdict;
 use self::turnstile::Turnstile;
@@ -24,13 +22,16 @@ const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
 /// For a publisher with so many connections that even the short pause would leave it spinning.
 const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
+/// A share of a pool, by the id of its publisher.
+pub type Lease = pool::Lease<String>;
+
 pub struct Admission {
     clock: Clock,
     default_purges_per_s: u32,
     rates: Mutex<Rates>,
     /// Connections that are only being held: slowed, or waiting for a receipt.
-    parked: Pool,
-    body_bytes: Pool,
+    parked: Pool<String>,
+    body_bytes: Pool<String>,
 }
 
 impl Admission {
@@ -46,7 +47,7 @@ impl Admission {
     }
 
     /// Refuses a flood before any work is spent on it. A request that will be slowed gets a place to wait.
-    pub async fn screen<'a>(&'a self, publisher: &'a Publisher) -> Result<Option<Lease<'a>>, Failure> {
+    pub async fn screen(&self, publisher: &Publisher) -> Result<Option<Lease>, Failure> {
         let verdict = self.verdict(publisher, 0);
         if verdict.delay.is_zero() {
             return Ok(None);
@@ -64,12 +65,12 @@ impl Admission {
         if verdict.admitted { Ok(verdict) } else { Err(verdict.into()) }
     }
 
-    pub fn park<'a>(&'a self, publisher: &'a Publisher) -> Option<Lease<'a>> {
-        self.parked.lease(&publisher.id, 1)
+    pub fn park(&self, publisher: &Publisher) -> Option<Lease> {
+        self.parked.lease(publisher.id.clone(), 1)
     }
 
-    pub fn reserve_body<'a>(&'a self, publisher: &'a Publisher, bytes: usize) -> Result<Lease<'a>, Failure> {
-        self.body_bytes.lease(&publisher.id, bytes).ok_or(Failure::TooManyUploads)
+    pub fn reserve_body(&self, publisher: &Publisher, bytes: usize) -> Result<Lease, Failure> {
+        self.body_bytes.lease(publisher.id.clone(), bytes).ok_or(Failure::TooManyUploads)
     }
 
     pub fn fair_share_per_s(&self) -> u32 {

@@ -4,7 +4,7 @@
 //! Fastly's SDKs put URLs and tags in the target unescaped, in Latin-1 too. hyper refuses some of those
 //! bytes and cuts the target at `#`. So the tap keeps the target and shows hyper as many slashes.
 //! Only hyper decides where a request ends. The tap stops each read wherever one might, so that
-//! hyper never holds bytes of the next request.
+//! hyper never holds bytes of the next request. It relies on hyper not reading between a body and its reply.
 
 use std::io;
 use std::pin::Pin;
@@ -12,20 +12,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
-use hyper::server::conn::http1;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-const MAX_HEAD_BYTES: usize = 64 << 10;
-
-/// With half-close, a client that sends a purge and hangs up has still sent it. It also keeps hyper from
-/// reading between the end of a body and the reply, which the tap relies on.
-pub fn server() -> http1::Builder {
-    let mut builder = http1::Builder::new();
-    builder.half_close(true).writev(false).max_buf_size(MAX_HEAD_BYTES);
-    builder
-}
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -41,14 +32,6 @@ enum Phase {
     },
 }
 
-/// What the client is to blame for, if the connection stays as it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Activity {
-    Idle { since: Time },
-    SendingHead { since: Time },
-    BeingServed,
-}
-
 /// What the tap saw of one request.
 pub struct Sighting {
     pub arrived: Time,
@@ -62,17 +45,11 @@ pub struct Scanner {
     /// How much of the body went to hyper along with the head.
     early_bytes: u64,
     arrived: Time,
-    activity: Activity,
 }
 
 impl Scanner {
     pub fn new(now: Time) -> Self {
-        let activity = Activity::Idle { since: now };
-        Self { phase: Phase::BetweenRequests, target: Vec::new(), early_bytes: 0, arrived: now, activity }
-    }
-
-    pub fn activity(&self) -> Activity {
-        self.activity
+        Self { phase: Phase::BetweenRequests, target: Vec::new(), early_bytes: 0, arrived: now }
     }
 
     /// hyper has parsed a head, and found a body of this length or a chunked one.
@@ -82,14 +59,12 @@ impl Scanner {
             Some(bytes) => Phase::Body { bytes_left: bytes.saturating_sub(early_bytes) },
             None => Phase::Lines { line_is_empty: false },
         };
-        self.activity = Activity::BeingServed;
         Sighting { arrived: self.arrived, target: std::mem::take(&mut self.target) }
     }
 
     /// The reply is ready. Either the whole body has been read, or the reply closes the connection.
-    pub fn end(&mut self, now: Time) {
+    pub fn end(&mut self) {
         self.phase = Phase::BetweenRequests;
-        self.activity = Activity::Idle { since: now };
     }
 
     /// Masks `bytes` in place, and returns how many of them hyper may have now.
@@ -99,10 +74,6 @@ impl Scanner {
             match self.phase {
                 Phase::BetweenRequests if matches!(rest[0], b'\r' | b'\n') => passed += 1,
                 Phase::BetweenRequests => {
-                    if let Activity::Idle { since } = self.activity {
-                        // A pipelined request has waited for its turn, which is not the client's slowness.
-                        self.activity = Activity::SendingHead { since: since.max(read_at) };
-                    }
                     (self.arrived, self.phase) = (read_at, Phase::Method);
                 }
                 Phase::Method => {

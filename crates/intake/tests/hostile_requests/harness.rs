@@ -104,12 +104,16 @@ fn serve(sent: &[u8], sizes: [u8; 4], is_tapped: bool) -> Vec<Seen> {
                 reply.headers_mut().insert(CONNECTION, "close".parse().unwrap());
             }
             seen.lock().push(Seen { method: parts.method.to_string(), target, headers: parts.headers, body });
-            scanner.lock().end(Time::ZERO);
+            scanner.lock().end();
             Ok::<_, Infallible>(reply)
         }
     };
     let socket = tokio::io::join(Pieces { rest: sent, sizes, is_ready: false }, tokio::io::sink());
-    let (server, answer, polls) = (tap::server(), service_fn(answer), 100 + 8 * sent.len());
+    let (server, answer, polls) = (
+        larkspur_service::http::http1_builder(tap::MAX_HEAD_BYTES),
+        service_fn(answer),
+        100 + 8 * sent.len(),
+    );
     if is_tapped {
         let tap = Tap::new(socket, || Time::ZERO, Arc::clone(&scanner));
         finish(server.serve_connection(TokioIo::new(tap), answer), polls);

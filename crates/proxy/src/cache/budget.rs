@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use larkspur_service::pool::{Lease, Pool};
 use larkspur_types::Fingerprint;
 use parking_lot::Mutex;
 
-use crate::pool::{Lease, Pool};
 use crate::shares::Shares;
 
 /// Up to this size a body costs a slow reader's connection no more than its buffers do.

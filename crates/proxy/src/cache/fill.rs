@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -11,7 +12,9 @@ use super::budget::{Content, Partial};
 use crate::body::{Body, Chunks};
 
 /// A reader copies this much at a time from a body that is still growing.
-const MAX_PIECE_BYTES: usize = 32 << 10;
+const MAX_PIECE_BYTES: usize = 16 << 10;
+/// A reader that takes nothing for this long stops holding up the others.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Fill {
     progress: watch::Sender<Progress>,
@@ -80,10 +83,11 @@ impl Fill {
         drop(self);
         let mut next = Ok(Some(first));
         while let Ok(chunk) = next {
-            for tail in &tails {
-                let _ = tail.send(chunk.clone()).await;
+            for tail in std::mem::take(&mut tails) {
+                if tail.send_timeout(chunk.clone(), STALL_TIMEOUT).await.is_ok() {
+                    tails.push(tail);
+                }
             }
-            tails.retain(|tail| !tail.is_closed());
             if chunk.is_none() || tails.is_empty() {
                 return;
             }

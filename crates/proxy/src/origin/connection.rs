@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
+use larkspur_service::pool::Pool;
 use larkspur_service::tls;
 use larkspur_types::Fingerprint;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,7 +26,6 @@ use super::metered::{HeadCount, Metered};
 use super::names::{Names, Resolver};
 use super::route::{Connection, Route};
 use crate::body::Body;
-use crate::pool::Pool;
 use crate::shares::Shares;
 
 /// For the name, and then for the connection with its TLS handshake.

@@ -5,11 +5,11 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_service::pool::{Lease, Pool};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::route::{Connection, Route};
-use crate::pool::{Lease, Pool};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -10,10 +10,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
+use larkspur_service::pool::Lease;
 use larkspur_types::Fingerprint;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
-
-use crate::pool::Lease;
 
 const NARROW_READ_BYTES: usize = (8 << 10) - 1;
 /// Large bodies cost less CPU in reads of this size, while there is memory for them.

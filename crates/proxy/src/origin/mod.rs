@@ -21,6 +21,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri}
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use larkspur_runtime::Clock;
+use larkspur_service::pool::{Lease, Pool};
 use larkspur_types::Fingerprint;
 use tokio::time::timeout;
 
@@ -29,7 +30,6 @@ pub use self::failure::Failure;
 use self::route::Route;
 use crate::Settings;
 use crate::body::{Body, Chunks};
-use crate::pool::{Lease, Pool};
 use crate::read::Read;
 use crate::rules::fields;
 use crate::shares::Shares;

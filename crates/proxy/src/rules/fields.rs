@@ -3,8 +3,8 @@
 use std::time::SystemTime;
 
 use http::header::{
-    AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, EXPIRES, PRAGMA, PROXY_AUTHENTICATE,
-    PROXY_AUTHORIZATION, SET_COOKIE, TE, TRAILER, TRANSFER_ENCODING, UPGRADE, VARY,
+    AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, COOKIE, EXPIRES, PRAGMA,
+    PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, SET_COOKIE, TE, TRAILER, TRANSFER_ENCODING, UPGRADE, VARY,
 };
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_keys::Tag;
@@ -40,6 +40,11 @@ pub fn members(line: &[u8]) -> impl Iterator<Item = &[u8]> {
         byte == b',' && !quoted
     };
     line.split(separates).map(<[u8]>::trim_ascii).filter(|member| !member.is_empty())
+}
+
+/// What joins a header's lines into one. HTTP/2 sends each cookie as a line of its own.
+pub fn separator(name: &HeaderName) -> &'static [u8] {
+    if name == COOKIE { b"; " } else { b", " }
 }
 
 pub fn unquote(value: &[u8]) -> &[u8] {

@@ -88,7 +88,7 @@ fn value(request: &HeaderMap, name: &HeaderName) -> Option<Text> {
     let mut joined: Option<Text> = None;
     for line in request.get_all(name) {
         if let Some(earlier) = &mut joined {
-            earlier.extend_from_slice(b", ");
+            earlier.extend_from_slice(fields::separator(name));
         }
         joined.get_or_insert_default().extend_from_slice(line.as_bytes());
     }

@@ -5,7 +5,7 @@ use larkspur_proxy::Settings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::rig::{FRESH, Got, Rig, until};
+use crate::rig::{FRESH, Got, Rig, exchange, request, until};
 
 const CHUNKED: &str = "Cache-Control: max-age=3600\nTransfer-Encoding: chunked";
 
@@ -84,6 +84,18 @@ async fn a_body_that_outgrows_the_cache_still_reaches_all_its_readers() {
         assert!(reader.await.unwrap().body == chunks.concat());
     }
     assert_eq!((rig.metric("cache_bytes"), rig.metric("cache_unstored/size")), (0, 1));
+}
+
+#[tokio::test]
+async fn a_late_range_of_an_arriving_body_is_not_led_by_empty_frames() {
+    let rig = Rig::new().await;
+    let request = request("GET", "/", "Range: bytes=999999-");
+    let reader = tokio::spawn(exchange(TcpStream::connect(rig.edge).await.unwrap(), request));
+    let mut origin = rig.asked().await;
+    origin.start(200, &format!("{FRESH}\nContent-Length: 1000000")).await;
+    let mut reader = reader.await.unwrap();
+    origin.write(&"x".repeat(1_000_000)).await;
+    assert_eq!(reader.frame().await.unwrap().unwrap().into_data().unwrap(), "x");
 }
 
 #[tokio::test]

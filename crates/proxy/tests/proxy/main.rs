@@ -2,6 +2,7 @@
 
 mod bodies;
 mod caching;
+mod connections;
 mod credentials;
 mod forwarding;
 mod in_flight;
@@ -17,3 +18,5 @@ mod storing;
 mod unconfirmed;
 mod validators;
 mod variants;
+
+const READERS_SPEAK: http::Version = http::Version::HTTP_11;

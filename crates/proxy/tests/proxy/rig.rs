@@ -4,10 +4,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderMap, Request, Response};
+use http::{HeaderMap, Request, Response, Version};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use larkspur_agent::Guard;
 use larkspur_gate::Gate;
 use larkspur_keys::{Fingerprinter, PublisherKeys, Tag, Url};
@@ -203,8 +203,21 @@ pub fn request(method: &str, target: &str, headers: &str) -> Request<Full<Bytes>
 
 pub async fn exchange(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    request: Request<Full<Bytes>>,
+    mut request: Request<Full<Bytes>>,
 ) -> Response<Incoming> {
+    let needs_http1 =
+        ["connection", "transfer-encoding"].iter().any(|name| request.headers().contains_key(*name));
+    if crate::READERS_SPEAK == Version::HTTP_2 && !needs_http1 {
+        let host = request.headers_mut().remove("host").unwrap();
+        if request.uri().host().is_none() {
+            *request.uri_mut() =
+                format!("http://{}{}", host.to_str().unwrap(), request.uri()).parse().unwrap();
+        }
+        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(stream));
+        let (mut sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        return timeout(PATIENCE, sender.send_request(request)).await.expect("the edge replies").unwrap();
+    }
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.unwrap();
     tokio::spawn(connection);
     timeout(PATIENCE, sender.send_request(request)).await.expect("the edge replies").unwrap()

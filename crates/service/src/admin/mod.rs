@@ -82,8 +82,8 @@ impl<M: Machine> Port<M> {
             .merge(page::routes())
             .merge(role_routes);
         let service = TowerToHyperService::new(routes);
-        let limits = http::Limits { max_connections: 256, ..http::Limits::default() };
-        http::serve(listener, None, limits, stopped, move |request, _| {
+        let capacity = http::Capacity::new(256, 32 << 20);
+        http::serve(listener, None, http::Limits::default(), capacity, stopped, move |request, _| {
             let reply = service.call(request);
             async { reply.await.into_response() }
         })

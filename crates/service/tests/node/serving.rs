@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::Response;
-use larkspur_service::http::{self, Limits};
+use larkspur_service::http::{self, Capacity, Limits};
 use larkspur_service::{CancellationToken, TlsFiles, tls};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -25,20 +25,25 @@ struct Server {
 }
 
 fn serve(tls: Option<tls::TlsAcceptor>, limits: Limits) -> Server {
+    serve_within(tls, limits, Capacity::new(1000, 1 << 30))
+}
+
+fn serve_within(tls: Option<tls::TlsAcceptor>, limits: Limits, capacity: Arc<Capacity>) -> Server {
     let (address, shutdown, (hold, held)) =
         (free_address(), CancellationToken::new(), mpsc::unbounded_channel());
     let listener = http::listen(address).unwrap();
-    let task = tokio::spawn(http::serve(listener, tls, limits, shutdown.clone(), move |request, _| {
-        let hold = hold.clone();
-        async move {
-            if request.uri() == "/held" {
-                let release = CancellationToken::new();
-                hold.send(release.clone()).unwrap();
-                release.cancelled().await;
+    let task =
+        tokio::spawn(http::serve(listener, tls, limits, capacity, shutdown.clone(), move |request, _| {
+            let hold = hold.clone();
+            async move {
+                if request.uri().path() == "/held" {
+                    let release = CancellationToken::new();
+                    hold.send(release.clone()).unwrap();
+                    release.cancelled().await;
+                }
+                Response::new("hello".to_owned())
             }
-            Response::new("hello".to_owned())
-        }
-    }));
+        }));
     Server { address, shutdown, held, task }
 }
 
@@ -91,11 +96,48 @@ async fn nothing_is_served_once_the_drain_is_over() {
 #[tokio::test]
 async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
     let head_timeout = Duration::from_secs(1);
-    let server = serve(None, Limits { max_connections: 1, head_timeout, ..Limits::default() });
+    let server = serve_within(None, Limits { head_timeout, ..Limits::default() }, Capacity::new(1, 1 << 30));
     let began = std::time::Instant::now();
     let (slow, waiting) = (ask(&server, "GET / HT").await, ask(&server, GET).await);
     assert!(waiting.await.unwrap().ends_with("hello") && began.elapsed() >= head_timeout);
     assert!(!slow.await.unwrap().contains("hello"));
+}
+
+#[tokio::test]
+async fn slow_heads_and_idle_connections_are_closed_in_either_protocol() {
+    let short = Duration::from_millis(100);
+    let slow = serve(None, Limits { head_timeout: short, idle_timeout: 2 * PATIENCE, ..Limits::default() });
+    let idle = serve(None, Limits { idle_timeout: short, head_timeout: 2 * PATIENCE, ..Limits::default() });
+    let clients = [
+        ask(&slow, "G").await,
+        ask(&slow, "PRI * HT").await,
+        ask(&idle, "").await,
+        ask(&idle, "GET / HTTP/1.1\r\n\r\n").await,
+    ];
+    let (_sender, http2) =
+        h2::client::handshake(TcpStream::connect(idle.address).await.unwrap()).await.unwrap();
+    timeout(PATIENCE, http2).await.unwrap().expect("it ends with GOAWAY");
+    for client in clients {
+        client.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_waits_for_the_server_outlasts_the_timeouts_but_one_that_takes_no_reply_does_not() {
+    let short = Duration::from_millis(100);
+    let mut server =
+        serve(None, Limits { idle_timeout: short, stall_timeout: 10 * short, ..Limits::default() });
+    let socket = TcpStream::connect(server.address).await.unwrap();
+    let handshake = h2::client::Builder::new().initial_window_size(1).handshake::<_, bytes::Bytes>(socket);
+    let (mut sender, connection) = handshake.await.unwrap();
+    let connection = tokio::spawn(connection);
+    let request = hyper::Request::get("http://a.example/held").body(()).unwrap();
+    let (reply, _) = sender.send_request(request, true).unwrap();
+    let release = server.held.recv().await.unwrap();
+    tokio::time::sleep(25 * short).await;
+    release.cancel();
+    let _unread = reply.await.unwrap();
+    assert!(timeout(PATIENCE, connection).await.unwrap().unwrap().is_err());
 }
 
 #[tokio::test]

@@ -1,0 +1,70 @@
+//! Publishers who speak HTTP/2.
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use h2::client::SendRequest;
+use http::Request;
+use http::request::Builder;
+use tokio::net::TcpStream;
+
+use crate::fixture::{Fixture, hard};
+
+async fn connect(intake: &Fixture) -> SendRequest<Bytes> {
+    let socket = TcpStream::connect(intake.address).await.unwrap();
+    let (sender, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn status(sender: &SendRequest<Bytes>, request: Builder, body: String) -> u16 {
+    let mut sender = sender.clone().ready().await.unwrap();
+    let (reply, mut stream) = sender.send_request(request.body(()).unwrap(), false).unwrap();
+    stream.send_data(body.into(), true).unwrap();
+    reply.await.unwrap().status().as_u16()
+}
+
+fn post(intake: &Fixture) -> Builder {
+    Request::post("http://intake/v1/purges").header("authorization", format!("Bearer {}", intake.tokens[0]))
+}
+
+#[test]
+fn one_connection_carries_many_purges_at_once_and_a_large_one() {
+    let intake = Fixture::start();
+    let statuses = intake.runtime.block_on(async {
+        let sender = connect(&intake).await;
+        let padding = |number| " ".repeat(if number == 0 { 1_000_000 } else { 0 });
+        let body = |number| format!(r#"{{"tags": ["t{number}"]{}}}"#, padding(number));
+        join_all((0..60).map(|number| status(&sender, post(&intake), body(number)))).await
+    });
+    assert_eq!(statuses, [200; 60]);
+    let (saved, wanted) = (intake.saved(), hard((0..60).map(|number| intake.tag(0, &format!("t{number}")))));
+    assert!(saved.len() == 60 && wanted.iter().all(|purge| saved.contains(purge)));
+}
+
+#[test]
+fn purge_takes_its_host_from_the_authority_and_refuses_another_beside_it() {
+    let intake = Fixture::start();
+    let statuses = intake.runtime.block_on(async {
+        let sender = connect(&intake).await;
+        let purge = |url| Request::builder().method("PURGE").uri(url);
+        let requests =
+            [purge("https://p1.example/a?b"), purge("http://p1.example/c").header("host", "p0.example")];
+        join_all(requests.map(|request| status(&sender, request, String::new()))).await
+    });
+    assert_eq!(statuses, [200, 400]);
+    assert_eq!(intake.saved(), hard([intake.url(1, "p1.example/a?b")]));
+}
+
+#[test]
+fn a_request_that_is_reset_before_its_end_purges_nothing() {
+    let intake = Fixture::start();
+    intake.runtime.block_on(async {
+        let mut sender = connect(&intake).await;
+        let (_reply, mut stream) = sender.send_request(post(&intake).body(()).unwrap(), false).unwrap();
+        stream.send_data(r#"{"all": true}"#.into(), false).unwrap();
+        assert_eq!(status(&sender, post(&intake), "{".into()).await, 400);
+        stream.send_reset(h2::Reason::NO_ERROR);
+        assert_eq!(status(&sender, post(&intake), "{".into()).await, 400);
+    });
+    intake.assert_nothing_was_purged();
+}

@@ -1,0 +1,172 @@
+//! Readers' connections: half-closes, their memory, and what only HTTP/2 can send.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use h2::client::SendRequest;
+use http::{Request, Response};
+use larkspur_proxy::Settings;
+use larkspur_service::{TlsFiles, tls};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::rig::{FRESH, Rig, tag, until};
+
+async fn http2(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> SendRequest<Bytes> {
+    let (sender, connection) = h2::client::handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn plain_http2(rig: &Rig) -> SendRequest<Bytes> {
+    http2(TcpStream::connect(rig.edge).await.unwrap()).await
+}
+
+fn get(url: &str) -> http::request::Builder {
+    Request::get(url)
+}
+
+async fn send(
+    mut sender: SendRequest<Bytes>,
+    request: http::request::Builder,
+) -> Result<Response<Vec<u8>>, h2::Error> {
+    sender = sender.ready().await?;
+    let (head, mut body) = sender.send_request(request.body(()).unwrap(), true)?.0.await?.into_parts();
+    let mut whole = Vec::new();
+    while let Some(chunk) = body.data().await.transpose()? {
+        body.flow_control().release_capacity(chunk.len())?;
+        whole.extend(chunk);
+    }
+    Ok(Response::from_parts(head, whole))
+}
+
+#[tokio::test]
+async fn a_reader_that_half_closes_gets_its_miss() {
+    let rig = Rig::new().await;
+    let mut reader = TcpStream::connect(rig.edge).await.unwrap();
+    reader.write_all(b"GET / HTTP/1.1\r\nHost: p0.example\r\n\r\n").await.unwrap();
+    reader.shutdown().await.unwrap();
+    let mut reply = String::new();
+    let origin = async {
+        rig.asked().await.reply(200, FRESH, "page").await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = origin => {}
+        read = reader.read_to_string(&mut reply) => assert!(read.is_ok()),
+    }
+    assert!(reply.ends_with("page"), "{reply}");
+}
+
+#[tokio::test]
+async fn unfinished_heads_give_way_when_their_memory_runs_out_and_a_long_one_still_passes() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let mut hogs = Vec::new();
+    for _ in 0..150 {
+        let mut hog = TcpStream::connect(rig.edge).await.unwrap();
+        hog.write_all(format!("GET / HTTP/1.1\r\nX: {}", "x".repeat(30_000)).as_bytes()).await.unwrap();
+        hogs.push(hog);
+    }
+    rig.miss("/", FRESH, "page").await;
+    until(|| (1..100).contains(&rig.metric("reader_connections"))).await;
+    drop(hogs);
+    until(|| rig.metric("reader_connections") == 0).await;
+    rig.hit_as(&format!("X: {}", "x".repeat(100_000)), "/").await;
+}
+
+#[tokio::test]
+async fn tls_offers_http2_and_the_scheme_is_the_connections_whatever_the_reader_claims() {
+    let folder = tempfile::tempdir().unwrap();
+    let issued = rcgen::generate_simple_self_signed(["p0.example".into()]).unwrap();
+    let path = folder.path().join("pem");
+    std::fs::write(&path, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
+    let mut client = tls::client_config(Some(&path)).unwrap();
+    client.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
+    let files = TlsFiles { certificate: path.clone(), key: path, hosts: None };
+    let (secure, plain) =
+        (Rig::with(Settings { tls: Some(files), ..Settings::default() }).await, Rig::new().await);
+    let socket = TcpStream::connect(secure.edge).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(client));
+    let stream = connector.connect("p0.example".try_into().unwrap(), socket).await.unwrap();
+    assert_eq!(stream.get_ref().1.alpn_protocol(), Some(&b"h2"[..]));
+
+    let cases = [
+        (&secure, http2(stream).await, "http", "https"),
+        (&plain, plain_http2(&plain).await, "https", "http"),
+    ];
+    for (rig, sender, claimed, real) in cases {
+        let reader = tokio::spawn(send(sender, get(&format!("{claimed}://p0.example/a?b"))));
+        let asked = rig.asked().await;
+        assert!(asked.head.starts_with("GET /a?b HTTP/1.1\r\nhost: p0.example\r\n"), "{}", asked.head);
+        assert!(asked.head.contains(&format!("x-forwarded-proto: {real}\r")), "{}", asked.head);
+        asked.reply(200, FRESH, &"x".repeat(1_000_000)).await;
+        assert_eq!(reader.await.unwrap().unwrap().body().len(), 1_000_000);
+    }
+}
+
+#[tokio::test]
+async fn both_protocols_share_copies_and_a_purge_reaches_an_open_connection() {
+    let rig = Rig::new().await;
+    let sender = plain_http2(&rig).await;
+    let varies = format!("{FRESH}\nVary: Cookie");
+    rig.miss_as("Cookie: a=1; b=2", "/", &varies, "old").await;
+    rig.miss_as("Cookie: a=1, b=2", "/", &varies, "another's").await;
+    // Browsers send each cookie as a header of its own.
+    let read =
+        || send(sender.clone(), get("http://p0.example/").header("cookie", "a=1").header("cookie", "b=2"));
+    assert_eq!(read().await.unwrap().body(), b"old");
+    rig.purge(tag("t"), false);
+    let readers = tokio::spawn(try_join_all((0..50).map(|_| read())));
+    let asked = rig.asked().await;
+    assert!(asked.head.contains("cookie: a=1; b=2\r"));
+    asked.reply(200, &varies, "new").await;
+    assert!(readers.await.unwrap().unwrap().iter().all(|reply| reply.body() == b"new"));
+    assert_eq!(rig.metric("origin_requests"), 3);
+}
+
+#[tokio::test]
+async fn a_host_header_cannot_contradict_the_authority() {
+    let rig = Rig::new().await;
+    let request = get("http://p0.example/").header("host", "p1.example");
+    let _reader = tokio::spawn(send(plain_http2(&rig).await, request));
+    let head = rig.asked().await.head;
+    assert!(head.contains("\nhost: p0.example\r") && !head.contains("p1.example"), "{head}");
+}
+
+#[tokio::test]
+async fn a_refusal_of_head_has_no_body() {
+    let rig = Rig::new().await;
+    let reply = send(plain_http2(&rig).await, Request::head("http://unknown.example/")).await.unwrap();
+    assert_eq!((reply.status().as_u16(), reply.body().len()), (421, 0));
+}
+
+#[tokio::test]
+async fn an_upload_that_is_reset_or_breaks_its_length_never_looks_whole_to_the_origin() {
+    for length in [None, Some("3"), Some("99")] {
+        let rig = Rig::new().await;
+        let mut request = Request::post("http://p0.example/").body(()).unwrap();
+        request
+            .headers_mut()
+            .extend(length.map(|length| (http::header::CONTENT_LENGTH, length.parse().unwrap())));
+        let (_reply, mut body) = plain_http2(&rig).await.send_request(request, false).unwrap();
+        body.send_data("a".into(), false).unwrap();
+        let mut asked = rig.asked().await;
+        match length {
+            None => body.send_reset(h2::Reason::NO_ERROR),
+            Some(_) => body.send_data("GET /smuggled".into(), true).unwrap(),
+        }
+        let mut rest = String::new();
+        let _ = asked.stream.read_to_string(&mut rest).await;
+        assert!(!rest.ends_with("0\r\n\r\n") && (length != Some("3") || rest.len() < 3), "{rest:?}");
+    }
+}
+
+#[tokio::test]
+async fn streams_with_long_heads_are_refused_before_they_fill_the_memory() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let (sender, padding) = (plain_http2(&rig).await, "x".repeat(100_000));
+    let read = |_| Box::pin(send(sender.clone(), get("http://p0.example/").header("x", &padding)));
+    let (first, ..) = futures_util::future::select_all((0..100).map(read)).await;
+    assert_eq!(first.unwrap().status(), 503);
+}

@@ -1,0 +1,132 @@
+//! What a connection is doing, what that costs, and when its client has taken too long.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::capacity::{Capacity, Need};
+use super::limits::Limits;
+
+/// One coarse timer for a connection is much cheaper than an exact one for each request.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// When the server is crowded, a connection that is idle or slow with a head gives way after this long,
+const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
+/// and one that takes none of its reply after this long.
+const CROWDED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+// Buffers and tasks, as measured, with room for one stalled record.
+const CONNECTION_BYTES: usize = 24 << 10;
+const TLS_BYTES: usize = 16 << 10;
+const HTTP2_BYTES: usize = 24 << 10;
+
+/// hyper grows its buffer for as long as reads fill it. One byte less keeps it at its first size.
+const NARROW_READ_BYTES: usize = (8 << 10) - 1;
+/// Beyond this, a head needs the memory of a wide connection.
+const NARROW_HEAD_BYTES: usize = 16 << 10;
+
+pub(super) struct Activity {
+    pub limits: Limits,
+    pub capacity: Arc<Capacity>,
+    pub state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    /// Requests whose reply has yet to be handed to the socket in full.
+    pub requests: usize,
+    /// Those of them that wait for the server, not for the client.
+    pub working: usize,
+    /// Read since a request last began or was answered.
+    pub head_bytes: usize,
+    /// Whether a request or a reply has advanced since the last check.
+    pub has_advanced: bool,
+    /// The socket takes no more. The kernel then applies `stall_timeout`, as only it sees the client's pace.
+    pub is_blocked: bool,
+    /// It has been told to close, so it is timed as if the server were crowded.
+    pub is_leaving: bool,
+    is_http2: bool,
+    is_wide: bool,
+    charged_bytes: usize,
+}
+
+impl Activity {
+    pub fn new(limits: Limits, capacity: Arc<Capacity>, is_tls: bool) -> Arc<Self> {
+        let charged_bytes = CONNECTION_BYTES + if is_tls { TLS_BYTES } else { 0 };
+        capacity.open(charged_bytes);
+        Arc::new(Self { limits, capacity, state: Mutex::new(State { charged_bytes, ..State::default() }) })
+    }
+
+    pub fn begin_http2(&self) {
+        let mut state = self.state.lock();
+        state.is_http2 = true;
+        state.charged_bytes += HTTP2_BYTES;
+        self.capacity.overdraw(HTTP2_BYTES);
+    }
+
+    /// The most to read now. If it is zero, ask again after the next check.
+    pub fn read_limit(&self) -> usize {
+        let mut state = self.state.lock();
+        let is_in_body = !state.is_http2 && state.working > 0;
+        let must_widen = state.head_bytes > NARROW_HEAD_BYTES && !is_in_body;
+        if state.is_wide || must_widen && self.widen(&mut state, Need::Required) {
+            usize::MAX
+        } else if must_widen {
+            0
+        } else {
+            NARROW_READ_BYTES
+        }
+    }
+
+    pub fn count_read(&self, bytes: usize) {
+        let mut state = self.state.lock();
+        state.head_bytes += bytes;
+        if bytes == NARROW_READ_BYTES && !state.is_wide {
+            self.widen(&mut state, Need::Optional);
+        }
+    }
+
+    /// Pays for the longest head, or HTTP/2's window, with their copies. The buffer never shrinks again.
+    fn widen(&self, state: &mut State, need: Need) -> bool {
+        let bytes = 3 * self.limits.max_head_bytes;
+        state.is_wide = self.capacity.charge(bytes, need);
+        state.charged_bytes += if state.is_wide { bytes } else { 0 };
+        state.is_wide
+    }
+
+    /// Returns once the client has kept the connection waiting for too long.
+    pub async fn overstayed(&self) {
+        let (mut quiet, mut in_head) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let mut state = self.state.lock();
+            if std::mem::take(&mut state.has_advanced) || state.working > 0 {
+                (quiet, in_head) = (Duration::ZERO, Duration::ZERO);
+                continue;
+            }
+            quiet += CHECK_INTERVAL;
+            let is_pressed = state.is_leaving || self.capacity.is_crowded();
+            let is_over = if state.is_blocked || state.requests > 0 {
+                is_pressed && quiet > CROWDED_STALL_TIMEOUT
+                    || !state.is_blocked && quiet > self.limits.stall_timeout
+            } else if is_pressed {
+                quiet > CROWDED_TIMEOUT
+            } else if state.head_bytes > 0 && !state.is_http2 {
+                in_head += CHECK_INTERVAL;
+                in_head > self.limits.head_timeout
+            } else {
+                quiet > self.limits.idle_timeout
+            };
+            if is_over {
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for Activity {
+    fn drop(&mut self) {
+        self.capacity.close(self.state.get_mut().charged_bytes);
+    }
+}

@@ -1,0 +1,78 @@
+//! The connections and the memory that all of a server's listeners share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// When it runs short, idle and slow connections give way. New ones wait in the kernel's backlog meanwhile.
+pub struct Capacity {
+    max_connections: usize,
+    max_bytes: AtomicUsize,
+    connections: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+/// How much of the memory may be in use after a charge. The last eighth is kept for new connections.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    /// It only saves time.
+    Optional = 2,
+    Required = 7,
+}
+
+impl Capacity {
+    pub fn new(max_connections: usize, max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            max_connections,
+            max_bytes: max_bytes.into(),
+            connections: 0.into(),
+            bytes: 0.into(),
+        })
+    }
+
+    pub fn resize(&self, max_bytes: usize) {
+        self.max_bytes.store(max_bytes, Relaxed);
+    }
+
+    pub fn connections(&self) -> usize {
+        self.connections.load(Relaxed)
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.connections() >= self.max_connections - self.max_connections / 8
+            || self.bytes.load(Relaxed) >= self.eighths(6)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.connections() >= self.max_connections || self.bytes.load(Relaxed) >= self.eighths(8)
+    }
+
+    pub(super) fn open(&self, bytes: usize) {
+        self.connections.fetch_add(1, Relaxed);
+        self.overdraw(bytes);
+    }
+
+    pub(super) fn close(&self, bytes: usize) {
+        self.connections.fetch_sub(1, Relaxed);
+        self.release(bytes);
+    }
+
+    pub(super) fn charge(&self, bytes: usize, need: Need) -> bool {
+        let most = self.eighths(need as usize);
+        self.bytes
+            .fetch_update(Relaxed, Relaxed, |used| Some(used + bytes).filter(|&sum| sum <= most))
+            .is_ok()
+    }
+
+    pub(super) fn overdraw(&self, bytes: usize) {
+        self.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub(super) fn release(&self, bytes: usize) {
+        self.bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    fn eighths(&self, count: usize) -> usize {
+        self.max_bytes.load(Relaxed) / 8 * count
+    }
+}

@@ -1,0 +1,148 @@
+//! One request, from its head until the last of its reply has gone to the socket.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::task::{Context, Poll};
+
+use bytes::{Buf, Bytes};
+use futures_util::task::AtomicWaker;
+use hyper::body::{Body, Frame, SizeHint};
+use hyper::{Request, Version};
+
+use super::activity::Activity;
+use super::capacity::Need;
+
+/// An HTTP/2 stream's task and state. On HTTP/1 the connection has paid for its one request.
+const STREAM_BYTES: usize = 16 << 10;
+/// What a header costs besides its text.
+const HEADER_BYTES: usize = 96;
+/// hyper would queue many more for a slow reader, and each may be a buffer of its own.
+const MAX_UNSENT_CHUNKS: usize = 2;
+
+pub(super) struct Exchange {
+    activity: Arc<Activity>,
+    charged_bytes: usize,
+    is_working: AtomicBool,
+    unsent_chunks: AtomicUsize,
+    sender: AtomicWaker,
+}
+
+impl Exchange {
+    /// `None` if there is no memory for another stream.
+    pub fn begin<B>(activity: &Arc<Activity>, request: &Request<B>) -> Option<Arc<Self>> {
+        let mut charged_bytes = 0;
+        if request.version() == Version::HTTP_2 {
+            let headers = request
+                .headers()
+                .iter()
+                .map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+            let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+            charged_bytes = STREAM_BYTES + 3 * (target + headers.sum::<usize>());
+            if !activity.capacity.charge(charged_bytes, Need::Required) {
+                return None;
+            }
+        }
+        let mut state = activity.state.lock();
+        (state.requests, state.working, state.head_bytes) = (state.requests + 1, state.working + 1, 0);
+        Some(Arc::new(Self {
+            activity: Arc::clone(activity),
+            charged_bytes,
+            is_working: true.into(),
+            unsent_chunks: 0.into(),
+            sender: AtomicWaker::new(),
+        }))
+    }
+
+    /// The reply's head is ready, so the request's body has been read if it ever will be.
+    pub fn answered(&self) {
+        self.set_working(false);
+        self.activity.state.lock().head_bytes = 0;
+    }
+
+    fn set_working(&self, is_working: bool) {
+        if self.is_working.swap(is_working, AcqRel) != is_working {
+            let mut state = self.activity.state.lock();
+            state.working = if is_working { state.working + 1 } else { state.working - 1 };
+        }
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        if self.charged_bytes > 0 {
+            self.activity.capacity.release(self.charged_bytes);
+        }
+        let mut state = self.activity.state.lock();
+        state.working -= usize::from(*self.is_working.get_mut());
+        (state.requests, state.has_advanced) = (state.requests - 1, true);
+    }
+}
+
+/// A reply's body, taken no faster than the client takes it.
+pub(super) struct Paced<B>(pub Option<(B, Arc<Exchange>)>);
+
+impl<B: Body<Data = Bytes> + Unpin> Body for Paced<B> {
+    type Data = Chunk;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Chunk>, B::Error>>> {
+        let Some((body, exchange)) = &mut self.0 else { return Poll::Ready(None) };
+        let is_backed_up = || exchange.unsent_chunks.load(Acquire) >= MAX_UNSENT_CHUNKS;
+        if is_backed_up() {
+            exchange.sender.register(cx.waker());
+            if is_backed_up() {
+                return Poll::Pending;
+            }
+        }
+        let frame = Pin::new(body).poll_frame(cx);
+        exchange.set_working(frame.is_pending());
+        frame.map_ok(|frame| {
+            frame.map_data(|bytes| {
+                exchange.unsent_chunks.fetch_add(1, AcqRel);
+                Chunk { bytes, exchange: Arc::clone(exchange) }
+            })
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.as_ref().is_none_or(|(body, _)| body.is_end_stream())
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.as_ref().map_or(SizeHint::with_exact(0), |(body, _)| body.size_hint())
+    }
+}
+
+/// hyper drops it once it has been written.
+pub(super) struct Chunk {
+    bytes: Bytes,
+    exchange: Arc<Exchange>,
+}
+
+impl Buf for Chunk {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+        self.exchange.activity.state.lock().has_advanced = true;
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        if self.exchange.unsent_chunks.fetch_sub(1, AcqRel) >= MAX_UNSENT_CHUNKS {
+            self.exchange.sender.wake();
+        }
+    }
+}

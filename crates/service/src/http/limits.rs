@@ -1,0 +1,30 @@
+//! What one connection may take.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// A longer request line and headers get 431. At least 8 KiB.
+    pub max_head_bytes: usize,
+    pub handshake_timeout: Duration,
+    /// For a request's line and headers, from their first byte.
+    pub head_timeout: Duration,
+    pub idle_timeout: Duration,
+    /// For a client that takes none of its reply, or has vanished.
+    pub stall_timeout: Duration,
+    /// How long requests in progress may go on after a shutdown begins.
+    pub drain_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_head_bytes: 128 * 1024,
+            handshake_timeout: Duration::from_secs(10),
+            head_timeout: Duration::from_secs(75),
+            idle_timeout: Duration::from_secs(75),
+            stall_timeout: Duration::from_secs(60),
+            drain_timeout: Duration::from_secs(5),
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The one accept loop and the one connection loop behind every HTTP port.
+
+mod activity;
+mod capacity;
+mod exchange;
+mod limits;
+mod session;
+mod stream;
+
+use std::error::Error;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use hyper::body::{Body, Incoming};
+use hyper::{Request, Response};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use self::activity::Activity;
+pub use self::capacity::Capacity;
+pub use self::limits::Limits;
+pub use self::session::{Session, http1_builder};
+pub use self::stream::{Ending, Stream};
+
+/// How often a full server looks for room.
+const FULL_PAUSE: Duration = Duration::from_millis(10);
+const BACKLOG: u32 = 4096;
+
+/// An accepted connection, past its TLS handshake and its first bytes.
+pub struct Connection {
+    pub stream: Stream,
+    pub peer: SocketAddr,
+    pub session: Session,
+}
+
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
+    bind(address, false)
+}
+
+/// One of several listeners on a port. The kernel shares connections out among them.
+pub fn listen_shared(address: SocketAddr) -> Result<TcpListener> {
+    bind(address, true)
+}
+
+fn bind(address: SocketAddr, is_shared: bool) -> Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.set_reuseport(is_shared)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    listen().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Answers requests until `shutdown` fires and those in progress have ended.
+pub async fn serve<H, F, B>(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    capacity: Arc<Capacity>,
+    shutdown: CancellationToken,
+    handler: H,
+) where
+    H: Fn(Request<Incoming>, SocketAddr) -> F + Clone + Send + Sync + 'static,
+    F: Future<Output = Response<B>> + Send + 'static,
+    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
+{
+    accept(listener, tls, limits, capacity, shutdown, move |Connection { mut stream, peer, session }| {
+        let handler = handler.clone();
+        async move {
+            let ending = session.serve(&mut stream, |request| handler(request, peer)).await;
+            stream.close(ending).await;
+        }
+    })
+    .await;
+}
+
+/// Runs `run` in a task for each connection. When it returns, every such task has ended.
+pub async fn accept<R, F>(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    capacity: Arc<Capacity>,
+    shutdown: CancellationToken,
+    run: R,
+) where
+    R: Fn(Connection) -> F + Send + Sync + 'static,
+    F: Future<Output = ()> + Send + 'static,
+{
+    let run = Arc::new(run);
+    let mut tasks = JoinSet::new();
+    loop {
+        let is_full = capacity.is_full();
+        let accepted = tokio::select! {
+            () = shutdown.cancelled() => break,
+            Some(_) = tasks.join_next() => continue,
+            () = async { sleep(FULL_PAUSE).await }, if is_full => continue,
+            accepted = listener.accept(), if !is_full => accepted,
+        };
+        let (socket, mut peer) = match accepted {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                // Usually descriptors have run out, and trying again at once would spin.
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        peer.set_ip(peer.ip().to_canonical());
+        // A child has its own lock, so connections do not contend when they poll it.
+        let (run, tls, closing) = (Arc::clone(&run), tls.clone(), shutdown.child_token());
+        let activity = Activity::new(limits, Arc::clone(&capacity), tls.is_some());
+        tasks.spawn(async move {
+            if let Some((stream, session)) = Box::pin(open(socket, tls, activity, closing)).await {
+                run(Connection { stream, peer, session }).await;
+            }
+        });
+    }
+    drop(listener);
+    let _ = timeout(limits.drain_timeout, async { while tasks.join_next().await.is_some() {} }).await;
+    tasks.shutdown().await;
+}
+
+async fn open(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    activity: Arc<Activity>,
+    closing: CancellationToken,
+) -> Option<(Stream, Session)> {
+    let opening = async {
+        let mut stream = Stream::open(socket, tls, Arc::clone(&activity)).await.ok()?;
+        let is_http2 = stream.is_http2().await.ok()?;
+        Some((stream, is_http2))
+    };
+    let (stream, is_http2) = tokio::select! {
+        biased;
+        opened = opening => opened?,
+        () = activity.overstayed() => return None,
+        () = closing.cancelled() => return None,
+    };
+    if is_http2 {
+        activity.begin_http2();
+    }
+    Some((stream, Session { is_http2, activity, closing }))
+}

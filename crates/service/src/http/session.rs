@@ -1,0 +1,120 @@
+//! Speaks HTTP/1.1 or HTTP/2 on one connection.
+
+use std::convert::Infallible;
+use std::error::Error;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONTENT_LENGTH, RETRY_AFTER};
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::sync::CancellationToken;
+
+use super::activity::Activity;
+use super::exchange::{Exchange, Paced};
+use super::stream::Ending;
+
+const MAX_STREAMS: u32 = 100;
+
+/// With half-close, a client that has finished sending still gets its reply. It also keeps hyper from
+/// reading between the end of a request and its reply.
+pub fn http1_builder(max_head_bytes: usize) -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.half_close(true).max_buf_size(max_head_bytes);
+    builder
+}
+
+pub struct Session {
+    pub is_http2: bool,
+    pub(super) activity: Arc<Activity>,
+    pub(super) closing: CancellationToken,
+}
+
+impl Session {
+    /// `stream` borrows the connection's, which is then to be closed with the result. On a shutdown it ends
+    /// after the requests in progress.
+    pub async fn serve<S, H, F, B>(self, stream: S, handler: H) -> Ending
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+        H: Fn(Request<Incoming>) -> F,
+        F: Future<Output = Response<B>> + Send + 'static,
+        B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
+    {
+        let is_http2 = self.is_http2;
+        let service = service_fn(|request: Request<Incoming>| {
+            // hyper leaves out the body on HTTP/1 alone.
+            let omits_body = is_http2 && request.method() == Method::HEAD;
+            let answer =
+                Exchange::begin(&self.activity, &request).map(|exchange| (handler(request), exchange));
+            async move {
+                let Some((reply, exchange)) = answer else { return Ok::<_, Infallible>(no_memory()) };
+                let mut reply = reply.await;
+                exchange.answered();
+                if omits_body && let Some(length @ 1..) = reply.body().size_hint().exact() {
+                    reply.headers_mut().insert(CONTENT_LENGTH, length.into());
+                }
+                Ok(reply.map(|body| Paced((!omits_body).then_some((body, exchange)))))
+            }
+        });
+        let (io, max_head_bytes) = (TokioIo::new(stream), self.activity.limits.max_head_bytes);
+        if is_http2 {
+            let connection = http2::Builder::new(TokioExecutor::new())
+                .max_concurrent_streams(MAX_STREAMS)
+                .max_header_list_size(max_head_bytes as u32)
+                .initial_connection_window_size(2 * max_head_bytes as u32)
+                .initial_stream_window_size(2 * max_head_bytes as u32)
+                .serve_connection(io, service);
+            // Boxed, so that an HTTP/1 connection does not carry the room for it.
+            Box::pin(self.drive(connection, |connection| connection.graceful_shutdown())).await
+        } else {
+            let connection = http1_builder(max_head_bytes).serve_connection(io, service);
+            self.drive(connection, |connection| connection.graceful_shutdown()).await
+        }
+    }
+
+    async fn drive<C>(&self, connection: C, stop: impl Fn(Pin<&mut C>)) -> Ending
+    where
+        C: Future<Output = hyper::Result<()>>,
+    {
+        let (mut connection, mut is_stopping) = (pin!(connection), false);
+        loop {
+            tokio::select! {
+                            biased;
+                            // Any other error is the client's doing, and hyper has answered those that it could.
+                            ended = connection.as_mut() => {
+                                return match ended {
+            Err(error) if error.is_user() => Ending::CutShort,
+            _ if is_stopping => Ending::Idle,
+            _ => Ending::Closed,
+            };
+                            }
+                            () = self.closing.cancelled(), if !is_stopping => {}
+                            () = self.activity.overstayed() => {
+                                let mut state = self.activity.state.lock();
+                                if state.requests > 0 || state.is_blocked {
+                                    return Ending::CutShort;
+                                }
+                                // HTTP/2 can first say which requests it has seen, so that the client repeats the others.
+                                if !self.is_http2 || std::mem::replace(&mut state.is_leaving, true) {
+                                    return Ending::Idle;
+                                }
+                            }
+                        }
+            if !std::mem::replace(&mut is_stopping, true) {
+                stop(connection.as_mut());
+            }
+        }
+    }
+}
+
+fn no_memory<B>() -> Response<Paced<B>> {
+    let mut reply = Response::new(Paced(None));
+    *reply.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+    reply.headers_mut().insert(RETRY_AFTER, 1.into());
+    reply
+}
