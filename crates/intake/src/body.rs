@@ -25,33 +25,49 @@ impl Body {
         Self { unread: (!finished).then_some(incoming), finished, timeout }
     }
 
-    /// The memory to reserve before reading, if it is not small. A chunked body may be of any size.
-    pub fn bytes_to_reserve(&self) -> Result<Option<usize>, Failure> {
-        let declared = self.unread.as_ref().map_or(Some(0), |incoming| incoming.size_hint().exact());
-        match declared.map_or(Ok(MAX_BODY_BYTES), usize::try_from) {
-            Ok(bytes) if bytes <= MAX_BODY_BYTES => Ok((bytes > SMALL_BYTES).then_some(bytes)),
-            _ => Err(Failure::BodyTooLarge),
+    /// `None` if the body does not state its length.
+    pub fn length(&self) -> Result<Option<usize>, Failure> {
+        match self.unread.as_ref().map_or(Some(0), |incoming| incoming.size_hint().exact()) {
+            Some(bytes) if bytes > MAX_BODY_BYTES as u64 => Err(Failure::BodyTooLarge),
+            length => Ok(length.map(|bytes| bytes as usize)),
         }
     }
 
-    pub async fn read(&mut self) -> Result<Bytes, Failure> {
-        let Some(incoming) = self.unread.take() else { return Ok(Bytes::new()) };
-        let bytes =
-            timeout(self.timeout, gather(incoming)).await.map_err(|_| Failure::SlowBody(self.timeout))??;
+    /// Calls `reserve` once, with the most that the body can take, as soon as it is known not to be small.
+    pub async fn read<T>(
+        &mut self,
+        reserve: impl Fn(usize) -> Result<T, Failure>,
+    ) -> Result<(Bytes, Option<T>), Failure> {
+        let declared = self.length()?;
+        let mut memory = declared.filter(|&bytes| bytes > SMALL_BYTES).map(&reserve).transpose()?;
+        let Some(incoming) = self.unread.take() else { return Ok((Bytes::new(), memory)) };
+        let make_room = |bytes| {
+            if bytes > SMALL_BYTES && memory.is_none() {
+                memory = Some(reserve(MAX_BODY_BYTES)?);
+            }
+            Ok(())
+        };
+        let gathered = timeout(self.timeout, gather(incoming, declared, make_room)).await;
+        let bytes = gathered.map_err(|_| Failure::SlowBody(self.timeout))??;
         self.finished = true;
-        Ok(bytes)
+        Ok((bytes, memory))
     }
 
     /// Discards a small body that nobody read. Returns whether the connection can take another request.
     pub async fn skip(mut self) -> bool {
         self.timeout = SKIP_TIMEOUT;
-        matches!(self.bytes_to_reserve(), Ok(None)) && self.read().await.is_ok() && self.finished
+        matches!(self.length(), Ok(Some(..=SMALL_BYTES)))
+            && self.read(|_| Ok(())).await.is_ok()
+            && self.finished
     }
 }
 
 /// Copies as it goes: keeping each piece would let tiny chunks pin far more memory than they count for.
-async fn gather(incoming: Incoming) -> Result<Bytes, Failure> {
-    let declared = incoming.size_hint().exact().map(|bytes| bytes as usize);
+async fn gather(
+    incoming: Incoming,
+    declared: Option<usize>,
+    mut make_room: impl FnMut(usize) -> Result<(), Failure>,
+) -> Result<Bytes, Failure> {
     let mut limited = Limited::new(incoming, MAX_BODY_BYTES);
     let mut whole = Vec::new();
     while let Some(frame) = limited.frame().await {
@@ -63,6 +79,7 @@ async fn gather(incoming: Incoming) -> Result<Bytes, Failure> {
         if Some(piece.len()) == declared {
             return Ok(piece);
         }
+        make_room(whole.len() + piece.len())?;
         whole.reserve(declared.unwrap_or(0).saturating_sub(whole.len()));
         whole.extend_from_slice(&piece);
     }

@@ -118,12 +118,11 @@ impl Service {
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<(Vec<Purge>, Verdict), Failure> {
-        let to_reserve = body.bytes_to_reserve()?;
+        // A body over the limit is refused at once, without waiting for a turn.
+        body.length()?;
         let _place = self.admission.screen(publisher).await?;
         let (purges, verdict) = {
-            let _memory =
-                to_reserve.map(|bytes| self.admission.reserve_body(publisher, bytes)).transpose()?;
-            let bytes = body.read().await?;
+            let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
             let order = translate(&bytes);
             let cost = order.as_ref().map_or(1, Order::size).max(bytes.len() / BODY_BYTES_PER_PURGE);
             let verdict = self.admission.charge(publisher, cost)?;

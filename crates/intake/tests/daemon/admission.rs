@@ -50,6 +50,12 @@ fn stalled_uploads_use_up_only_their_own_publishers_memory() {
     intake.wire().send(&head).reply().expect(429, "large requests");
     intake.purge(0, json!({"all": true})).expect(200, "id");
     intake.purge(1, json!({"tags": tags(5_000)})).expect(200, "id");
+    for (padding, status, words) in [(100, 200, "id"), (9_000, 429, "large requests")] {
+        let body = format!("{{\"all\": true}}{}", " ".repeat(padding));
+        let chunks = format!("Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+        let request = format!("POST /v1/purges HTTP/1.1\r\n{}\r\n{chunks}", intake.bearer(0));
+        intake.wire().send(request).reply().expect(status, words);
+    }
     drop(stalled);
     eventually("the memory is free again", || intake.wire().send(&head).reply().status == 100);
 }
