@@ -35,7 +35,7 @@ def package_of(folder: str) -> str:
 
 
 def test_equipment(*options: str) -> list[str]:
-    return [line for line in tree("larkspur", *options) if f"({ROOT}/lab/" in line or "sabotage" in line]
+    return [line for line in tree("larkspur", *options) if f"({ROOT}/lab/" in line]
 
 
 class Crates(unittest.TestCase):

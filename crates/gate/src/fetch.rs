@@ -1,11 +1,15 @@
 use std::sync::Arc;
+use std::time::Duration;
 
-use larkspur_types::sabotage::Sabotage;
 use larkspur_types::{Fingerprint, Time};
 
 use crate::index::Mark;
 use crate::recent::Page;
 use crate::{Gate, Stamp};
+
+/// The least time between two fetches of a page, while the cache is unconfirmed or the origin fails. Readers
+/// gather for the next, so a hot page costs its origin 20 requests a second, however fast that answers.
+const GATHER: Duration = Duration::from_millis(50);
 
 /// An origin request in flight. Until it is finished or dropped, the gate remembers every purge for it.
 pub struct Fetch {
@@ -40,6 +44,11 @@ impl Fetch {
         self.stamp.began
     }
 
+    /// How long readers are to gather before the page's next fetch.
+    pub fn gather_for(&self, now: Time) -> Duration {
+        self.began() + GATHER - now
+    }
+
     /// Call it once, when the reply's headers have come, with all the tags that the copy will carry.
     /// For a 304, `renewed` is the copy that it refers to. Purges that come later show in the stamp.
     pub fn finish(&self, tags: impl IntoIterator<Item = Fingerprint>, renewed: Option<&Stamp>) -> Stamp {
@@ -63,12 +72,6 @@ impl Fetch {
             marks,
             void: false,
         };
-        if Sabotage::IgnoreFetchInFlight.is_active() {
-            let purged = stamp.marks.iter().map(|mark| mark.hard_before().max(mark.soft_before()));
-            stamp.began = purged.fold(began, Time::max);
-            stamp.body_began = stamp.began;
-            return stamp;
-        }
         // A 304 may drop the very tag that was purged, and must not bring a dead body back.
         let old_copy_overtaken = renewed
             .is_some_and(|old| old.is_dead() || old.marks.iter().any(|mark| began < mark.soft_before()));

@@ -32,6 +32,6 @@ mod stamp;
 
 pub use fetch::Fetch;
 pub use gate::{Gate, Usage};
-pub use reader::{Delivery, Reader};
+pub use reader::{Delivery, FetchState, Reader, Step};
 pub use recent::MAX_RECENT_BYTES;
 pub use stamp::{Doubt, Stamp, Verdict};

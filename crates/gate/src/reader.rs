@@ -1,9 +1,11 @@
 use std::time::Duration;
 
 use larkspur_types::Time;
-use larkspur_types::sabotage::Sabotage;
 
 use crate::{Fetch, Gate, Stamp};
+
+/// After this many waits that gave it nothing, a reader fetches alone.
+const MAX_WAITS: u8 = 4;
 
 /// A read that waits for an origin. One that joins only what [`Reader::may_join`] allows is served
 /// by its second reply at the latest, however often the page is purged.
@@ -14,6 +16,31 @@ pub struct Reader {
     /// What was left of the confirmation when it arrived.
     confirmed_for: Duration,
     has_retried: bool,
+    /// When it arrived, or its last fetch began. A finished fetch is of use only if it began later.
+    since: Time,
+    waits_left: u8,
+    has_gathered: bool,
+}
+
+/// How far the newest fetch of a page has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchState {
+    InFlight,
+    Answered,
+    Failed,
+}
+
+/// What a reader does when no copy can serve it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Wait for the newest fetch, and [`Reader::offer`] its reply.
+    Join,
+    /// Wait this long for others to gather, and start over.
+    Gather(Duration),
+    /// Begin a fetch, which becomes the page's newest.
+    Lead,
+    /// Begin a fetch that no other reader joins.
+    FetchAlone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,18 +57,46 @@ impl Gate {
             first_later_fetch: self.next_fetch(),
             confirmed_for: self.confirmed_for(now),
             has_retried: false,
+            since: now,
+            waits_left: MAX_WAITS,
+            has_gathered: false,
         }
     }
 }
 
 impl Reader {
+    /// `newest` is the page's newest shared fetch. A cache keeps one that has ended for [`Fetch::gather_for`], if
+    /// it failed or its leader was unconfirmed.
+    pub fn next_step(&mut self, now: Time, newest: Option<(&Fetch, FetchState)>) -> Step {
+        if self.waits_left == 0 {
+            return Step::FetchAlone;
+        }
+        if let Some((fetch, state)) = newest {
+            if (state == FetchState::InFlight || fetch.began() > self.since) && self.may_join(fetch) {
+                self.waits_left -= 1;
+                (self.since, self.has_gathered) = (self.since.max(fetch.began()), false);
+                return Step::Join;
+            }
+            if !self.has_gathered && (state == FetchState::Failed || !self.is_confirmed_for(fetch)) {
+                self.has_gathered = true;
+                return Step::Gather(fetch.gather_for(now));
+            }
+        }
+        self.since = now;
+        Step::Lead
+    }
+
+    /// For when the page's replies turn out to be of no use to other readers.
+    pub fn stop_joining(&mut self) {
+        self.waits_left = 0;
+    }
+
     /// Whether to wait for another reader's fetch. If not, begin a new one.
     pub fn may_join(&self, fetch: &Fetch) -> bool {
         if self.has_retried {
             return self.came_before(&fetch.stamp);
         }
         self.may_have(&fetch.stamp)
-            || self.is_confirmed_for(fetch) && Sabotage::IgnoreFetchInFlight.is_active()
     }
 
     /// Whether the cache was confirmed when the reader arrived, under the bound of what is being fetched.

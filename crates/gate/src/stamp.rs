@@ -1,7 +1,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_types::sabotage::Sabotage;
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Time};
 
 use crate::Gate;
@@ -47,8 +46,7 @@ impl Stamp {
     #[inline]
     pub fn check(&self, now: Time) -> Verdict {
         // Read first: a confirmation vouches only for the marks written before it.
-        let confirmed =
-            self.is_confirmed_by(self.gate.confirmed_for(now)) && !Sabotage::AlwaysRevalidate.is_active();
+        let confirmed = self.is_confirmed_by(self.gate.confirmed_for(now));
         match self.purges() {
             Verdict::Serve if !confirmed => Verdict::Revalidate(Doubt::Unconfirmed),
             verdict => verdict,
@@ -58,6 +56,11 @@ impl Stamp {
     /// False once any purge, soft ones too, has overtaken the reply.
     pub fn may_store(&self) -> bool {
         self.purges() == Verdict::Serve
+    }
+
+    /// False if `held` came from a later fetch, whose reply overtook this one.
+    pub fn may_replace(&self, held: &Stamp) -> bool {
+        held.began <= self.began
     }
 
     /// Whether the copy can never be used again, so that its memory can be freed.

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use larkspur_types::Time;
-use larkspur_types::sabotage::Sabotage;
 
 use crate::config::Config;
 use crate::contact::{Source, Turn};
@@ -79,7 +78,7 @@ impl Edge {
         for arrival in self.node.take_arrivals() {
             host.apply(arrival.frame.borrowed(), arrival.issued_by);
         }
-        self.adopt_confirmation(now, host);
+        self.adopt_confirmation(host);
     }
 
     /// The last update is in force. `snapshot` is the whole table after it, if the update wanted that.
@@ -91,7 +90,7 @@ impl Edge {
     ) {
         self.node.handle_table_installed(now, snapshot);
         self.node.spread_table(host);
-        self.adopt_confirmation(now, host);
+        self.adopt_confirmation(host);
     }
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
@@ -158,13 +157,8 @@ impl Edge {
         self.node.streams.skip_to(positions);
     }
 
-    fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
-        let lease = self.node.leases.own();
-        let flush = Sabotage::FlushOnHeal.is_active() && lease.age(now).is_some() && !lease.is_valid(now);
+    fn adopt_confirmation(&mut self, host: &mut impl EdgeHost) {
         if let Some(as_of) = self.node.adopt_confirmation() {
-            if flush {
-                host.invalidate_all(Skip::FreshStart);
-            }
             host.confirm(as_of);
         }
     }

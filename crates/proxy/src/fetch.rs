@@ -89,7 +89,7 @@ impl Job {
             Some(key) if outcome.is_failure() || !is_confirmed && outcome.serves_others() => {
                 let (proxy, flight) = (Arc::clone(&proxy), Arc::clone(&flight));
                 tokio::spawn(async move {
-                    sleep(flight.gather_for(proxy.clock.now())).await;
+                    sleep(flight.fetch.gather_for(proxy.clock.now())).await;
                     proxy.flights.remove(&key, &flight);
                 });
             }

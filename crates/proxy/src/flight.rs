@@ -3,11 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use http::{HeaderValue, StatusCode};
-use larkspur_gate::Fetch;
-use larkspur_types::Time;
+use larkspur_gate::{Fetch, FetchState};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
@@ -15,10 +13,6 @@ use crate::cache::{Fill, Key, Object};
 use crate::origin::Failure;
 use crate::rules::freshness;
 use crate::rules::vary::Variant;
-
-/// The least time between two fetches of a page, while the edge is unconfirmed or the origin fails. Readers
-/// gather for the next, so a hot page costs its origin 20 requests a second, however fast that answers.
-const GATHER: Duration = Duration::from_millis(50);
 
 pub type FlightKey = (Key, Variant);
 
@@ -97,8 +91,11 @@ impl Flight {
         self.is_joined.load(Ordering::Relaxed)
     }
 
-    /// How long readers are to gather before the next fetch.
-    pub fn gather_for(&self, now: Time) -> Duration {
-        self.fetch.began() + GATHER - now
+    pub fn state(&self) -> FetchState {
+        match self.outcome.get() {
+            None => FetchState::InFlight,
+            Some(outcome) if outcome.is_failure() => FetchState::Failed,
+            Some(_) => FetchState::Answered,
+        }
     }
 }

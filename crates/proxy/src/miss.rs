@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use http::StatusCode;
 use http::header::{CACHE_CONTROL, RETRY_AFTER};
-use larkspur_gate::{Delivery, Doubt, Reader, Verdict};
+use larkspur_gate::{self as gate, Delivery, Doubt, Reader, Verdict};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
@@ -20,9 +20,6 @@ use crate::read::Read;
 use crate::reply::{self, Forward, Reason, Refusal, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
-
-/// After this many waits that gave it nothing, a reader fetches alone.
-const MAX_WAITS: u8 = 4;
 
 enum Step {
     Answer(Response),
@@ -41,29 +38,13 @@ struct Miss {
     held: Option<Arc<Object>>,
     /// Learned from a reply that turned out to be another variant.
     variant: Option<Variant>,
-    waits_left: u8,
-    has_gathered: bool,
     /// The origin has declined one fetch that this reader waited for.
     was_declined: bool,
-    /// When the reader came, or its last fetch began. A finished fetch is news only if it began later.
-    since: Time,
 }
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
-    let since = proxy.clock.now();
-    let reader = proxy.gate.reader(since);
-    let mut miss = Miss {
-        proxy,
-        read,
-        reader,
-        reason: None,
-        held: None,
-        variant: None,
-        waits_left: MAX_WAITS,
-        has_gathered: false,
-        was_declined: false,
-        since,
-    };
+    let reader = proxy.gate.reader(proxy.clock.now());
+    let mut miss = Miss { proxy, read, reader, reason: None, held: None, variant: None, was_declined: false };
     loop {
         let response = match miss.next_step() {
             Step::Answer(response) => Some(response),
@@ -116,32 +97,21 @@ impl Miss {
         }
 
         let as_sent = self.held.is_none() && resource.is_unshared(&read.headers, now);
-        if as_sent
-            || self.waits_left == 0
-            || self.held.as_ref().is_some_and(|held| held.freshness.is_single_use())
-        {
-            let (flight, own) = self.begin(now, None, as_sent);
-            return Step::Lead(flight, own);
-        }
-        let is_news = |flight: &Flight| !flight.outcome.initialized() || flight.fetch.began() > self.since;
-        let is_paced = |flight: &Flight| {
-            !self.reader.is_confirmed_for(&flight.fetch)
-                || flight.outcome.get().is_some_and(Outcome::is_failure)
+        let step = if as_sent || self.held.as_ref().is_some_and(|held| held.freshness.is_single_use()) {
+            gate::Step::FetchAlone
+        } else {
+            self.reader.next_step(now, flights.get(&key).map(|flight| (&flight.fetch, flight.state())))
         };
-        match flights.get(&key) {
-            Some(flight) if is_news(flight) && self.reader.may_join(&flight.fetch) => {
-                self.waits_left -= 1;
-                (self.since, self.has_gathered) = (self.since.max(flight.fetch.began()), false);
-                Step::Join(flight.join())
-            }
-            Some(flight) if !self.has_gathered && is_paced(flight) => {
-                self.has_gathered = true;
-                Step::Gather(flight.gather_for(now))
-            }
-            _ => {
+        match step {
+            gate::Step::Join => Step::Join(flights[&key].join()),
+            gate::Step::Gather(time) => Step::Gather(time),
+            gate::Step::Lead => {
                 let (flight, own) = self.begin(now, Some(key.clone()), false);
                 flights.insert(key, Arc::clone(&flight));
-                self.since = now;
+                Step::Lead(flight, own)
+            }
+            gate::Step::FetchAlone => {
+                let (flight, own) = self.begin(now, None, as_sent);
                 Step::Lead(flight, own)
             }
         }
@@ -244,7 +214,7 @@ impl Miss {
             }
             // Guests may still share a fetch of their own.
             Outcome::Unshared { had_credentials: true, .. } if !credentials::are_in(&self.read.headers) => {}
-            Outcome::Shared { .. } | Outcome::Unshared { .. } => self.waits_left = 0,
+            Outcome::Shared { .. } | Outcome::Unshared { .. } => self.reader.stop_joining(),
         }
         None
     }

@@ -1,7 +1,6 @@
 //! What every other crate shares: a purge, its fingerprint, and the time that orders it against fetches.
 
 mod purge;
-pub mod sabotage;
 mod time;
 mod token_bucket;
 

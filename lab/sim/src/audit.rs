@@ -1,4 +1,4 @@
-//! Holds what an edge tells its cache against true time.
+//! Checks what an edge tells its cache against true time.
 //!
 //! The checker sees only the purges that readers watch, at the moments when they read. This sees every
 //! acknowledged purge, and finds a broken promise even if no reader happened to come by.
@@ -9,14 +9,14 @@ use larkspur_protocol::{FrameRef, Position, Positions, PurgeId};
 use larkspur_scenario::Micros;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
-use crate::surroundings::Host;
+use crate::environment::Host;
 
 const BOUND_US: Micros = STALENESS_BOUND.as_micros() as Micros;
 /// The harness's clock counts whole microseconds, and turning a reading into true time rounds too.
 const ROUNDING_NS: u64 = 2000;
 
 /// The frames that hold acknowledged purges, for each stream in order.
-pub struct Book {
+pub struct AcknowledgedFrames {
     streams: Vec<Vec<Entry>>,
     /// How many of each stream's entries some intake has called done.
     done: Vec<usize>,
@@ -24,31 +24,31 @@ pub struct Book {
 
 struct Entry {
     position: Position,
-    /// Of its last request to arrive.
+    /// When the last of the frame's requests reached the intake.
     arrived_ns: u64,
     acknowledged_ns: u64,
     done_ns: u64,
 }
 
-impl Book {
+impl AcknowledgedFrames {
     pub fn new(intakes: usize) -> Self {
         Self { streams: (0..intakes).map(|_| Vec::new()).collect(), done: vec![0; intakes] }
     }
 
-    pub fn enter(&mut self, id: PurgeId, arrived_ns: u64, acknowledged_ns: u64) {
+    pub fn add(&mut self, id: PurgeId, arrived_ns: u64, acknowledged_ns: u64) {
         let entries = &mut self.streams[usize::from(id.stream)];
         for before_last in (0..u64::from(id.frames)).rev() {
             let position = Position(id.position.0.saturating_sub(before_last));
             match entries.last_mut() {
                 Some(last) if last.position == position => last.arrived_ns = last.arrived_ns.max(arrived_ns),
-                // Numbers used twice are the checker's to find.
+                // A position used twice is a fault that the `saved` check reports.
                 Some(last) if last.position > position => {}
                 _ => entries.push(Entry { position, arrived_ns, acknowledged_ns, done_ns: u64::MAX }),
             }
         }
     }
 
-    /// An intake would say now that everything up to these positions is done.
+    /// Records that a receipt would now say `done` for every frame up to these positions.
     pub fn mark_done(&mut self, positions: &Positions, now_ns: u64) {
         for ((entries, done), &through) in self.streams.iter_mut().zip(&mut self.done).zip(positions.iter()) {
             for entry in entries[*done..].iter_mut().take_while(|entry| entry.position <= through) {
@@ -70,20 +70,22 @@ impl Book {
 
 /// What one cache has been told so far.
 #[derive(Default)]
-pub struct Beliefs {
-    /// In true time. It has no copy from before this.
+pub struct CacheAudit {
+    /// When the cache was last emptied, in true time.
     pub emptied_ns: u64,
-    /// On its own clock.
+    /// Its latest confirmation, on its own clock.
     pub confirmed_as_of: Time,
 }
 
-impl Beliefs {
-    /// Judges a frame that is applied only now. It shows nothing unless it is acknowledged already.
-    pub fn judge(&self, frame: &FrameRef, issued_by: Time, Host { around, card, clock, .. }: &mut Host) {
-        let (plan, book, epoch, now_ns) =
-            (around.stage.plan, around.stage.book.read(), around.epoch, around.now_ns);
-        let Some(entry) = book.find(frame).filter(|entry| entry.arrived_ns > self.emptied_ns) else { return };
-        let (server, arrived_us) = (card.node, epoch.harness_us(entry.arrived_ns));
+impl CacheAudit {
+    /// Checks a frame as it is applied. Only one that is already acknowledged can show a broken promise.
+    pub fn judge(&self, frame: &FrameRef, issued_by: Time, Host { env, nic, clock, .. }: &mut Host) {
+        let (plan, frames, timebase, now_ns) =
+            (env.shared.plan, env.shared.acknowledged.read(), env.timebase, env.now_ns);
+        let Some(entry) = frames.find(frame).filter(|entry| entry.arrived_ns > self.emptied_ns) else {
+            return;
+        };
+        let (server, arrived_us) = (nic.node, timebase.harness_us(entry.arrived_ns));
 
         let misdated = clock.read(entry.arrived_ns - ROUNDING_NS) - issued_by;
         let overconfirmed = self.confirmed_as_of - clock.read(entry.acknowledged_ns + ROUNDING_NS);
@@ -97,8 +99,8 @@ impl Beliefs {
 
         let misdating_us = || plan.schedule.misdating_us(server, frame.stream.into(), arrived_us);
         let overrun_us = || {
-            plan.schedule.lease_overrun_us(server, epoch.harness_us(served_until_ns.min(now_ns)), BOUND_US)
-                + plan.schedule.haste_us(arrived_us - BOUND_US..epoch.harness_us(entry.done_ns))
+            plan.schedule.lease_overrun_us(server, timebase.harness_us(served_until_ns.min(now_ns)), BOUND_US)
+                + plan.schedule.haste_us(arrived_us - BOUND_US..timebase.harness_us(entry.done_ns))
         };
         let rules: [(Duration, &dyn Fn() -> Micros, &str); 3] = [
             (misdated, &misdating_us, "it dated the frame before a request in it arrived"),
@@ -108,9 +110,9 @@ impl Beliefs {
         let mut broken = rules.iter().filter(|(by, ..)| !by.is_zero()).peekable();
         let is_kept = broken.peek().is_none();
         let unexcused = broken.find(|(by, excuse_us, _)| by.as_nanos() > excuse_us() as u128 * 1000);
-        around.audit.judge(is_kept, || unexcused.is_none(), || {
+        env.audit.judge(is_kept, || unexcused.is_none(), || {
             let (by, what) = unexcused.map_or((0.0, ""), |(by, _, what)| (by.as_secs_f64() * 1e3, what));
-            let (at_s, name) = (epoch.harness_us(now_ns) as f64 / 1e6, &plan.world.nodes()[server].name);
+            let (at_s, name) = (timebase.harness_us(now_ns) as f64 / 1e6, &plan.world.nodes()[server].name);
             let (epoch, sequence) = (frame.position.epoch(), frame.position.sequence());
             format!(
                 "at {at_s:.3} s, {name} applied frame {sequence} of stream {}, epoch {epoch}: {what}, by {by:.3} ms",

@@ -1,33 +1,36 @@
 //! An edge's cache in miniature: the production gate, with a version number for a body.
 
-use larkspur_gate::{Delivery, Doubt, Fetch, Gate, Reader, Stamp, Verdict};
-use larkspur_protocol::FrameRef;
+use larkspur_gate::{Delivery, Doubt, Fetch, FetchState, Gate, Reader, Stamp, Step, Verdict};
+use larkspur_protocol::{FrameRef, Position};
 use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Reply, Served};
-use larkspur_types::{Fingerprint, STALENESS_BOUND, Time};
+use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
-use crate::audit::Beliefs;
+use crate::Bug;
+use crate::audit::CacheAudit;
+use crate::environment::Host;
 use crate::event::Input;
-use crate::surroundings::Host;
 
-/// Each way. It is small, so that a stale copy cannot hide behind a slow origin.
+/// The delay to the origin, each way. It is small, so that a stale copy cannot hide behind a slow origin.
 const ORIGIN_NS: u64 = 1_000_000;
 
 #[derive(Default)]
 pub struct Cache {
     gate: Gate,
-    beliefs: Beliefs,
+    audit: CacheAudit,
     copies: FxHashMap<Key, Copy>,
     /// In the order in which they began.
     flights: Vec<Flight>,
     next_fetch: u64,
+    /// Only under [`Bug::ReuseFrameNumbers`]: the furthest frame applied of each stream.
+    furthest: FxHashMap<u8, Position>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Key {
     object: usize,
-    /// Of its host.
+    /// Rises when the object's host moves to another publisher.
     generation: u64,
 }
 
@@ -39,7 +42,7 @@ struct Copy {
 struct Flight {
     number: u64,
     key: Key,
-    tag: Option<Fingerprint>,
+    is_heirs: bool,
     fetch: Fetch,
     /// What the origin has said, or will say.
     reply: Reply,
@@ -52,42 +55,61 @@ struct Waiter {
     read: u32,
     reader: Reader,
     key: Key,
-    /// Whether the host was the heir's when the read came.
+    /// Whether a `move_host` had given the host to its heir when the read came.
     is_heirs: bool,
 }
 
 impl Cache {
     pub fn new(now_ns: u64) -> Self {
-        Self { beliefs: Beliefs { emptied_ns: now_ns, ..Beliefs::default() }, ..Self::default() }
+        Self { audit: CacheAudit { emptied_ns: now_ns, ..CacheAudit::default() }, ..Self::default() }
     }
 
     pub fn apply(&mut self, frame: &FrameRef, issued_by: Time, host: &mut Host) {
+        if host.has_bug(Bug::ReuseFrameNumbers) && self.mistakes_for_duplicate(frame) {
+            return;
+        }
         self.gate.apply(frame.purges(), issued_by);
-        self.beliefs.judge(frame, issued_by, host);
+        self.audit.judge(frame, issued_by, host);
+    }
+
+    fn mistakes_for_duplicate(&mut self, frame: &FrameRef) -> bool {
+        let furthest = self.furthest.entry(frame.stream).or_insert(frame.position);
+        let is_reused =
+            frame.position.epoch() > furthest.epoch() && frame.position.sequence() <= furthest.sequence();
+        if !is_reused {
+            *furthest = frame.position.max(*furthest);
+        }
+        is_reused
     }
 
     pub fn invalidate_all(&mut self, host: &Host) {
         self.gate.invalidate_all();
-        self.beliefs.emptied_ns = host.around.now_ns;
+        self.audit.emptied_ns = host.env.now_ns;
     }
 
-    pub fn confirm(&mut self, as_of: Time) {
-        self.gate.confirm(as_of);
-        self.beliefs.confirmed_as_of = as_of.max(self.beliefs.confirmed_as_of);
+    pub fn confirm(&mut self, as_of: Time, host: &Host) {
+        let as_of = if host.has_bug(Bug::TrustDelayedConfirmation) { host.now() } else { as_of };
+        if host.has_bug(Bug::FlushOnHeal) && !self.gate.is_confirmed(host.now()) {
+            self.invalidate_all(host);
+        }
+        if !host.has_bug(Bug::AlwaysRevalidate) {
+            self.gate.confirm(as_of);
+        }
+        self.audit.confirmed_as_of = as_of.max(self.audit.confirmed_as_of);
     }
 
     pub fn follow_table(&self, now: Time, old: &Publishers, new: &Publishers, host: &Host) {
         for (id, entry) in new.bounds_since(old) {
             let bound = entry.map_or(STALENESS_BOUND, |entry| entry.publisher.staleness_bound());
-            self.gate.set_bound(host.around.stage.fingerprinter.publisher(id).everything(), bound, now);
+            self.gate.set_bound(host.env.shared.fingerprinter.publisher(id).everything(), bound, now);
         }
     }
 
     /// A site that the plan leaves out of the table is taken to be there, unchanged.
     pub fn read(&mut self, now: Time, read: u32, table: &Publishers, host: &mut Host) {
-        let plan = host.around.stage.plan;
+        let plan = host.env.shared.plan;
         if table.version() == 0 && !plan.table.is_empty() {
-            return host.around.end_read(read, None);
+            return host.env.end_read(read, None);
         }
         let object = plan.readers.reads[read as usize].object;
         let first = Owner { site: plan.readers.objects[object].publisher, is_heir: false };
@@ -97,14 +119,14 @@ impl Cache {
         self.serve(now, Waiter { read, reader: self.gate.reader(now), key, is_heirs }, host);
     }
 
-    fn serve(&mut self, now: Time, waiter: Waiter, host: &mut Host) {
-        let stage = host.around.stage;
-        let planned = &stage.plan.readers.reads[waiter.read as usize];
+    fn serve(&mut self, now: Time, mut waiter: Waiter, host: &mut Host) {
+        let shared = host.env.shared;
+        let planned = &shared.plan.readers.reads[waiter.read as usize];
         let (key, object) = (waiter.key, planned.object);
         let (served, validator) = match self.copies.get(&key).map(|copy| (copy.stamp.check(now), copy.reply))
         {
             Some((Verdict::Serve, reply)) => {
-                return host.around.end_read(waiter.read, Some(Reply { served: Served::Hit, ..reply }));
+                return host.env.end_read(waiter.read, Some(Reply { served: Served::Hit, ..reply }));
             }
             Some((Verdict::Revalidate(Doubt::SoftPurged), reply)) => {
                 (Served::Revalidated, Some(reply.version))
@@ -114,15 +136,16 @@ impl Cache {
             }
             Some((Verdict::Refetch, _)) | None => (Served::Fetched, None),
         };
-        let joinable = |flight: &&mut Flight| flight.key == key && waiter.reader.may_join(&flight.fetch);
-        if let Some(flight) = self.flights.iter_mut().rev().find(joinable) {
+        let newest = self.flights.iter_mut().rfind(|flight| flight.key == key);
+        let step = waiter.reader.next_step(now, newest.as_ref().map(|it| (&it.fetch, FetchState::InFlight)));
+        if let (Step::Join, Some(flight)) = (step, newest) {
             return flight.waiting.push(waiter);
         }
 
-        let keys = &stage.object_keys[object][usize::from(waiter.is_heirs)];
+        let keys = &shared.object_keys[object][usize::from(waiter.is_heirs)];
         let fetch = self.gate.begin_fetch(now, keys.implicit.iter().copied());
-        let stamp_us = host.around.epoch.harness_us(host.around.now_ns + ORIGIN_NS);
-        let version = stage.plan.readers.objects[object].version_at(stamp_us);
+        let stamp_us = host.env.timebase.harness_us(host.env.now_ns + ORIGIN_NS);
+        let version = shared.plan.readers.objects[object].version_at(stamp_us);
         let served = if served == Served::Revalidated && validator != Some(version) {
             Served::Fetched
         } else {
@@ -134,7 +157,7 @@ impl Cache {
         self.flights.push(Flight {
             number,
             key,
-            tag: keys.tag,
+            is_heirs: waiter.is_heirs,
             fetch,
             reply,
             validator,
@@ -148,20 +171,24 @@ impl Cache {
 
     pub fn handle_reply(&mut self, now: Time, number: u64, host: &mut Host) {
         let Some(place) = self.flights.iter().position(|flight| flight.number == number) else { return };
-        let Flight { key, tag, fetch, reply, validator, waiting, .. } = self.flights.remove(place);
+        let Flight { key, is_heirs, mut fetch, reply, validator, waiting, .. } = self.flights.remove(place);
+        let keys = &host.env.shared.object_keys[key.object][usize::from(is_heirs)];
+        if host.has_bug(Bug::IgnoreFetchInFlight) {
+            fetch = self.gate.begin_fetch(now, keys.implicit.iter().copied());
+        }
         let stored = self.copies.get(&key);
         let renewed =
             stored.filter(|copy| validator == Some(reply.version) && copy.reply.version == reply.version);
-        let stamp = fetch.finish(tag, renewed.map(|copy| &copy.stamp));
+        let stamp = fetch.finish(keys.tag, renewed.map(|copy| &copy.stamp));
 
         let mut unserved = Vec::new();
         for mut waiter in waiting {
             match waiter.reader.offer(&stamp) {
-                Delivery::Deliver => host.around.end_read(waiter.read, Some(reply)),
+                Delivery::Deliver => host.env.end_read(waiter.read, Some(reply)),
                 Delivery::FetchAgain => unserved.push(waiter),
             }
         }
-        if stamp.may_store() && stored.is_none_or(|copy| copy.stamp.began() <= stamp.began()) {
+        if stamp.may_store() && stored.is_none_or(|copy| stamp.may_replace(&copy.stamp)) {
             self.copies.insert(key, Copy { stamp, reply });
         }
         unserved.into_iter().for_each(|waiter| self.serve(now, waiter, host));

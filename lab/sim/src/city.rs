@@ -1,51 +1,51 @@
-//! One shard of the simulation. Up to its horizon it needs nothing from any other city.
+//! One shard of the simulation. It can run alone until a datagram from another city could arrive.
 
-use crate::event::{Author, Event, Input, What};
+use crate::environment::Environment;
+use crate::event::{Event, EventKind, EventSource, Input};
 use crate::machine::Machine;
-use crate::stage::Stage;
-use crate::surroundings::Surroundings;
+use crate::shared::Shared;
 
 /// Machines do not boot in step.
 const BOOT_SPREAD_NS: u64 = 200_000_000;
 
-pub struct City<'stage> {
+pub struct City<'run> {
     pub machines: Vec<Machine>,
-    pub around: Surroundings<'stage>,
+    pub env: Environment<'run>,
     /// Events from outside, taken in when it next runs.
     pub inbox: Vec<Event>,
-    /// Planned reads that are not yet on the agenda, the last first.
-    pub unread: Vec<u32>,
-    readers: Author,
+    /// Planned reads that are not yet in the event queue, the latest first.
+    pub planned_reads: Vec<u32>,
+    readers: EventSource,
 }
 
-impl<'stage> City<'stage> {
-    pub fn new(mut around: Surroundings<'stage>, nodes: &[usize]) -> Self {
+impl<'run> City<'run> {
+    pub fn new(mut env: Environment<'run>, nodes: &[usize]) -> Self {
         let mut machines = Vec::new();
         for &node in nodes {
-            machines.push(Machine::new(node, &mut around));
-            let at_ns = around.random.u64(..BOOT_SPREAD_NS);
-            around.agenda.plan(at_ns, node, What::Boot);
+            machines.push(Machine::new(node, &mut env));
+            let at_ns = env.random.u64(..BOOT_SPREAD_NS);
+            env.events.schedule(at_ns, node, EventKind::Boot);
         }
-        Self { machines, around, inbox: Vec::new(), unread: Vec::new(), readers: Author::READERS }
+        Self { machines, env, inbox: Vec::new(), planned_reads: Vec::new(), readers: EventSource::READERS }
     }
 
     pub fn run_until(&mut self, end_ns: u64) {
-        let around = &mut self.around;
-        let Stage { plan, places, .. } = around.stage;
-        self.inbox.drain(..).for_each(|event| around.agenda.add(event));
-        while let Some(&read) = self.unread.last() {
+        let env = &mut self.env;
+        let Shared { plan, places, .. } = env.shared;
+        self.inbox.drain(..).for_each(|event| env.events.add(event));
+        while let Some(&read) = self.planned_reads.last() {
             let planned = &plan.readers.reads[read as usize];
-            let at_ns = around.epoch.true_ns(planned.at_us);
+            let at_ns = env.timebase.true_ns(planned.at_us);
             if at_ns >= end_ns {
                 break;
             }
-            around.agenda.add(self.readers.event(at_ns, planned.server, What::Input(Input::Read(read))));
-            self.unread.pop();
+            env.events.add(self.readers.event(at_ns, planned.server, EventKind::Input(Input::Read(read))));
+            self.planned_reads.pop();
         }
-        while let Some(Event { at_ns, node, what, .. }) = around.agenda.take_before(end_ns) {
-            assert!(at_ns >= around.now_ns, "an event is late, so a city has run past its horizon");
-            around.now_ns = at_ns;
-            self.machines[places[node as usize].machine].handle(what, around);
+        while let Some(Event { at_ns, node, kind, .. }) = env.events.take_before(end_ns) {
+            assert!(at_ns >= env.now_ns, "an event is late, so a city has run past its horizon");
+            env.now_ns = at_ns;
+            self.machines[places[node as usize].machine].handle(kind, env);
         }
     }
 }

@@ -12,14 +12,14 @@ const MAX_UPTIME_BITS: u32 = 53;
 #[derive(Clone, Debug)]
 pub struct Clock {
     natural_drift_ppm: f64,
-    present: Stretch,
+    present: Segment,
     /// Since the last boot, oldest first.
-    earlier: Vec<Stretch>,
+    earlier: Vec<Segment>,
 }
 
 /// A time in which the rate does not change.
 #[derive(Clone, Copy, Debug)]
-struct Stretch {
+struct Segment {
     from_ns: u64,
     first_reading: Time,
     rate: f64,
@@ -29,7 +29,7 @@ impl Clock {
     pub fn new(now_ns: u64, random: &mut fastrand::Rng) -> Self {
         let natural_drift_ppm = NATURAL_DRIFT_PPM * (2.0 * random.f64() - 1.0);
         let present =
-            Stretch { from_ns: now_ns, first_reading: Time::ZERO, rate: clock_rate(natural_drift_ppm) };
+            Segment { from_ns: now_ns, first_reading: Time::ZERO, rate: clock_rate(natural_drift_ppm) };
         let mut clock = Self { natural_drift_ppm, present, earlier: Vec::new() };
         clock.reboot(now_ns, random);
         clock
@@ -48,31 +48,31 @@ impl Clock {
         let rate = rate.unwrap_or(clock_rate(self.natural_drift_ppm));
         let is_new = rate != self.present.rate;
         if is_new {
-            let next = Stretch { from_ns: now_ns, first_reading: self.read(now_ns), rate };
+            let next = Segment { from_ns: now_ns, first_reading: self.read(now_ns), rate };
             self.earlier.push(std::mem::replace(&mut self.present, next));
         }
         is_new
     }
 
-    /// The latest stretch that fits, or else the first.
+    /// The latest segment that fits, or else the first.
     #[inline]
-    fn stretch(&self, fits: impl Fn(&Stretch) -> bool) -> Stretch {
+    fn segment(&self, fits: impl Fn(&Segment) -> bool) -> Segment {
         let mut latest_first = std::iter::once(&self.present).chain(self.earlier.iter().rev());
-        *latest_first.find(|stretch| fits(stretch)).or(self.earlier.first()).unwrap_or(&self.present)
+        *latest_first.find(|segment| fits(segment)).or(self.earlier.first()).unwrap_or(&self.present)
     }
 
     /// What it showed at a true time, or will at its present rate.
     #[inline]
     pub fn read(&self, at_ns: u64) -> Time {
-        let Stretch { from_ns, first_reading, rate } = self.stretch(|stretch| stretch.from_ns <= at_ns);
+        let Segment { from_ns, first_reading, rate } = self.segment(|segment| segment.from_ns <= at_ns);
         first_reading + Duration::from_nanos((at_ns.saturating_sub(from_ns) as f64 * rate) as u64)
     }
 
     /// The true time at which the clock first showed `reading`, or will at its present rate. It rounds up.
     #[inline]
     pub fn reaches(&self, reading: Time) -> u64 {
-        let Stretch { from_ns, first_reading, rate } =
-            self.stretch(|stretch| stretch.first_reading < reading);
+        let Segment { from_ns, first_reading, rate } =
+            self.segment(|segment| segment.first_reading < reading);
         // For a stopped clock this is infinite, and the cast saturates.
         (from_ns + 2).saturating_add(((reading - first_reading).as_nanos() as f64 / rate) as u64)
     }

@@ -31,7 +31,7 @@ impl Disk {
     }
 
     /// For a fault that stops the process, call it once the process is gone.
-    pub fn strike(&mut self, fault: u32, action: NodeFault, random: &mut fastrand::Rng) {
+    pub fn apply_fault(&mut self, fault: u32, action: NodeFault, random: &mut fastrand::Rng) {
         match action {
             NodeFault::Wipe | NodeFault::Replace => (self.log, self.table) = Default::default(),
             NodeFault::Rollback => (self.log, self.table) = self.backups.remove(&fault).unwrap_or_default(),
@@ -51,7 +51,7 @@ impl Disk {
         }
     }
 
-    /// Makes the disk as sick as the faults in force say.
+    /// Sets the disk's failures and delay from the faults in force.
     pub fn set_health(&mut self, faults: impl Iterator<Item = NodeFault> + Clone) {
         let has = |action| faults.clone().any(|fault| fault == action);
         for files in [&self.log, &self.table] {

@@ -1,4 +1,4 @@
-//! What can happen to a machine, and a city's list of what is due.
+//! What can happen to a machine, and a city's queue of events.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,21 +9,21 @@ use larkspur_scenario::Micros;
 use larkspur_world::NodeFault;
 
 use crate::intake::Submission;
-use crate::operators::Errand;
+use crate::operators::TableEdit;
 
 pub struct Event {
     pub at_ns: u64,
     /// Decides between events at the same time.
     pub rank: u32,
     pub node: u32,
-    pub what: What,
+    pub kind: EventKind,
 }
 
-/// Makes events whose order does not depend on when they reach an agenda.
-pub struct Author(u32);
+/// Ranks its events by their source and count, so that ties break the same way on any number of threads.
+pub struct EventSource(u32);
 
-impl Author {
-    /// Enough for the most cities that a world can have, and a few more authors.
+impl EventSource {
+    /// Enough for the most cities that a world can have, and a few more sources.
     const BITS: u32 = 10;
     pub const PUBLISHERS: Self = Self((1 << Self::BITS) - 1);
     pub const SCHEDULE: Self = Self((1 << Self::BITS) - 2);
@@ -34,13 +34,13 @@ impl Author {
     }
 
     #[inline]
-    pub fn event(&mut self, at_ns: u64, node: usize, what: What) -> Event {
+    pub fn event(&mut self, at_ns: u64, node: usize, kind: EventKind) -> Event {
         self.0 = self.0.wrapping_add(1 << Self::BITS);
-        Event { at_ns, rank: self.0, node: node as u32, what }
+        Event { at_ns, rank: self.0, node: node as u32, kind }
     }
 }
 
-pub enum What {
+pub enum EventKind {
     /// A datagram reaches the queues at the receiving end.
     Arrival {
         port: u16,
@@ -51,9 +51,9 @@ pub enum What {
     Boot,
     /// Comes from outside, for whichever process runs then.
     Input(Input),
-    /// Ends something that the process with this number began, and is void if that one has died.
+    /// The end of an operation that this process began. It is dropped if the process has died.
     Completion {
-        life: u32,
+        process_number: u32,
         input: Input,
     },
     FaultStart {
@@ -73,7 +73,7 @@ pub enum What {
 /// What a process is handed. While it is paused, these wait.
 pub enum Input {
     Message(Arc<[u8]>),
-    /// By its place in the plan.
+    /// An index into the plan's reads.
     Read(u32),
     OriginReply {
         fetch: u64,
@@ -81,44 +81,44 @@ pub enum Input {
     Submit(Box<Submission>),
     Synced,
     DiskRead(Read),
-    Edit(Errand),
+    Edit(TableEdit),
     WriteTable(Box<TableBatch>),
     TableSynced,
     Install(Box<TableUpdate>),
-    /// Each token that the plan revokes.
+    /// Tries each token that the plan revokes.
     TryTokens {
         started_us: Micros,
     },
 }
 
 /// Events in order of time and rank.
-pub struct Agenda {
+pub struct EventQueue {
     /// The heap moves only times, ranks and slot numbers.
     order: BinaryHeap<Reverse<u128>>,
-    slots: Vec<Option<(u32, What)>>,
+    slots: Vec<Option<(u32, EventKind)>>,
     free_slots: Vec<u32>,
-    pub author: Author,
+    pub source: EventSource,
 }
 
-impl Agenda {
-    pub fn new(author: Author) -> Self {
-        Self { order: BinaryHeap::new(), slots: Vec::new(), free_slots: Vec::new(), author }
+impl EventQueue {
+    pub fn new(source: EventSource) -> Self {
+        Self { order: BinaryHeap::new(), slots: Vec::new(), free_slots: Vec::new(), source }
     }
 
     /// Adds an event of the city's own.
     #[inline]
-    pub fn plan(&mut self, at_ns: u64, node: usize, what: What) {
-        let event = self.author.event(at_ns, node, what);
+    pub fn schedule(&mut self, at_ns: u64, node: usize, kind: EventKind) {
+        let event = self.source.event(at_ns, node, kind);
         self.add(event);
     }
 
     #[inline]
-    pub fn add(&mut self, Event { at_ns, rank, node, what }: Event) {
+    pub fn add(&mut self, Event { at_ns, rank, node, kind }: Event) {
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() as u32 - 1
         });
-        self.slots[slot as usize] = Some((node, what));
+        self.slots[slot as usize] = Some((node, kind));
         self.order.push(Reverse(u128::from(at_ns) << 64 | u128::from(rank) << 32 | u128::from(slot)));
     }
 
@@ -134,6 +134,6 @@ impl Agenda {
         let Reverse(key) = self.order.pop()?;
         let (at_ns, rank, slot) = ((key >> 64) as u64, (key >> 32) as u32, key as u32);
         self.free_slots.push(slot);
-        self.slots[slot as usize].take().map(|(node, what)| Event { at_ns, rank, node, what })
+        self.slots[slot as usize].take().map(|(node, kind)| Event { at_ns, rank, node, kind })
     }
 }

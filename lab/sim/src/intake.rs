@@ -6,20 +6,21 @@ use std::time::Duration;
 
 use larkspur_log::{Log, Options, TableStore};
 use larkspur_protocol::{
-    Batch, Config, Intake, IntakeConfig, IntakeHost, Network, PurgeId, Read, Refusal, TableBatch, TableHost,
-    TableRefusal, TableUpdate, Terms,
+    Batch, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal, TableBatch,
+    TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Table, TokenTry};
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_term};
 
+use crate::Bug;
 use crate::disk::{Disk, READ_NS};
+use crate::environment::{Host, Notice};
 use crate::event::Input;
-use crate::operators::Errand;
-use crate::surroundings::{Host, News};
+use crate::operators::TableEdit;
 use crate::table;
 
-/// How long a request waits for the intake to be sure of its tokens.
+/// How long a request waits for the intake's table of tokens to be confirmed.
 const TOKEN_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct IntakeProcess {
@@ -27,14 +28,14 @@ pub struct IntakeProcess {
     daemon: Daemon,
     store: TableStore,
     table: Publishers,
-    /// Each with its deadline.
+    /// Requests that wait for that confirmation, each with its deadline.
     unauthorised: VecDeque<(Time, Submission)>,
 }
 
 pub struct Submission {
     pub ticket: u64,
     pub purges: Vec<Purge>,
-    /// Who sends it, if it has URLs. Only their host's owner may.
+    /// The sender, if the request has URLs. Only the owner of their host may purge them.
     pub claim: Option<Owner>,
 }
 
@@ -43,9 +44,11 @@ struct Daemon {
     log: Log,
     /// The batch that awaits its sync, unless appending it failed.
     appended: Option<Batch>,
+    /// Only under [`Bug::AcknowledgeBeforeSync`]: the batch that was reported as synced and is not.
+    unsynced: Option<Batch>,
     tokens_until: Time,
-    /// The first has been proposed, if `is_proposing`.
-    errands: VecDeque<Errand>,
+    /// Changes to the table, in order. The first is under way if `is_proposing`.
+    edits: VecDeque<TableEdit>,
     is_proposing: bool,
 }
 
@@ -56,21 +59,22 @@ impl IntakeProcess {
         disk: &Disk,
         host: &mut Host,
     ) -> Result<Self, larkspur_log::Error> {
-        let index = host.card.node as u8;
+        let index = host.nic.node as u8;
         let mut options = Options::new(index, config.intakes.len(), config.incarnation);
-        if let Some(retention_us) = host.around.stage.plan.retention_us {
+        if let Some(retention_us) = host.env.shared.plan.retention_us {
             options.retention = Duration::from_micros(retention_us as u64);
         }
         let (log, stored) = Log::open(disk.log.clone(), options, now)?;
         let (store, stored_table) = TableStore::open(disk.table.clone())?;
-        host.tell(News::Opened(stored.held.clone()));
+        host.notify(Notice::Opened(stored.held.clone()));
         Ok(Self {
             core: Intake::new(config, IntakeConfig { index, trust_disks: false }, stored, stored_table, now),
             daemon: Daemon {
                 log,
                 appended: None,
+                unsynced: None,
                 tokens_until: Time::ZERO,
-                errands: VecDeque::new(),
+                edits: VecDeque::new(),
                 is_proposing: false,
             },
             store,
@@ -86,20 +90,24 @@ impl IntakeProcess {
                 core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon })
             }
             Input::Submit(submission) => self.unauthorised.push_back((now + TOKEN_PATIENCE, *submission)),
+            Input::Synced if host.has_bug(Bug::AcknowledgeBeforeSync) => {
+                daemon.unsynced = daemon.appended.take();
+                core.handle_synced(now, &Positions::zero(host.env.shared.plan.world.intakes().len()));
+            }
             Input::Synced => {
                 match daemon.appended.take().and_then(|batch| Some((batch, daemon.log.sync().ok()?))) {
                     Some((batch, discarded)) => {
-                        host.tell(News::Synced(batch.frames));
+                        host.notify(Notice::Synced(batch.frames));
                         core.handle_synced(now, &discarded);
                     }
                     None => core.handle_disk_failure(),
                 }
             }
             Input::DiskRead(read) => core.handle_read(now, read, daemon.log.reader().read(read)),
-            Input::Edit(errand) => daemon.errands.push_back(errand),
+            Input::Edit(edit) => daemon.edits.push_back(edit),
             Input::WriteTable(batch) => match self.store.write(&batch) {
                 Ok(()) => {
-                    let synced_ns = host.around.random.u64(READ_NS);
+                    let synced_ns = host.env.random.u64(READ_NS);
                     host.complete(synced_ns, Input::TableSynced)
                 }
                 Err(_) => core.handle_disk_failure(),
@@ -109,19 +117,13 @@ impl IntakeProcess {
                 core.handle_table_installed(now, table::install(&mut self.table, &update, host));
             }
             Input::TryTokens { started_us } => {
-                let (around, intake) = (&mut *host.around, host.card.node);
-                for change in around.stage.plan.table.revocations() {
+                let (env, intake) = (&mut *host.env, host.nic.node);
+                for change in env.shared.plan.table.revocations() {
                     let token = Table::spare_token(change, &table::token);
                     let was_taken =
                         now < daemon.tokens_until && self.table.by_token(token.as_bytes()).is_some();
-                    let ended_us = around.epoch.harness_us(around.now_ns);
-                    around.record.token_tries.push(TokenTry {
-                        change,
-                        intake,
-                        started_us,
-                        ended_us,
-                        was_taken,
-                    });
+                    let ended_us = env.timebase.harness_us(env.now_ns);
+                    env.record.token_tries.push(TokenTry { change, intake, started_us, ended_us, was_taken });
                 }
             }
             Input::Read(_) | Input::OriginReply { .. } => unreachable!("an intake has no cache"),
@@ -140,13 +142,13 @@ impl IntakeProcess {
             if takes_tokens && claim.is_none_or(owns) {
                 core.submit(now, ticket, &purges, host);
             } else {
-                host.host.tell(News::Settled { ticket, id: None });
+                host.host.notify(Notice::Settled { ticket, id: None });
             }
         }
-        while let Some(&errand) = host.daemon.errands.front().filter(|_| !host.daemon.is_proposing) {
-            let request = if let Errand::Change(change) = errand { change as u64 + 2 } else { 1 };
-            let plan = || table.plan(request, &table::operations(&host.host.around.stage.plan.table, errand));
-            // A change that does nothing here, or is refused, has met a table that lacks the one before it.
+        while let Some(&edit) = host.daemon.edits.front().filter(|_| !host.daemon.is_proposing) {
+            let request = if let TableEdit::Change(change) = edit { change as u64 + 2 } else { 1 };
+            let plan = || table.plan(request, &table::operations(&host.host.env.shared.plan.table, edit));
+            // An empty or refused plan means that this table lacks the previous change, so the operator retries.
             match table.version_made_by(request).ok_or_else(plan) {
                 Err(Ok(change)) if !change.updates().is_empty() => {
                     host.daemon.is_proposing = true;
@@ -154,7 +156,7 @@ impl IntakeProcess {
                     // Even a refusal that comes at once ends this turn, so that a conflict cannot spin.
                     break;
                 }
-                outcome => host.finish_errand(outcome.ok()),
+                outcome => host.finish_edit(outcome.ok()),
             }
         }
         core.poll(now, host)
@@ -168,17 +170,17 @@ impl IntakeProcess {
     }
 }
 
-struct DiskHost<'a, 'host, 'stage> {
-    host: &'a mut Host<'host, 'stage>,
+struct DiskHost<'a, 'host, 'run> {
+    host: &'a mut Host<'host, 'run>,
     now: Time,
     disk: &'a Disk,
     daemon: &'a mut Daemon,
 }
 
 impl DiskHost<'_, '_, '_> {
-    fn finish_errand(&mut self, version: Option<u64>) {
-        if let Some(errand) = self.daemon.errands.pop_front() {
-            self.host.tell(News::Edited { errand, version });
+    fn finish_edit(&mut self, version: Option<u64>) {
+        if let Some(edit) = self.daemon.edits.pop_front() {
+            self.host.notify(Notice::Edited { edit, version });
         }
     }
 }
@@ -198,8 +200,13 @@ impl TableHost for DiskHost<'_, '_, '_> {
 impl IntakeHost for DiskHost<'_, '_, '_> {
     fn write(&mut self, batch: Batch) {
         assert!(self.daemon.appended.is_none(), "the protocol began a batch before the last one was synced");
+        if let Some(earlier) = self.daemon.unsynced.take()
+            && self.daemon.log.sync().is_ok()
+        {
+            self.host.notify(Notice::Synced(earlier.frames));
+        }
         let bytes = batch.frames.iter().map(|frame| frame.payload.len()).sum();
-        let sync_ns = self.disk.sync_ns(bytes, &mut self.host.around.random);
+        let sync_ns = self.disk.sync_ns(bytes, &mut self.host.env.random);
         self.daemon.appended = match self.daemon.log.append(self.now, &batch) {
             Ok(()) => Some(batch),
             Err(error @ larkspur_log::Error::BadBatch(_)) => panic!("{error}"),
@@ -209,24 +216,24 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
     }
 
     fn read(&mut self, read: Read) {
-        let read_ns = self.host.around.random.u64(READ_NS);
+        let read_ns = self.host.env.random.u64(READ_NS);
         self.host.complete(read_ns, Input::DiskRead(read));
     }
 
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
-        self.host.tell(News::Settled { ticket, id: outcome.ok() });
+        self.host.notify(Notice::Settled { ticket, id: outcome.ok() });
     }
 
     /// The store appends and syncs in one call, which is made near the end of the time that it takes.
     fn write_table(&mut self, batch: TableBatch) {
-        let sync_ns = self.disk.sync_ns(0, &mut self.host.around.random);
+        let sync_ns = self.disk.sync_ns(0, &mut self.host.env.random);
         self.host.complete(sync_ns, Input::WriteTable(Box::new(batch)));
     }
 
     fn settle_table(&mut self, _: u64, outcome: Result<u64, TableRefusal>) {
         self.daemon.is_proposing = false;
         if outcome != Err(TableRefusal::Conflict) {
-            self.finish_errand(outcome.ok());
+            self.finish_edit(outcome.ok());
         }
     }
 

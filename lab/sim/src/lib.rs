@@ -4,11 +4,12 @@
 //! plan gives the same record on any number of threads.
 
 mod audit;
+mod bug;
 mod cache;
-mod census;
 mod city;
 mod clock;
 mod disk;
+mod environment;
 mod event;
 mod intake;
 mod machine;
@@ -19,13 +20,14 @@ mod publishers;
 mod receipts;
 mod round;
 mod run;
+mod sampler;
+mod shared;
 mod simulation;
-mod stage;
-mod surroundings;
 mod sweep;
 mod table;
 mod watch;
 
-pub use census::Summary;
+pub use bug::Bug;
 pub use run::{AUDIT, Options, Outcome, run};
+pub use sampler::Summary;
 pub use sweep::{Sweep, Total};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
 use larkspur_world::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
 
-use crate::event::{Agenda, Event, What};
+use crate::event::{Event, EventKind, EventQueue};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// A machine that replaces another has the next port, which to the protocol is a new address.
@@ -67,8 +67,8 @@ impl Sub for Traffic {
     }
 }
 
-/// A machine's network card.
-pub struct Card {
+/// A machine's network interface.
+pub struct Nic {
     pub node: usize,
     pub port: u16,
     pub traffic: Traffic,
@@ -78,7 +78,7 @@ pub struct Card {
     inward: Queue,
 }
 
-impl Card {
+impl Nic {
     pub fn new(node: usize) -> Self {
         let (outward, inward) = Default::default();
         Self {
@@ -93,7 +93,7 @@ impl Card {
 }
 
 /// One city's part of the network.
-pub struct Wires {
+pub struct CityNetwork {
     city: usize,
     nodes: usize,
     pub links: Links,
@@ -106,7 +106,7 @@ pub struct Wires {
     pub departures: Vec<Event>,
 }
 
-impl Wires {
+impl CityNetwork {
     pub fn new(city: usize, nodes: usize, links: Links, seed: u64) -> Self {
         let (outward, inward, departures) = Default::default();
         let random = fastrand::Rng::with_seed(seed);
@@ -121,43 +121,44 @@ impl Wires {
     pub fn send(
         &mut self,
         now_ns: u64,
-        card: &mut Card,
+        nic: &mut Nic,
         to: &[SocketAddr],
         message: &[u8],
-        agenda: &mut Agenda,
+        events: &mut EventQueue,
     ) {
         let (bytes, fault_time_ns) = (message.len() + TAG_BYTES, self.fault_time_ns(now_ns));
         assert!(bytes <= MAX_DATAGRAM_BYTES, "the protocol sent a datagram of {bytes} bytes");
         let message: Arc<[u8]> = message.into();
         for &address in to {
-            card.traffic.datagrams_sent += 1;
-            card.traffic.bytes_sent += bytes as u64;
+            nic.traffic.datagrams_sent += 1;
+            nic.traffic.bytes_sent += bytes as u64;
             let Some(node) = node_at(address).filter(|&node| node < self.nodes) else { continue };
             let from_another_city = self.links.city_of(node) != self.city;
-            let mut sent_ns = card.outward.admit(now_ns, bytes, LINK_MBIT_S);
+            let mut sent_ns = nic.outward.admit(now_ns, bytes, LINK_MBIT_S);
             if from_another_city {
                 // Both queues are entered now, because a queue must see time in order.
                 let mbit_s = self.links.wide_area_mbit_s(self.city, fault_time_ns);
                 sent_ns = sent_ns.and_then(|ns| Some(ns.max(self.outward.admit(now_ns, bytes, mbit_s)?)));
             }
             let Some(sent_ns) = sent_ns else {
-                card.traffic.queue_drops += 1;
+                nic.traffic.queue_drops += 1;
                 continue;
             };
             let Some(transit_ns) =
-                self.links.transit(card.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random)
+                self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random)
             else {
                 continue;
             };
-            let what = What::Arrival { port: address.port(), from_another_city, message: message.clone() };
+            let kind =
+                EventKind::Arrival { port: address.port(), from_another_city, message: message.clone() };
             if from_another_city {
-                self.departures.push(agenda.author.event(
+                self.departures.push(events.source.event(
                     sent_ns + transit_ns.max(LEAST_DELAY_NS),
                     node,
-                    what,
+                    kind,
                 ));
             } else {
-                agenda.plan(sent_ns + transit_ns, node, what);
+                events.schedule(sent_ns + transit_ns, node, kind);
             }
         }
     }
@@ -166,7 +167,7 @@ impl Wires {
     pub fn receive(
         &mut self,
         now_ns: u64,
-        card: &mut Card,
+        nic: &mut Nic,
         from_another_city: bool,
         message: &[u8],
     ) -> Option<u64> {
@@ -177,8 +178,8 @@ impl Wires {
             Some(now_ns)
         };
         let received_ns =
-            in_city_ns.and_then(|ns| Some(ns.max(card.inward.admit(now_ns, bytes, card.inward_mbit_s)?)));
-        card.traffic.queue_drops += u64::from(received_ns.is_none());
+            in_city_ns.and_then(|ns| Some(ns.max(nic.inward.admit(now_ns, bytes, nic.inward_mbit_s)?)));
+        nic.traffic.queue_drops += u64::from(received_ns.is_none());
         received_ns.map(|ns| if ns - now_ns < NEGLIGIBLE_WAIT_NS { now_ns } else { ns })
     }
 }

@@ -1,28 +1,28 @@
-//! Those who change the table of publishers, and a thief who keeps trying the tokens that they revoke.
-//! They act between rounds, and sit beside the intakes, so no partition keeps them from one.
+//! Clients that change the table of publishers, and one that keeps trying the revoked tokens.
+//! They act between rounds, and reach every intake whatever the partitions.
 
 use std::ops::Range;
 
 use larkspur_scenario::{Change, ChangeRecord, Micros, OPERATOR_GAP_US, Plan, Save};
 
 use crate::event::Input;
-use crate::stage::Epoch;
+use crate::shared::Timebase;
 
 /// An operator gives up on an intake after this long, and sends the same change to the next.
 const TIMEOUT_NS: u64 = 3_000_000_000;
 
 /// A request to change the table. Its number is the same in every retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Errand {
+pub enum TableEdit {
     /// Makes the table that the load starts with.
     Prepare,
-    /// By its place in the plan.
+    /// An index into the plan's changes.
     Change(usize),
 }
 
 struct Operator {
-    errand: Errand,
-    /// Of its latest try.
+    edit: TableEdit,
+    /// Where its latest try went.
     intake: usize,
     tried_ns: Option<u64>,
     retry_ns: u64,
@@ -36,16 +36,16 @@ pub struct Operators<'plan> {
     records: Vec<ChangeRecord>,
     /// The highest version that an intake has said is in force everywhere.
     done: u64,
-    next_theft_us: Micros,
+    next_token_try_us: Micros,
 }
 
 impl<'plan> Operators<'plan> {
     pub fn new(plan: &'plan Plan) -> Self {
         let changes =
-            plan.table.changes.iter().enumerate().map(|(number, it)| (Errand::Change(number), it.intake));
+            plan.table.changes.iter().enumerate().map(|(number, it)| (TableEdit::Change(number), it.intake));
         let operators = changes
-            .chain((!plan.table.is_empty()).then_some((Errand::Prepare, 0)))
-            .map(|(errand, intake)| Operator { errand, intake, tried_ns: None, retry_ns: 0, version: None });
+            .chain((!plan.table.is_empty()).then_some((TableEdit::Prepare, 0)))
+            .map(|(edit, intake)| Operator { edit, intake, tried_ns: None, retry_ns: 0, version: None });
         let record = |(change, it): (usize, &Change)| ChangeRecord {
             change,
             sent_us: it.at_us,
@@ -53,7 +53,7 @@ impl<'plan> Operators<'plan> {
             done_us: None,
         };
         let records = plan.table.changes.iter().enumerate().map(record).collect();
-        Self { plan, operators: operators.collect(), records, done: 0, next_theft_us: plan.start_us }
+        Self { plan, operators: operators.collect(), records, done: 0, next_token_try_us: plan.start_us }
     }
 
     /// Whether the first table is in force everywhere.
@@ -62,14 +62,19 @@ impl<'plan> Operators<'plan> {
     }
 
     /// Sends all that is due in the coming round.
-    pub fn send(&mut self, epoch: Epoch, round_ns: Range<u64>, mut post: impl FnMut(u64, usize, Input)) {
+    pub fn send(
+        &mut self,
+        timebase: Timebase,
+        round_ns: Range<u64>,
+        mut post: impl FnMut(u64, usize, Input),
+    ) {
         let (table, intakes) = (&self.plan.table, self.plan.world.intakes().len());
         for number in 0..self.operators.len() {
             let change = table.changes.get(number);
             let waits =
                 change.and_then(|it| it.follows).is_some_and(|it| self.operators[it].version.is_none());
             let operator = &mut self.operators[number];
-            let due_ns = change.map_or(0, |change| epoch.true_ns(change.at_us));
+            let due_ns = change.map_or(0, |change| timebase.true_ns(change.at_us));
             let at_ns = due_ns.max(operator.retry_ns).max(round_ns.start);
             if waits || operator.version.is_some() || at_ns >= round_ns.end {
                 continue;
@@ -78,27 +83,33 @@ impl<'plan> Operators<'plan> {
                 operator.intake = (operator.intake + 1) % intakes;
             }
             operator.retry_ns = at_ns + TIMEOUT_NS;
-            post(at_ns, operator.intake, Input::Edit(operator.errand));
+            post(at_ns, operator.intake, Input::Edit(operator.edit));
         }
 
-        let theft_ns = epoch.true_ns(self.next_theft_us);
-        if theft_ns < round_ns.end && table.revocations().next().is_some() {
-            let at_ns = theft_ns.max(round_ns.start);
-            let started_us = epoch.harness_us(at_ns);
+        let token_try_ns = timebase.true_ns(self.next_token_try_us);
+        if token_try_ns < round_ns.end && table.revocations().next().is_some() {
+            let at_ns = token_try_ns.max(round_ns.start);
+            let started_us = timebase.harness_us(at_ns);
             (0..intakes).for_each(|intake| post(at_ns, intake, Input::TryTokens { started_us }));
-            self.next_theft_us = started_us + OPERATOR_GAP_US;
+            self.next_token_try_us = started_us + OPERATOR_GAP_US;
         }
     }
 
     /// `now_ns` is the end of the round in which the intake answered, with the version or a refusal.
-    pub fn hear(&mut self, epoch: Epoch, now_ns: u64, intake: usize, errand: Errand, version: Option<u64>) {
-        let is_waiting =
-            |it: &&mut Operator| it.errand == errand && it.intake == intake && it.version.is_none();
+    pub fn hear(
+        &mut self,
+        timebase: Timebase,
+        now_ns: u64,
+        intake: usize,
+        edit: TableEdit,
+        version: Option<u64>,
+    ) {
+        let is_waiting = |it: &&mut Operator| it.edit == edit && it.intake == intake && it.version.is_none();
         let Some(operator) = self.operators.iter_mut().find(is_waiting) else { return };
         (operator.version, operator.retry_ns) = (version, now_ns + OPERATOR_GAP_US as u64 * 1000);
-        if let (Errand::Change(change), Some(version), Some(tried_ns)) = (errand, version, operator.tried_ns)
+        if let (TableEdit::Change(change), Some(version), Some(tried_ns)) = (edit, version, operator.tried_ns)
         {
-            let [sent_us, at_us] = [tried_ns, now_ns].map(|true_ns| epoch.harness_us(true_ns));
+            let [sent_us, at_us] = [tried_ns, now_ns].map(|true_ns| timebase.harness_us(true_ns));
             self.records[change].saved = Some(Save { intake, sent_us, at_us, version });
         }
     }

@@ -11,9 +11,9 @@ use larkspur_types::Time;
 
 use crate::cache::Cache;
 use crate::disk::Disk;
+use crate::environment::Host;
 use crate::event::Input;
 use crate::intake::IntakeProcess;
-use crate::surroundings::Host;
 use crate::table;
 
 pub enum Process {
@@ -27,11 +27,11 @@ pub struct EdgeProcess {
     table: Publishers,
 }
 
-/// What surrounds the protocol in an edge.
+/// What the protocol's calls act on.
 struct Server {
     /// Only where there are readers.
     cache: Option<Cache>,
-    /// A new edge may skip ahead several times. The last time before it is confirmed is its start.
+    /// A new edge may skip ahead several times. The last skip before it is confirmed counts as its start.
     skipped_us: Option<Micros>,
 }
 
@@ -60,7 +60,7 @@ impl Process {
         }
     }
 
-    /// Ends the process. A graceful end says goodbye.
+    /// Ends the process. A graceful end gives up the lease.
     pub fn stop(self, graceful: bool, host: &mut Host) {
         match self {
             Self::Edge(edge) => {
@@ -68,7 +68,7 @@ impl Process {
                     .cache
                     .iter()
                     .flat_map(Cache::open_reads)
-                    .for_each(|read| host.around.end_read(read, None));
+                    .for_each(|read| host.env.end_read(read, None));
                 if graceful {
                     edge.core.leave(host);
                 }
@@ -116,8 +116,8 @@ impl EdgeProcess {
     }
 }
 
-struct CacheHost<'a, 'host, 'stage> {
-    host: &'a mut Host<'host, 'stage>,
+struct CacheHost<'a, 'host, 'run> {
+    host: &'a mut Host<'host, 'run>,
     server: &'a mut Server,
 }
 
@@ -139,7 +139,7 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         if let Some(cache) = &mut self.server.cache {
             cache.apply(&frame, issued_by, self.host);
         }
-        self.host.around.applied(self.host.card.node, &frame);
+        self.host.env.applied(self.host.nic.node, &frame);
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
@@ -147,16 +147,16 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
             cache.invalidate_all(self.host);
         }
         if cause == Skip::FreshStart {
-            self.server.skipped_us = Some(self.host.around.epoch.harness_us(self.host.around.now_ns));
+            self.server.skipped_us = Some(self.host.env.timebase.harness_us(self.host.env.now_ns));
         }
     }
 
     fn confirm(&mut self, as_of: Time) {
         if let Some(cache) = &mut self.server.cache {
-            cache.confirm(as_of);
+            cache.confirm(as_of, self.host);
         }
         if let Some(skipped_us) = self.server.skipped_us.take() {
-            self.host.around.meter.fresh_start(self.host.card.node, skipped_us);
+            self.host.env.meter.fresh_start(self.host.nic.node, skipped_us);
         }
     }
 }

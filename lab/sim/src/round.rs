@@ -11,7 +11,7 @@ use rayon::ScopeFifo;
 use crate::city::City;
 use crate::event::Event;
 use crate::network::LEAST_DELAY_NS;
-use crate::stage::Stage;
+use crate::shared::Shared;
 
 /// For each shard, the others that are near enough to matter within a round, and how near.
 pub struct Neighbours {
@@ -23,7 +23,7 @@ pub struct Neighbours {
 impl Neighbours {
     pub fn new(world: &World, shards: &[Vec<usize>], round_ns: u64) -> Self {
         let city = |shard: usize| world.nodes()[shards[shard][0]].city;
-        // The shorter direction, so that those who wait for a city are also its neighbours.
+        // Taking the shorter direction makes this symmetric, so a city's neighbours are those that wait for it.
         let delay_ns = |a, b| {
             let ms = world.one_way_ms(city(a), city(b)).min(world.one_way_ms(city(b), city(a)));
             ((ms * 1e6) as u64).max(LEAST_DELAY_NS)
@@ -39,32 +39,32 @@ impl Neighbours {
 }
 
 /// Brings every city to the same end.
-pub struct Round<'a, 'stage, Finish> {
-    stage: &'a Stage<'stage>,
+pub struct Round<'a, 'run, Finish> {
+    shared: &'a Shared<'run>,
     neighbours: &'a Neighbours,
     end_ns: u64,
     /// Called for each city when it gets there.
     finish: Finish,
-    slots: Mutex<Vec<Slot<'a, 'stage>>>,
+    slots: Mutex<Vec<Slot<'a, 'run>>>,
 }
 
-struct Slot<'a, 'stage> {
+struct Slot<'a, 'run> {
     /// Absent while it runs, and once it has finished.
-    city: Option<&'a mut City<'stage>>,
+    city: Option<&'a mut City<'run>>,
     reached_ns: u64,
     inbox: &'a mut Vec<Event>,
 }
 
-impl<'a, 'stage, Finish: Fn(&mut City) + Sync> Round<'a, 'stage, Finish> {
+impl<'a, 'run, Finish: Fn(&mut City) + Sync> Round<'a, 'run, Finish> {
     pub fn new(
-        stage: &'a Stage<'stage>,
+        shared: &'a Shared<'run>,
         neighbours: &'a Neighbours,
-        cities: impl Iterator<Item = (&'a mut City<'stage>, &'a mut Vec<Event>)>,
+        cities: impl Iterator<Item = (&'a mut City<'run>, &'a mut Vec<Event>)>,
         span_ns: std::ops::Range<u64>,
         finish: Finish,
     ) -> Self {
         let slots = cities.map(|(city, inbox)| Slot { city: Some(city), reached_ns: span_ns.start, inbox });
-        Self { stage, neighbours, end_ns: span_ns.end, finish, slots: Mutex::new(slots.collect()) }
+        Self { shared, neighbours, end_ns: span_ns.end, finish, slots: Mutex::new(slots.collect()) }
     }
 
     pub fn run_in_parallel(&self) {
@@ -82,14 +82,14 @@ impl<'a, 'stage, Finish: Fn(&mut City) + Sync> Round<'a, 'stage, Finish> {
         }
     }
 
-    fn spawn<'scope>(&'scope self, scope: &ScopeFifo<'scope>, (shard, city): (usize, &'a mut City<'stage>)) {
+    fn spawn<'scope>(&'scope self, scope: &ScopeFifo<'scope>, (shard, city): (usize, &'a mut City<'run>)) {
         scope.spawn_fifo(move |scope| {
             self.advance(shard, city).into_iter().for_each(|next| self.spawn(scope, next))
         });
     }
 
-    /// Runs a city to its horizon, and returns those that this has set free.
-    fn advance(&self, shard: usize, city: &'a mut City<'stage>) -> Vec<(usize, &'a mut City<'stage>)> {
+    /// Runs a city to its horizon, and returns the cities that can run as a result.
+    fn advance(&self, shard: usize, city: &'a mut City<'run>) -> Vec<(usize, &'a mut City<'run>)> {
         let horizon_ns = {
             let slots = &mut *self.slots.lock();
             std::mem::swap(slots[shard].inbox, &mut city.inbox);
@@ -100,8 +100,8 @@ impl<'a, 'stage, Finish: Fn(&mut City) + Sync> Round<'a, 'stage, Finish> {
             (self.finish)(city);
         }
         let mut slots = self.slots.lock();
-        for event in city.around.wires.departures.drain(..) {
-            slots[self.stage.places[event.node as usize].shard].inbox.push(event);
+        for event in city.env.network.departures.drain(..) {
+            slots[self.shared.places[event.node as usize].shard].inbox.push(event);
         }
         (slots[shard].reached_ns, slots[shard].city) =
             (horizon_ns, (horizon_ns < self.end_ns).then_some(city));
@@ -111,7 +111,7 @@ impl<'a, 'stage, Finish: Fn(&mut City) + Sync> Round<'a, 'stage, Finish> {
         )
     }
 
-    fn take_ready(&self, shards: impl Iterator<Item = usize>) -> Vec<(usize, &'a mut City<'stage>)> {
+    fn take_ready(&self, shards: impl Iterator<Item = usize>) -> Vec<(usize, &'a mut City<'run>)> {
         let slots = &mut *self.slots.lock();
         let take = |shard: usize| {
             slots[shard].city.as_ref()?;

@@ -5,11 +5,11 @@ use larkspur_protocol::IntakeState;
 use larkspur_scenario::{Harness, MILLISECOND, Micros, Plan, Progress, Record, Report, SECOND, Verdict};
 use rayon::ThreadPoolBuilder;
 
-use crate::Summary;
-use crate::census::Census;
+use crate::sampler::Sampler;
+use crate::shared::Shared;
 use crate::simulation::{self, Simulation};
-use crate::stage::Stage;
 use crate::watch::Watch;
+use crate::{Bug, Summary};
 
 /// The name of the simulator's own safety check.
 pub const AUDIT: &str = "audit";
@@ -24,19 +24,21 @@ const SERVERS_PER_THREAD: usize = 60;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// It changes nothing but the time taken. The default suits the world and the machine.
+    /// Affects only how long the run takes. The default suits the world and the machine.
     pub threads: Option<usize>,
     pub show_progress: bool,
     /// Selectors, or `intakes`: the nodes whose status is printed as the run goes on.
     pub watch: Vec<String>,
     /// Rounded up to whole steps of 50 ms.
     pub watch_every_ms: u32,
+    /// Planted in every node.
+    pub bug: Option<Bug>,
 }
 
 pub struct Outcome {
     pub record: Record,
     pub summary: Summary,
-    /// Of frames that were applied after their acknowledgement: had the edge claimed too much before?
+    /// Whether edges' dates and confirmations were true, judged on frames applied after their acknowledgement.
     pub audit: Verdict,
     /// What each intake said of itself at the end, if it was running.
     pub intake_states: Vec<Option<IntakeState>>,
@@ -70,9 +72,9 @@ pub fn run(plan: &Plan, options: &Options) -> Result<Outcome> {
 
 fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcome> {
     let shards = simulation::shards(&plan.world);
-    let stage = Stage::new(plan, &shards)?;
+    let shared = Shared::new(plan, &shards, options.bug)?;
     let mut run = Run {
-        simulation: Simulation::new(&stage, &shards, is_parallel)?,
+        simulation: Simulation::new(&shared, &shards, is_parallel)?,
         watch: Watch::new(plan, &options.watch)?,
         watch_steps: (options.watch_every_ms as u64).div_ceil((STEP_US / MILLISECOND) as u64).max(1),
         progress: options.show_progress.then(|| Progress::new(plan)),
@@ -84,27 +86,27 @@ fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcom
     run.simulation.schedule(earliest_ns.next_multiple_of(nanos(SECOND)));
     run.advance_to(0)?;
 
-    let mut census = Census::new(plan, &run.simulation, confirmed_after_ms);
+    let mut sampler = Sampler::new(plan, &run.simulation, confirmed_after_ms);
     let mut stops_us: Vec<Micros> = (SECOND..plan.end_us).step_by(SECOND as usize).collect();
     stops_us.extend([plan.load_us, plan.end_us]);
     stops_us.sort_unstable();
     stops_us.dedup();
     for stop_us in stops_us {
         run.advance_to(stop_us)?;
-        census.take(&run.simulation);
+        sampler.take(&run.simulation);
     }
 
     let intake_states = intake_states(&run.simulation, plan.world.intakes().len());
-    let (costs, summary) = census.finish(&run.simulation);
+    let (costs, summary) = sampler.finish(&run.simulation);
     let audit = run.simulation.audit();
     let mut record = run.simulation.finish();
     record.merge(costs);
     Ok(Outcome { record, summary, audit, intake_states })
 }
 
-struct Run<'stage> {
-    simulation: Simulation<'stage>,
-    watch: Watch<'stage>,
+struct Run<'run> {
+    simulation: Simulation<'run>,
+    watch: Watch<'run>,
     watch_steps: u64,
     progress: Option<Progress>,
 }
@@ -126,7 +128,7 @@ impl Run<'_> {
     }
 
     fn advance_to(&mut self, end_us: Micros) -> Result<()> {
-        let end_ns = self.simulation.epoch.true_ns(end_us);
+        let end_ns = self.simulation.timebase.true_ns(end_us);
         while self.simulation.now_ns < end_ns {
             self.step(end_ns, false)?;
         }

@@ -8,12 +8,12 @@ use larkspur_world::{NodeFault, ROLLBACK_MS, World, ms_to_ns};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::city::City;
-use crate::event::{Author, Event, What};
+use crate::environment::Environment;
+use crate::event::{Event, EventKind, EventSource};
 use crate::machine::Machine;
 use crate::publishers::Publishers;
 use crate::round::{Neighbours, Round};
-use crate::stage::{Epoch, Stage};
-use crate::surroundings::Surroundings;
+use crate::shared::{Shared, Timebase};
 
 /// Publishers hear from the intakes only between rounds, which makes retries and receipts up to this late.
 const ROUND_NS: u64 = 5_000_000;
@@ -21,18 +21,18 @@ const ROUND_NS: u64 = 5_000_000;
 const LONG_ROUND_NS: u64 = 25_000_000;
 const MANY_SERVERS: usize = 500;
 
-pub struct Simulation<'stage> {
-    stage: &'stage Stage<'stage>,
-    cities: Vec<City<'stage>>,
-    publishers: Publishers<'stage>,
+pub struct Simulation<'run> {
+    shared: &'run Shared<'run>,
+    cities: Vec<City<'run>>,
+    publishers: Publishers<'run>,
     neighbours: Neighbours,
     round_ns: u64,
     is_parallel: bool,
-    pub epoch: Epoch,
+    pub timebase: Timebase,
     pub now_ns: u64,
     /// For each city.
     inboxes: Vec<Vec<Event>>,
-    publishers_author: Author,
+    publisher_events: EventSource,
 }
 
 /// The nodes of each city that has any. The busiest come first, so that no thread starts one last.
@@ -44,60 +44,63 @@ pub fn shards(world: &World) -> Vec<Vec<usize>> {
     shards
 }
 
-impl<'stage> Simulation<'stage> {
-    pub fn new(stage: &'stage Stage, shards: &[Vec<usize>], is_parallel: bool) -> Result<Self> {
-        let world = &stage.plan.world;
+impl<'run> Simulation<'run> {
+    pub fn new(shared: &'run Shared, shards: &[Vec<usize>], is_parallel: bool) -> Result<Self> {
+        let world = &shared.plan.world;
         let round_ns = if world.servers() < MANY_SERVERS { ROUND_NS } else { LONG_ROUND_NS };
         Ok(Self {
-            stage,
-            cities: shards.iter().map(|nodes| City::new(Surroundings::new(stage, nodes), nodes)).collect(),
-            publishers: Publishers::new(stage)?,
+            shared,
+            cities: shards.iter().map(|nodes| City::new(Environment::new(shared, nodes), nodes)).collect(),
+            publishers: Publishers::new(shared)?,
             neighbours: Neighbours::new(world, shards, round_ns),
             round_ns,
             is_parallel,
-            epoch: Epoch::UNDECIDED,
+            timebase: Timebase::UNDECIDED,
             now_ns: 0,
             inboxes: shards.iter().map(|_| Vec::new()).collect(),
-            publishers_author: Author::PUBLISHERS,
+            publisher_events: EventSource::PUBLISHERS,
         })
     }
 
     /// Fixes the start of the load, and with it the time of every read and fault.
     pub fn schedule(&mut self, load_start_ns: u64) {
-        let (stage, epoch) = (self.stage, Epoch { load_start_ns });
-        self.epoch = epoch;
+        let (shared, timebase) = (self.shared, Timebase { load_start_ns });
+        self.timebase = timebase;
         for city in &mut self.cities {
-            (city.around.epoch, city.around.wires.faults_start_ns) = (epoch, load_start_ns);
+            (city.env.timebase, city.env.network.faults_start_ns) = (timebase, load_start_ns);
         }
-        for (read, planned) in stage.plan.readers.reads.iter().enumerate().rev() {
-            self.cities[stage.places[planned.server].shard].unread.push(read as u32);
+        for (read, planned) in shared.plan.readers.reads.iter().enumerate().rev() {
+            self.cities[shared.places[planned.server].shard].planned_reads.push(read as u32);
         }
-        let mut author = Author::SCHEDULE;
-        for (fault, scheduled) in (0..).zip(&stage.plan.schedule.faults) {
+        let mut source = EventSource::SCHEDULE;
+        for (fault, scheduled) in (0..).zip(&shared.plan.schedule.faults) {
             let Some(action) = scheduled.action() else { continue };
-            let start_ns = epoch.true_ns(scheduled.start_us);
+            let start_ns = timebase.true_ns(scheduled.start_us);
             for &node in &scheduled.victims {
-                let mut add = |at_ns, what| {
-                    self.inboxes[stage.places[node].shard].push(author.event(at_ns, node, what))
+                let mut add = |at_ns, kind| {
+                    self.inboxes[shared.places[node].shard].push(source.event(at_ns, node, kind))
                 };
                 if action == NodeFault::Rollback {
                     // Before the load, one copy of a disk is as good as another.
                     add(
                         start_ns.saturating_sub(ms_to_ns(ROLLBACK_MS)).max(self.now_ns),
-                        What::Backup { fault },
+                        EventKind::Backup { fault },
                     );
                 }
-                add(start_ns, What::FaultStart { fault, action });
-                add(epoch.true_ns(scheduled.end_us).max(start_ns + 1), What::FaultEnd { fault, action });
+                add(start_ns, EventKind::FaultStart { fault, action });
+                add(
+                    timebase.true_ns(scheduled.end_us).max(start_ns + 1),
+                    EventKind::FaultEnd { fault, action },
+                );
             }
         }
     }
 
     /// Keep steps well under a second: what the edges applied is counted only at the end of one.
     pub fn step_to(&mut self, end_ns: u64) -> Result<()> {
-        let since_load = |true_ns: u64| true_ns.saturating_sub(self.epoch.load_start_ns);
-        let links = self.stage.plan.schedule.links.during(since_load(self.now_ns)..since_load(end_ns));
-        self.cities.iter_mut().for_each(|city| city.around.wires.links = links.clone());
+        let since_load = |true_ns: u64| true_ns.saturating_sub(self.timebase.load_start_ns);
+        let links = self.shared.plan.schedule.links.during(since_load(self.now_ns)..since_load(end_ns));
+        self.cities.iter_mut().for_each(|city| city.env.network.links = links.clone());
         while self.now_ns < end_ns {
             self.run_round(end_ns.min(self.now_ns + self.round_ns), end_ns)?;
         }
@@ -105,19 +108,19 @@ impl<'stage> Simulation<'stage> {
     }
 
     fn run_round(&mut self, end_ns: u64, step_end_ns: u64) -> Result<()> {
-        let (stage, epoch, start_ns) = (self.stage, self.epoch, self.now_ns);
-        self.publishers.send(epoch, start_ns..end_ns, |at_ns, intake, what| {
-            self.inboxes[stage.places[intake].shard].push(self.publishers_author.event(at_ns, intake, what));
+        let (shared, timebase, start_ns) = (self.shared, self.timebase, self.now_ns);
+        self.publishers.send(timebase, start_ns..end_ns, |at_ns, intake, kind| {
+            self.inboxes[shared.places[intake].shard].push(self.publisher_events.event(at_ns, intake, kind));
         })?;
 
-        let (ledger, known_until_us) = (&self.publishers.ledger, epoch.harness_us(start_ns) - MILLISECOND);
+        let (ledger, known_until_us) = (&self.publishers.ledger, timebase.harness_us(start_ns) - MILLISECOND);
         let settle = |city: &mut City| {
             if end_ns == step_end_ns {
-                city.around.meter.settle(ledger, known_until_us);
+                city.env.meter.settle(ledger, known_until_us);
             }
         };
         let cities = self.cities.iter_mut().zip(&mut self.inboxes);
-        let round = Round::new(stage, &self.neighbours, cities, start_ns..end_ns, settle);
+        let round = Round::new(shared, &self.neighbours, cities, start_ns..end_ns, settle);
         if self.is_parallel {
             round.run_in_parallel()
         } else {
@@ -126,22 +129,22 @@ impl<'stage> Simulation<'stage> {
         drop(round);
         self.now_ns = end_ns;
 
-        let mut news = Vec::new();
-        for City { around, .. } in &mut self.cities {
-            news.append(&mut around.news);
+        let mut notices = Vec::new();
+        for City { env, .. } in &mut self.cities {
+            notices.append(&mut env.notices);
         }
-        news.sort_by_key(|bulletin| bulletin.at_ns);
-        news.into_iter().for_each(|bulletin| self.publishers.hear(epoch, end_ns, bulletin));
+        notices.sort_by_key(|timed| timed.at_ns);
+        notices.into_iter().for_each(|timed| self.publishers.hear(timebase, end_ns, timed));
         let intakes =
-            self.machines().take(stage.plan.world.intakes().len()).filter_map(|it| it.intake(end_ns));
+            self.machines().take(shared.plan.world.intakes().len()).filter_map(|it| it.intake(end_ns));
         let mut done_version = 0;
         for (intake, _) in intakes {
-            stage.book.write().mark_done(intake.core.done(), end_ns);
+            shared.acknowledged.write().mark_done(intake.core.done(), end_ns);
             done_version = done_version.max(intake.core.table_done());
         }
-        self.publishers.operators.hear_done(epoch.harness_us(end_ns), done_version);
-        self.publishers.receipts.ask(stage, epoch.harness_us(end_ns), |intake, id, owner| {
-            let place = stage.places[intake];
+        self.publishers.operators.hear_done(timebase.harness_us(end_ns), done_version);
+        self.publishers.receipts.ask(shared, timebase.harness_us(end_ns), |intake, id, owner| {
+            let place = shared.places[intake];
             let running = self.cities[place.shard].machines[place.machine].intake(end_ns);
             running.is_some_and(|(intake, now)| intake.is_done(now, id, owner))
         });
@@ -149,7 +152,7 @@ impl<'stage> Simulation<'stage> {
     }
 
     pub fn now_us(&self) -> Micros {
-        self.epoch.harness_us(self.now_ns)
+        self.timebase.harness_us(self.now_ns)
     }
 
     pub fn has_table(&self) -> bool {
@@ -161,24 +164,24 @@ impl<'stage> Simulation<'stage> {
     }
 
     pub fn machine(&self, node: usize) -> &Machine {
-        let place = self.stage.places[node];
+        let place = self.shared.places[node];
         &self.cities[place.shard].machines[place.machine]
     }
 
     /// In the order of the nodes.
     pub fn machines(&self) -> impl Iterator<Item = &Machine> {
-        (0..self.stage.places.len()).map(|node| self.machine(node))
+        (0..self.shared.places.len()).map(|node| self.machine(node))
     }
 
     pub fn audit(&self) -> Verdict {
-        self.cities.iter().map(|city| city.around.audit.clone()).fold(Verdict::default(), Verdict::and)
+        self.cities.iter().map(|city| city.env.audit.clone()).fold(Verdict::default(), Verdict::and)
     }
 
     pub fn finish(self) -> Record {
         let Publishers { attempts, ledger, receipts, operators, .. } = self.publishers;
         let close = |mut city: City| {
-            city.machines.iter_mut().for_each(|machine| machine.switch_off(&mut city.around));
-            Record { tally: city.around.meter.finish(&ledger), ..city.around.record }
+            city.machines.iter_mut().for_each(|machine| machine.switch_off(&mut city.env));
+            Record { tally: city.env.meter.finish(&ledger), ..city.env.record }
         };
         let parts: Vec<Record> = if self.is_parallel {
             self.cities.into_par_iter().map(close).collect()

@@ -4,9 +4,9 @@ use larkspur_protocol::{TableContent, TableUpdate};
 use larkspur_publishers::{Encoded, Operation, Publisher, Publishers};
 use larkspur_scenario::{Owner, Sighting, Table};
 
+use crate::environment::Host;
 use crate::event::Input;
-use crate::operators::Errand;
-use crate::surroundings::Host;
+use crate::operators::TableEdit;
 
 const INSTALL_NS: std::ops::Range<u64> = 50_000..2_000_000;
 
@@ -15,8 +15,8 @@ pub fn token(holder: &str) -> String {
     holder.to_owned()
 }
 
-pub fn operations(table: &Table, errand: Errand) -> Vec<Operation> {
-    let Errand::Change(change) = errand else {
+pub fn operations(table: &Table, edit: TableEdit) -> Vec<Operation> {
+    let TableEdit::Change(change) = edit else {
         let origin = "http://origin.example".parse().expect("it is a URL");
         let preparation = table.preparation(&origin, &token);
         let owners = table.members().map(|site| Owner { site, is_heir: false });
@@ -32,7 +32,7 @@ pub fn content(Encoded { public, secret }: Encoded) -> TableContent {
 }
 
 pub fn begin_install(update: TableUpdate, host: &mut Host) {
-    let install_ns = host.around.random.u64(INSTALL_NS);
+    let install_ns = host.env.random.u64(INSTALL_NS);
     host.complete(install_ns, Input::Install(Box::new(update)));
 }
 
@@ -46,12 +46,12 @@ pub fn install(table: &mut Publishers, update: &TableUpdate, host: &mut Host) ->
         };
         outcome.expect("the protocol hands over each version whole, and in order");
     }
-    let Host { around, card, .. } = host;
-    around.record.sightings.push(Sighting {
-        node: card.node,
-        at_us: around.epoch.harness_us(around.now_ns),
+    let Host { env, nic, .. } = host;
+    env.record.sightings.push(Sighting {
+        node: nic.node,
+        at_us: env.timebase.harness_us(env.now_ns),
         version: table.version(),
-        content: Some(around.stage.plan.table.content(table, &token)),
+        content: Some(env.shared.plan.table.content(table, &token)),
     });
     update.wants_snapshot.then(|| content(table.snapshot()))
 }

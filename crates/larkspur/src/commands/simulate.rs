@@ -70,7 +70,8 @@ fn simulate(args: SimArgs) -> anyhow::Result<ExitCode> {
     }
     let plan = Plan::new(&args.lab)?;
     let show_progress = args.watch.is_empty();
-    let options = Options { threads, show_progress, watch: args.watch, watch_every_ms: args.every_ms };
+    let options =
+        Options { threads, show_progress, watch: args.watch, watch_every_ms: args.every_ms, bug: None };
     let outcome = larkspur_sim::run(&plan, &options)?;
     if args.summary {
         eprintln!("{}", outcome.summary);

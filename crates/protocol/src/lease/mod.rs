@@ -11,7 +11,6 @@ mod tokens;
 
 use std::net::SocketAddr;
 
-use larkspur_types::sabotage::Sabotage;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 pub(crate) use city_counts::CityCounts;
@@ -80,7 +79,6 @@ impl Leases {
     /// neither delay nor the grantor's clock can make a confirmation look newer than it is.
     pub fn handle_grant(&mut self, now: Time, grantor: Nonce, grant: Grant) {
         if let Some(as_of) = self.clocks.before(Nonce { sent: grant.as_of, ..grantor }) {
-            let as_of = if Sabotage::TrustDelayedConfirmation.is_active() { now } else { as_of };
             self.own.offer(
                 now,
                 Confirmation { demand: grant.demand, as_of, depth: grant.depth.saturating_add(1) },

@@ -1,7 +1,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_types::sabotage::Sabotage;
 use larkspur_types::{Purge, Time};
 
 use crate::config::Tuning;
@@ -44,10 +43,7 @@ pub(super) struct Framer {
 impl Framer {
     /// Opens the epoch with a frame that covers everything above what recovery has copied.
     pub fn open(now: Time, (stream, own): (u8, &Stream), clock: ClockReading, tuning: &Tuning) -> Self {
-        let epoch = clock.epoch;
-        let reuse = Sabotage::ReuseFrameNumbers.is_active() && epoch > 1;
-        let opening = Position::new(if reuse { 1 } else { epoch }, 0);
-
+        let opening = Position::new(clock.epoch, 0);
         let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
         let mut framer = Self {
             stream,
@@ -150,7 +146,6 @@ impl Framer {
 
     /// Acknowledges what is saved, and refuses what has waited too long.
     pub fn settle(&mut self, now: Time, saved: Position, host: &mut impl IntakeHost) {
-        let saved = if Sabotage::AcknowledgeBeforeSync.is_active() { self.next } else { saved };
         self.saved = self.saved.max(saved);
         while let Some(request) =
             self.unsaved.pop_front_if(|request| request.id.position <= saved || request.deadline <= now)

@@ -1,7 +1,6 @@
 //! Extra care before an epoch opens, for when more disks are bad than the quorum's rules allow for.
 
 use larkspur_types::Time;
-use larkspur_types::sabotage::Sabotage;
 
 use super::framer::Framer;
 use super::quorum::{Phase, Quorum};
@@ -100,7 +99,7 @@ pub(super) fn avoid_forgotten_epoch(now: Time, own: &Stream, framer: Option<&Fra
         None => heard.epoch >= quorum.epoch(),
         Some(framer) => heard > framer.clock(now + OWN_CLOCK_SLACK),
     };
-    if is_anothers && !Sabotage::ReuseFrameNumbers.is_active() {
+    if is_anothers {
         quorum.give_way(heard.epoch);
     }
 }

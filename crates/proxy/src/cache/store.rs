@@ -75,9 +75,8 @@ impl Store {
         let mut is_stored = false;
         self.update(key, |resource| {
             let is_page = |held: &Arc<Object>| !freshness::is_failure(held.status) && !held.stamp.is_dead();
-            is_stored =
-                resource.select(request).is_none_or(|held| held.stamp.began() <= object.stamp.began())
-                    && !(freshness::is_failure(object.status) && resource.objects.iter().any(is_page));
+            is_stored = resource.select(request).is_none_or(|held| object.stamp.may_replace(&held.stamp))
+                && !(freshness::is_failure(object.status) && resource.objects.iter().any(is_page));
             if is_stored {
                 resource.objects.retain(|held| !held.variant.matches(request));
                 resource.objects.insert(0, Arc::clone(object));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use larkspur_protocol::IntakeState;
 use larkspur_scenario::{Args, Micros, Plan, Report, SAFETY_CHECKS, Scenario, Served};
-use larkspur_sim::{Options, Outcome};
+use larkspur_sim::{Bug, Options, Outcome};
 
 /// On the built-in world, whose intakes are in Washington, San Jose, Chicago, Frankfurt, London, Tokyo
 /// and Osaka.
@@ -14,6 +14,7 @@ pub struct Trial {
     load: String,
     faults: Vec<String>,
     changes: Vec<String>,
+    bug: Option<Bug>,
 }
 
 impl Trial {
@@ -24,12 +25,17 @@ impl Trial {
             load: "purges_per_s = 100".to_owned(),
             faults: Vec::new(),
             changes: Vec::new(),
+            bug: None,
         }
     }
 
     pub fn args(mut self, change: impl FnOnce(&mut Args)) -> Self {
         change(&mut self.args);
         self
+    }
+
+    pub fn with_bug(self, bug: Bug) -> Self {
+        Self { bug: Some(bug), ..self }
     }
 
     pub fn retention_s(mut self, seconds: u32) -> Self {
@@ -86,7 +92,8 @@ impl Trial {
         );
         // A failed test shows this, which `larkspur sim` takes as a scenario file.
         println!("servers = {}\n{text}\n", self.args.servers.unwrap_or_default());
-        Run::of(Plan::of_scenario(Scenario::parse("trial", &text).unwrap(), &self.args).unwrap(), 1)
+        let plan = Plan::of_scenario(Scenario::parse("trial", &text).unwrap(), &self.args).unwrap();
+        Run::with(plan, &Options { threads: Some(1), bug: self.bug, ..Options::default() })
     }
 }
 
@@ -98,8 +105,11 @@ pub struct Run {
 
 impl Run {
     pub fn of(plan: Plan, threads: usize) -> Self {
-        let outcome =
-            larkspur_sim::run(&plan, &Options { threads: Some(threads), ..Options::default() }).unwrap();
+        Self::with(plan, &Options { threads: Some(threads), ..Options::default() })
+    }
+
+    fn with(plan: Plan, options: &Options) -> Self {
+        let outcome = larkspur_sim::run(&plan, options).unwrap();
         Self { report: outcome.report(&plan), plan, outcome }
     }
 

@@ -1,4 +1,4 @@
-//! Looks at every node once a second, for the record's costs and the summary.
+//! Samples every node's status and traffic once a second, for the record's costs and the summary.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,7 +12,7 @@ use crate::simulation::Simulation;
 
 const ROLES: [Role; 5] = [Role::Intake, Role::Head, Role::Relay, Role::Leaf, Role::Joining];
 
-pub struct Census<'plan> {
+pub struct Sampler<'plan> {
     plan: &'plan Plan,
     taken_us: Micros,
     nodes: Vec<Tracked>,
@@ -26,7 +26,7 @@ struct Tracked {
     traffic: Traffic,
     cost: NodeCost,
     /// How many of its earlier processes are in `cost`.
-    lives_counted: usize,
+    exits_counted: usize,
 }
 
 type Counters = BTreeMap<String, u64>;
@@ -55,13 +55,13 @@ struct RoleSummary {
     largest_state_bytes: usize,
 }
 
-impl<'plan> Census<'plan> {
+impl<'plan> Sampler<'plan> {
     /// At the start of the load.
     pub fn new(plan: &'plan Plan, simulation: &Simulation, confirmed_after_ms: Option<u64>) -> Self {
         let track = |machine: &crate::machine::Machine| Tracked {
-            traffic: machine.card.traffic,
-            cost: NodeCost { node: machine.card.node, ..NodeCost::default() },
-            lives_counted: 0,
+            traffic: machine.nic().traffic,
+            cost: NodeCost { node: machine.nic().node, ..NodeCost::default() },
+            exits_counted: 0,
         };
         Self {
             plan,
@@ -83,7 +83,7 @@ impl<'plan> Census<'plan> {
             .collect();
         for (node, (machine, tracked)) in simulation.machines().zip(&mut self.nodes).enumerate() {
             let traffic =
-                machine.card.traffic - std::mem::replace(&mut tracked.traffic, machine.card.traffic);
+                machine.nic().traffic - std::mem::replace(&mut tracked.traffic, machine.nic().traffic);
             self.summary.queue_drops += traffic.queue_drops;
             if node >= plan.world.intakes().len() {
                 let city = &mut cities[plan.world.nodes()[node].city];
@@ -91,10 +91,10 @@ impl<'plan> Census<'plan> {
                 city.bytes += traffic.bytes_received;
             }
             let status = machine.status(simulation.now_ns);
-            let statuses = || machine.past_lives.iter().chain(&status);
+            let statuses = || machine.exited.iter().chain(&status);
             tracked.cost.last_resorts = statuses().map(|status| status.counters.last_resorts).sum();
-            statuses().skip(tracked.lives_counted).for_each(|status| note(&mut tracked.cost, status));
-            tracked.lives_counted = machine.past_lives.len();
+            statuses().skip(tracked.exits_counted).for_each(|status| note(&mut tracked.cost, status));
+            tracked.exits_counted = machine.exited.len();
 
             let Some(status) = status else { continue };
             let role =
@@ -138,7 +138,7 @@ fn note(cost: &mut NodeCost, status: &NodeStatus) {
 fn counters(simulation: &Simulation) -> Counters {
     let mut sums = Counters::new();
     for machine in simulation.machines() {
-        for status in machine.past_lives.iter().chain(&machine.status(simulation.now_ns)) {
+        for status in machine.exited.iter().chain(&machine.status(simulation.now_ns)) {
             let counters = serde_json::to_value(status.counters).and_then(serde_json::from_value::<Counters>);
             for (name, count) in counters.expect("counters are a flat map of numbers") {
                 *sums.entry(name).or_default() += count;

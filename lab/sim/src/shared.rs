@@ -1,4 +1,4 @@
-//! What every city may read during a run, and none may change.
+//! State that all cities share. It is read-only while they run.
 
 use parking_lot::RwLock;
 
@@ -7,21 +7,24 @@ use larkspur_keys::{Fingerprinter, PublisherKeys, Tag, Url};
 use larkspur_scenario::{Micros, Object, Owner, Plan};
 use larkspur_types::Fingerprint;
 
-use crate::audit::Book;
+use crate::Bug;
+use crate::audit::AcknowledgedFrames;
 
-pub struct Stage<'plan> {
+pub struct Shared<'plan> {
     pub plan: &'plan Plan,
+    pub bug: Option<Bug>,
     /// For each node.
     pub places: Vec<Place>,
-    /// For each of the readers' objects, under its first owner and under the heir.
+    /// For each of the readers' objects, before and after a `move_host` gives its host to the heir.
     pub object_keys: Vec<[ObjectKeys; 2]>,
-    /// For each site, likewise.
+    /// For each host, under the same two owners.
     pub publisher_keys: Vec<[PublisherKeys; 2]>,
     pub fingerprinter: Fingerprinter,
     /// Written only between rounds.
-    pub book: RwLock<Book>,
+    pub acknowledged: RwLock<AcknowledgedFrames>,
 }
 
+/// Where a node's machine is kept: its city's shard, and its index there.
 #[derive(Clone, Copy, Default)]
 pub struct Place {
     pub shard: usize,
@@ -34,9 +37,9 @@ pub struct ObjectKeys {
     pub tag: Option<Fingerprint>,
 }
 
-impl<'plan> Stage<'plan> {
+impl<'plan> Shared<'plan> {
     /// `shards` lists the nodes of each.
-    pub fn new(plan: &'plan Plan, shards: &[Vec<usize>]) -> Result<Self> {
+    pub fn new(plan: &'plan Plan, shards: &[Vec<usize>], bug: Option<Bug>) -> Result<Self> {
         let mut places = vec![Place::default(); plan.world.nodes().len()];
         for (shard, nodes) in shards.iter().enumerate() {
             nodes.iter().enumerate().for_each(|(machine, &node)| places[node] = Place { shard, machine });
@@ -58,22 +61,23 @@ impl<'plan> Stage<'plan> {
             .collect::<Result<_>>()?;
         Ok(Self {
             plan,
+            bug,
             places,
             object_keys,
             publisher_keys,
             fingerprinter,
-            book: Book::new(plan.world.intakes().len()).into(),
+            acknowledged: AcknowledgedFrames::new(plan.world.intakes().len()).into(),
         })
     }
 }
 
-/// Joins true time, in nanoseconds since the machines were switched on, to the harness's clock.
+/// Converts between true time, in nanoseconds since the machines were switched on, and the harness's clock.
 #[derive(Clone, Copy, Debug)]
-pub struct Epoch {
+pub struct Timebase {
     pub load_start_ns: u64,
 }
 
-impl Epoch {
+impl Timebase {
     /// While the cluster warms up, the load is an hour away.
     pub const UNDECIDED: Self = Self { load_start_ns: 3_600_000_000_000 };
 

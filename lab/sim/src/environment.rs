@@ -1,0 +1,180 @@
+//! What a city's machines share: the time, the event queue, the network and the record.
+
+use std::borrow::Cow;
+use std::net::SocketAddr;
+
+use larkspur_path::Paths;
+use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, SpanSet};
+use larkspur_scenario::{Meter, Read, Record, Reply, Verdict};
+use larkspur_types::Time;
+use larkspur_world::{NodeFault, mix};
+
+use crate::Bug;
+use crate::clock::Clock;
+use crate::event::{EventKind, EventQueue, EventSource, Input};
+use crate::network::{CityNetwork, FIRST_PORT, Nic};
+use crate::operators::TableEdit;
+use crate::shared::{Shared, Timebase};
+
+pub struct Environment<'run> {
+    pub shared: &'run Shared<'run>,
+    pub timebase: Timebase,
+    pub now_ns: u64,
+    pub events: EventQueue,
+    pub network: CityNetwork,
+    pub random: fastrand::Rng,
+    pub meter: Meter,
+    /// What was seen on this city's nodes.
+    pub record: Record,
+    pub audit: Verdict,
+    /// Passed to the publishers and operators at the end of the round.
+    pub notices: Vec<TimedNotice>,
+}
+
+pub struct TimedNotice {
+    pub at_ns: u64,
+    pub intake: usize,
+    pub notice: Notice,
+}
+
+/// What an intake's clients, or the checks made on their behalf, learn from it.
+pub enum Notice {
+    Settled {
+        ticket: u64,
+        /// `None` for a refusal.
+        id: Option<PurgeId>,
+    },
+    Edited {
+        edit: TableEdit,
+        /// `None` for a refusal.
+        version: Option<u64>,
+    },
+    Unreachable {
+        ticket: u64,
+    },
+    /// What a log held when it was opened.
+    Opened(Vec<SpanSet>),
+    Synced(Vec<Frame>),
+}
+
+impl<'run> Environment<'run> {
+    pub fn new(shared: &'run Shared, nodes: &[usize]) -> Self {
+        let plan = shared.plan;
+        let city = plan.world.nodes()[nodes[0]].city;
+        let seed = mix(plan.seed, city as u64);
+        Self {
+            shared,
+            timebase: Timebase::UNDECIDED,
+            now_ns: 0,
+            events: EventQueue::new(EventSource::city(city)),
+            network: CityNetwork::new(
+                city,
+                plan.world.nodes().len(),
+                plan.schedule.links.during(0..0),
+                mix(seed, 1),
+            ),
+            random: fastrand::Rng::with_seed(mix(seed, 2)),
+            meter: Meter::new(plan, nodes.iter().copied()),
+            record: Record::default(),
+            audit: Verdict::default(),
+            notices: Vec::new(),
+        }
+    }
+
+    pub fn notify(&mut self, intake: usize, notice: Notice) {
+        self.notices.push(TimedNotice { at_ns: self.now_ns, intake, notice });
+    }
+
+    pub fn end_read(&mut self, read: u32, reply: Option<Reply>) {
+        let planned = self.shared.plan.readers.reads[read as usize];
+        let (server, object, ended_us) =
+            (planned.server, planned.object, self.timebase.harness_us(self.now_ns));
+        self.record.reads.push(Read { server, object, started_us: planned.at_us, ended_us, reply });
+    }
+
+    #[inline]
+    pub fn applied(&mut self, server: usize, frame: &FrameRef) {
+        if !frame.payload.0.is_empty() {
+            self.meter.applied(server, frame.stream, frame.position.0, self.timebase.harness_us(self.now_ns));
+        }
+    }
+
+    /// The port that an operator would have written down for an intake at this time.
+    pub fn intake_port(&self, intake: usize, at_ns: u64) -> u16 {
+        let replacements = self.shared.plan.schedule.faults.iter().filter(|fault| {
+            fault.action() == Some(NodeFault::Replace)
+                && fault.victims.contains(&intake)
+                && self.timebase.true_ns(fault.start_us) <= at_ns
+        });
+        FIRST_PORT.wrapping_add(replacements.count() as u16)
+    }
+}
+
+/// The parts of a machine that its process uses through a [`Host`].
+pub struct Platform {
+    pub nic: Nic,
+    /// Each process starts with new ones.
+    pub paths: Paths,
+    pub clock: Clock,
+    /// Counts the processes that have run here.
+    pub process_number: u32,
+}
+
+impl Platform {
+    #[inline]
+    pub fn host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
+        let Self { nic, paths, clock, process_number } = self;
+        Host { env, nic, paths, clock, process_number: *process_number }
+    }
+}
+
+/// What one process can reach: its machine and its city.
+pub struct Host<'a, 'run> {
+    pub env: &'a mut Environment<'run>,
+    pub nic: &'a mut Nic,
+    pub paths: &'a mut Paths,
+    pub clock: &'a Clock,
+    pub process_number: u32,
+}
+
+impl Host<'_, '_> {
+    #[inline]
+    pub fn has_bug(&self, bug: Bug) -> bool {
+        self.env.shared.bug == Some(bug)
+    }
+
+    /// On this machine's clock.
+    pub fn now(&self) -> Time {
+        self.clock.read(self.env.now_ns)
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.env.notify(self.nic.node, notice);
+    }
+
+    /// Passes a datagram through the path layer, as a daemon's driver does. Other inputs come back as they are.
+    #[inline]
+    pub fn receive(&mut self, now: Time, input: Input) -> Option<Input> {
+        let Input::Message(datagram) = &input else { return Some(input) };
+        let Environment { now_ns, network, events, .. } = self.env;
+        let wire = &mut |to: &[_], datagram: &[_]| network.send(*now_ns, self.nic, to, datagram, events);
+        match self.paths.receive(now, datagram, wire)? {
+            Cow::Borrowed(_) => Some(input),
+            Cow::Owned(message) => Some(Input::Message(message.into())),
+        }
+    }
+
+    /// Hands this process an input later, if it is still alive then.
+    pub fn complete(&mut self, after_ns: u64, input: Input) {
+        let kind = EventKind::Completion { process_number: self.process_number, input };
+        self.env.events.schedule(self.env.now_ns + after_ns, self.nic.node, kind);
+    }
+}
+
+impl Network for Host<'_, '_> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        let Environment { now_ns, network, events, .. } = self.env;
+        let wire = &mut |to: &[_], datagram: &[_]| network.send(*now_ns, self.nic, to, datagram, events);
+        self.paths.send(self.clock.read(*now_ns), to, message, wire);
+    }
+}
