@@ -16,6 +16,8 @@ const TRUST_IDLE_FOR: Duration = Duration::from_millis(500);
 /// has shrunk, and if this one has too, each hop would otherwise find out only after the one before it.
 const UNUSUAL_PAUSE: Duration = Duration::from_millis(50);
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// An echo that takes this much longer than the quickest has waited in a queue.
+const QUEUEING: Duration = Duration::from_millis(10);
 const ECHO_MARGIN: Duration = Duration::from_millis(15);
 /// After so many rounds without an echo of full size, further ones are in no hurry.
 const QUICK_ROUNDS: u8 = 8;
@@ -33,6 +35,7 @@ pub(super) enum Size {
 pub(super) struct Path {
     takes_full_size: bool,
     round_trip: Duration,
+    least_round_trip: Duration,
     last_used: Time,
     /// Between large messages. It fades with each round of probes.
     longest_pause: Duration,
@@ -50,6 +53,7 @@ impl Path {
         Self {
             takes_full_size: false,
             round_trip: FIRST_ROUND_TRIP,
+            least_round_trip: Duration::MAX,
             last_used: now,
             longest_pause: Duration::ZERO,
             last_probed: Time::ZERO,
@@ -68,6 +72,11 @@ impl Path {
         self.small_echoes >= ECHOES_TO_REPORT
     }
 
+    /// Fragments and probes add to a queue, which loses more probes, so such a path gets the benefit of the doubt.
+    fn is_congested(&self) -> bool {
+        self.round_trip.saturating_sub(self.least_round_trip) > QUEUEING
+    }
+
     pub fn idle(&self, now: Time) -> Duration {
         now - self.last_used
     }
@@ -75,7 +84,8 @@ impl Path {
     /// Notes that a large message is leaving, and returns the probes to send with it.
     pub fn take_probes(&mut self, now: Time) -> &'static [Size] {
         let pause = self.idle(now).min(TRUST_IDLE_FOR);
-        self.takes_full_size &= pause < TRUST_IDLE_FOR.min(2 * self.longest_pause + UNUSUAL_PAUSE);
+        self.takes_full_size &=
+            self.is_congested() || pause < TRUST_IDLE_FOR.min(2 * self.longest_pause + UNUSUAL_PAUSE);
         (self.last_used, self.longest_pause) = (now, self.longest_pause.max(pause));
         self.messages_since_probe = self.messages_since_probe.saturating_add(1);
         let wait = match self.rounds {
@@ -93,10 +103,10 @@ impl Path {
         self.rounds = self.rounds.saturating_add(1);
         // Silence may be loss, congestion or a dead peer, and fragments would only add to those. What
         // shows a small MTU is a small probe that gets through where the full ones before it did not.
-        if self.rounds == 1 {
-            &[Size::Full]
-        } else {
-            &[Size::Full, Size::Full, Size::Full, Size::Full, Size::Small]
+        match self.rounds {
+            1 => &[Size::Full],
+            _ if self.is_congested() => &[Size::Full, Size::Small],
+            _ => &[Size::Full, Size::Full, Size::Full, Size::Full, Size::Small],
         }
     }
 
@@ -105,6 +115,7 @@ impl Path {
             return;
         }
         self.round_trip = now - sent;
+        self.least_round_trip = self.least_round_trip.min(self.round_trip);
         match size {
             Size::Full => {
                 (self.takes_full_size, self.last_proven) = (true, now);
@@ -112,7 +123,7 @@ impl Path {
             }
             Size::Small => {
                 self.small_echoes = self.small_echoes.saturating_add(1);
-                self.takes_full_size = false;
+                self.takes_full_size &= self.is_congested() && !self.has_small_mtu();
             }
         }
     }
