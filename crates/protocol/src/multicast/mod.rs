@@ -32,6 +32,9 @@ use repair::{Puller, Responder};
 
 /// How many frames of each stream a tail-loss probe asks for.
 const PROBED_FRAMES: u64 = 32;
+/// In judging whether traffic is sparse, a frame counts once more for each so many purges. A few large frames
+/// from one more parent can fill a thin link.
+const SMALL_FRAME_PURGES: usize = 16;
 
 pub(crate) struct Multicast {
     push: Push,
@@ -97,7 +100,8 @@ impl Multicast {
         (stream, newest): (u8, Position),
         streams: &Streams,
     ) {
-        self.frames_pushed += new.len();
+        self.frames_pushed +=
+            new.iter().map(|arrival| 1 + arrival.frame.purges().len() / SMALL_FRAME_PURGES).sum::<usize>();
         for arrival in new {
             self.puller.notice_push(now, arrival.frame.stream, arrival.overtook);
         }
