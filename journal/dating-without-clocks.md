@@ -48,6 +48,11 @@ The next 400 seeds had no failure of safety.
 
 **A second one.** Merging the two oldest intervals, to bound memory, let the first interval swallow the gap. The first has no offset, so everything was dated at the end. A unit test caught it.
 
+**A third, and the worst.** I treated a restart as one more one-way error. But when every intake has been down, the stream's clock loses the outage, with no clock at fault.
+One slewed clock in the same gap is then the opposite error. A random script dated a purge 1.35 s early, and so did chaos seeds 10313 and 30295. Now the offsets on the two sides of an
+epoch must agree, or the frame is dated at the heal. To keep that rare, intakes that all start cold listen to the edges for half a second, since those have counted the outage.
+Storing wall time in the log would also give its length, but would make a third clock part of safety.
+
 ## Leases
 
 A grant used to carry its age, as measured by each node on the way. A head with a slow clock could so keep healthy members confirmed, and one with a fast clock could stop waiting for a
@@ -60,6 +65,12 @@ member that was still serving.
 | What if both clocks are slewed? | A lease lasts 7.85 s, and others wait 9.6 s. That covers a holder 10% slow and a waiter 10% fast | An edge that is cut off starts to revalidate 2 s sooner |
 
 One history of (ask, reading) pairs for each peer answers the first two questions, and also shows when two clocks disagree.
+
+**What I missed.** A grantor whose clock has stopped still answers, and calls its confirmation fresh for ever. Its leaseholders stayed safe, and unconfirmed for 22 of 30 s. They now ignore a grantor whose
+clock has run at under a 25th of their own for half a second. A gentler ratio would let one racing edge condemn a healthy head.
+
+The first term was 80% of the bound less 150 ms. Under a bound of 2 s the wait and the round trip to a peer then overran the bound in 46 of 400 chaos seeds. The oldest confirmation seen on 4,000 servers at
+10% loss was 0.9 s, so the term at that bound went from 1.45 s to 1.29 s.
 
 A logical clock that a majority of intakes advances was the rival for the second question. Each of its ticks costs a round trip, so it runs well behind true time, and a 2 s bound could not use it.
 

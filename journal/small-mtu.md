@@ -64,3 +64,20 @@ An intake, a router and an edge ran in network namespaces, on a busy machine. Ea
 **A wrong guess.** The kernel's default for "don't fragment" seemed good enough. But Linux leaves that bit off a train. On the last path a
 round of probes left as one train, the router fragmented it, and the echo proved a path on which single datagrams were lost: 423 to 518 ms.
 The socket now sets `IP_PMTUDISC_PROBE`. The price is that an IPv4 link under 576 bytes is no longer served by the kernel's fragments.
+
+## Fragments made congestion worse
+
+The test of a link too thin for the push began to fail: 0.9 Mbit/s into Sydney, under 4,000 purges a second. These are the oldest confirmations there after its last resort, in seconds, one for each seed:
+
+| Build | Ages |
+|---|---|
+| ab9aa33 | 0.7, 1.0, 1.5, 1.7 |
+| With this layer | 4.1, 4.4, 10.6, never confirmed |
+| The layer bypassed | 1.2, 1.3, 1.3, 1.8 |
+| Probes, but no fragments | 1.2, 1.5, 1.5, 4.1 |
+| Always fragments | Never confirmed, in all four |
+| No fragments and fewer probes while echoes queue | 1.6, 1.8, 3.6, 3.7, 4.0, 8.4 |
+| That, and large frames no longer count as sparse traffic | 1.9, 1.9, 2.2, 3.0, 4.0, 4.1, 4.1, 4.2 |
+
+Loss and pauses put paths on fragments, whose parity added half again to a full queue. The first guess was the sparse parent, and alone it changed nothing. Dropping repeated wants for one gap,
+and backing repair off sooner, did not help either. The link stays overfull, because the push does not slow down for it.
