@@ -54,7 +54,7 @@ impl Body {
     }
 
     /// Discards a small body that nobody read. Returns whether the connection can take another request.
-    pub async fn skip(mut self) -> bool {
+    pub async fn skip(&mut self) -> bool {
         self.timeout = SKIP_TIMEOUT;
         matches!(self.length(), Ok(Some(..=SMALL_BYTES)))
             && self.read(|_| Ok(())).await.is_ok()

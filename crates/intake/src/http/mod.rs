@@ -2,15 +2,16 @@
 
 mod tap;
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::{CONNECTION, HOST};
+use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
 use larkspur_service::http::{self as server, Capacity, Connection};
+use larkspur_types::Time;
 use parking_lot::Mutex;
 
 use self::tap::{MAX_HEAD_BYTES, Scanner, Sighting, Tap};
@@ -47,17 +48,14 @@ pub async fn serve(service: Arc<Service>, Connection { mut stream, peer, session
     let _counted = service.metrics.count_connection();
     let scanner = (!session.is_http2).then(|| Arc::new(Mutex::new(Scanner::new(service.clock.now()))));
     // The scanner learns the body's length before the handler returns, and so before hyper reads on.
-    let handler = |mut request: Request<Incoming>| {
-        let sighting = match &scanner {
-            Some(scanner) => scanner.lock().begin(request.body().size_hint().exact()),
-            None => Sighting { arrived: service.clock.now(), target: as_http1(&mut request) },
+    let handler = |request: Request<Incoming>| {
+        let (mut parts, incoming) = request.into_parts();
+        let Sighting { arrived, target } = match &scanner {
+            Some(scanner) => scanner.lock().begin(incoming.size_hint().exact()),
+            None => Sighting { arrived: service.clock.now(), target: as_http1(&mut parts) },
         };
-        let (service, scanner) = (Arc::clone(&service), scanner.clone());
-        async move {
-            let reply = answer(&service, peer.ip(), sighting, request).await;
-            scanner.inspect(|scanner| scanner.lock().end());
-            reply
-        }
+        let head = Head { method: parts.method, target, headers: parts.headers, peer: peer.ip() };
+        answer(Arc::clone(&service), scanner.clone(), head, incoming, arrived)
     };
     let ending = match scanner.clone() {
         Some(scanner) => session.serve(Tap::new(&mut stream, || service.clock.now(), scanner), handler).await,
@@ -67,25 +65,32 @@ pub async fn serve(service: Arc<Service>, Connection { mut stream, peer, session
 }
 
 /// Puts an HTTP/2 request's authority in `Host`, and returns its target.
-fn as_http1(request: &mut Request<Incoming>) -> Vec<u8> {
-    if let Some(Ok(host)) = request.uri().authority().map(|authority| authority.as_str().parse()) {
-        request.headers_mut().append(HOST, host);
+fn as_http1(request: &mut Parts) -> Vec<u8> {
+    if let Some(Ok(host)) = request.uri.authority().map(|authority| authority.as_str().parse()) {
+        request.headers.append(HOST, host);
     }
-    request.uri().path_and_query().map_or("", PathAndQuery::as_str).into()
+    request.uri.path_and_query().map_or("", PathAndQuery::as_str).into()
 }
 
-async fn answer(service: &Service, peer: IpAddr, sighting: Sighting, request: Request<Incoming>) -> Reply {
-    let (parts, incoming) = request.into_parts();
-    let head = Head { method: parts.method, target: sighting.target, headers: parts.headers, peer };
+fn answer(
+    service: Arc<Service>,
+    scanner: Option<Arc<Mutex<Scanner>>>,
+    head: Head,
+    incoming: Incoming,
+    arrived: Time,
+) -> impl Future<Output = Reply> {
     let timeout = if service.capacity.is_crowded() { CROWDED_TIMEOUT } else { service.limits.read_timeout() };
     let mut body = Body::new(incoming, timeout);
-    let mut reply = api::answer(service, &head, &mut body).await;
-    let gives_way = reply.status() == StatusCode::TOO_MANY_REQUESTS && service.capacity.is_crowded();
-    if gives_way || service.shutdown.is_cancelled() || !body.skip().await {
-        reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    async move {
+        let mut reply = api::answer(&service, &head, &mut body).await;
+        let gives_way = reply.status() == StatusCode::TOO_MANY_REQUESTS && service.capacity.is_crowded();
+        if gives_way || !body.skip().await {
+            reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        if service.reports_arrival {
+            reply.headers_mut().insert(ARRIVAL_HEADER, arrived.as_nanos().into());
+        }
+        scanner.inspect(|scanner| scanner.lock().end());
+        reply
     }
-    if service.reports_arrival {
-        reply.headers_mut().insert(ARRIVAL_HEADER, sighting.arrived.as_nanos().into());
-    }
-    reply
 }

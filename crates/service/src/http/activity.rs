@@ -65,25 +65,19 @@ impl Activity {
         self.capacity.overdraw(HTTP2_BYTES);
     }
 
-    /// The most to read now. If it is zero, ask again after the next check.
-    pub fn read_limit(&self) -> usize {
-        let mut state = self.state.lock();
-        let is_in_body = !state.is_http2 && state.working > 0;
-        let must_widen = state.head_bytes > NARROW_HEAD_BYTES && !is_in_body;
-        if state.is_wide || must_widen && self.widen(&mut state, Need::Required) {
-            usize::MAX
-        } else if must_widen {
-            0
-        } else {
-            NARROW_READ_BYTES
-        }
-    }
-
-    pub fn count_read(&self, bytes: usize) {
+    /// Returns the most to read next. If that is zero, ask again after the next check.
+    pub fn count_read(&self, bytes: usize) -> usize {
         let mut state = self.state.lock();
         state.head_bytes += bytes;
-        if bytes == NARROW_READ_BYTES && !state.is_wide {
-            self.widen(&mut state, Need::Optional);
+        let is_in_body = !state.is_http2 && state.working > 0;
+        if state.is_wide {
+            usize::MAX
+        } else if state.head_bytes > NARROW_HEAD_BYTES && !is_in_body {
+            if self.widen(&mut state, Need::Required) { usize::MAX } else { 0 }
+        } else if bytes == NARROW_READ_BYTES && self.widen(&mut state, Need::Optional) {
+            usize::MAX
+        } else {
+            NARROW_READ_BYTES
         }
     }
 

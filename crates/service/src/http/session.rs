@@ -6,6 +6,9 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::{Either, ready};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_LENGTH, RETRY_AFTER};
 use hyper::server::conn::{http1, http2};
@@ -49,17 +52,17 @@ impl Session {
         let service = service_fn(|request: Request<Incoming>| {
             // hyper leaves out the body on HTTP/1 alone.
             let omits_body = is_http2 && request.method() == Method::HEAD;
-            let answer =
-                Exchange::begin(&self.activity, &request).map(|exchange| (handler(request), exchange));
-            async move {
-                let Some((reply, exchange)) = answer else { return Ok::<_, Infallible>(no_memory()) };
-                let mut reply = reply.await;
+            let Some(exchange) = Exchange::begin(&self.activity, &request) else {
+                return Either::Left(ready(Ok::<_, Infallible>(no_memory())));
+            };
+            // An async block would hold the handler's future twice, and copy it once more.
+            Either::Right(handler(request).map(move |mut reply| {
                 exchange.answered();
                 if omits_body && let Some(length @ 1..) = reply.body().size_hint().exact() {
                     reply.headers_mut().insert(CONTENT_LENGTH, length.into());
                 }
                 Ok(reply.map(|body| Paced((!omits_body).then_some((body, exchange)))))
-            }
+            }))
         });
         let (io, max_head_bytes) = (TokioIo::new(stream), self.activity.limits.max_head_bytes);
         if is_http2 {
@@ -77,12 +80,23 @@ impl Session {
         }
     }
 
+    /// Returns false when a shutdown begins, and true if the client has taken too long.
+    async fn alarm(&self, is_stopping: bool) -> bool {
+        tokio::select! {
+            () = self.closing.cancelled(), if !is_stopping => false,
+            () = self.activity.overstayed() => true,
+        }
+    }
+
     async fn drive<C>(&self, connection: C, stop: impl Fn(Pin<&mut C>)) -> Ending
     where
         C: Future<Output = hyper::Result<()>>,
     {
         let (mut connection, mut is_stopping) = (pin!(connection), false);
+        // The set polls its one member only when that is due, and not at every turn of the connection.
+        let mut alarm = FuturesUnordered::new();
         loop {
+            alarm.push(self.alarm(is_stopping));
             tokio::select! {
                             biased;
                             // Any other error is the client's doing, and hyper has answered those that it could.
@@ -93,9 +107,8 @@ impl Session {
             _ => Ending::Closed,
             };
                             }
-                            () = self.closing.cancelled(), if !is_stopping => {}
-                            () = self.activity.overstayed() => {
-                                let mut state = self.activity.state.lock();
+                            Some(has_overstayed) = alarm.next() => if has_overstayed {
+                    let mut state = self.activity.state.lock();
                                 if state.requests > 0 || state.is_blocked {
                                     return Ending::CutShort;
                                 }

@@ -41,6 +41,9 @@ pub struct Stream {
     /// What was read to learn the protocol.
     start: Bytes,
     activity: Arc<Activity>,
+    // Copies of what `activity` knows, since hyper polls far more often than they change.
+    read_limit: usize,
+    is_blocked: bool,
 }
 
 impl Stream {
@@ -62,7 +65,13 @@ impl Stream {
                 Either::Right(stream)
             }
         };
-        Ok(Self { transport: transport.take(0), start: Bytes::new(), activity })
+        Ok(Self {
+            transport: transport.take(0),
+            start: Bytes::new(),
+            activity,
+            read_limit: 0,
+            is_blocked: false,
+        })
     }
 
     /// Waits for the client's first bytes, and keeps them to be read again.
@@ -99,18 +108,23 @@ impl Stream {
 
     fn write<T>(&mut self, write: impl FnOnce(Pin<&mut Transport>) -> Poll<T>) -> Poll<T> {
         let result = write(Pin::new(self.transport.get_mut()));
-        let mut state = self.activity.state.lock();
-        state.has_advanced |= state.is_blocked && result.is_ready();
-        state.is_blocked = result.is_pending();
+        if result.is_pending() != self.is_blocked {
+            self.is_blocked = result.is_pending();
+            let mut state = self.activity.state.lock();
+            (state.is_blocked, state.has_advanced) = (self.is_blocked, true);
+        }
         result
     }
 }
 
 impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { transport, start, activity } = self.get_mut();
+        let Self { transport, start, activity, read_limit, .. } = self.get_mut();
+        if *read_limit == 0 {
+            *read_limit = activity.count_read(0);
+        }
         // The connection's own timer wakes this task again.
-        let limit @ 1.. = activity.read_limit() else { return Poll::Pending };
+        let limit @ 1.. = *read_limit else { return Poll::Pending };
         let replayed = start.len().min(buf.remaining());
         buf.put_slice(&start[..replayed]);
         start.advance(replayed);
@@ -119,7 +133,7 @@ impl AsyncRead for Stream {
         if replayed == 0 {
             ready!(result)?;
         }
-        activity.count_read(limit - transport.limit() as usize);
+        *read_limit = activity.count_read(limit - transport.limit() as usize);
         Poll::Ready(Ok(()))
     }
 }
