@@ -43,9 +43,9 @@ work the ratio ranged from 0.9 to 3.5, which is why none of those runs is used h
 
 ## Libraries
 
-`quick_cache` was chosen over `moka` because it evicts during the insert, so the bound holds at every moment. The freshness rules are
-our own: they must run on the monotonic clock and honour `CDN-Cache-Control`, and a hit should cost one comparison. Neither choice was
-measured against the other option.
+The store evicts during the insert, so its bound holds at every moment. It began as `quick_cache`, and [is now our own](edge-memory.md#eviction).
+The freshness rules are ours too: they must run on the monotonic clock and honour `CDN-Cache-Control`, and a hit should cost one comparison. They were not measured
+against a library.
 
 ## Memory
 
