@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use larkspur_keys::{Fingerprinter, Host, Prefix, PublisherKeys, Tag, Url};
+use larkspur_keys::{Host, Prefix, PublisherKeys, Tag, Url};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_types::{Fingerprint, Purge};
@@ -82,10 +82,15 @@ impl<'a> Order<'a> {
         }
     }
 
+    /// The most purges that it becomes for this publisher.
+    pub fn cost(&self, publisher: &Publisher) -> usize {
+        let on_a_host = self.keys.iter().filter(|(kind, _)| !matches!(kind, Kind::Tag | Kind::Everything));
+        self.size() + if publisher.www_alias { on_a_host.count() } else { 0 }
+    }
+
     /// As much of [`Self::purges`] as a client can check, with no cluster key and no list of hosts.
     pub fn check_form(&self) -> Result<(), Failure> {
-        let keys = Fingerprinter::new([0; 32]).publisher("");
-        self.keys.iter().try_for_each(|(kind, key)| fingerprint(*kind, key, &keys, |_| true).map(drop))
+        self.keys.iter().try_for_each(|(kind, key)| Parsed::new(*kind, key).map(drop))
     }
 
     /// Fails as a whole if any key could never match a copy of this publisher's.
@@ -95,38 +100,85 @@ impl<'a> Order<'a> {
         publishers: &Publishers,
         keys: PublisherKeys,
     ) -> Result<Vec<Purge>, Failure> {
+        let owns = |host: &Host| {
+            publishers.by_host(host.as_str()).is_some_and(|site| site.publisher.id == publisher.id)
+        };
         let mut purges = Vec::with_capacity(self.size());
         for (index, (kind, key)) in self.keys.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
                 tokio::task::yield_now().await;
             }
-            let owns = |host: &Host| {
-                publishers.by_host(host.as_str()).is_some_and(|site| site.publisher.id == publisher.id)
+            let (parsed, before) = (Parsed::new(*kind, key)?, purges.len());
+            let mut push = |key: &Parsed| {
+                if key.host().is_none_or(owns) {
+                    purges.push(Purge::new(key.fingerprint(&keys), self.soft));
+                }
             };
-            let Some(fingerprint) = fingerprint(*kind, key, &keys, owns)? else {
+            push(&parsed);
+            if publisher.www_alias
+                && let Some(twin) = parsed.www_twin()
+            {
+                push(&twin);
+            }
+            if purges.len() == before {
                 let (kind, key, id) = (kind.name(), quote(key), &publisher.id);
                 let message = format!("cannot purge the {kind} {key}: its host is not one of {id}'s");
                 return Err(Failure::Forbidden(message));
-            };
-            purges.push(Purge::new(fingerprint, self.soft));
+            }
         }
         Ok(purges)
     }
 }
 
-/// `None` if the key lies on a host that the publisher does not own.
-fn fingerprint(
-    kind: Kind,
-    key: &[u8],
-    keys: &PublisherKeys,
-    owns: impl Fn(&Host) -> bool,
-) -> Result<Option<Fingerprint>, Failure> {
-    let found = match kind {
-        Kind::Url => Url::parse(key).map(|url| owns(url.host()).then(|| keys.url(&url))),
-        Kind::Tag => Tag::parse(key).map(|tag| Some(keys.tag(&tag))),
-        Kind::Prefix => Prefix::parse(key).map(|prefix| owns(prefix.host()).then(|| keys.prefix(&prefix))),
-        Kind::Host => Host::parse(key).map(|host| owns(&host).then(|| keys.host(&host))),
-        Kind::Everything => Ok(Some(keys.everything())),
-    };
-    found.map_err(|cause| Failure::BadKey { kind: kind.name(), key: quote(key), cause: cause.into() })
+enum Parsed {
+    Url(Url),
+    Queries(Url),
+    Tag(Tag),
+    Prefix(Prefix),
+    Host(Host),
+    Everything,
+}
+
+impl Parsed {
+    fn new(kind: Kind, key: &[u8]) -> Result<Self, Failure> {
+        let parsed = match kind {
+            Kind::Url => Url::parse(key).map(Self::Url),
+            Kind::Queries => Url::parse(key).map(Self::Queries),
+            Kind::Tag => Tag::parse(key).map(Self::Tag),
+            Kind::Prefix => Prefix::parse(key).map(Self::Prefix),
+            Kind::Host => Host::parse(key).map(Self::Host),
+            Kind::Everything => Ok(Self::Everything),
+        };
+        parsed.map_err(|cause| Failure::BadKey { kind: kind.name(), key: quote(key), cause: cause.into() })
+    }
+
+    fn host(&self) -> Option<&Host> {
+        match self {
+            Self::Url(url) | Self::Queries(url) => Some(url.host()),
+            Self::Prefix(prefix) => Some(prefix.host()),
+            Self::Host(host) => Some(host),
+            Self::Tag(_) | Self::Everything => None,
+        }
+    }
+
+    fn www_twin(&self) -> Option<Self> {
+        let twin = self.host()?.www_twin();
+        Some(match self {
+            Self::Url(url) => Self::Url(url.on_host(twin)),
+            Self::Queries(url) => Self::Queries(url.on_host(twin)),
+            Self::Prefix(prefix) => Self::Prefix(prefix.on_host(twin)),
+            _ => Self::Host(twin),
+        })
+    }
+
+    fn fingerprint(&self, keys: &PublisherKeys) -> Fingerprint {
+        match self {
+            Self::Url(url) => keys.url(url),
+            Self::Queries(url) => keys.queries(url),
+            Self::Tag(tag) => keys.tag(tag),
+            Self::Prefix(prefix) => keys.prefix(prefix),
+            Self::Host(host) => keys.host(host),
+            Self::Everything => keys.everything(),
+        }
+    }
 }

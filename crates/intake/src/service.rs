@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_keys::Fingerprinter;
-use larkspur_protocol::{PurgeId, Receipt, Refusal};
+use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::http::Capacity;
@@ -94,7 +94,21 @@ impl Service {
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<(PurgeId, String), Failure> {
-        let (purges, verdict) = self.admit(publisher, body, translate).await?;
+        let (mut purges, verdict) = self.admit(publisher, body, translate).await?;
+        if purges.len() > MAX_REQUEST_PURGES {
+            // Aliases can double a request. A stream is applied in order, so the last ID speaks for both parts.
+            Box::pin(self.save(publisher, purges.split_off(MAX_REQUEST_PURGES), &verdict)).await?;
+        }
+        let id = self.save(publisher, purges, &verdict).await?;
+        Ok((id, self.ids.issue(&publisher.id, id)))
+    }
+
+    async fn save(
+        &self,
+        publisher: &Publisher,
+        purges: Vec<Purge>,
+        verdict: &Verdict,
+    ) -> Result<PurgeId, Failure> {
         let pass = match &verdict.turnstile {
             Some(turnstile) => Some(turnstile.enter().await),
             None => None,
@@ -109,7 +123,7 @@ impl Service {
         }
         let id = settled.await.map_err(|_| Failure::ShuttingDown)??;
         self.metrics.count_saved(count, self.clock.now() - began);
-        Ok((id, self.ids.issue(&publisher.id, id)))
+        Ok(id)
     }
 
     async fn admit(
@@ -124,7 +138,10 @@ impl Service {
         let (purges, verdict) = {
             let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
             let order = translate(&bytes);
-            let cost = order.as_ref().map_or(1, Order::size).max(bytes.len() / BODY_BYTES_PER_PURGE);
+            let cost = order
+                .as_ref()
+                .map_or(1, |order| order.cost(publisher))
+                .max(bytes.len() / BODY_BYTES_PER_PURGE);
             let verdict = self.admission.charge(publisher, cost)?;
             let keys = self.fingerprinter.publisher(&publisher.id);
             (order?.purges(publisher, &self.publishers.current(), keys).await?, verdict)

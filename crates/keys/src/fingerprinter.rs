@@ -35,12 +35,20 @@ enum Kind {
     /// A host is the prefix with no segments.
     Prefix = 3,
     Everything = 4,
+    Queries = 5,
 }
 
 impl PublisherKeys {
     pub fn url(&self, url: &Url) -> Fingerprint {
         let mut hasher = self.start(Kind::Url, url.host().as_bytes());
         hasher.write(url.target());
+        finish(&hasher)
+    }
+
+    /// Matches the URL's path with any query, but not with none.
+    pub fn queries(&self, url: &Url) -> Fingerprint {
+        let mut hasher = self.start(Kind::Queries, url.host().as_bytes());
+        hasher.write(url.path());
         finish(&hasher)
     }
 
@@ -61,9 +69,10 @@ impl PublisherKeys {
     }
 
     /// Every key that a copy of `url` carries besides its tags: the URL itself first, then
-    /// everything, its host and each of its prefixes.
+    /// everything, its host, each of its prefixes, and [`Self::queries`] if it has a query.
     pub fn implicit(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {
-        [self.url(url), self.everything(), self.host(url.host())].into_iter().chain(self.prefixes(url))
+        let fixed = [self.url(url), self.everything(), self.host(url.host())];
+        fixed.into_iter().chain(self.prefixes(url)).chain(url.has_query().then(|| self.queries(url)))
     }
 
     fn prefixes(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {

@@ -40,6 +40,29 @@ impl Host {
         Ok(Self(ascii))
     }
 
+    /// Takes a host as a publisher lists it: a name, or `*.name` for every name below that one.
+    pub fn parse_pattern(pattern: impl AsRef<[u8]>) -> Result<Self, KeyError> {
+        match pattern.as_ref().trim_ascii().strip_prefix(b"*.") {
+            Some(parent) => Self::parse(parent).map(|parent| Self::joined(b"*.", &parent.0)),
+            None => Self::parse(pattern),
+        }
+    }
+
+    /// The wildcards that cover this host, the narrowest first.
+    pub fn wildcards(&self) -> impl Iterator<Item = Self> {
+        let first = if self.0.starts_with(b"*.") { 2 } else { 1 };
+        (first..self.0.len()).filter(|&at| self.0[at] == b'.').map(|at| Self::joined(b"*", &self.0[at..]))
+    }
+
+    /// `www.name` for `name`, and the reverse.
+    pub fn www_twin(&self) -> Self {
+        self.0.strip_prefix(b"www.").map_or_else(|| Self::joined(b"www.", &self.0), |apex| Self(apex.into()))
+    }
+
+    fn joined(start: &[u8], end: &[u8]) -> Self {
+        Self(start.iter().chain(end).copied().collect())
+    }
+
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).expect("a parsed host is ASCII")
     }

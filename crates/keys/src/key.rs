@@ -36,12 +36,24 @@ impl Url {
         &self.host
     }
 
+    pub fn on_host(&self, host: Host) -> Self {
+        Self { host, ..self.clone() }
+    }
+
+    pub(crate) fn path(&self) -> &[u8] {
+        &self.target[..self.path_bytes]
+    }
+
+    pub(crate) fn has_query(&self) -> bool {
+        self.path_bytes < self.target.len()
+    }
+
     pub(crate) fn target(&self) -> &[u8] {
         &self.target
     }
 
     pub(crate) fn segments(&self) -> impl Iterator<Item = &[u8]> {
-        self.target[..self.path_bytes].split(|&byte| byte == b'/').filter(|segment| !segment.is_empty())
+        self.path().split(|&byte| byte == b'/').filter(|segment| !segment.is_empty())
     }
 }
 
@@ -65,6 +77,10 @@ impl Prefix {
 
     pub fn host(&self) -> &Host {
         self.0.host()
+    }
+
+    pub fn on_host(&self, host: Host) -> Self {
+        Self(self.0.on_host(host))
     }
 }
 

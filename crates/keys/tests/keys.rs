@@ -119,9 +119,26 @@ proptest! {
 fn fingerprints_never_change() {
     let page = Url::parse("https://a.example/caf%C3%A9/%2F?b=2&a=1").unwrap();
     let keys = keys();
-    let all = keys.implicit(&page).chain([keys.tag(&Tag::parse("News").unwrap())]);
+    let all = keys.implicit(&page).take(5).chain([keys.tag(&Tag::parse("News").unwrap())]);
+    assert_eq!(
+        keys.implicit(&page).skip(5).map(|key| key.to_bits()).collect::<Vec<_>>(),
+        [0x433f_a0c3_46dd_38dc]
+    );
     assert_eq!(
         all.map(|key| format!("{:016x}", key.to_bits())).collect::<Vec<_>>().join(" "),
         "58ffe3cea56ad188 877baca03da9e040 4ffae2337f042b9c 2f1070809ea22164 7ce302d82083e654 2a34b51890c54ea2"
     );
+}
+
+#[test]
+fn a_wildcard_is_a_whole_first_label() {
+    let wildcards = |host: &str| {
+        Host::parse_pattern(host).unwrap().wildcards().map(|host| host.to_string()).collect::<Vec<_>>()
+    };
+    assert_eq!(Host::parse_pattern(" *.Bücher.example.").unwrap().as_str(), "*.xn--bcher-kva.example");
+    assert_eq!(wildcards("a.b.example"), ["*.b.example", "*.example"]);
+    assert_eq!(wildcards("*.b.example"), ["*.example"]);
+    for pattern in ["*", "*.", "*a.example", "a.*.example", "*.*.example"] {
+        assert!(Host::parse_pattern(pattern).is_err(), "{pattern}");
+    }
 }

@@ -43,6 +43,7 @@ pub struct Fields {
     pub purges_per_s: Option<u32>,
     pub purge_from: Option<Vec<IpNet>>,
     pub staleness_bound_s: Option<u32>,
+    pub www_alias: Option<bool>,
 }
 
 impl Fields {
@@ -60,6 +61,7 @@ impl Fields {
             publisher.purge_from.clone_from(networks);
         }
         publisher.staleness_bound_s = self.staleness_bound_s.or(publisher.staleness_bound_s);
+        publisher.www_alias = self.www_alias.unwrap_or(publisher.www_alias);
     }
 }
 

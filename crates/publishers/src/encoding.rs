@@ -88,6 +88,7 @@ impl<'a> Joiner<'a> {
             purges_per_s: secret.purges_per_s,
             purge_from: secret.purge_from.into_owned(),
             staleness_bound_s: public.staleness_bound_s,
+            www_alias: secret.www_alias,
         }))
     }
 
@@ -141,7 +142,7 @@ impl Publishers {
 
     fn public_entry<'a>(&self, entry: &'a Entry) -> PublicEntry<'a> {
         let Entry { publisher, since, bound_since, .. } = entry;
-        let sites = publisher.hosts.iter().filter_map(|host| self.by_host(host));
+        let sites = publisher.hosts.iter().filter_map(|host| self.listed(host));
         PublicEntry {
             id: &publisher.id,
             record: public(publisher),

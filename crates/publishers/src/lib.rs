@@ -29,6 +29,7 @@ mod recall;
 mod record;
 mod revision;
 mod shards;
+mod sources;
 mod table;
 
 pub use change::{Change, Fields, Operation, Update};

@@ -94,7 +94,7 @@ impl Publishers {
             let names = names(updates.iter());
             dispute = Some(format!("it differs in {names} from the table, which came from another file"));
             let is_free = |new: &Publisher| {
-                self.by_id(&new.id).is_none() && new.hosts.iter().all(|host| self.by_host(host).is_none())
+                self.by_id(&new.id).is_none() && new.hosts.iter().all(|host| self.listed(host).is_none())
             };
             updates.retain(|(_, new)| !self.history.is_edited && new.as_deref().is_some_and(is_free));
             updates.iter_mut().flat_map(|(_, new)| new).for_each(|new| Arc::make_mut(new).tokens.clear());
@@ -206,6 +206,7 @@ fn three_way(
         purge_from: merge_sets(&base.purge_from, &edited.purge_from, &current.purge_from),
         origin: merge_values(&base.origin, &edited.origin, &current.origin)?,
         purges_per_s: merge_values(&base.purges_per_s, &edited.purges_per_s, &current.purges_per_s)?,
+        www_alias: merge_values(&base.www_alias, &edited.www_alias, &current.www_alias)?,
         staleness_bound_s: merge_values(
             &base.staleness_bound_s,
             &edited.staleness_bound_s,

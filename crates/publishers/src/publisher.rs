@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use aws_lc_rs::digest;
 use ipnet::IpNet;
-use larkspur_keys::Host;
+use larkspur_keys::{Host, KeyError};
 use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
@@ -17,7 +17,7 @@ const TOKEN_ID_BYTES: usize = 6;
 #[serde(deny_unknown_fields)]
 pub struct Publisher {
     pub id: String,
-    /// In lower case and punycode, with no port.
+    /// In lower case and punycode, with no port. `*.name` is every name below that one.
     pub hosts: Vec<String>,
     /// A scheme, a host and perhaps a port.
     pub origin: Arc<Url>,
@@ -32,6 +32,9 @@ pub struct Publisher {
     /// Its own staleness bound, if that is below everyone's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub staleness_bound_s: Option<u32>,
+    /// Whether a purge on `www.name` or on `name` covers both.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub www_alias: bool,
 }
 
 /// The SHA-256 of a token. Tokens are 256 random bits, so a slow hash would add nothing.
@@ -66,6 +69,7 @@ impl Publisher {
             purges_per_s: None,
             purge_from: Vec::new(),
             staleness_bound_s: None,
+            www_alias: false,
         }
     }
 
@@ -105,8 +109,12 @@ impl Publisher {
         );
         ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
         for host in &mut self.hosts {
-            let parsed =
-                Host::parse(&*host).map_err(|error| anyhow!("{host:?} is not a host name: {error}"))?;
+            let parsed = Host::parse_pattern(&*host).map_err(|error| match error {
+                KeyError::Wildcard => {
+                    anyhow!("{host:?} is not a host name: write a wildcard as *.example.com")
+                }
+                error => anyhow!("{host:?} is not a host name: {error}"),
+            })?;
             *host = parsed.as_str().to_owned();
         }
         if self.staleness_bound() == STALENESS_BOUND {

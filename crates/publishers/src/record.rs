@@ -23,6 +23,7 @@ pub struct Secret<'a> {
     pub tokens: Vec<[u8; 32]>,
     pub purges_per_s: Option<u32>,
     pub purge_from: Cow<'a, [IpNet]>,
+    pub www_alias: bool,
 }
 
 pub fn public(publisher: &Publisher) -> Public<'_> {
@@ -33,7 +34,12 @@ pub fn public(publisher: &Publisher) -> Public<'_> {
 pub fn secret(publisher: &Publisher) -> Secret<'_> {
     let Publisher { tokens, purges_per_s, purge_from, .. } = publisher;
     let tokens = tokens.iter().map(|token| token.0).collect();
-    Secret { tokens, purges_per_s: *purges_per_s, purge_from: purge_from.into() }
+    Secret {
+        tokens,
+        purges_per_s: *purges_per_s,
+        purge_from: purge_from.into(),
+        www_alias: publisher.www_alias,
+    }
 }
 
 pub fn write(value: &impl Serialize) -> Vec<u8> {

@@ -1,11 +1,14 @@
 //! One version of the table, and the step to the next.
 
-use std::sync::Arc;
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
+use larkspur_keys::Host;
 
 use crate::history::{History, Step};
 use crate::shards::{Keyed, Shards};
+use crate::sources::Sources;
 use crate::{Change, Publisher, TokenHash, Update, record};
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
@@ -22,6 +25,8 @@ pub struct Publishers {
     pub(crate) digest: u64,
     pub(crate) revoked: Shards<TokenHash>,
     pub(crate) history: History,
+    /// Built when first needed.
+    pub(crate) sources: Arc<OnceLock<Sources>>,
 }
 
 /// A publisher, and what the table knows of its past.
@@ -88,9 +93,27 @@ impl Publishers {
         self.by_id(id).with_context(|| unknown(id))
     }
 
-    /// `host` is in lower case and punycode, with no port or final dot.
+    /// Who lists `host`, or else the narrowest wildcard over it. It is in lower case and punycode, with
+    /// no port or final dot.
     #[inline]
     pub fn by_host(&self, host: &str) -> Option<Site<'_>> {
+        self.listed(host).or_else(|| self.listed(self.wildcard_over(host)?.key()))
+    }
+
+    fn wildcard_over(&self, host: &str) -> Option<&HostEntry> {
+        Host::parse_pattern(host).ok()?.wildcards().find_map(|wildcard| self.hosts.get(wildcard.as_str()))
+    }
+
+    /// The publishers whose `purge_from` has this address, perhaps with repeats.
+    pub fn trusting(&self, address: IpAddr) -> impl Iterator<Item = &Arc<Publisher>> {
+        self.sources
+            .get_or_init(|| Sources::new(self.ids.iter().map(|entry| &entry.publisher)))
+            .trusting(address)
+    }
+
+    /// Who lists exactly this name or wildcard.
+    #[inline]
+    pub fn listed(&self, host: &str) -> Option<Site<'_>> {
         self.hosts.get(host).map(|entry| Site { publisher: &entry.publisher, generation: entry.generation })
     }
 
@@ -153,12 +176,15 @@ impl Publishers {
 
     /// The table after `change`. It fails if two publishers would share a host or a token.
     pub fn after(&self, version: u64, change: &Change) -> Result<Self> {
-        let mut next = Self { version, ..self.clone() };
+        let mut next = Self { version, sources: Arc::default(), ..self.clone() };
         // All go before any comes, so that a host or a token can move in one change.
         change.updates.iter().for_each(|(id, _)| next.take_out(id));
         for publisher in change.updates.iter().filter_map(|(_, publisher)| publisher.as_ref()) {
             next.put(Arc::clone(publisher), Some(self))?;
         }
+        let former_hosts =
+            change.updates.iter().filter_map(|(id, _)| self.by_id(id)).flat_map(|old| &old.hosts);
+        former_hosts.for_each(|host| next.hand_to_wildcard(host));
         if !self.is_public {
             let former: Vec<Update> =
                 change.updates.iter().map(|(id, _)| (id.clone(), self.by_id(id).cloned())).collect();
@@ -171,6 +197,17 @@ impl Publishers {
             next.history.push(step, change.is_takeover);
         }
         Ok(next)
+    }
+
+    /// A host that is no longer listed falls to the wildcard over it. Edges may still hold copies from that
+    /// wildcard's last turn, which missed the purges in between, so the wildcard starts a new generation.
+    fn hand_to_wildcard(&mut self, host: &str) {
+        let Some(wildcard) = self.wildcard_over(host).filter(|_| self.listed(host).is_none()) else { return };
+        let wildcard = HostEntry { generation: self.version, ..wildcard.clone() };
+        let entry = self.ids.remove(&wildcard.publisher.id).expect("every host has a publisher");
+        self.ids.insert(Entry { since: self.version, ..entry });
+        self.hosts.remove(wildcard.key());
+        self.hosts.insert(wildcard);
     }
 
     /// Indexes a publisher, and carries over from `old` whatever has not changed.
@@ -189,7 +226,7 @@ impl Publishers {
         self.added += u64::from(was.is_none());
         let generations = publisher.hosts.iter().map(|host| {
             let site =
-                old.and_then(|old| old.by_host(host)).filter(|site| same_source(site.publisher, &publisher));
+                old.and_then(|old| old.listed(host)).filter(|site| same_source(site.publisher, &publisher));
             site.map_or(version, |site| site.generation)
         });
         self.index(entry, generations)
@@ -198,7 +235,7 @@ impl Publishers {
     pub(crate) fn index(&mut self, entry: Entry, generations: impl Iterator<Item = u64>) -> Result<()> {
         let publisher = &entry.publisher;
         for ((index, host), generation) in publisher.hosts.iter().enumerate().zip(generations) {
-            if let Some(site) = self.by_host(host) {
+            if let Some(site) = self.listed(host) {
                 bail!("the host {host} already belongs to {}", site.publisher.id);
             }
             self.hosts.insert(HostEntry { publisher: Arc::clone(publisher), index, generation });

@@ -100,7 +100,16 @@ pub fn read(
     patterns.extend((names_target && is_regex).then_some(if is_root { b"/" } else { target }));
     let paths = patterns.into_iter().map(|text| pattern::paths(text).map_err(unclear(text)));
     let (paths, mut order) = (paths.collect::<Result<Vec<_>, _>>()?.concat(), order);
-    for host in hosts(head, publisher, host)? {
+    let hosts = hosts(head, publisher, host)?;
+    if let Some(wildcard) = hosts.iter().find(|host| host.starts_with('*')) {
+        if paths.contains(&(Kind::Prefix, b"/".to_vec())) {
+            return Ok(order.with_everything(true));
+        }
+        let message =
+            format!("cannot purge a path on every host of {wildcard}; name the hosts, or use a tag");
+        return Err(Failure::BadRequest(message));
+    }
+    for host in hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
         order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));
         order = order.with(Kind::Url, (names_target && !is_regex).then(|| on_host(target)))?;
@@ -126,7 +135,10 @@ fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, F
 fn hosts(head: &Head, publisher: &Publisher, host: &Host) -> Result<Vec<String>, Failure> {
     let mut hosts = Vec::new();
     for text in values(head, Selector::HostPattern) {
-        hosts.extend(pattern::hosts(text).map_err(unclear(text))?.unwrap_or_else(|| publisher.hosts.clone()));
+        let Some(named) = pattern::hosts(text).map_err(unclear(text))? else {
+            return Ok(publisher.hosts.clone());
+        };
+        hosts.extend(named);
     }
     // A slash would move the rest of the name into the path.
     if let Some(name) = hosts.iter().find(|name| Host::parse(name).is_err()) {

@@ -10,6 +10,8 @@ pub const MAX_TAG_BYTES: usize = 400 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Url,
+    /// A URL's path with any query.
+    Queries,
     Tag,
     Prefix,
     Host,
@@ -19,7 +21,7 @@ pub enum Kind {
 impl Kind {
     pub fn name(self) -> &'static str {
         match self {
-            Self::Url => "URL",
+            Self::Url | Self::Queries => "URL",
             Self::Tag => "tag",
             Self::Prefix => "prefix",
             Self::Host => "host",
@@ -37,7 +39,8 @@ pub enum Unclear {
     #[error(transparent)]
     Malformed(#[from] KeyError),
     #[error(
-        "it looks like a pattern, and the only one supported is a final /*, for everything under a path; \
+        "it looks like a pattern, and the only ones supported are a final /*, for everything under a path, \
+         and a final ?*, for a page with every query; \
          if the {0} is really part of it, write %{code:02X}",
         code = u32::from(*.0)
     )]

@@ -19,7 +19,7 @@ pub fn is_plain(kind: Kind, text: &[u8]) -> bool {
     match kind {
         Kind::Tag => text.len() <= MAX_TAG_BYTES && all(|_| false),
         Kind::Url | Kind::Prefix => all(|byte| matches!(byte, b'?' | b'&' | b'%' | b'~')),
-        Kind::Host | Kind::Everything => true,
+        Kind::Queries | Kind::Host | Kind::Everything => true,
     }
 }
 
@@ -28,6 +28,6 @@ pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
     match kind {
         Kind::Tag => tags::readings(text),
         Kind::Url | Kind::Prefix => urls::readings(kind, text),
-        Kind::Host | Kind::Everything => Ok(vec![(kind, text.to_vec().into())]),
+        Kind::Queries | Kind::Host | Kind::Everything => Ok(vec![(kind, text.to_vec().into())]),
     }
 }

@@ -33,6 +33,9 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
     if let Some(path) = under(pattern).filter(|path| path.starts_with(b"/") && sign(path).is_none()) {
         return Ok(vec![(Kind::Prefix, path.to_vec())]);
     }
+    if let Some(page) = any_query(pattern).filter(|page| page.starts_with(b"/") && sign(page).is_none()) {
+        return Ok(vec![(Kind::Url, page.to_vec()), (Kind::Queries, page.to_vec())]);
+    }
     let path = |spelling: String| {
         let text = spelling.trim_start_matches(ANCHOR);
         let path = text.trim_end_matches([ANCHOR, ANYTHING]);
@@ -41,11 +44,17 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
             "" if is_open => Some((Kind::Prefix, b"/".to_vec())),
             _ if !path.starts_with('/') || path.contains([ANCHOR, ANYTHING]) => None,
             _ if is_closed && !is_open => Some((Kind::Url, path.into())),
+            _ if path.find('?') == Some(path.len() - 1) => Some((Kind::Queries, path.into())),
             _ => (path.ends_with('/') && !path.contains('?')).then(|| (Kind::Prefix, path.into())),
         }
     };
     let paths: Option<Vec<_>> = spell(pattern).and_then(|all| all.into_iter().map(path).collect());
-    paths.map(distinct).ok_or(Unclear::NotPaths)
+    let mut paths: Vec<(Kind, Vec<u8>)> = paths.ok_or(Unclear::NotPaths)?;
+    // A copy with an empty query is indexed as one with none.
+    let bare =
+        paths.iter().filter(|(kind, _)| *kind == Kind::Queries).map(|(_, path)| (Kind::Url, path.clone()));
+    paths.extend(bare.collect::<Vec<_>>());
+    Ok(distinct(paths))
 }
 
 /// The prefix, if a URL ends in a wildcard for everything under it.
@@ -53,6 +62,12 @@ pub fn under(url: &[u8]) -> Option<&[u8]> {
     let start = memchr::memrchr(b'/', url)? + 1;
     let is_wildcard = matches!(&url[start..], b"*" | b"**" | b".*" | b".*$" | b".+" | b"(.*)");
     (is_wildcard && memchr::memchr2(b'?', b'#', url).is_none()).then(|| &url[..start])
+}
+
+/// The page, if a URL's whole query is a wildcard.
+pub fn any_query(url: &[u8]) -> Option<&[u8]> {
+    let (page, query) = url.split_at(memchr::memchr2(b'?', b'#', url)?);
+    matches!(query, b"?*" | b"?.*").then_some(page)
 }
 
 /// A character that makes a URL look like a pattern. Real URLs are full of brackets, bars, dollars and

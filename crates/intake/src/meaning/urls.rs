@@ -26,7 +26,8 @@ pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
     if let Some(separator) = separator_of_keys(meant) {
         return Err(Unclear::Several(separator.into()));
     }
-    if let Some(sign) = pattern::sign(pattern::under(meant).unwrap_or(meant)) {
+    let page = pattern::any_query(meant).unwrap_or(meant);
+    if let Some(sign) = pattern::sign(pattern::under(page).unwrap_or(page)) {
         return Err(Unclear::UrlPattern(sign.into()));
     }
     let fragment = memchr::memchr(b'#', meant);
@@ -46,11 +47,19 @@ pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
     }
     readings.sort_unstable();
     readings.dedup();
-    let key = |reading: Vec<u8>| match pattern::under(&reading) {
-        Some(prefix) => (Kind::Prefix, prefix.to_vec().into()),
-        None => (kind, reading.into()),
-    };
-    Ok(readings.into_iter().map(key).collect())
+    Ok(readings.iter().flat_map(|reading| keys(kind, reading)).collect())
+}
+
+/// The keys of one reading, by the wildcard that it ends in.
+fn keys(kind: Kind, reading: &[u8]) -> Vec<Key<'static>> {
+    let page = pattern::any_query(reading);
+    let text = page.unwrap_or(reading);
+    let key = |kind, text: &[u8]| (kind, text.to_vec().into());
+    match pattern::under(text) {
+        Some(prefix) => vec![key(Kind::Prefix, prefix)],
+        None if page.is_some() && kind == Kind::Url => vec![key(kind, text), key(Kind::Queries, text)],
+        None => vec![key(kind, text)],
+    }
 }
 
 /// A blank, comma, semicolon or bar with the start of another URL after it.

@@ -78,7 +78,7 @@ fn a_key_that_cannot_be_honoured_is_refused_with_the_way_to_write_it() {
         ("urls", "p0.example/w/*.jpg", "%2A"),
         ("urls", "p0.example/w*", "%2A"),
         ("urls", "p0.example/*/a/*", "%2A"),
-        ("urls", "p0.example/a?*", "%2A"),
+        ("urls", "p0.example/a?b=*", "%2A"),
         ("urls", "p0.example/a?b=/*", "%2A"),
         ("urls", "p0.example/(a|b)", "%7C"),
         ("urls", "p0.example/[0-9]+", "%5B"),

@@ -3,6 +3,7 @@
 mod command;
 #[path = "../common/mod.rs"]
 mod common;
+mod hosts;
 mod matching;
 mod meaning;
 mod receipts;

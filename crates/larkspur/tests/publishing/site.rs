@@ -30,6 +30,10 @@ pub fn page(path: &str) -> Page {
 }
 
 impl Page {
+    pub fn on(self, host: &'static str) -> Self {
+        Self { host, ..self }
+    }
+
     pub fn with(mut self, name: &'static str, value: &str) -> Self {
         self.headers.push((name, value.into()));
         self
@@ -52,6 +56,16 @@ impl Site {
 
     pub fn token(&self) -> &str {
         &self.manifest.publishers[0].token
+    }
+
+    /// Runs `larkspur publisher set`, which waits until the change is in force.
+    #[track_caller]
+    pub fn set(&self, arguments: &str) {
+        let file = self.testbed.dir().join("nodes/publishers.jsonl");
+        let mut command = std::process::Command::new(LARKSPUR);
+        command.args(["publisher", "set", "--wait", "--file"]).arg(file).args(arguments.split(' '));
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
     }
 
     pub fn send(&self, request: RequestBuilder) -> (u16, Value) {

@@ -21,6 +21,28 @@ fn a_host_that_changes_hands_never_gets_an_old_generation_back() {
 }
 
 #[test]
+fn a_host_that_falls_back_to_a_wildcard_never_gets_an_old_generation_back() {
+    let mut network = Network::with(&["a", "b"]);
+    for (operation, owner, generation) in [
+        (set_hosts("a", &["*.shop.example"]), "a", 2),
+        (set_hosts("b", &["x.eu.shop.example"]), "b", 3),
+        (set_hosts("b", &["*.eu.shop.example"]), "b", 4),
+        (set_hosts("b", &["*.eu.shop.example", "y.shop.example"]), "b", 4),
+        (Operation::Remove { id: "b".into() }, "a", 6),
+    ] {
+        let old = network.edge.clone();
+        network.run(&[operation]).unwrap();
+        let restored = Publishers::from_snapshot(9, &network.intake.snapshot().public, &[]).unwrap();
+        for table in [&network.edge, &restored] {
+            let site = table.by_host("x.eu.shop.example").unwrap();
+            assert_eq!((&*site.publisher.id, site.generation), (owner, generation));
+            assert!(table.entry(owner).unwrap().since >= generation && !table.rewinds(&old));
+            assert!(table.by_host("shop.example").is_none() && table.by_host("myshop.example").is_none());
+        }
+    }
+}
+
+#[test]
 fn terms_date_from_the_last_change_of_hosts_origin_or_bound() {
     let mut network = Network::with(&["a"]);
     for (operation, dates) in [
@@ -107,11 +129,11 @@ fn the_stored_format_is_fixed() {
     let record = b"\x01\x09a.example\x16http://origin.example/\x00";
     let change = Publishers::default().plan(7, &[Operation::Add(publisher("a"))]).unwrap().encode();
     assert_eq!(change.public, [b"\x01\x01\x01a\x01", &record[..]].concat());
-    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}0000"));
+    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}000000"));
     let mut table = Publishers::default();
     table.apply(3, &change.public, &change.secret).unwrap();
     assert_eq!(table.snapshot().public, [b"\x01\x01\x01a", &record[..], b"\x01\x03\x03\x00"].concat());
-    assert_eq!(hex::encode(table.snapshot().secret), format!("010101{hash}000000010307000101610000000701"));
+    assert_eq!(hex::encode(table.snapshot().secret), format!("010101{hash}00000000010307000101610000000701"));
     assert!(table.apply(4, b"\x02", &[]).unwrap_err().to_string().contains("upgrade"));
 }
 

@@ -23,7 +23,7 @@ fn each_mistake_is_named_with_its_line() {
     for (line, cause) in [
         (LINE.to_owned(), "already a publisher a"),
         (other.replace("a.example", "A.example"), "a.example already belongs to a"),
-        (other.replace("a.example", "*.example"), "not a host name"),
+        (other.replace("a.example", "a*.example"), "not a host name"),
         (other.replace("a.example", "https://b.example"), "not a host name"),
         (format!("{other}\r{other}"), "bare carriage return"),
         (other.replace("hosts", "host"), "unknown field `host`"),

@@ -45,7 +45,7 @@ pub enum PublisherAction {
 pub struct FieldArgs {
     /// Also its service ID in Fastly's API, and its zone in Cloudflare's
     id: String,
-    /// The hosts that it owns: repeat the option, or separate them with commas
+    /// The hosts that it owns, such as a.example or '*.a.example': repeat the option, or separate them with commas
     #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
     hosts: Vec<String>,
     /// Where edges fetch its content, such as https://origin.example
@@ -60,6 +60,9 @@ pub struct FieldArgs {
     /// From 2 to 10, the default: the longest that an old copy can outlive its purge, or a receipt can take
     #[arg(long, value_name = "SECONDS")]
     staleness_bound_s: Option<u32>,
+    /// Make a purge on www.NAME or on NAME cover both
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    www_alias: Option<bool>,
 }
 
 #[derive(clap::Subcommand)]
@@ -100,9 +103,9 @@ impl PublisherAction {
 
 impl FieldArgs {
     fn split(self) -> (String, Fields) {
-        let Self { id, hosts, origin, purges_per_s, purge_from, staleness_bound_s } = self;
+        let Self { id, hosts, origin, purges_per_s, purge_from, staleness_bound_s, www_alias } = self;
         let hosts = Some(hosts).filter(|hosts| !hosts.is_empty());
-        (id, Fields { hosts, origin, purges_per_s, purge_from, staleness_bound_s })
+        (id, Fields { hosts, origin, purges_per_s, purge_from, staleness_bound_s, www_alias })
     }
 }
 
@@ -130,7 +133,7 @@ impl TokenAction {
 
 fn list_publishers(network: &Network) -> Result<()> {
     table::print(
-        ["PUBLISHER", "HOSTS", "ORIGIN", "TOKENS", "PURGES/S", "PURGE FROM", "BOUND"],
+        ["PUBLISHER", "HOSTS", "ORIGIN", "TOKENS", "PURGES/S", "PURGE FROM", "BOUND", "WWW ALIAS"],
         network.publishers()?.iter().map(|publisher| {
             [
                 publisher.id.clone(),
@@ -140,6 +143,7 @@ fn list_publishers(network: &Network) -> Result<()> {
                 publisher.purges_per_s.map_or("default".into(), |rate| rate.to_string()),
                 joined(&publisher.purge_from),
                 format!("{} s", publisher.staleness_bound().as_secs()),
+                if publisher.www_alias { "yes" } else { "no" }.into(),
             ]
         }),
     )
