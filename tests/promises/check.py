@@ -1,58 +1,91 @@
-"""Judges a record. Exits 1 for a wrong answer or a safety check that examined nothing, and 3 for lateness."""
+"""Judges records. Exits 1 for a wrong answer or a safety check that examined nothing in any, and 3 for lateness."""
 
 import argparse
 import itertools
 import sys
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 
 import liveness
 import record
 import safety
+import table_checks
 from history import Finding, History
 
+Check = Callable[[History], Finding]
+# By the topic that a run must have had.
+SAFETY: dict[str, list[Check]] = {
+    "": [*safety.CHECKS],
+    "dialects": [safety.a_200_purges],
+    "privacy": [safety.no_shared_page],
+    "table": [*table_checks.SAFETY],
+    "upgrade": [safety.upgrade_keeps_purges],
+}
+LIVENESS: dict[str, list[Check]] = {
+    "": [*liveness.CHECKS, safety.outage_doubt],
+    "table": [*table_checks.LIVENESS],
+}
 
-def report(
-    history: History, checks: Sequence[Callable[[History], Finding]], failure: str, shown: int
-) -> bool:
+
+def for_topics(checks: dict[str, list[Check]], history: History) -> list[Check]:
+    return [check for topic in ["", *history.run.topics] for check in checks.get(topic, [])]
+
+
+def report(findings: dict[Check, dict[str, Finding]], failure: str, shown: int) -> bool:
     passed = True
-    for check in checks:
-        finding = check(history)
-        verdict = failure if finding.violations else "ok" if finding.examined else "UNTESTED"
+    for check, by_lane in findings.items():
+        examined = sum(finding.examined for finding in by_lane.values())
+        violations = sum(len(finding.violations) for finding in by_lane.values())
+        excused = sum(finding.excused for finding in by_lane.values())
+        verdict = failure if violations else "ok" if examined else "UNTESTED"
         passed &= verdict == "ok"
-        name = check.__name__.replace("_", "-")
-        print(f"{name:23} {verdict:8} {len(finding.violations):5} of {finding.examined:<7} {finding.note}")
-        for violation in finding.violations[:shown]:
-            print(f"      - {violation}")
+        name, excuses = (
+            check.__name__.replace("_", "-"),
+            f"{excused} excused by the node's own clock" * bool(excused),
+        )
+        print(f"{name:23} {verdict:8} {violations:5} of {examined:<7} {excuses}")
+        for lane, finding in by_lane.items():
+            if finding.violations or (finding.note and finding.examined):
+                print(f"    {lane}: {len(finding.violations)} of {finding.examined}. {finding.note}")
+            for violation in finding.violations[:shown]:
+                print(f"      - {violation}")
     return passed
 
 
-def describe(history: History) -> None:
+def describe(lane: str, history: History) -> None:
     keys = sum(1 + purge.filler for purge in history.acknowledged)
-    print(
-        f"{len(history.reads)} reads, {len(history.purges)} purge requests, {keys} keys acknowledged, "
-        f"{len(history.done_receipts())} receipts done, {len(history.faults)} faults"
-    )
     stalls_s = [stall.late_s for stall in history.all(record.Stall)]
     print(
-        f"The harness stalled {len(stalls_s)} times for over 50 ms, and {max(stalls_s, default=0):.2f} s at most"
+        f"{lane}: {len(history.reads)} reads, {len(history.purges)} purge requests, {keys} keys acknowledged, "
+        f"{len(history.done_receipts())} receipts done, {len(history.all(record.Command))} commands, "
+        f"{len(history.faults)} faults. The harness stalled {len(stalls_s)} times for over 50 ms, "
+        f"and {max(stalls_s, default=0):.2f} s at most"
     )
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", type=Path, nargs="+", help="one for each lane")
     parser.add_argument(
-        "records", type=Path, nargs="+", help="the record, and any faults applied from outside"
+        "--faults", type=Path, nargs="*", default=[], help="any that were applied from outside"
     )
     parser.add_argument("--safety-only", action="store_true")
     parser.add_argument("--show", type=int, default=3, help="violations to print for each check")
     args = parser.parse_args()
-    history = History(itertools.chain.from_iterable(map(record.load, args.records)))
-    describe(history)
-    safe = report(history, safety.CHECKS, "WRONG", args.show)
-    timely = report(
-        history, [liveness.recovers_unaided] if args.safety_only else liveness.CHECKS, "LATE", args.show
-    )
+    wrong: dict[Check, dict[str, Finding]] = defaultdict(dict)
+    late: dict[Check, dict[str, Finding]] = defaultdict(dict)
+    for path in args.records:
+        lane = path.resolve().parent.name
+        history = History(itertools.chain.from_iterable(map(record.load, [path, *args.faults])))
+        describe(lane, history)
+        for check in for_topics(SAFETY, history):
+            wrong[check][lane] = check(history)
+        # Two releases cannot hear each other, which the faults do not tell.
+        timed = not args.safety_only and "upgrade" not in history.run.topics
+        for check in for_topics(LIVENESS, history) if timed else [liveness.recovers_unaided]:
+            late[check][lane] = check(history)
+    safe, timely = report(wrong, "WRONG", args.show), report(late, "LATE", args.show)
     return 1 if not safe else 0 if timely else 3
 
 

@@ -2,11 +2,13 @@
 
 import asyncio
 import json
+import os
 import random
 from collections.abc import Coroutine
+from pathlib import Path
 from typing import Any
 
-from record import Purge, Read, Receipt, Recorder, Run, Stall, Status
+from record import NO_REPLY, Purge, Read, Receipt, Recorder, Stall, Status
 from wire import Client, Reply
 
 PUBLISHERS_BY_CONTINENT = {"na": 44, "eu": 33, "as": 16}
@@ -27,7 +29,7 @@ class Clients:
         self.heads: set[str] = set()
         self.tasks: set[asyncio.Task[Any]] = set()
         self.crashes: list[BaseException] = []
-        recorder.add(Run(seed, recorder.unix_time_at_zero, self.nodes))
+        self.purge_ids: list[tuple[Purge, str]] = []
 
     def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         task = asyncio.create_task(work)
@@ -47,10 +49,23 @@ class Clients:
         if self.crashes:
             raise self.crashes[0]
 
+    async def execute(self, *words: str | Path, **environment: str) -> tuple[int, str, str]:
+        """Runs a program, and gives its exit status, output and errors."""
+        pipe = asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(
+            *words, stdout=pipe, stderr=pipe, env=os.environ | environment
+        )
+        try:
+            output, errors = await process.communicate()
+        finally:
+            if process.returncode is None:
+                process.kill()
+        return await process.wait(), output.decode(), errors.decode()
+
     async def sleep_until(self, at: float) -> None:
         await asyncio.sleep(at - self.recorder.now())
 
-    async def read(self, edge: str, url: str, purpose: str) -> None:
+    async def read(self, edge: str, url: str, purpose: str) -> Read:
         host, _, path = url.partition("/")
         number = self.recorder.number()
         reply = await self.http[edge].ask(f"/{path}", {"Host": host, "X-Read": str(number)})
@@ -59,6 +74,7 @@ class Clients:
         read.body, read.fetch = reply.body.decode("latin-1"), int(reply.headers.get("x-fetch", 0))
         read.body_fetch = int(reply.headers.get("x-body-fetch", 0))
         self.recorder.add(read)
+        return read
 
     def any_intake(self) -> str:
         return self.random.choices(self.intakes, self.weights)[0]
@@ -76,27 +92,36 @@ class Clients:
         wait: bool = False,
         filler: int = 0,
         expected_refusal: int = 0,
+        may_refuse: bool = False,
     ) -> tuple[Purge, dict[str, Any]]:
         number = self.recorder.number()
         tags = [f"filler-{number}-{index}" for index in range(filler)]
         place = self.random.randint(0, filler)
         tags[place:place] = request.get("tags", [])
         body = json.dumps(request | {"tags": tags}).encode()
-        reply = await self.ask_intake(intake, host, "?wait=applied" if wait else "", body)
+        now = self.recorder.now()
         purge = Purge(
             number,
             intake,
             host,
             request,
-            reply.start,
-            reply.end,
-            reply.status,
+            now,
+            now,
+            NO_REPLY,
             filler,
             wait,
             expected_refusal,
+            may_refuse=may_refuse,
         )
-        self.recorder.add(purge)
+        try:
+            reply = await self.ask_intake(intake, host, "?wait=applied" if wait else "", body)
+            purge.sent, purge.end, purge.status = reply.start, reply.end, reply.status
+        finally:
+            # One that the end of the run cuts short may have taken effect too.
+            self.recorder.add(purge)
         answer = json.loads(reply.body) if purge.acknowledged else {}
+        if purge.acknowledged:
+            self.purge_ids.append((purge, answer["id"]))
         if wait and purge.acknowledged:
             self.recorder.add(Receipt(number, intake, reply.end, reply.status, answer))
         return purge, answer

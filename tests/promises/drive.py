@@ -9,20 +9,27 @@ import random
 import resource
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import Any
 
-import phases
+import lanes
+import upgrade
 from clients import Clients
+from dialects import Dialects
 from faults import Faults
 from origin import Origin
-from record import Phase, Recorder
-from workload import PUBLISHERS, Workload
+from privacy import Privacy
+from record import Phase, Recorder, Run
+from table_load import TABLE_SIZE, TableLoad
+from workload import Workload
+
+TOPICS = ["dialects", "privacy", "table"]
 
 
 @contextlib.asynccontextmanager
-async def local_cluster(args: argparse.Namespace, origin_port: int) -> AsyncIterator[Path]:
+async def local_cluster(args: argparse.Namespace, origin_url: str) -> AsyncIterator[Path]:
     folder = args.dir / "cluster"
-    options = ["--servers", str(args.servers), "--publishers", str(PUBLISHERS)]
-    options += ["--dir", str(folder), "--origin", f"http://127.0.0.1:{origin_port}"]
+    options = ["--servers", str(args.servers), "--publishers", str(TABLE_SIZE)]
+    options += ["--dir", str(folder), "--origin", origin_url]
     with (args.dir / "up.log").open("w") as log:
         up = await asyncio.create_subprocess_exec(
             args.binary, "up", *options, stdout=asyncio.subprocess.PIPE, stderr=log
@@ -39,9 +46,23 @@ async def local_cluster(args: argparse.Namespace, origin_port: int) -> AsyncIter
         await up.wait()
 
 
+def emulated_delays(folder: Path) -> dict[str, dict[str, float]]:
+    world = json.loads((folder / "nodes" / "map.json").read_text())["world"]
+    cities = {
+        index: city["id"] for index, city in enumerate(world["cities"]) if city["servers"] or city["intake"]
+    }
+    return {
+        source: {target: world["round_trips_ms"][row][column] / 2000 for column, target in cities.items()}
+        for row, source in cities.items()
+    }
+
+
 @contextlib.asynccontextmanager
-async def under_load(cluster_file: Path, origin: Origin, args: argparse.Namespace) -> AsyncIterator[Workload]:
-    clients = Clients(json.loads(cluster_file.read_text()), origin.recorder, args.seed)
+async def under_load(
+    cluster: dict[str, Any], origin: Origin, args: argparse.Namespace, **run: Any
+) -> AsyncIterator[Workload]:
+    origin.recorder.add(Run(args.seed, origin.recorder.unix_time_at_zero, cluster["nodes"], **run))
+    clients = Clients(cluster, origin.recorder, args.seed)
     if unready := await clients.settle():
         raise RuntimeError(f"not ready before any fault: {unready}")
     workload = Workload(clients, origin, args.pace)
@@ -52,6 +73,15 @@ async def under_load(cluster_file: Path, origin: Origin, args: argparse.Namespac
         await workload.finish()
     finally:
         await clients.stop()
+
+
+async def start_topics(topics: list[str], workload: Workload, table: TableLoad) -> None:
+    if "dialects" in topics:
+        Dialects(workload, table.binary).start()
+    if "privacy" in topics:
+        Privacy(workload).start()
+    if "table" in topics:
+        await table.start()
 
 
 async def end_phase(name: str, start: float, workload: Workload) -> bool:
@@ -66,25 +96,51 @@ async def end_phase(name: str, start: float, workload: Workload) -> bool:
 
 
 async def drive_local(args: argparse.Namespace, origin: Origin) -> None:
-    names = args.phases or phases.QUICK
-    if args.full:
-        names = [*random.Random(args.seed).sample(phases.SHUFFLED, len(phases.SHUFFLED)), phases.LAST]
-    async with (
-        local_cluster(args, await origin.listen("127.0.0.1", 0)) as folder,
-        under_load(folder / "cluster.json", origin, args) as workload,
-    ):
-        script = phases.Phases(Faults(args.binary, folder, workload.clients), workload)
-        for name in names:
-            start = workload.now()
-            await getattr(script, name)()
-            if not await end_phase(name, start, workload):
-                break
+    names = args.phases
+    if not names:
+        names = random.Random(args.seed).sample(lanes.FULL[args.lane], len(lanes.FULL[args.lane]))
+        names.sort(key=lambda name: name == lanes.LAST)
+    topics = [topic for topic in args.topics if topic != "table" or lanes.LAST not in names]
+    origin_url = f"http://127.0.0.1:{await origin.listen('127.0.0.1', 0)}"
+    async with local_cluster(args, origin_url) as folder:
+        cluster = json.loads((folder / "cluster.json").read_text())
+        async with under_load(
+            cluster, origin, args, topics=topics, one_way_s=emulated_delays(folder)
+        ) as workload:
+            table = TableLoad(workload, args.binary, folder / "nodes", origin_url)
+            await start_topics(topics, workload, table)
+            script = lanes.Script(Faults(args.binary, folder, workload.clients), workload, table)
+            for name in names:
+                start = workload.now()
+                await getattr(script, name)()
+                if not await end_phase(name, start, workload):
+                    break
+                if "table" in topics:
+                    await table.audit()
+
+
+async def drive_upgrade(args: argparse.Namespace, origin: Origin) -> None:
+    origin_url = f"http://127.0.0.1:{await origin.listen('127.0.0.1', 0)}"
+    deployment = upgrade.Deployment(args.released, args.binary, args.dir / "site")
+    try:
+        cluster = await deployment.start(origin_url)
+        async with under_load(cluster, origin, args, topics=["upgrade", *args.topics]) as workload:
+            upgrades, start = upgrade.Upgrades(deployment, workload.clients), workload.now()
+            await getattr(upgrades, args.upgrade)()
+            if await end_phase(f"upgrade {args.upgrade}", start, workload):
+                await upgrades.recall(before=start)
+                table = TableLoad(workload, args.binary, deployment.folder, origin_url)
+                await start_topics(args.topics, workload, table)
+                await asyncio.sleep(10)
+                await table.audit()
+    finally:
+        await deployment.stop()
 
 
 async def drive_deployed(args: argparse.Namespace, origin: Origin) -> None:
     host, _, port = args.origin.rpartition(":")
     await origin.listen(host, int(port))
-    async with under_load(args.cluster, origin, args) as workload:
+    async with under_load(json.loads(args.cluster.read_text()), origin, args) as workload:
         while (start := workload.now()) < args.seconds:
             await asyncio.sleep(2)
             # Only when all are ready, so that no unconfirmed edge replaces the evidence.
@@ -98,25 +154,35 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True, help="for the record and the nodes' logs")
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--pace", type=float, default=1, help="scales the rate of reads and purges")
+    parser.add_argument("--binary", type=Path, help="the larkspur to check, unless --cluster is given")
     target = parser.add_mutually_exclusive_group(required=True)
-    target.add_argument("--binary", type=Path, help="start a cluster on this machine, and break it")
+    target.add_argument(
+        "--lane", choices=lanes.FULL, help="break a local cluster by these phases, in a drawn order"
+    )
+    target.add_argument("--phases", nargs="+", choices=lanes.ALL, help="or by these, in the order given")
+    target.add_argument("--upgrade", choices=upgrade.ORDERS, help="upgrade a local network from --released")
     target.add_argument("--cluster", type=Path, help="only load a running one, listed as in cluster.json")
     local = parser.add_argument_group("with --binary")
     local.add_argument("--servers", type=int, default=18)
-    local.add_argument("--full", action="store_true", help="every phase, in an order drawn from the seed")
-    local.add_argument("--phases", nargs="+", choices=phases.ALL)
+    local.add_argument(
+        "--topics", nargs="*", choices=TOPICS, default=TOPICS, help="load besides reads and purges"
+    )
+    local.add_argument("--released", type=Path, help="the binary of the earlier release")
     deployed = parser.add_argument_group("with --cluster")
     deployed.add_argument("--origin", default="127.0.0.1:8000", help="where the origin listens")
     deployed.add_argument("--seconds", type=float, default=300)
     args = parser.parse_args()
+    if not (args.cluster or args.binary) or bool(args.upgrade) != bool(args.released):
+        parser.error("give --binary or --cluster, and --released together with --upgrade")
 
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     args.dir.mkdir(parents=True, exist_ok=True)
     print(f"seed {args.seed}, recording in {args.dir}", flush=True)
     recorder = Recorder(args.dir / "record.jsonl")
+    drive = drive_deployed if args.cluster else drive_upgrade if args.upgrade else drive_local
     with recorder.file:
-        asyncio.run((drive_local if args.binary else drive_deployed)(args, Origin(recorder)))
+        asyncio.run(drive(args, Origin(recorder)))
 
 
 if __name__ == "__main__":

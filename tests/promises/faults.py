@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -12,9 +13,9 @@ from typing import Any
 from clients import Clients
 from record import Fault
 
-# Nodes follow a change of link faults within 50 ms on an idle machine. This leaves room for a busy one.
+# Nodes follow a change of link or clock faults within 50 ms on an idle machine. This leaves room for a busy one.
 LINK_FAULT_LAG_S = 0.5
-LINK_FAULTS = ("partition", "loss", "delay")
+LINK_FAULTS = ("partition", "loss", "delay", "mtu")
 
 
 class Faults:
@@ -37,13 +38,10 @@ class Faults:
         """Runs `larkspur fault`, and returns when the fault is over."""
         called = self.recorder.now()
         text = json.dumps({"fault": kind, "for_ms": int(seconds * 1000), **fields})
-        process = await asyncio.create_subprocess_exec(
-            self.binary, "fault", "--dir", self.folder, text, stdout=asyncio.subprocess.PIPE
-        )
-        output, _ = await process.communicate()
-        if process.returncode:
-            raise RuntimeError(f"larkspur fault refused {text}")
-        returned, lag_s = self.recorder.now(), LINK_FAULT_LAG_S * (kind in LINK_FAULTS)
+        failed, output, errors = await self.clients.execute(self.binary, "fault", "--dir", self.folder, text)
+        if failed:
+            raise RuntimeError(f"larkspur fault refused {text}: {errors}")
+        returned, lag_s = self.recorder.now(), LINK_FAULT_LAG_S * (kind in (*LINK_FAULTS, "clock_rate"))
         fault = Fault(kind, called, returned + lag_s, called + seconds, returned + seconds + lag_s)
         if kind == "partition":
             named = self.cities([selector for side in fields["sides"] for selector in side])
@@ -56,7 +54,8 @@ class Faults:
             fault.delay_s = (fields.get("ms", 0) + fields.get("jitter_ms", 0)) / 1000
             fault.latest += fault.delay_s
         else:
-            fault.nodes = [word for word in output.decode().split() if word in self.city_of]
+            fault.nodes = [word for word in re.split(r"[\s,]+", output) if word in self.city_of]
+            fault.ppm = fields.get("ppm", 0)
         self.recorder.add(fault)
         await self.clients.sleep_until(fault.latest)
 

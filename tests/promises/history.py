@@ -8,10 +8,13 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
+from clock_errors import ClockErrors
 from reach import Reach
-from record import Change, Event, Fault, Fetch, Page, Purge, Read, Receipt, Run
+from record import Change, Command, Event, Fault, Fetch, Page, Purge, Read, Receipt, Run
 
 Kind = TypeVar("Kind")
+Cause = Purge | Command
+STALENESS_BOUND_S = 10
 
 
 @dataclass
@@ -19,6 +22,7 @@ class Finding:
     examined: int = 0
     violations: list[str] = field(default_factory=list)
     note: str = ""
+    excused: int = 0
 
     def judge(self, kept: bool, *evidence: object) -> None:
         self.examined += 1
@@ -34,7 +38,10 @@ def page_keys(page: Page) -> Iterator[tuple[str, str]]:
 
 
 def purge_keys(host: str, request: dict[str, Any]) -> Iterator[tuple[str, str]]:
-    yield from (("url", f"{url.hostname}{url.path}") for url in map(urlsplit, request.get("urls", [])))
+    yield from (
+        ("url", f"{url.hostname}{url.path}?{url.query}".rstrip("?"))
+        for url in map(urlsplit, request.get("urls", []))
+    )
     yield from ((f"tag of {host}", tag.lower()) for tag in request.get("tags", []))
     yield from (("prefix", prefix) for prefix in request.get("prefixes", []))
     yield from (("host", each) for each in request.get("hosts", []))
@@ -42,18 +49,25 @@ def purge_keys(host: str, request: dict[str, Any]) -> Iterator[tuple[str, str]]:
         yield "all", host
 
 
+def settled_at(command: Command) -> float:
+    """From then on no node may take a token, or serve a cached copy, without the change."""
+    if command.confirmed:
+        return command.end
+    return command.end + STALENESS_BOUND_S if command.saved else math.inf
+
+
 class Floors:
     """For each page, the oldest version that a read may get, as it rises over time."""
 
-    def __init__(self, history: "History", deadlines: Iterable[tuple[float, Purge]]) -> None:
-        self.steps: dict[str, list[tuple[float, int, Purge]]] = defaultdict(list)
+    def __init__(self, history: "History", deadlines: Iterable[tuple[float, Cause]]) -> None:
+        self.steps: dict[str, list[tuple[float, int, Cause]]] = defaultdict(list)
         for deadline, purge in sorted(deadlines, key=lambda pair: pair[0]):
             for url in history.matched[purge.number]:
                 steps, version = self.steps[url], history.version_at(url, purge.sent)
                 if version > (steps[-1][1] if steps else 1):
                     steps.append((deadline, version, purge))
 
-    def binding(self, read: Read) -> tuple[float, int, Purge] | None:
+    def binding(self, read: Read) -> tuple[float, int, Cause] | None:
         steps = self.steps.get(read.url, [])
         index = bisect.bisect_left(steps, read.start, key=lambda step: step[0])
         return steps[index - 1] if index else None
@@ -71,7 +85,12 @@ class History:
         self.reads = sorted(self.all(Read), key=lambda read: read.end)
         self.answered = [read for read in self.reads if read.status == 200]
         self.faults = self.all(Fault)
-        self.reach = Reach(self.all(Run)[0].nodes, self.faults)
+        self.run = self.all(Run)[0]
+        self.reach = Reach(self.run, self.faults)
+        self.clocks = ClockErrors(self.faults, self.reach)
+        self.commands: dict[tuple[str, str], list[Command]] = defaultdict(list)
+        for command in sorted(self.all(Command), key=lambda command: command.sent):
+            self.commands[command.kind, command.subject].append(command)
 
         self.change_times: dict[str, list[float]] = defaultdict(list)
         for change in self.all(Change):
@@ -100,6 +119,16 @@ class History:
             self.matched[purge.number] = {url for key in keys for url in carriers[key]}
             for url in self.matched[purge.number]:
                 self.purges_of[url].append(purge)
+        for command in self.all(Command):
+            self.matched[command.number] = set(
+                carriers["host", command.subject] if command.kind == "move" else []
+            )
+
+    def bound_s(self, host: str, start: float, end: float) -> int:
+        """The publisher's own bound, if it was surely in force throughout."""
+        commands = [each for each in self.commands["bound", host.partition(".")[0]] if each.sent <= end]
+        sure = commands and all(each.saved for each in commands) and settled_at(commands[-1]) <= start
+        return int(commands[-1].value) if sure else STALENESS_BOUND_S
 
     def version_at(self, url: str, at: float) -> int:
         return 1 + bisect.bisect_right(self.change_times[url], at)

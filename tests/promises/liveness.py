@@ -3,11 +3,13 @@
 import math
 from collections import Counter
 
-from history import Finding, Floors, History
-from record import Phase, Status
-from safety import STALENESS_BOUND_S
+from history import STALENESS_BOUND_S, Finding, Floors, History
+from record import Phase, Purge, Status
 
 CATCH_UP_S = 30
+FAST_S = 0.15
+# Where light itself is too slow. Reads repeat every 25 ms, so a purge gets 10 to 35 ms over its floor.
+OVER_THE_FLOOR_S = 0.01
 DATAGRAM_BYTES = 1232
 PURGE_STATE_BYTES = 64 << 20
 
@@ -24,35 +26,49 @@ def accepts(history: History) -> Finding:
     finding = Finding()
     for purge in history.purges.values():
         # A wait hides the time of the acknowledgement, and the publisher of large batches is over its rate.
-        if purge.waited or purge.expected_refusal or purge.filler > 1000:
+        if purge.waited or purge.expected_refusal or purge.may_refuse or purge.filler > 1000:
             continue
-        if history.reach.unsplit.throughout(purge.intake, purge.sent, purge.sent + 1):
+        if not purge.unfinished and history.reach.unsplit.throughout(
+            purge.intake, purge.sent, purge.sent + 1
+        ):
             finding.judge(purge.acknowledged and purge.end - purge.sent <= 1, purge)
     return allowing(0.001, finding)
 
 
 def applied_within(history: History, seconds: float, share_late: float) -> Finding:
-    """Reads that start that long after a purge was sent. Each edge is judged on its own."""
+    """Reads from that long after a purge was sent, or from just after its floor if that is later. Each edge is judged on its own."""
     floors = Floors(history, ((purge.sent, purge) for purge in history.acknowledged))
     connected = history.reach.connected
-    examined: Counter[str] = Counter()
-    late: Counter[str] = Counter()
+    samples: dict[tuple[str, int], bool] = {}
+    beyond = set()
     for read in history.answered:
         if read.purpose == f"after {seconds} s" and (step := floors.binding(read)):
             sent, version, purge = step
+            assert isinstance(purge, Purge)
             if all(connected.throughout(node, sent, sent + 1) for node in (read.edge, purge.intake)):
-                examined[read.edge] += 1
-                late[read.edge] += read.version < version
+                sample, is_late = (read.edge, purge.number), read.version < version
+                if (
+                    is_late
+                    and (floor_s := history.reach.floor_s(purge.intake, read.edge, sent, sent + seconds))
+                    > seconds
+                ):
+                    beyond.add(sample)
+                    is_late = read.start >= sent + floor_s + OVER_THE_FLOOR_S
+                samples[sample] = samples.get(sample, False) or is_late
+    examined = Counter(edge for edge, _ in samples)
+    late = Counter(edge for (edge, _), is_late in samples.items() if is_late)
     misses = [
         f"{edge}: {late[edge]} of {count} late"
         for edge, count in examined.items()
         if late[edge] > share_late * count
     ]
-    return Finding(examined.total(), misses, f"{late.total()} late in all")
+    return Finding(
+        examined.total(), misses, f"{late.total()} late in all; {len(beyond)} judged by a slower floor"
+    )
 
 
 def fast_95_percent(history: History) -> Finding:
-    return applied_within(history, 0.15, 0.05)
+    return applied_within(history, FAST_S, 0.05)
 
 
 def fast_99_9_percent(history: History) -> Finding:
@@ -113,7 +129,11 @@ def bounded_cost(history: History) -> Finding:
     finding, most_bytes = Finding(), -math.inf
     for status in history.all(Status):
         small = status.digest_bytes <= DATAGRAM_BYTES and status.state_bytes <= PURGE_STATE_BYTES
-        finding.judge(small and not status.last_resorts, status)
+        forced = any(
+            fault.kind == "lost_frames" and fault.earliest <= status.at
+            for fault in history.reach.restarts[status.node]
+        )
+        finding.judge(small and (forced or not status.last_resorts), status)
         most_bytes = max(most_bytes, status.state_bytes)
     finding.note = f"at most {most_bytes / 2**20:.1f} MiB of purge state"
     return finding

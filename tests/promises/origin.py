@@ -17,17 +17,19 @@ class Origin:
         self.versions: dict[str, int] = {}
         self.tag_headers: dict[str, dict[str, str]] = {}
         self.delay_s: dict[str, float] = {}
+        self.echoes: dict[str, dict[str, str]] = {}
         self.down = False
 
     async def listen(self, host: str, port: int) -> int:
         self.server = await asyncio.start_server(self.serve, host, port, backlog=4096)
         return self.server.sockets[0].getsockname()[1]
 
-    def publish(self, page: Page, delay_s: float = 0) -> str:
+    def publish(self, page: Page, delay_s: float = 0, tag_header: dict[str, str] | None = None) -> str:
         self.recorder.add(page)
         header = TAG_HEADERS[len(self.versions) % len(TAG_HEADERS)]
         tags = [f'"{tag}"' for tag in page.tags] if header == "Cache-Groups" else page.tags
-        self.tag_headers[page.url] = {header: (" " if header == "Surrogate-Key" else ", ").join(tags)}
+        separator = " " if header == "Surrogate-Key" else ", "
+        self.tag_headers[page.url] = tag_header or {header: separator.join(tags)}
         self.versions[page.url] = 1
         self.delay_s[page.url] = delay_s
         return page.url
@@ -42,7 +44,17 @@ class Origin:
                 first_line, headers, _ = await read_message(reader)
                 if self.down:
                     return
-                writer.write(await self.answer(headers["host"] + first_line[1], headers))
+                url = headers["host"] + first_line[1]
+                writer.write(await (self.echo if url in self.echoes else self.answer)(url, headers))
+
+    async def echo(self, url: str, request: dict[str, str]) -> bytes:
+        """A page made of the request's headers. It is slow, so that other readers can join the fetch."""
+        await asyncio.sleep(0.1)
+        headers = {"Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT", "ETag": '"same"', **self.echoes[url]}
+        if request.get("if-none-match") == headers["ETag"]:
+            return message("HTTP/1.1 304 Not Modified", headers, b"")
+        body = " ".join(request.values()).encode()
+        return message("HTTP/1.1 200 OK", headers | {"Content-Length": str(len(body))}, body)
 
     async def answer(self, url: str, request: dict[str, str]) -> bytes:
         # The version is taken before the delay, so a slow reply can be out of date when it is sent.

@@ -6,6 +6,7 @@ from typing import Any
 
 from faults import Faults
 from record import Fault
+from table_load import TableLoad
 from workload import BULK, GREEDY, Story, Workload
 
 # Longer than a confirmation lasts, so that reads meet the 10 s bound while the fault is in force.
@@ -14,7 +15,8 @@ CONTINENTS_WITHOUT_INTAKES = ["sa", "oc", "af"]
 
 
 class Phases:
-    def __init__(self, faults: Faults, workload: Workload) -> None:
+    def __init__(self, faults: Faults, workload: Workload, table: TableLoad) -> None:
+        self.table = table
         self.faults, self.workload, self.clients = faults, workload, workload.clients
         self.random = workload.random
 
@@ -222,25 +224,5 @@ class Phases:
         )
 
     async def control(self) -> None:
-        """Beyond the guarantees, without the remedy. Purges are really lost, and the checker should say so."""
+        """Beyond the guarantees, without the remedy. Changes and copies are really lost, and the checker should say so."""
         await self.blackout(bad_disks=len(self.clients.intakes))
-
-
-QUICK = ["pause_heads", "split_with_origin_down", "blackout", "edges_come_and_go"]
-SHUFFLED = [
-    *QUICK,
-    "lossy",
-    "kill_heads",
-    "pause_all_intakes",
-    "bad_disks",
-    "one_way_splits",
-    "three_way_split",
-    "partial_split",
-    "flapping_split",
-    "late_packets",
-    "edges_bounce",
-    "mixed",
-    "long_split",
-]
-LAST = "lose_every_disk"
-ALL = [*SHUFFLED, LAST, "deep_backlog", "control"]

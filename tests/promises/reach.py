@@ -2,17 +2,19 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Callable
-from typing import Any
 
-from record import Fault
+from record import Fault, Run
 
 RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss")
 # The time that docs/lab.md gives a process to start, and an intake to recover.
 RESTART_S = 3
 # The loss up to which speed is promised.
 FAIR_LOSS_PERCENT = 10
+# The most that Linux lets NTP slew a clock. Up to it, a node is held to every promise.
+SLEW_PPM = 100_000
 
 
 class Timeline:
@@ -35,20 +37,21 @@ class Timeline:
 
 
 class Reach:
-    def __init__(self, nodes: list[dict[str, Any]], faults: list[Fault]) -> None:
+    def __init__(self, run: Run, faults: list[Fault]) -> None:
+        nodes, self.one_way_s = run.nodes, run.one_way_s
         self.city_of = {node["name"]: node["city"] for node in nodes}
         self.intakes = {node["name"] for node in nodes if node["role"] == "intake"}
         self.edges = sorted(set(self.city_of) - self.intakes)
         self.restarts: dict[str, list[Fault]] = defaultdict(list)
         for fault in faults:
-            for node in fault.nodes if fault.kind in RESTARTS else []:
+            for node in fault.nodes if fault.kind in (*RESTARTS, "lost_frames") else []:
                 self.restarts[node].append(fault)
         surely = [(fault.start, fault.end, fault) for fault in faults]
-        maybe = [(fault.earliest, self.over_at(fault, faults), fault) for fault in faults]
+        self.maybe = [(fault.earliest, self.over_at(fault, faults), fault) for fault in faults]
         self.cut_off = Timeline(surely, self.surely_cut_off)
         self.city_cut_off = Timeline(surely, self.surely_cut_off_with_city)
-        self.connected = Timeline(maybe, self.surely_connected)
-        self.unsplit = Timeline(maybe, self.connected_without_split)
+        self.connected = Timeline(self.maybe, self.surely_connected)
+        self.unsplit = Timeline(self.maybe, self.connected_without_split)
 
     def over_at(self, fault: Fault, faults: list[Fault]) -> float:
         """A restarted intake cannot be counted on to recover while a split lasts."""
@@ -78,15 +81,33 @@ class Reach:
         return timeline.throughout(edge, start, end)
 
     def surely_connected(self, faults: list[Fault]) -> set[str]:
+        cuts = self.cuts(faults)
+        return self.with_majority(self.unreliable(faults), cuts | {(b, a) for a, b in cuts})
+
+    @staticmethod
+    def unreliable(faults: list[Fault]) -> set[str]:
         grave = [
             fault
             for fault in faults
-            if fault.kind in (*RESTARTS, "pause") or fault.loss_percent > FAIR_LOSS_PERCENT or fault.delay_s
+            if fault.kind in (*RESTARTS, "pause")
+            or fault.loss_percent > FAIR_LOSS_PERCENT
+            or fault.delay_s
+            or abs(fault.ppm) > SLEW_PPM
         ]
-        cuts = self.cuts(faults)
-        return self.with_majority(
-            {node for fault in grave for node in fault.nodes}, cuts | {(b, a) for a, b in cuts}
-        )
+        return {node for fault in grave for node in fault.nodes}
+
+    def floor_s(self, source: str, target: str, start: float, end: float) -> float:
+        """The fastest path from one node to another that no fault may have touched in that time."""
+        faults = [fault for since, until, fault in self.maybe if since <= end and start < until]
+        absent, cuts = self.unreliable(faults), self.cuts(faults)
+        relays = {city for node, city in self.city_of.items() if node not in absent}
+        best = {city: math.inf for city in relays | {self.city_of[target]}} | {self.city_of[source]: 0.0}
+        while (nearest := min(best, key=best.__getitem__)) != self.city_of[target]:
+            so_far = best.pop(nearest)
+            for city in best:
+                if (nearest, city) not in cuts:
+                    best[city] = min(best[city], so_far + self.one_way_s.get(nearest, {}).get(city, 0))
+        return best[self.city_of[target]]
 
     def connected_without_split(self, faults: list[Fault]) -> set[str]:
         return set() if self.cuts(faults) else self.surely_connected(faults)

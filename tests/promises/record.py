@@ -15,6 +15,8 @@ class Run:
     seed: int
     unix_time_at_zero: float
     nodes: list[dict[str, Any]]
+    topics: list[str] = field(default_factory=list)  # The optional kinds of load that it had.
+    one_way_s: dict[str, dict[str, float]] = field(default_factory=dict)  # From city to city, if emulated.
 
 
 @dataclass
@@ -81,10 +83,17 @@ class Purge:
     filler: int = 0
     waited: bool = False
     expected_refusal: int = 0
+    dialect: str = ""  # It was sent in these other words, and `request` is what they plainly mean.
+    may_refuse: bool = False
 
     @property
     def acknowledged(self) -> bool:
         return self.status in (200, 202)
+
+    @property
+    def unfinished(self) -> bool:
+        """The end of the run cut it short."""
+        return self.end == self.sent
 
     @property
     def soft(self) -> bool:
@@ -101,6 +110,72 @@ class Receipt:
 
 
 @dataclass
+class Command:
+    """One run of `larkspur publisher` or `larkspur token` that changes the table."""
+
+    number: int
+    intake: str
+    kind: str  # With its subject: move and a host, grant or revoke and a token's ID, add, rate or bound and a publisher.
+    subject: str
+    value: str
+    sent: float
+    end: float
+    exit_status: int
+    waited: bool
+    output: str = ""
+
+    @property
+    def saved(self) -> bool:
+        return self.exit_status in (0, 1)
+
+    @property
+    def confirmed(self) -> bool:
+        return self.waited and self.exit_status == 0
+
+
+@dataclass
+class TokenUse:
+    token: str
+    intake: str
+    start: float
+    end: float
+    status: int
+
+
+@dataclass
+class Listing:
+    """`larkspur publisher list` at a ready intake. Each row is under the kind of command that sets it."""
+
+    intake: str
+    start: float
+    end: float
+    rows: dict[str, dict[str, str]]
+
+
+@dataclass
+class Visit:
+    """A read of a page that echoes its request. Each reader's headers hold a secret of its own."""
+
+    case: str
+    edge: str
+    secret: str
+    status: int
+    secrets_seen: list[str]
+
+
+@dataclass
+class Recall:
+    """After an upgrade, the receipt of a purge that the earlier release acknowledged."""
+
+    purge: int
+    intake: str
+    status: int
+    done: bool
+    log_damage: float
+    segments_kept: bool  # The intake's segments still begin with every byte that the earlier release wrote.
+
+
+@dataclass
 class Fault:
     """It may have been in force from `earliest` to `latest`, and surely was from `start` to `end`."""
 
@@ -114,6 +189,7 @@ class Fault:
     one_way: bool = False
     loss_percent: float = 0
     delay_s: float = 0
+    ppm: float = 0
 
 
 @dataclass
@@ -144,7 +220,8 @@ class Phase:
     unready: list[str]
 
 
-Event = Run | Page | Change | Fetch | Read | Purge | Receipt | Fault | Status | Stall | Phase
+Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Listing | Visit | Recall
+Event = Run | Page | Change | Traffic | Fault | Status | Stall | Phase
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 
 

@@ -1,17 +1,23 @@
 """Wrong answers. Every time is taken in the system's favour, so a slow harness raises no alarm."""
 
+import bisect
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
 
-from history import Finding, Floors, History
+from history import STALENESS_BOUND_S, Finding, Floors, History, settled_at
 from reach import RESTARTS
-from record import NO_REPLY, Purge, Read, Receipt
+from record import NO_REPLY, Purge, Read, Recall, Receipt, Visit
 
-STALENESS_BOUND_S = 10
 # One second for the wire and receive queues, and the one more that catch-up is allowed.
 DOUBT_S = 2
 DOUBT_PER_S_OF_LATENESS = 0.002
+
+
+def bound_of(history: History, read: Read) -> int:
+    """A confirmation from before a bound was set may still be counted on for the whole 10 s."""
+    return history.bound_s(read.url.partition("/")[0], read.start - STALENESS_BOUND_S, read.end)
 
 
 def judge_floors(history: History, floors: Floors, reads: Iterable[Read]) -> Finding:
@@ -19,6 +25,11 @@ def judge_floors(history: History, floors: Floors, reads: Iterable[Read]) -> Fin
     for read in reads:
         if step := floors.binding(read):
             deadline, version, purge = step
+            if read.version < version and history.clocks.hid_the_time(
+                read.edge, purge.end, read.start, bound_of(history, read)
+            ):
+                finding.excused += 1
+                continue
             finding.judge(
                 read.version >= version, f"version {version} was due at {deadline:.3f}", purge, read
             )
@@ -65,14 +76,36 @@ def unsure_never_serves(history: History) -> Finding:
     """An edge that is unconfirmed, by the faults or by its own word, gives only what it fetched since the read came."""
     finding, refusals = Finding(), 0
     for read in history.reads:
-        cut_off = history.reach.had_no_news(read.edge, read.start - STALENESS_BOUND_S, read.start)
+        bound_s = bound_of(history, read)
+        cut_off = history.reach.had_no_news(read.edge, read.start - bound_s, read.start)
+        cut_off &= not history.clocks.ran_slow(read.edge, read.start - bound_s, read.start)
         if read.status == NO_REPLY or not (cut_off or "unconfirmed" in read.cache_status):
+            continue
+        if not cut_off and "collapsed" in read.cache_status and confirmed_meanwhile(history, read):
             continue
         fetch = history.fetches.get(read.fetch)
         refusals += read.status != 200
         finding.judge(read.status != 200 or bool(fetch and fetch.arrived >= read.start), read, fetch)
     finding.note = f"{refusals} refused"
     return finding
+
+
+def confirmed_meanwhile(history: History, read: Read) -> bool:
+    """A reader who waits to share a fetch is told how things stood when it came. The next reader shows how they ended."""
+    hit = history.first_hit(read.edge, read.end)
+    host, later = (
+        read.url.partition("/")[0],
+        bisect.bisect_right(history.reads, read.end, key=lambda each: each.end),
+    )
+    return hit < math.inf and not any(
+        each.edge == read.edge
+        and each.start > read.end
+        and each.url.startswith(host)
+        and "unconfirmed" in each.cache_status
+        for each in itertools.takewhile(
+            lambda each: each.end <= hit, itertools.islice(history.reads, later, None)
+        )
+    )
 
 
 def no_going_back(history: History) -> Finding:
@@ -107,6 +140,42 @@ def only_explanation(history: History, read: Read) -> Purge | None:
 
 def no_over_purge(history: History) -> Finding:
     """A confirmed edge goes back to the origin for a copy only if a matching purge came after its fetch."""
+    return judge_refetches(history, after_blind_outages=False)
+
+
+def outage_doubt(history: History) -> Finding:
+    """The same, for the one case where the guarantees give up. This allows only the length of the outage."""
+    return judge_refetches(history, after_blind_outages=True)
+
+
+def blind_outage(history: History, purge: Purge, edge: str, fetched: float) -> bool:
+    """A split kept the purge from the edge. Every intake restarted, and a clock erred or no edge could watch them."""
+    reach = history.reach
+    splits = [
+        each
+        for each in history.faults
+        if each.sides and each.earliest <= purge.end and purge.sent <= each.latest
+    ]
+    if (reach.city_of[purge.intake], reach.city_of[edge]) not in reach.cuts(splits):
+        return False
+    for start, end in reach.connected.absences(edge):
+        if start <= purge.end and purge.sent <= end and fetched <= history.first_hit(edge, end):
+            restarted = {
+                node
+                for node in reach.city_of
+                for each in reach.restarts[node]
+                if start <= each.earliest <= end
+            }
+            erred = any(history.clocks.during(node, start, end) for node in (edge, *reach.intakes))
+            watched = any(
+                reach.connected.throughout(each, purge.sent, purge.sent)
+                for each in set(reach.edges) - restarted
+            )
+            return reach.intakes <= restarted and (erred or not watched)
+    return False
+
+
+def judge_refetches(history: History, after_blind_outages: bool) -> Finding:
     finding, outlived = Finding(), 0
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
@@ -118,13 +187,29 @@ def no_over_purge(history: History) -> Finding:
         if not held or not fetch or history.restarted(read.edge, fetch.asked, read.end):
             continue
         purges = history.purges_of[read.url]
+        newest = next((each for each in reversed(purges) if each.sent <= read.end), None)
+        blind = bool(
+            newest and blind_outage(history, newest, read.edge, history.fetches[held.body_fetch].asked)
+        )
+        if blind != after_blind_outages:
+            continue
         outlived += read.hit and "unconfirmed" in held.cache_status and bool(purges)
         # A 304 answers a soft purge. A hard one is about the body, and leaves nothing to revalidate.
         body_fetch = fetch if "fwd=stale" in read.cache_status else history.fetches[held.body_fetch]
-        excused = read.hit or any(
-            purge.sent <= read.end
-            and (fetch if purge.soft else body_fetch).asked <= issued_by(history, purge, read)
-            for purge in reversed(purges)
+        moves = history.commands["move", read.url.partition("/")[0]]
+        # Until a hit shows that the edge has had the move, it may have fetched for the former owner.
+        moved = any(
+            move.sent <= read.end and body_fetch.asked <= history.first_hit(read.edge, settled_at(move))
+            for move in moves
+        )
+        excused = (
+            read.hit
+            or moved
+            or any(
+                purge.sent <= read.end
+                and (fetch if purge.soft else body_fetch).asked <= issued_by(history, purge, read)
+                for purge in reversed(purges)
+            )
         )
         finding.judge(excused, "no purge explains this fetch", read, f"which replaced {fetch}", *purges[-2:])
     finding.note = f"{outlived} hits on a purged page that was fetched while the edge was unconfirmed"
@@ -141,6 +226,8 @@ def hard_purge_drops_body(history: History) -> Finding:
             if purge.end + STALENESS_BOUND_S < read.start and purge.acknowledged and not purge.soft
         )
         if read.hit and (purge := next(due, None)):
+            if history.clocks.hid_the_time(read.edge, purge.end, read.start, STALENESS_BOUND_S):
+                continue
             body_fetch = history.fetches[read.body_fetch]
             finding.judge(body_fetch.arrived >= purge.sent, read, body_fetch, purge)
     return finding
@@ -151,6 +238,7 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
     if purge.status == NO_REPLY:
         return math.inf
     doubt_s = DOUBT_S + DOUBT_PER_S_OF_LATENESS * (read.end - purge.sent)
+    doubt_s += 2 * history.clocks.error_while_late_s(purge, read)
     outage_s, restarted = 0.0, set()
     for fault in history.faults:
         if fault.earliest <= read.end and fault.latest >= purge.sent:
@@ -180,12 +268,44 @@ def right_reply(history: History) -> Finding:
     finding = Finding()
     for purge in history.purges.values():
         allowed = (purge.expected_refusal,) if purge.expected_refusal else (200, 202)
-        finding.judge(purge.status in (*allowed, NO_REPLY, 429, 503), purge)
+        refusals = (400, 403) if purge.may_refuse else ()
+        finding.judge(purge.status in (*allowed, *refusals, NO_REPLY, 429, 503), purge)
     for each in history.all(Receipt):
         done = each.status == 200 and each.body["done"]
         finding.judge(each.status in (200, 202, NO_REPLY, 429, 503), each)
         if done:
             finding.judge(each.body["servers"]["pending"] == 0, each)
+    return finding
+
+
+def a_200_purges(history: History) -> Finding:
+    """In whatever words a purge was sent, an acknowledgement binds it to what they plainly mean."""
+    purges = [purge for purge in history.purges.values() if purge.dialect]
+    taken = [purge for purge in purges if purge.acknowledged]
+    finding = judge_floors(history, floors_at_the_bound(history, taken), history.answered)
+    refused = {purge.dialect for purge in purges if purge.status == 400}
+    finding.note = f"{len({purge.dialect for purge in taken})} wordings taken, {len(refused)} refused"
+    return finding
+
+
+def no_shared_page(history: History) -> Finding:
+    """No reply holds anything that another reader sent."""
+    finding, visits = Finding(), [visit for visit in history.all(Visit) if visit.status == 200]
+    for visit in visits:
+        finding.judge(set(visit.secrets_seen) <= {visit.secret}, visit)
+    finding.note = f"{len({visit.case for visit in visits})} kinds of page"
+    return finding
+
+
+def upgrade_keeps_purges(history: History) -> Finding:
+    """Every upgraded intake opened its log whole, and vouches for what the earlier release acknowledged."""
+    finding = Finding()
+    for recall in history.all(Recall):
+        finding.judge(
+            recall.done and recall.segments_kept and not recall.log_damage,
+            recall,
+            history.purges[recall.purge],
+        )
     return finding
 
 

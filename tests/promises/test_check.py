@@ -5,25 +5,51 @@ import unittest
 from dataclasses import replace
 from typing import Any
 
+import check
 import liveness
 import safety
+import table_checks
 from history import History
-from record import Change, Event, Fault, Fetch, Page, Phase, Purge, Read, Receipt, Run, Status
+from record import (
+    Change,
+    Command,
+    Event,
+    Fault,
+    Fetch,
+    Listing,
+    Page,
+    Phase,
+    Purge,
+    Read,
+    Recall,
+    Receipt,
+    Run,
+    Status,
+    TokenUse,
+    Visit,
+)
 
 NODES = [{"name": city, "city": city, "role": "intake"} for city in "abc"] + [
     {"name": "near", "city": "a", "role": "edge"},
     {"name": "far", "city": "c", "role": "edge"},
 ]
 ONE, TWO, LOGO = "site/news/1", "site/news/2", "site/newsletter"
+MISSED = "site/missed"
+MOVED, SEAT, HOME = "shop.example/hat", "tickets.example/seat", "new.example/home"
+# The way from a to c takes 100 ms, and 180 ms through b.
+ONE_WAY_S = {"a": {"b": 0.09, "c": 0.1}, "b": {"a": 0.09, "c": 0.09}, "c": {"a": 0.1, "b": 0.09}}
+ROWS = {"tickets": {"add": "tickets.example", "bound": "2"}, "new": {"add": "new.example"}}
 DONE = {"done": True, "servers": {"pending": 0}}
 
 
 class Story:
-    """Two pages are purged at 10 s, and an intake dies. City c is cut off from 40 s to 60 s."""
+    """Two pages are purged at 10 s, and an intake dies. City c is cut off from 40 s to 60 s. From 70 s the table changes."""
 
     def __init__(self) -> None:
         self.named: dict[str, Any] = {
-            "purge": Purge(1, "a", "site", {"prefixes": ["site/news"]}, 10, 10.1, 200),
+            "purge": Purge(
+                1, "a", "site", {"prefixes": ["site/news"]}, 10, 10.1, 200, dialect="PURGE /news/.*"
+            ),
             "refused": Purge(2, "c", "site", {"tags": ["none"]}, 45, 45.5, 503),
             "bad": Purge(
                 3, "a", "site", {"urls": [f"https://{LOGO}", "/"]}, 29, 29.1, 400, expected_refusal=400
@@ -31,17 +57,30 @@ class Story:
             "receipt": Receipt(1, "b", 10.5, 200, DONE),
             "phase": Phase("all", 0, 62, 1, []),
             "status": Status("near", 5, 1000, 200, 0),
+            "visit": Visit("private", "near", "mine", 200, ["mine"]),
+            "recall": Recall(1, "b", 200, True, 0, True),
+            "grant": Command(101, "a", "grant", "t", "", 70, 70.5, 0, True),
+            "granted": TokenUse("t", "b", 71, 71.1, 200),
+            "revoke": Command(102, "b", "revoke", "t", "", 72, 72.5, 0, True),
+            "revoked": TokenUse("t", "c", 72.6, 72.7, 401),
+            "move": Command(103, "a", "move", "shop.example", "heir", 73, 73.5, 0, True),
+            "bound": Command(104, "a", "bound", "tickets", "2", 70, 70.5, 0, True),
+            "add": Command(105, "a", "add", "new", "new.example", 74, 74.5, 0, True),
+            "listing": Listing("c", 76, 76.1, ROWS),
+            "sale": Purge(106, "a", "tickets.example", {"urls": [f"https://{SEAT}"]}, 90, 90.2, 200),
+            "waited": Purge(107, "a", "tickets.example", {"tags": ["none"]}, 95, 97, 200, waited=True),
+            "waited receipt": Receipt(107, "a", 97, 200, DONE),
         }
         self.events: list[Event] = [
-            Run(0, 0, NODES),
-            *(Page(url, [], bystander=url == LOGO) for url in (ONE, TWO, LOGO)),
-            *(Change(url, 2, 9.9) for url in (ONE, TWO)),
+            Run(0, 0, NODES, one_way_s=ONE_WAY_S),
+            *(Page(url, [], bystander=url == LOGO) for url in (ONE, TWO, LOGO, MOVED, SEAT, HOME, MISSED)),
+            *(Change(url, 2, 9.9) for url in (ONE, TWO, MOVED, SEAT, HOME)),
             Fault("wipe", 12, 12, 13, 13, ["a"]),
             Fault("partition", 40, 40, 60, 60, sides=[["c"], ["a", "b"]]),
         ]
         self.held: dict[tuple[str, str], Fetch] = {}
         for edge in ("near", "far"):
-            for url in (ONE, TWO, LOGO):
+            for url in (ONE, TWO, LOGO, MOVED, SEAT):
                 self.read(f"warm {edge} {url}", edge, url, 1, "fwd=uri-miss; stored")
         self.read("witness", "near", ONE, 10.15, "fwd=miss; detail=purged; stored", "after 0.15 s")
         self.read("sibling", "near", TWO, 10.3, "fwd=miss; detail=purged; stored")
@@ -51,6 +90,12 @@ class Story:
         self.read("bystander", "near", LOGO, 30, "hit")
         self.read("cut off", "far", LOGO, 51, "fwd=stale; detail=unconfirmed; stored")
         self.read("healed", "far", LOGO, 61, "hit")
+        self.read("has the move", "near", LOGO, 73.55, "hit")
+        self.read("moved", "near", MOVED, 73.6, "fwd=uri-miss; stored")
+        self.read("moved, later", "near", MOVED, 75, "hit")
+        self.read("added", "near", HOME, 75, "fwd=uri-miss; stored", "in force")
+        self.read("sold", "near", SEAT, 92.3, "fwd=miss; detail=purged; stored")
+        self.with_blind_outage()
 
     def read(self, name: str, edge: str, url: str, at: float, outcome: str, purpose: str = "") -> None:
         number = len(self.events) + len(self.named)
@@ -91,11 +136,25 @@ class Story:
                 self.doctor(other, body_fetch=body_fetch)
         return self
 
+    def with_blind_outage(self) -> "Story":
+        """All but the far edge restart while it misses a purge. It fetched the page 12 s after that purge."""
+        self.named["missed"] = Purge(108, "a", "site", {"urls": [f"https://{MISSED}"]}, 112, 112.1, 200)
+        self.read("fetched in the split", "far", MISSED, 124, "fwd=stale; detail=unconfirmed; stored")
+        self.read("back", "far", LOGO, 128.5, "hit")
+        self.read("restarted", "near", LOGO, 135, "hit")
+        self.read("kept", "far", MISSED, 129, "hit")
+        self.with_fault("kill", 124, 125, nodes=["a", "b", "c", "near"])
+        return self.with_fault("partition", 111, 125, sides=[["c"], ["a", "b"]])
+
+    def with_fault(self, kind: str, start: float, end: float, **fields: Any) -> "Story":
+        self.events.append(Fault(kind, start, start, end, end, **fields))
+        return self
+
     def history(self) -> History:
         return History([*self.events, *self.named.values()])
 
 
-DOCTORED = [
+DOCTORED: list[tuple[check.Check, Story]] = [
     (safety.saved, Story().serve_first_copy("sweep")),
     (safety.never_lost, Story().serve_first_copy("sweep")),
     (safety.bounded_staleness, Story().serve_first_copy("sweep").doctor("sweep", start=20.11)),
@@ -120,22 +179,90 @@ DOCTORED = [
     (liveness.catch_up, Story().doctor("healed", start=91, end=91.01)),
     (liveness.recovers_unaided, Story().doctor("phase", unready=["far"])),
     (liveness.bounded_cost, Story().doctor("status", last_resorts=1)),
+    (safety.outage_doubt, Story().refetch("kept")),
+    (
+        safety.unsure_never_serves,
+        Story().doctor("newer copy", cache_status="x; detail=unconfirmed; collapsed"),
+    ),
+    (safety.a_200_purges, Story().serve_first_copy("sweep")),
+    (safety.no_shared_page, Story().doctor("visit", secrets_seen=["yours"])),
+    (safety.upgrade_keeps_purges, Story().doctor("recall", done=False)),
+    (safety.upgrade_keeps_purges, Story().doctor("recall", log_damage=1)),
+    (safety.upgrade_keeps_purges, Story().doctor("recall", segments_kept=False)),
+    (table_checks.revocation, Story().doctor("revoked", status=200)),
+    (
+        table_checks.revocation,
+        Story().doctor("revoke", waited=False).doctor("revoked", start=82.6, status=200),
+    ),
+    (table_checks.moved_host, Story().serve_first_copy("moved")),
+    (safety.no_over_purge, Story().refetch("moved, later")),
+    (table_checks.own_bound, Story().serve_first_copy("sold")),
+    (table_checks.changes_kept, Story().doctor("granted", status=401)),
+    (table_checks.changes_kept, Story().doctor("listing", rows={"tickets": ROWS["tickets"]})),
+    (table_checks.changes_kept, Story().doctor("listing", rows=ROWS | {"rival": ROWS["new"]})),
+    (table_checks.publishers_stay, Story().doctor("bystander", status=421)),
+    (table_checks.in_force, Story().doctor("added", status=421)),
+    (table_checks.receipt_time, Story().doctor("waited", end=98.1)),
 ]
+CHECKS = [each for checks in [*check.SAFETY.values(), *check.LIVENESS.values()] for each in checks]
 
 
 class CheckerTest(unittest.TestCase):
     def test_the_honest_record_is_examined_and_passes(self) -> None:
-        for check in safety.CHECKS + liveness.CHECKS:
-            with self.subTest(check.__name__):
-                finding = check(Story().history())
+        for each in CHECKS:
+            with self.subTest(each.__name__):
+                finding = each(Story().history())
                 self.assertEqual(finding.violations, [])
                 self.assertGreater(finding.examined, 0)
 
     def test_each_doctored_record_is_caught(self) -> None:
-        self.assertEqual({check for check, _ in DOCTORED}, {*safety.CHECKS, *liveness.CHECKS})
-        for index, (check, story) in enumerate(DOCTORED):
-            with self.subTest(check.__name__, index=index):
-                self.assertTrue(check(story.history()).violations)
+        self.assertEqual({each for each, _ in DOCTORED}, {*CHECKS})
+        for index, (each, story) in enumerate(DOCTORED):
+            with self.subTest(each.__name__, index=index):
+                self.assertTrue(each(story.history()).violations)
+
+    def test_only_an_edges_own_wildly_slow_clock_excuses_it_and_only_for_the_time_lost(self) -> None:
+        # The stale read comes 14.9 s after the acknowledgement.
+        for node, ppm, seconds, violations in [
+            ("far", -1e6, 5, 0),
+            ("far", -1e6, 4.8, 1),
+            ("far", -83_333, 14, 1),
+            ("far", 1e6, 14, 1),
+            ("near", -1e6, 14, 1),
+            ("a", -1e6, 14, 1),
+        ]:
+            with self.subTest(node=node, ppm=ppm, seconds=seconds):
+                story = (
+                    Story()
+                    .serve_first_copy("sweep")
+                    .with_fault("clock_rate", 11, 11 + seconds, nodes=[node], ppm=ppm)
+                )
+                self.assertEqual(len(safety.bounded_staleness(story.history()).violations), violations)
+
+    def test_a_bad_clock_widens_the_doubt_of_a_late_purge_only(self) -> None:
+        for node, split, violations in [("far", True, 0), ("far", False, 1), ("near", True, 1)]:
+            with self.subTest(node=node, split=split):
+                story = Story().with_fault("clock_rate", 9, 25, nodes=[node], ppm=83_333)
+                story.read("early", "far", ONE, 13, "fwd=miss; detail=purged; stored")
+                story.read("again", "far", ONE, 24, "fwd=miss; detail=purged; stored")
+                if split:
+                    story.with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
+                self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
+    def test_a_purge_gets_over_150_ms_only_where_no_faster_path_is_left(self) -> None:
+        for cut, stale_at, violations in [
+            (False, 10.15, 1),
+            (True, 10.15, 0),
+            (True, 10.18, 0),
+            (True, 10.2, 1),
+        ]:
+            with self.subTest(cut=cut, stale_at=stale_at):
+                story = Story()
+                story.read("timed", "far", ONE, stale_at, "hit", "after 0.15 s")
+                story.serve_first_copy("timed")
+                if cut:
+                    story.with_fault("partition", 9, 11.5, sides=[["a"], ["c"]])
+                self.assertEqual(len(liveness.fast_95_percent(story.history()).violations), violations)
 
     def test_an_old_version_just_inside_the_bound_is_allowed(self) -> None:
         story = Story().serve_first_copy("sweep").doctor("sweep", start=20.09)

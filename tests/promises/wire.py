@@ -27,7 +27,10 @@ def message(first_line: str, headers: dict[str, str], body: bytes) -> bytes:
 
 async def read_message(stream: asyncio.StreamReader) -> tuple[list[str], dict[str, str], bytes]:
     first_line, *lines = (await stream.readuntil(b"\r\n\r\n")).decode("latin-1").rstrip().split("\r\n")
-    headers = {name.lower(): value.strip() for name, _, value in (line.partition(":") for line in lines)}
+    headers: dict[str, str] = {}
+    for line in lines:
+        name, _, value = line.partition(":")
+        headers[name.lower()] = ", ".join(filter(None, [headers.get(name.lower()), value.strip()]))
     if headers.get("transfer-encoding") != "chunked":
         return first_line.split(), headers, await stream.readexactly(int(headers.get("content-length", 0)))
     body = b""
@@ -56,9 +59,15 @@ class Client:
         return await asyncio.open_connection(self.address.hostname, self.address.port)
 
     async def ask(
-        self, path: str, headers: dict[str, str] | None = None, body: bytes = b"", timeout_s: float = 30
+        self,
+        path: str,
+        headers: dict[str, str] | None = None,
+        body: bytes = b"",
+        timeout_s: float = 30,
+        method: str = "",
     ) -> Reply:
-        """Sends a POST if there is a body, and otherwise a GET."""
+        """Without a method, sends a POST if there is a body, and otherwise a GET."""
+        method = method or ("POST" if body else "GET")
         headers = {"Host": self.address.netloc, **(headers or {})}
         if body:
             headers["Content-Length"] = str(len(body))
@@ -68,8 +77,9 @@ class Client:
             async with asyncio.timeout(timeout_s):
                 reader, writer = await self.connection()
                 reply.start = self.now()
-                headers["X-Asked"] = repr(reply.start)
-                writer.write(message(f"{'POST' if body else 'GET'} {path} HTTP/1.1", headers, body))
+                if "X-Read" in headers:
+                    headers["X-Asked"] = repr(reply.start)
+                writer.write(message(f"{method} {path} HTTP/1.1", headers, body))
                 first_line, reply.headers, reply.body = await read_message(reader)
             reply.status = int(first_line[1])
             if reply.headers.get("connection") != "close" and len(self.idle) < MOST_IDLE_CONNECTIONS:

@@ -58,7 +58,13 @@ class Workload:
             (self.time_a_purge, 2),
             (self.send_a_bad_request, 0.5),
         ]
-        self.storytellers = [spawn(self.repeat(story, per_s * self.pace)) for story, per_s in stories]
+        self.tell(stories)
+
+    def tell(self, stories: list[tuple[Story, float]]) -> None:
+        """Starts each story at its rate a second, until the run finishes."""
+        self.storytellers += [
+            self.clients.spawn(self.repeat(story, per_s * self.pace)) for story, per_s in stories
+        ]
 
     async def finish(self) -> None:
         for task in self.storytellers:
@@ -104,8 +110,11 @@ class Workload:
     async def warm_pages(self, count: int = 1, by_url: bool = True) -> tuple[list[str], dict[str, Any]]:
         kinds = ["tags", "tags", "prefixes", "hosts", "all"] + ["urls"] * 3 * by_url
         urls, request = self.new_pages(count, kinds)
-        await asyncio.wait([self.clients.spawn(self.read_everywhere(urls, "warm", 40))], timeout=1)
+        await self.warm(urls)
         return urls, request
+
+    async def warm(self, urls: list[str]) -> None:
+        await asyncio.wait([self.clients.spawn(self.read_everywhere(urls, "warm", 40))], timeout=1)
 
     async def change_and_purge(
         self, urls: list[str], request: dict[str, Any], wait: bool = False, filler: int = 0
@@ -178,10 +187,21 @@ class Workload:
         host = urls[0].partition("/")[0]
         self.clients.spawn(self.clients.attempt(self.clients.any_intake(), host, request))
         await asyncio.sleep(0)
-        sent = self.now()
-        for after_s in (0.15, 1):
-            await self.clients.sleep_until(sent + after_s)
-            self.clients.spawn(self.read_everywhere(urls, f"after {after_s} s", 40))
+        sent, version = self.now(), self.origin.versions[urls[0]]
+
+        async def read_until_new(edge: str) -> None:
+            for step in range(12):
+                await self.clients.sleep_until(sent + 0.15 + step * 0.025)
+                if self.clients.http[edge].in_flight >= 40:
+                    return
+                read = await self.clients.read(edge, urls[0], "after 0.15 s")
+                if read.status != 200 or read.version >= version:
+                    return
+
+        for edge in self.clients.edges:
+            self.clients.spawn(read_until_new(edge))
+        await self.clients.sleep_until(sent + 1)
+        await self.read_everywhere(urls, "after 1 s", 40)
 
     async def send_a_bad_request(self) -> None:
         """It names a bystander too, which must stay because a request is refused whole."""

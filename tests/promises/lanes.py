@@ -1,0 +1,45 @@
+"""Which phases a run has. Each lane is a cluster of its own, and the lanes run side by side."""
+
+from clock_phases import ClockPhases
+from data_phases import DataPhases
+
+
+class Script(ClockPhases, DataPhases):
+    """Every phase, by its name."""
+
+
+QUICK = {
+    "outages": [
+        "pause_heads",
+        "split_with_origin_down",
+        "blackout",
+        "edges_come_and_go",
+        "bad_disks",
+        "old_and_short_files",
+    ],
+    "clocks": ["slewed_clocks", "frozen_machines", "stopped_clocks", "racing_clocks", "small_mtus"],
+    "splits": [
+        "bad_edge_clocks_in_split",
+        "bad_intake_clocks_in_split",
+        "slew_after_outage",
+        "partial_split",
+    ],
+    "segments": ["segments_lost_on_three", "segments_lost_everywhere", "mixed"],
+}
+FULL = QUICK | {
+    "links": [
+        "lossy",
+        "lone_changes",
+        "kill_heads",
+        "pause_all_intakes",
+        "one_way_splits",
+        "three_way_split",
+        "flapping_split",
+        "late_packets",
+        "edges_bounce",
+    ],
+    "long": ["long_split", "lose_every_disk"],
+}
+# It loses the table too, so it comes last, in a lane that leaves the table alone.
+LAST = "lose_every_disk"
+ALL = [*(phase for phases in FULL.values() for phase in phases), "deep_backlog", "control"]

@@ -1,0 +1,153 @@
+"""A network of the earlier release, deployed as docs/operations.md says, whose nodes restart one by one as the new one."""
+
+import asyncio
+import contextlib
+import hashlib
+import json
+import random
+import re
+import secrets
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from clients import Clients
+from record import Fault, Recall
+from table_load import TABLE_SIZE
+
+INTAKES = ["washington", "chicago", "london", "frankfurt", "tokyo"]
+EDGES = ["london", "london", "paris", "paris", "paris", "sydney"]
+
+
+class Deployment:
+    def __init__(self, released: Path, binary: Path, folder: Path) -> None:
+        self.released, self.binary, self.folder = released, binary, folder
+        self.processes: dict[str, asyncio.subprocess.Process] = {}
+
+    async def start(self, origin_url: str) -> dict[str, Any]:
+        """Starts the earlier release, and gives what `cluster.json` would hold."""
+        # Each loopback address stands for a machine. Runs that share this one must not share them.
+        network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+        places = [("--intake", city) for city in INTAKES] + [("--edge", city) for city in EDGES]
+        words = [f"{role}={city}={network}.{index}" for index, (role, city) in enumerate(places, 1)]
+        init = await asyncio.create_subprocess_exec(
+            self.released, "init", "--dir", self.folder, *words, stdout=asyncio.subprocess.DEVNULL
+        )
+        if await init.wait():
+            raise RuntimeError("larkspur init failed")
+        publishers = [
+            {"id": f"p{index}", "host": f"p{index}.example", "token": f"lk_{secrets.token_hex(32)}"}
+            for index in range(TABLE_SIZE)
+        ]
+        with (self.folder / "publishers.jsonl").open("w") as file:
+            for each in publishers:
+                hashed = hashlib.sha256(each["token"].encode()).hexdigest()
+                print(
+                    json.dumps(
+                        {"id": each["id"], "hosts": [each["host"]], "origin": origin_url, "tokens": [hashed]}
+                    ),
+                    file=file,
+                )
+        nodes = []
+        for path in sorted(self.folder.glob("*-*.toml")):
+            path.write_text("threads = 1\n" + path.read_text())
+            config, role = tomllib.loads(path.read_text()), path.stem.partition("-")[0]
+            urls = {"http": f"http://{config[role]['listen']}", "admin": f"http://{config['admin']}"}
+            nodes.append({"name": path.stem, "role": role, "city": config["city"], "continent": "eu", **urls})
+            await self.launch(self.released, path.stem)
+        return {"nodes": nodes, "publishers": publishers}
+
+    async def launch(self, binary: Path, name: str) -> None:
+        (self.folder / name).mkdir(exist_ok=True)
+        with (self.folder / name / "output.log").open("a") as log:
+            self.processes[name] = await asyncio.create_subprocess_exec(
+                binary,
+                name.partition("-")[0],
+                "--config",
+                self.folder / f"{name}.toml",
+                stdout=log,
+                stderr=log,
+            )
+
+    async def stop(self) -> None:
+        for process in self.processes.values():
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+
+
+class Upgrades:
+    """In each order, the two releases run side by side for longer than a confirmation lasts."""
+
+    def __init__(self, deployment: Deployment, clients: Clients) -> None:
+        self.deployment, self.clients, self.now = deployment, clients, clients.recorder.now
+        self.wipes = False
+        self.segments: dict[str, dict[Path, bytes]] = {}
+
+    async def restart(self, name: str) -> None:
+        asked, process = self.now(), self.deployment.processes[name]
+        process.terminate()
+        await process.wait()
+        data = self.deployment.folder / "data" / name
+        self.segments[name] = {file: file.read_bytes() for file in data.glob("*.segment")}
+        if name in self.clients.edges:
+            config = self.deployment.folder / f"{name}.toml"
+            config.write_text(config.read_text().replace("publishers.jsonl", "deleted.jsonl"))
+        if self.wipes:
+            for file in data.glob("*"):
+                file.unlink()
+        await self.deployment.launch(self.deployment.binary, name)
+        self.clients.recorder.add(Fault("leave", asked, asked, self.now(), self.now(), [name]))
+
+    async def in_turn(self, names: list[str]) -> None:
+        for name in names:
+            await self.restart(name)
+            await asyncio.sleep(2.5)
+
+    async def intakes_first(self) -> None:
+        await self.in_turn(self.clients.intakes + self.clients.edges)
+
+    async def edges_first(self) -> None:
+        await self.in_turn(self.clients.edges + self.clients.intakes)
+
+    async def intakes_at_once(self) -> None:
+        """The changelog's steps. The old edges then hold fresh confirmations, of which the new intakes know nothing."""
+        await asyncio.gather(*map(self.restart, self.clients.intakes))
+        await asyncio.sleep(8)
+        await self.in_turn(self.clients.edges)
+
+    async def losing_the_logs(self) -> None:
+        """Not an upgrade that anyone should make. The checker should say that purges were lost."""
+        self.wipes = True
+        await self.intakes_at_once()
+
+    async def recall(self, before: float) -> None:
+        """Asks every intake about the last purges that each acknowledged as the earlier release."""
+        newest = {
+            (purge.intake, purge.number % 3): (purge, id)
+            for purge, id in self.clients.purge_ids
+            if purge.end < before
+        }
+
+        async def ask(intake: str) -> None:
+            metrics = (await self.clients.admin[intake].ask("/metrics")).body.decode()
+            damage = float(re.findall(r"^larkspur_intake_log_damage\S* (\S+)", metrics, re.MULTILINE)[0])
+            old = self.segments[intake]
+            kept = bool(old) and all(
+                file.exists() and file.read_bytes().startswith(old[file]) for file in old
+            )
+            path = "/{}?wait=applied&timeout_s=25"
+            replies = await asyncio.gather(
+                *(
+                    self.clients.ask_intake(intake, purge.host, path.format(id))
+                    for purge, id in newest.values()
+                )
+            )
+            for (purge, _), reply in zip(newest.values(), replies, strict=True):
+                done = reply.status == 200 and json.loads(reply.body)["done"]
+                self.clients.recorder.add(Recall(purge.number, intake, reply.status, done, damage, kept))
+
+        await asyncio.gather(*map(ask, self.clients.intakes))
+
+
+ORDERS = ["intakes_first", "edges_first", "intakes_at_once", "losing_the_logs"]
