@@ -117,7 +117,8 @@ impl Reader {
         stamp.fetch_number >= self.first_later_fetch
     }
 
-    fn may_have(&self, stamp: &Stamp) -> bool {
+    /// Whether a reply is recent enough for this reader. One who came unconfirmed needs a later fetch.
+    pub fn may_have(&self, stamp: &Stamp) -> bool {
         (stamp.is_confirmed_by(self.confirmed_for) || self.came_before(stamp)) && stamp.may_store()
     }
 }

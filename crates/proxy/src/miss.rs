@@ -149,6 +149,7 @@ impl Miss {
         count: &Counter,
     ) -> Option<Response> {
         if self.reason.is_some() {
+            self.held.as_ref().filter(|held| self.reader.may_have(&held.stamp))?;
             return Some(self.collapsed(self.held_if(allowed, now, None)?, None));
         }
         self.held_if(allowed, now, Some(cache_status)).inspect(|_| _ = count.inc())

@@ -72,6 +72,16 @@ async fn stale_if_error_covers_an_origin_that_sheds_load() {
     assert_eq!(rig.read("", "/", 429, "").await.0.body, "old");
 }
 
+#[tokio::test]
+async fn a_reader_who_came_unconfirmed_gets_a_later_fetch_even_if_a_confirmation_comes_while_it_waits() {
+    let rig = Rig::unconfirmed(Settings::default()).await;
+    rig.miss("/", FRESH, "earlier").await;
+    let reader = rig.get("/");
+    rig.until_forwarded(2).await;
+    rig.confirm();
+    assert_eq!(answer_all(&rig, vec![reader], 200, FRESH).await[0].body, "for the leader");
+}
+
 /// A busy machine only makes the time longer, so this cannot fail by chance.
 #[tokio::test]
 async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
