@@ -24,6 +24,9 @@ struct Args {
     /// Emulate links, to peers in the sender's own city or in others.
     #[arg(long)]
     lab: Option<Reach>,
+    /// Of each message, in place of the pattern's own size.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(8..=1384))]
+    bytes: Option<u16>,
     #[arg(long, default_value_t = 3)]
     seconds: u64,
 }
@@ -119,7 +122,7 @@ fn start(folder: &Path, node: usize, lab: Option<LabConfig>, meter: Meter) -> Re
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let Args { pattern, lab: reach, seconds } = Args::parse();
+    let Args { pattern, lab: reach, bytes, seconds } = Args::parse();
     let scratch = tempfile::tempdir()?;
     let folder = scratch.path();
     Secrets::generate().write(&folder.join("secrets.toml"))?;
@@ -130,7 +133,7 @@ async fn main() -> Result<()> {
     let lab =
         reach.map(|_| LabConfig { map: Some("map".into()), faults: "faults".into(), trace: None, seed: 0 });
 
-    let (peers, train, bytes, period_ms) = match pattern {
+    let (peers, train, own_bytes, period_ms) = match pattern {
         Pattern::FanOut => (60, 1, 900, 2),
         Pattern::CatchUp => (1, 15, 1384, 1),
         Pattern::Commands => (0, 0, 0, 0),
@@ -154,7 +157,13 @@ async fn main() -> Result<()> {
         folder,
         sender,
         lab,
-        Meter { peers, message: vec![0; bytes], train, period, ..Meter::default() },
+        Meter {
+            peers,
+            message: vec![0; bytes.map_or(own_bytes, usize::from)],
+            train,
+            period,
+            ..Meter::default()
+        },
     )?;
 
     let end = boot_time() + Duration::from_secs(seconds);

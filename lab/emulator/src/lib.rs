@@ -4,6 +4,7 @@
 //! has the section, or none has.
 
 mod bent_clock;
+mod city_link;
 mod config;
 mod delay_line;
 mod links;

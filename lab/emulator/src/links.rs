@@ -15,6 +15,7 @@ use larkspur_types::Time;
 use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, Queue, ms_to_ns};
 use rustc_hash::FxHashMap;
 
+use crate::city_link::{CityLink, Direction};
 use crate::delay_line::DelayLine;
 use crate::schedule::{FOLLOW_INTERVAL, Faults, Map};
 
@@ -22,6 +23,10 @@ use crate::schedule::{FOLLOW_INTERVAL, Faults, Map};
 const LEAD_MS: f64 = 86_400_000.0;
 /// How much longer the IPv6 header is than the IPv4 one that the model counts.
 const IPV6_EXTRA_BYTES: usize = 20;
+
+/// A node that wakes late enters the city's queue as of no longer ago than this. Otherwise the traffic that
+/// other nodes have queued since would look like a backlog, and its datagrams would be dropped.
+const LONGEST_BACKDATING_NS: u64 = 1_000_000;
 
 /// Microseconds still to wait.
 type Trailer = [u8; 4];
@@ -43,9 +48,7 @@ pub(crate) struct EmulatedLinks {
     next_follow: Time,
     random: fastrand::Rng,
     own_link: Queue,
-    /// A city's link is modelled in each of its nodes apart. Its head carries nearly all of the traffic.
-    city_out: Queue,
-    city_in: Queue,
+    city_link: CityLink,
     outgoing: DelayLine<SocketAddr>,
     incoming: DelayLine<Stage>,
     holding: bool,
@@ -73,8 +76,7 @@ impl EmulatedLinks {
             next_follow: Time::ZERO,
             random: fastrand::Rng::new(),
             own_link: Queue::default(),
-            city_out: Queue::default(),
-            city_in: Queue::default(),
+            city_link: CityLink::open(map, world.nodes()[node].city, world.cities().len())?,
             outgoing: DelayLine::new(),
             incoming: DelayLine::new(),
             holding: true,
@@ -101,7 +103,13 @@ impl EmulatedLinks {
     fn delay(&mut self, real: Time, to: usize, wide: bool, bytes: usize) -> Option<Duration> {
         let mut sent_ns = self.own_link.admit(real.as_nanos(), bytes, LINK_MBIT_S)?;
         if wide {
-            sent_ns = self.city_out.admit(sent_ns, bytes, self.city_mbit_s(real))?;
+            // Both queues are entered now, because a shared queue must see time in order.
+            sent_ns = sent_ns.max(self.city_link.admit(
+                Direction::Out,
+                real.as_nanos(),
+                bytes,
+                self.city_mbit_s(real),
+            )?);
         }
         let transit_ns =
             self.links.transit(self.node, to, bytes + HEADER_BYTES, self.model_ns(real), &mut self.random)?;
@@ -179,9 +187,10 @@ impl Transport for EmulatedLinks {
         loop {
             let (due, stage, datagram) = self.incoming.pop(real)?;
             let Stage::OnTheWire = stage else { return Some(datagram) };
+            let entered_ns = due.as_nanos().max(real.as_nanos().saturating_sub(LONGEST_BACKDATING_NS));
             match self
-                .city_in
-                .admit(due.as_nanos(), datagram.len(), self.city_mbit_s(due))
+                .city_link
+                .admit(Direction::In, entered_ns, datagram.len(), self.city_mbit_s(due))
                 .map(Time::from_nanos)
             {
                 Some(through) if through <= real => return Some(datagram),

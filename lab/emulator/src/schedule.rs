@@ -11,6 +11,8 @@ use larkspur_world::{Fault, World};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::city_link::CityLink;
+
 /// How often the file of faults is looked at.
 pub(crate) const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -48,7 +50,9 @@ impl Map {
         read_json(path)
     }
 
+    /// It also empties the cities' queues, whose times may be from before the machine last booted.
     pub fn write(&self, path: &Path) -> Result<()> {
+        files::replace(&CityLink::path(path), &[], files::PUBLIC)?;
         files::replace(path, &serde_json::to_vec(self)?, files::PUBLIC)
     }
 }

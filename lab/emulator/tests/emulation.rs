@@ -93,6 +93,30 @@ async fn a_bandwidth_cap_paces_what_enters_a_city() {
     }
 }
 
+/// Two nodes of a city capped at 1 Mbit/s each exchange five datagrams of 4 ms with a node elsewhere.
+#[tokio::test]
+async fn the_nodes_of_a_city_share_its_link_each_way() {
+    for is_outward in [true, false] {
+        let lab = Lab::new();
+        let nodes = lab.map.world.nodes();
+        let neighbour = (1..nodes.len()).find(|&node| nodes[node].city == nodes[0].city).unwrap();
+        let city = &lab.map.world.cities()[nodes[0].city].id;
+        lab.schedule(&format!(r#"{{"fault": "bandwidth", "where": "{city}", "mbit_s": 1, "for_ms": 1e9}}"#));
+        let (mut inside, mut outside) = ([0, neighbour].map(|node| lab.start(node)), lab.start(1));
+        let sent = boot_time();
+        for node in &inside {
+            let (from, to) = if is_outward { (node, &outside) } else { (&outside, node) };
+            (0..5).for_each(|_| from.say(to, &[0; 500]));
+        }
+        let mut last = sent;
+        for count in 0..10 {
+            let receiver = if is_outward { &mut outside } else { &mut inside[count % 2] };
+            last = last.max(receiver.hear_at().await.0);
+        }
+        assert!(last >= sent + lab.one_way(0, 1) + Duration::from_millis(40), "outward: {is_outward}");
+    }
+}
+
 #[test]
 fn the_sections_paths_are_relative_to_the_config_and_a_mistake_in_it_is_named() {
     let files = Files::new();

@@ -1,5 +1,7 @@
 //! Everything that a run will do. The same arguments give the same plan on any machine.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 use larkspur_protocol::Tuning;
 use larkspur_world::{Fault, World};
@@ -7,7 +9,7 @@ use larkspur_world::{Fault, World};
 use crate::args::MAX_SECONDS;
 use crate::readers::{STALE_AFTER_US, SWEEP_US, Survey};
 use crate::scenario::{DRAIN_US, Places, place_intakes};
-use crate::schedule::CATCH_UP_US;
+use crate::schedule::{CATCH_UP_US, Physics};
 use crate::workload::{Workload, read_faults};
 use crate::{Args, Micros, Readers, Requests, SECOND, Scenario, Schedule, Table, ms_to_us, seconds};
 
@@ -42,6 +44,7 @@ pub struct Plan {
     /// How long the intakes' logs should keep frames, if the scenario shortens that.
     pub retention_us: Option<Micros>,
     pub(crate) scenario: Scenario,
+    pub(crate) physics: Arc<Physics>,
     /// For each city, whether it is in the scenario's `@region`.
     pub(crate) in_region: Vec<bool>,
     pub(crate) notes: Vec<String>,
@@ -61,7 +64,7 @@ impl Plan {
         let until_us = ms_to_us(args.seconds.unwrap_or(MAX_SECONDS + 1.0) * 1e3);
         let workload = Workload::Folder { folder: folder.clone(), until_us };
         let faults = read_faults(folder, &world)?;
-        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, &[], args.seed)?;
+        let survey = Survey::new(&world, workload.requests(&world, |_| true)?, &faults, &[], args.seed)?;
         ensure!(survey.purges > 0, "{} has no purges to send", folder.join("purges.jsonl").display());
         let load_us = args.seconds.map_or((survey.last_us / SECOND + 1) * SECOND, |_| until_us);
         let mut notes = Vec::new();
@@ -86,7 +89,8 @@ impl Plan {
         let region = world.select(&places.region)?;
         let workload =
             Workload::Generated { sources: scenario.sources(&world, &places, args)?, until_us: load_us };
-        let survey = Survey::new(workload.requests(&world, |_| true)?, &faults, &table.sites, args.seed)?;
+        let survey =
+            Survey::new(&world, workload.requests(&world, |_| true)?, &faults, &table.sites, args.seed)?;
         let mut plan = Self::assemble(args, scenario, world, workload, &faults, survey, load_us)?;
         plan.publishers = table.members().map(|site| site + 1).fold(plan.publishers, u32::max);
         plan.table = table;
@@ -116,6 +120,7 @@ impl Plan {
         load_us: Micros,
     ) -> Result<Self> {
         let schedule = Schedule::new(&world, faults, args.seed)?;
+        let physics = Physics::new(&world, &schedule, &survey.offered)?.into();
         let sweep_us = match args.settle {
             Some(settle) => schedule.faults_end_us().max(load_us) + ms_to_us(settle * 1e3),
             None => (schedule.healed_us() + CATCH_UP_US).max(load_us + STALE_AFTER_US),
@@ -136,6 +141,7 @@ impl Plan {
             purges,
             retention_us: scenario.retention_s.map(|seconds| ms_to_us(seconds * 1e3)),
             scenario,
+            physics,
             in_region: vec![false; world.cities().len()],
             notes: Vec::new(),
             workload,

@@ -192,8 +192,19 @@ pub struct NodeCost {
     pub largest_digest_bytes: usize,
     pub peak_state_bytes: usize,
     pub last_resorts: u64,
+    /// Of UDP payload, in its busiest second of the load.
+    pub peak_sent_mbit_s: f64,
     /// Whether its confirmation ever grew too old, after it had first been confirmed.
     pub lapsed: bool,
+}
+
+impl NodeCost {
+    /// Takes what it sent between two samples under load. A short span would give a wild rate, and is ignored.
+    pub fn note_sent(&mut self, bytes: u64, seconds: f64) {
+        if seconds >= 0.5 {
+            self.peak_sent_mbit_s = self.peak_sent_mbit_s.max(bytes as f64 * 8.0 / 1e6 / seconds);
+        }
+    }
 }
 
 /// What one city's servers received in one second. Entries for the same city and second add up.

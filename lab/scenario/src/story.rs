@@ -29,11 +29,13 @@ impl Story {
 
     /// `settings` are further lines of the scenario.
     pub fn with(settings: &str, faults: &[&str]) -> Self {
+        Self::with_load(&format!("{settings}\nseconds = 100\nload = [{{purges_per_s = 1}}]"), faults)
+    }
+
+    /// `settings` include the scenario's length and load.
+    pub fn with_load(settings: &str, faults: &[&str]) -> Self {
         let faults: Vec<String> = faults.iter().map(|fault| format!("{{{fault}}}")).collect();
-        let text = format!(
-            "{settings}\nseconds = 100\nregion = 'eu'\nload = [{{purges_per_s = 1}}]\nfault = [{}]",
-            faults.join(",")
-        );
+        let text = format!("{settings}\nregion = 'eu'\nfault = [{}]", faults.join(","));
         let intakes = ["washington", "chicago", "frankfurt"].map(String::from).into();
         let args = Args { servers: Some(12), intakes, ..Args::default() };
         let mut plan = Plan::of_scenario(Scenario::parse("story", &text).unwrap(), &args).unwrap();

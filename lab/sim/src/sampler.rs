@@ -101,6 +101,7 @@ impl<'plan> Sampler<'plan> {
                 &mut self.summary.roles[ROLES.iter().position(|&role| role == status.role).unwrap_or(0)];
             role.largest_state_bytes = role.largest_state_bytes.max(status.state_bytes);
             if now_us <= plan.load_us {
+                tracked.cost.note_sent(traffic.bytes_sent, seconds);
                 role.node_seconds += seconds;
                 role.reader_seconds +=
                     if plan.readers.servers.binary_search(&node).is_ok() { seconds } else { 0.0 };

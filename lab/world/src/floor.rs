@@ -86,15 +86,8 @@ impl World {
     /// One way, from `source` to each city, through cities that have nodes.
     pub fn fastest_paths_ms(&self, source: usize) -> Vec<f64> {
         let cities = 0..self.cities().len();
-        let mut best: Vec<f64> = cities.clone().map(|to| self.one_way_ms(source, to)).collect();
-        let mut open: Vec<usize> = cities.clone().filter(|&city| self.cities()[city].has_nodes()).collect();
-        while let Some(nearest) = (0..open.len()).min_by(|&a, &b| best[open[a]].total_cmp(&best[open[b]])) {
-            let via = open.swap_remove(nearest);
-            for to in cities.clone() {
-                best[to] = best[to].min(best[via] + self.one_way_ms(via, to));
-            }
-        }
-        best
+        let transit = cities.clone().filter(|&city| self.cities()[city].has_nodes()).collect();
+        shortest_paths(source, cities.len(), transit, |from, to| self.one_way_ms(from, to))
     }
 
     /// On direct paths, from this intake to the farthest of the nearest majority.
@@ -103,4 +96,23 @@ impl World {
         let farthest = self.nearest_intakes(city)[self.intakes().len() / 2];
         self.round_trip_ms(city, self.intakes()[farthest])
     }
+}
+
+/// Dijkstra's algorithm: the length from `source` to each of `places`, by paths that pass only through `transit`.
+pub fn shortest_paths(
+    source: usize,
+    places: usize,
+    mut transit: Vec<usize>,
+    hop: impl Fn(usize, usize) -> f64,
+) -> Vec<f64> {
+    let mut best: Vec<f64> = (0..places).map(|to| hop(source, to)).collect();
+    while let Some(nearest) =
+        (0..transit.len()).min_by(|&a, &b| best[transit[a]].total_cmp(&best[transit[b]]))
+    {
+        let via = transit.swap_remove(nearest);
+        for to in 0..places {
+            best[to] = best[to].min(best[via] + hop(via, to));
+        }
+    }
+    best
 }

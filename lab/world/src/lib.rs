@@ -6,6 +6,7 @@
 
 mod fault;
 mod floor;
+mod grow;
 mod link;
 mod load;
 mod placement;
@@ -15,8 +16,8 @@ mod select;
 mod world;
 
 pub use fault::{Fault, FaultKind, LinkFault, NodeFault, ROLLBACK_MS, STOPPED_PPM, Victims};
-pub use floor::{Floor, PROMISE_MS, Percentiles};
-pub use link::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
+pub use floor::{Floor, PROMISE_MS, Percentiles, shortest_paths};
+pub use link::{HEADER_BYTES, LINK_MBIT_S, LinkQuality, Links, Queue};
 pub use placement::{CityFloor, IntakePlace, Placement};
 pub use rates::{Rates, clock_rate};
 pub use world::{City, Continent, Node, Role, World};

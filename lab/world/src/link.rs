@@ -28,6 +28,11 @@ pub struct Queue {
 }
 
 impl Queue {
+    /// A queue whose last admission returned this time.
+    pub fn busy_until(free_at_ns: u64) -> Self {
+        Self { free_at_ns }
+    }
+
     /// When a datagram with this much UDP payload has been sent, or `None` if the queue is full.
     #[inline]
     pub fn admit(&mut self, now_ns: u64, payload_bytes: usize, mbit_s: f64) -> Option<u64> {
@@ -38,6 +43,13 @@ impl Queue {
         self.free_at_ns = self.free_at_ns.max(now_ns) + sending_ns;
         Some(self.free_at_ns)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkQuality {
+    pub delay_ms: f64,
+    /// From 0 to 1.
+    pub loss: f64,
 }
 
 /// A world's links under a schedule of faults. Processes that share the seed, the faults and a clock
@@ -160,8 +172,8 @@ impl Links {
                 }
                 Effect::Mtu { bytes } => touched && packet_bytes > bytes,
                 Effect::Partition { .. } => fault.cuts(from, to),
-                Effect::Delay { ns, jitter_ns, everywhere } => {
-                    if fault.sides[from] != fault.sides[to] || (everywhere && from_city != to_city) {
+                Effect::Delay { ns, jitter_ns, .. } => {
+                    if fault.delays(from, to, from_city != to_city) {
                         delay_ns += ns + random.u64(..=jitter_ns);
                     }
                     false
@@ -173,6 +185,25 @@ impl Links {
             }
         }
         Some(delay_ns)
+    }
+
+    /// What [`Links::transit`] does on average to packets of this size.
+    pub fn quality(&self, from: usize, to: usize, packet_bytes: usize, now_ns: u64) -> LinkQuality {
+        let (from_city, to_city) = (self.city_of(from), self.city_of(to));
+        let (mut delay_ms, mut kept) = (self.world.one_way_ms(from_city, to_city), 1.0);
+        for fault in self.in_force(now_ns) {
+            let touched = fault.sides[from] != 0 || fault.sides[to] != 0;
+            match fault.effect {
+                Effect::Loss { chance } | Effect::Spells { chance, .. } if touched => kept *= 1.0 - chance,
+                Effect::Mtu { bytes } if touched && packet_bytes > bytes => kept = 0.0,
+                Effect::Partition { .. } if fault.cuts(from, to) => kept = 0.0,
+                Effect::Delay { ns, jitter_ns, .. } if fault.delays(from, to, from_city != to_city) => {
+                    delay_ms += (ns + jitter_ns / 2) as f64 / 1e6;
+                }
+                _ => {}
+            }
+        }
+        LinkQuality { delay_ms, loss: 1.0 - kept }
     }
 
     /// Whether a partition loses everything that one node sends straight to another.
@@ -201,6 +232,12 @@ impl Links {
 }
 
 impl Scheduled {
+    #[inline]
+    fn delays(&self, from: usize, to: usize, is_wide_area: bool) -> bool {
+        let Effect::Delay { everywhere, .. } = self.effect else { return false };
+        self.sides[from] != self.sides[to] || (everywhere && is_wide_area)
+    }
+
     fn cuts(&self, from: usize, to: usize) -> bool {
         let Effect::Partition { one_way } = self.effect else { return false };
         let (sender, receiver) = (self.sides[from], self.sides[to]);

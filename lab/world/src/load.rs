@@ -10,7 +10,7 @@ use crate::{City, Continent, Error, Result, World};
 
 pub(crate) const MAX_SERVERS: usize = 1_000_000;
 const COLUMNS: &str = "city,continent,lat,lon,servers,intake";
-const MAX_CITIES: usize = 1000;
+pub(crate) const MAX_CITIES: usize = 1000;
 const MAX_CITY_ID_BYTES: usize = 48;
 const MAX_ROUND_TRIP_MS: f64 = 10_000.0;
 const ROUND_TRIP_IN_CITY_MS: f64 = 0.3;
@@ -178,7 +178,7 @@ fn parse_round_trips(text: &str, cities: &[City]) -> Result<Vec<Vec<f64>>> {
     cities.iter().map(parse_row).collect()
 }
 
-fn modelled_round_trip_ms(a: &City, b: &City) -> f64 {
+pub(crate) fn modelled_round_trip_ms(a: &City, b: &City) -> f64 {
     if a.id == b.id {
         return ROUND_TRIP_IN_CITY_MS;
     }

@@ -140,6 +140,7 @@ impl Watcher {
             spread(&mut self.received, from_us..at_us, received);
         }
         if from_us >= 0 && at_us <= self.load_us && !restarted {
+            self.cost.note_sent(used.total("bytes_sent"), used.node_seconds);
             self.roles.0.entry(role_name(node.role).into()).or_default().merge(used);
         }
     }

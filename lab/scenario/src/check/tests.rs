@@ -321,6 +321,66 @@ fn speed_is_promised_only_up_to_10_percent_loss() {
     }
 }
 
+/// The verdict of `fast` on one server that applies a purge after `latency_ms`, while the others are prompt.
+fn speed_of(server: &str, latency_ms: f64, faults: &[&str]) -> u64 {
+    let mut story = Story::new(faults);
+    story.purge(INTAKE, 1.0);
+    story.apply(server, 1.001 + latency_ms / 1e3);
+    story.apply("all", 1.101);
+    story.verdict("fast").1
+}
+
+#[test]
+fn a_delay_excuses_only_the_limits_that_the_fastest_path_exceeds() {
+    // Frankfurt is 52 ms from Washington.
+    for (added_ms, latency_ms, misses) in [
+        (1, 151.0, 1),
+        (90, 151.0, 1),
+        (110, 990.0, 0),
+        (110, 1010.0, 1),
+        (400, 1010.0, 1),
+        (1000, 5000.0, 0),
+    ] {
+        let delay = format!("fault='delay', where='eu', ms={added_ms}");
+        assert_eq!(speed_of(FAR, latency_ms, &[&delay]), misses, "{added_ms} ms added");
+    }
+}
+
+#[test]
+fn a_cap_excuses_only_if_it_cannot_carry_twice_the_purges() {
+    // 20,000 purges a second are 1.28 Mbit/s.
+    for (place, mbit_s, server, misses) in [
+        ("washington", 150.0, FAR, 1),
+        ("washington", 2.8, FAR, 1),
+        ("washington", 2.3, FAR, 0),
+        ("washington", 2.3, NEAR, 1),
+        ("frankfurt", 2.8, FAR, 1),
+        ("frankfurt", 2.3, FAR, 0),
+    ] {
+        let mut story = Story::with_load(
+            "seconds = 3\nload = [{purges_per_s = 20000, from = 'washington'}]",
+            &[&format!("fault='bandwidth', where='{place}', mbit_s={mbit_s}")],
+        );
+        story.purge(INTAKE, 1.0);
+        story.apply(server, 1.2);
+        story.apply("all", 1.1);
+        assert_eq!(story.verdict("fast").1, misses, "{place} at {mbit_s} Mbit/s, {server}");
+    }
+}
+
+#[test]
+fn a_slow_server_is_excused_and_no_other_is() {
+    let slow = "fault='slow_cpu', where='frankfurt-0', mbit_s=4";
+    assert_eq!([FAR, "frankfurt-1", NEAR].map(|server| speed_of(server, 200.0, &[slow])), [0, 1, 1]);
+}
+
+#[test]
+fn a_detour_round_a_partition_excuses_only_if_it_is_too_long() {
+    let cut = |side| format!("fault='partition', sides=[['eu'], {side}]");
+    assert_eq!(speed_of(FAR, 200.0, &[&cut("['washington']")]), 1);
+    assert_eq!(speed_of(FAR, 200.0, &[&cut("['na', 'sa', 'af']")]), 0);
+}
+
 #[test]
 fn a_live_intake_acknowledges_within_a_second_unless_flooded_or_split() {
     let mut story = Story::new(&[SPLIT]);

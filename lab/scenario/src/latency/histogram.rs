@@ -43,11 +43,13 @@ pub struct Histogram {
 impl Histogram {
     #[inline]
     pub fn add(&mut self, latency_us: Micros, weight: u64) {
-        self.add_to_bin(bin(latency_us), weight);
+        self.add_to(Some(bin(latency_us)), weight);
     }
 
+    /// No bin means never.
     #[inline]
-    pub(super) fn add_to_bin(&mut self, bin: usize, weight: u64) {
+    pub(super) fn add_to(&mut self, bin: Option<usize>, weight: u64) {
+        let Some(bin) = bin else { return self.add_never(weight) };
         if bin >= self.bins.len() {
             self.bins.resize(bin + 1, 0);
         }

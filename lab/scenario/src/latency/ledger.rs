@@ -4,7 +4,7 @@ use larkspur_protocol::MAX_FRAME_PURGES;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Micros, Plan, SavedId};
+use crate::{Attempt, Micros, PUBLISHERS, Plan, SavedId};
 
 /// Positions are dense, so frames are kept in pages and only pages are hashed.
 pub(super) const PAGE_FRAMES: usize = 256;
@@ -50,6 +50,8 @@ pub(super) struct Arrival {
     /// From the publisher's first send to the arrival.
     pub travel_us: u32,
     pub purges: u32,
+    /// From one of the publishers that a scenario gives a load of their own.
+    pub is_heavy: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -92,8 +94,10 @@ impl Ledger {
             entry.intake = attempt.intake as u8;
             entry.is_watched |= self.watched.contains(&attempt.request);
 
-            let arrival = Arrival { arrived_us, travel_us, purges: places.len() as u32 };
-            let cell = |it: &Arrival| (it.arrived_us / MERGE_US, Micros::from(it.travel_us) / MERGE_US);
+            let is_heavy = attempt.publisher >= PUBLISHERS;
+            let arrival = Arrival { arrived_us, travel_us, purges: places.len() as u32, is_heavy };
+            let cell =
+                |it: &Arrival| (it.arrived_us / MERGE_US, Micros::from(it.travel_us) / MERGE_US, it.is_heavy);
             match entry.arrivals.iter_mut().find(|other| cell(other) == cell(&arrival)) {
                 Some(other) => {
                     other.arrived_us = other.arrived_us.min(arrived_us);

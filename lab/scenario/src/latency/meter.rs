@@ -1,16 +1,15 @@
 //! Turns "this server applied this frame" into weighted latencies.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use super::histogram::bin;
 use super::ledger::{Entry, PAGE_FRAMES};
 use super::tally::Applied;
 use super::{FrameKey, Ledger, ServerTally, Tally, Zone};
-use crate::schedule::{CATCH_UP_US, Standing, Timeline};
+use crate::schedule::{CATCH_UP_US, Physics, Reach, Standing, TAIL_PROMISE_US, Timeline};
 use crate::{ATTEMPT_TIMEOUT_US, MILLISECOND, Micros, Plan, SECOND};
 
-/// A purge counts for a server that stays connected for this long after its arrival: the time promised.
-const CONNECTED_US: Micros = SECOND;
 /// A frame's purges were all sent before anyone applied it, so by this long after, each is settled.
 const SETTLED_US: Micros = ATTEMPT_TIMEOUT_US + 100 * MILLISECOND;
 const NEVER: Micros = Micros::MAX;
@@ -40,7 +39,8 @@ pub struct Meter {
     first_node: usize,
     slots: Vec<u32>,
     servers: Vec<Server>,
-    intakes: Vec<Timeline>,
+    physics: Arc<Physics>,
+    has_heavy_publishers: bool,
     end_us: Micros,
     fresh: Vec<Application>,
     waiting: VecDeque<Application>,
@@ -71,9 +71,8 @@ impl Meter {
             first_node,
             slots,
             servers,
-            intakes: (0..plan.world.intakes().len())
-                .map(|intake| plan.schedule.standing(intake).clone())
-                .collect(),
+            physics: plan.physics.clone(),
+            has_heavy_publishers: plan.scenario.has_heavy_publishers(),
             end_us: plan.end_us,
             fresh: Vec::new(),
             waiting: VecDeque::new(),
@@ -169,34 +168,39 @@ impl Meter {
     #[inline]
     fn weigh(&mut self, slot: usize, index: usize, entry: &Entry, at_us: Micros) {
         let server = &mut self.servers[slot];
-        let own = match server.standing.worst(entry.first_us, entry.first_us + CONNECTED_US) {
-            Standing::Absent => return server.catch_up(entry, at_us, self.end_us),
-            Standing::Fair
-                if self.intakes[usize::from(entry.intake)].worst(entry.first_us, entry.first_us)
-                    == Standing::Fair =>
-            {
-                &mut server.tally.fair
-            }
-            _ => &mut server.tally.strained,
+        let is_absent =
+            server.standing.worst(entry.first_us, entry.first_us + TAIL_PROMISE_US) == Standing::Absent;
+        if is_absent {
+            server.catch_up(entry, at_us, self.end_us);
+        } else {
+            self.last_us[index] = self.last_us[index].max(at_us);
+        }
+        // A link that is too thin or slow to count as a route may still be good enough for these purges.
+        let own = match self.physics.reach(entry.intake.into(), server.node, entry.first_us) {
+            Reach::Both => &mut server.tally.fair,
+            Reach::TailOnly => &mut server.tally.distant,
+            Reach::Neither if is_absent => return,
+            Reach::Neither => &mut server.tally.excused,
         };
-        self.last_us[index] = self.last_us[index].max(at_us);
         for arrival in &entry.arrivals {
+            let purges = u64::from(arrival.purges);
+            let latency_us = (at_us != NEVER).then(|| at_us - arrival.arrived_us);
+            let own_bin = latency_us.map(bin);
+            own.add_to(own_bin, purges);
+            if is_absent {
+                continue;
+            }
             let second = (arrival.arrived_us.clamp(0, self.end_us) / SECOND) as usize;
             if second >= self.tally.seconds.len() {
                 self.tally.seconds.resize_with(second + 1, Default::default);
+                self.tally.other_publishers.resize_with(second + 1, Default::default);
             }
-            let (shared, purges) = (&mut self.tally.seconds[second][server.zone], u64::from(arrival.purges));
-            if at_us == NEVER {
-                [&mut *own, shared, &mut self.tally.from_first_send]
-                    .into_iter()
-                    .for_each(|it| it.add_never(purges));
-            } else {
-                let latency_us = at_us - arrival.arrived_us;
-                let bin = bin(latency_us);
-                own.add_to_bin(bin, purges);
-                shared.add_to_bin(bin, purges);
-                self.tally.from_first_send.add(latency_us + Micros::from(arrival.travel_us), purges);
+            self.tally.seconds[second][server.zone].add_to(own_bin, purges);
+            if self.has_heavy_publishers && !arrival.is_heavy {
+                self.tally.other_publishers[second].add_to(own_bin, purges);
             }
+            let from_first_send_us = latency_us.map(|us| us + Micros::from(arrival.travel_us));
+            self.tally.from_first_send.add_to(from_first_send_us.map(bin), purges);
         }
     }
 }

@@ -31,10 +31,12 @@ impl Zone {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ServerTally {
-    /// Purges that arrived while the speed promise held for this server.
+    /// Purges that could have met both limits of the speed promise.
     pub fair: Histogram,
-    /// Those that arrived while it was connected, but its links or the intake's were worse than that.
-    pub strained: Histogram,
+    /// Those whose fastest path allowed only the limit on p99.9.
+    pub distant: Histogram,
+    /// Those that could have met neither, although it was connected.
+    pub excused: Histogram,
     /// How many arrived at each intake while it was absent. They are judged by its time to catch up.
     pub missed: [u64; MAX_INTAKES],
     pub slowest_catch_up_us: Micros,
@@ -45,6 +47,11 @@ pub(crate) struct ServerTally {
 }
 
 impl ServerTally {
+    /// The purges to which some part of the speed promise applies.
+    pub fn promised(&self) -> Histogram {
+        [&self.fair, &self.distant].into_iter().sum()
+    }
+
     pub fn missed_in_all(&self) -> u64 {
         self.missed.iter().sum()
     }
@@ -65,6 +72,8 @@ pub struct Tally {
     pub(crate) applied: Vec<Applied>,
     /// By the second in which the purge arrived, and the server's zone.
     pub(super) seconds: Vec<[Histogram; ZONES]>,
+    /// By second, without the heavy publishers' purges. It is counted only in a scenario that has some.
+    pub(super) other_publishers: Vec<Histogram>,
     /// By page: when the last connected server applied each frame. `MIN` is none, and `MAX` is never.
     pub(super) last_us: BTreeMap<u64, Vec<Micros>>,
 }
@@ -79,6 +88,11 @@ impl Tally {
         for (mine, theirs) in self.seconds.iter_mut().flatten().zip(other.seconds.iter().flatten()) {
             mine.merge(theirs);
         }
+        self.other_publishers.resize_with(self.seconds.len(), Default::default);
+        self.other_publishers
+            .iter_mut()
+            .zip(&other.other_publishers)
+            .for_each(|(mine, theirs)| mine.merge(theirs));
         for (page, theirs) in other.last_us {
             let mine = self.last_us.entry(page).or_insert_with(|| vec![Micros::MIN; PAGE_FRAMES]);
             mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine = theirs.max(*mine));
@@ -101,6 +115,10 @@ impl Tally {
             zones.into_iter().flatten().filter(|&zone| wanted(zone)).map(Zone::index).collect();
         let rows = self.seconds.iter().take(seconds.end).skip(seconds.start);
         rows.flat_map(|row| indices.iter().map(|&index| &row[index])).sum()
+    }
+
+    pub(crate) fn other_publishers(&self, seconds: std::ops::Range<usize>) -> Histogram {
+        self.other_publishers.iter().take(seconds.end).skip(seconds.start).sum()
     }
 
     /// When the last connected server applied a frame, which is `Micros::MAX` if one never did.

@@ -1,6 +1,6 @@
 use super::{Histogram, Ledger, Meter, frames_of};
 use crate::story::{Story, us};
-use crate::{Micros, Outcome, Record, SECOND, SavedId};
+use crate::{Micros, NodeCost, Outcome, PUBLISHERS, Record, SECOND, SavedId};
 
 const INTAKE: &str = "washington-intake";
 
@@ -104,6 +104,35 @@ fn the_worst_ten_seconds_are_not_diluted() {
     }
     let latency = story.report().latency;
     assert_eq!((latency.latency_ms.p95.0, latency.worst_10s_ms.p95.0), (10.0, 200.0));
+}
+
+#[test]
+fn a_phase_measures_the_other_publishers_apart_from_the_heavy_ones() {
+    let settings = "seconds = 5\nload = [{purges_per_s = 1, publishers = 1}]\nphase = [{name = 'all', from_s = 0, to_s = 5}]";
+    let mut story = Story::with_load(settings, &[]);
+    story.purge(INTAKE, 1.0);
+    story.apply("all", 1.101);
+    story.purge(INTAKE, 2.0).publisher = PUBLISHERS;
+    story.apply("all", 2.201);
+    let phase = &story.report().phases["all"];
+    assert_eq!((phase.other_publishers.unwrap().p95.0, phase.all.latency.p95.0), (100.0, 200.0));
+}
+
+#[test]
+fn the_busiest_sender_is_the_node_with_the_fullest_second() {
+    let mut story = Story::new(&[]);
+    for (name, samples) in
+        [(INTAKE, [(1_000_000, 1.0), (900_000, 0.1)]), ("frankfurt-0", [(2_500_000, 2.0), (1, 1.0)])]
+    {
+        let mut cost = NodeCost { node: story.node(name), ..NodeCost::default() };
+        samples.into_iter().for_each(|(bytes, seconds)| cost.note_sent(bytes, seconds));
+        story.record.nodes.push(cost);
+    }
+    let report = story.report();
+    assert_eq!(
+        (report.busiest_sender.as_deref(), report.busiest_sender_mbit_s.0),
+        (Some("frankfurt-0"), 10.0)
+    );
 }
 
 #[test]

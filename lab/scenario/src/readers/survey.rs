@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use fastrand::Rng;
-use larkspur_world::{Fault, FaultKind, Role, mix};
+use larkspur_world::{Fault, FaultKind, Role, World, mix};
 
 use super::key::Key;
-use crate::{MILLISECOND, Micros, Requests, ms_to_us};
+use crate::schedule::Offered;
+use crate::{MILLISECOND, Micros, Requests, SECOND, ms_to_us};
 
 /// Requests are watched this far apart, or further in a long run.
 const SPACING_US: Micros = 50 * MILLISECOND;
@@ -30,13 +31,20 @@ pub(crate) struct Survey {
     pub last_us: Micros,
     pub publishers: u32,
     pub purges: u64,
+    pub offered: Offered,
     pub(super) watched: Vec<Watched>,
     pub(super) random: Rng,
 }
 
 impl Survey {
     /// `sites` are the publishers whose hosts, bounds or tokens will change.
-    pub fn new(requests: Requests, faults: &[Fault], sites: &[u32], seed: u64) -> Result<Self> {
+    pub fn new(
+        world: &World,
+        requests: Requests,
+        faults: &[Fault],
+        sites: &[u32],
+        seed: u64,
+    ) -> Result<Self> {
         let is_risky = |fault: &&Fault| match &fault.kind {
             FaultKind::Node { victims, .. } => victims.role != Some(Role::Edge),
             FaultKind::Link(_) => fault.name() == "partition",
@@ -46,15 +54,20 @@ impl Survey {
         risks.sort_unstable_by(|a, b| b.cmp(a));
 
         let random = Rng::with_seed(mix(seed, 0x4ead));
-        let mut survey = Self { last_us: 0, publishers: 1, purges: 0, watched: Vec::new(), random };
+        let mut survey =
+            Self { last_us: 0, publishers: 1, purges: 0, offered: Vec::new(), watched: Vec::new(), random };
         let (mut at_risk, mut spacing_us, mut next_spaced_us, mut next_at_risk_us) =
             (Vec::new(), SPACING_US, 0, 0);
+        let nearest: Vec<_> = (0..world.cities().len()).map(|city| world.nearest_intakes(city)[0]).collect();
         for request in requests {
             let request = request?;
             let at_us = request.at_us;
             survey.last_us = at_us;
             survey.publishers = survey.publishers.max(request.publisher + 1);
             survey.purges += request.purges() as u64;
+            let second = (at_us / SECOND) as usize;
+            survey.offered.resize(survey.offered.len().max(second + 1), Default::default());
+            survey.offered[second][nearest[request.city]] += request.purges() as u64;
 
             while risks.pop_if(|risk_us| *risk_us + RISK_AFTER_US < at_us).is_some() {}
             let is_at_risk = at_us >= next_at_risk_us

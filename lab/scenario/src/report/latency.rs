@@ -92,10 +92,12 @@ impl Latency {
             change_in_force_ms: (&times_to_be_in_force(evidence)).into(),
             change_confirmed_ms: (&confirmations(record)).into(),
             worst_10s_ms: Quantiles::worst((0..=seconds.saturating_sub(WINDOW_S)).map(window)),
-            worst_server_ms: Quantiles::worst(tally.servers.values().map(|server| (&server.fair).into())),
+            worst_server_ms: Quantiles::worst(
+                tally.servers.values().map(|server| (&server.promised()).into()),
+            ),
             worst_server_floor_ms: Quantiles::worst(cities.iter().map(|city| city.floor_ms)),
             worst_server_over_floor_ms: Quantiles::worst(tally.servers.iter().map(|(&node, server)| {
-                Quantiles::from(&server.fair).over(floors.by_city[plan.world.nodes()[node].city])
+                Quantiles::from(&server.promised()).over(floors.by_city[plan.world.nodes()[node].city])
             })),
             continents: continents.map(|(continent, latency)| (continent, (&latency).into())).collect(),
             distribution: distribution(&pooled, &floors.distribution),
@@ -117,8 +119,10 @@ fn confirmations(record: &Record) -> Histogram {
 
 fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency> {
     let mut latencies = vec![Histogram::default(); plan.world.cities().len()];
-    for (&server, ServerTally { fair, strained, .. }) in &record.tally.servers {
-        [fair, strained].into_iter().for_each(|own| latencies[plan.world.nodes()[server].city].merge(own));
+    for (&server, ServerTally { fair, distant, excused, .. }) in &record.tally.servers {
+        [fair, distant, excused]
+            .into_iter()
+            .for_each(|own| latencies[plan.world.nodes()[server].city].merge(own));
     }
     let rows = plan.world.cities().iter().zip(&latencies).zip(floors);
     let mut cities: Vec<_> = (rows.filter(|((city, _), _)| city.servers > 0))

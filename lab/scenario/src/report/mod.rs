@@ -64,6 +64,9 @@ pub struct Report {
     pub servers_unconfirmed: usize,
     pub datagrams_per_server_s: Figure,
     pub bytes_per_purge_per_server: Figure,
+    /// The node that sent the most in any one second of the load, and how much.
+    pub busiest_sender: Option<String>,
+    pub busiest_sender_mbit_s: Figure,
     pub largest_digest_bytes: usize,
     pub largest_edge_state_bytes: usize,
     pub last_resorts: u64,
@@ -94,6 +97,8 @@ impl Report {
         let load_s = (plan.load_us as usize).div_ceil(SECOND as usize);
         let under_load = Slice::new(plan, record, 0..load_s, |_| true);
         let edges = record.nodes.iter().filter(|cost| plan.servers().contains(&cost.node));
+        let senders = record.nodes.iter().filter(|cost| cost.peak_sent_mbit_s > 0.0);
+        let busiest = senders.max_by(|a, b| a.peak_sent_mbit_s.total_cmp(&b.peak_sent_mbit_s));
         harness.notes.extend(plan.notes.iter().cloned());
         harness.warnings.extend(doubts(plan, record, purges_offered));
 
@@ -115,6 +120,8 @@ impl Report {
             bytes_per_purge_per_server: Figure(
                 under_load.bytes_per_server_s.0 * load_s as f64 / purges_acknowledged as f64,
             ),
+            busiest_sender: busiest.map(|cost| plan.node_name(cost.node).to_owned()),
+            busiest_sender_mbit_s: Figure(busiest.map_or(f64::NAN, |cost| cost.peak_sent_mbit_s)),
             largest_digest_bytes: record
                 .nodes
                 .iter()

@@ -52,6 +52,9 @@ pub struct Phase {
     pub region: Slice,
     pub elsewhere: Slice,
     pub continents: BTreeMap<Continent, Slice>,
+    /// Latency without the purges of the heavy publishers, if the scenario has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub other_publishers: Option<Quantiles>,
 }
 
 impl Phase {
@@ -73,6 +76,8 @@ pub(super) fn phases(plan: &Plan, record: &Record) -> BTreeMap<String, Phase> {
             all: slice(&|_| true),
             region: slice(&|zone| zone.in_region),
             elsewhere: slice(&|zone| !zone.in_region),
+            other_publishers: (plan.scenario.has_heavy_publishers())
+                .then(|| (&record.tally.other_publishers(from_s as usize..to_s as usize)).into()),
             continents: continents.iter().map(|&it| (it, slice(&|zone| zone.continent == it))).collect(),
         };
         (name.clone(), phase)

@@ -121,6 +121,9 @@ impl Report {
                 ),
             ),
         ];
+        if let Some(node) = &self.busiest_sender {
+            facts.push(("busiest sender", format!("{node}, {:.1} Mbit/s", self.busiest_sender_mbit_s)));
+        }
         if !self.catch_up_s.0.is_nan() || self.last_resorts > 0 {
             let unit = if self.catch_up_s.0.is_finite() { " s" } else { "" };
             facts.push((

@@ -68,7 +68,7 @@ impl Chaos {
         let purges_per_s = *pick(&mut random, &self.purges_per_s);
         // However large the batches, there are requests enough to watch.
         let batch = (*pick(&mut random, &self.batch)).min((purges_per_s / 10.0) as u32).max(1);
-        scenario.loads.push(Load { purges_per_s, from: None, batch, distinct: random.bool() });
+        scenario.loads.push(Load { purges_per_s, batch, distinct: random.bool(), ..Load::default() });
 
         let wanted = usize::from(*pick(&mut random, &self.faults));
         let mut draw = Draw { random, world: &world, load_ms: scenario.seconds * 1e3 };

@@ -16,7 +16,7 @@ use serde_json::{Map, Value};
 
 use crate::args::{MAX_PURGES_PER_S, MAX_SECONDS, check_range};
 use crate::workload::Source;
-use crate::{Args, Micros, SECOND, Table, Wish, ms_to_us};
+use crate::{Args, Micros, PUBLISHERS, SECOND, Table, Wish, ms_to_us};
 
 /// Faults that last as long as the load go on for this much longer, so that its last purges meet them too.
 pub(crate) const DRAIN_US: Micros = 2 * SECOND;
@@ -28,10 +28,14 @@ macro_rules! built_in {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../scenarios/", $name, ".toml")))),*] };
 }
 
-const BUILT_IN: [(&str, &str); 11] = built_in![
+const BUILT_IN: [(&str, &str); 15] = built_in![
     "steady",
     "lossy",
     "burst",
+    "flood",
+    "overload",
+    "thin-hub",
+    "slow-servers",
     "sparse",
     "regional-loss",
     "peak-failure",
@@ -51,6 +55,8 @@ pub struct Scenario {
     pub(crate) about: String,
     pub(crate) seconds: f64,
     pub(crate) servers: Option<usize>,
+    /// A world with fewer cities is grown to this many.
+    cities: Option<usize>,
     /// Where `@burst` is, if the world has that city.
     pub(crate) burst_city: Option<String>,
     /// Where `@region` is, if that continent can be cut off.
@@ -79,7 +85,7 @@ pub struct Scenario {
     pub(crate) insists_on_city: bool,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Load {
     pub purges_per_s: f64,
@@ -91,6 +97,11 @@ pub(crate) struct Load {
     /// No key is purged twice.
     #[serde(default)]
     pub distinct: bool,
+    /// It comes evenly from this many heavy publishers, in place of the usual ones.
+    pub publishers: Option<u32>,
+    /// When it starts.
+    #[serde(default)]
+    pub from_s: u32,
 }
 
 fn one() -> u32 {
@@ -155,6 +166,8 @@ impl Scenario {
         for load in &self.loads {
             check_range("`purges_per_s`", Some(load.purges_per_s), 0.1, MAX_PURGES_PER_S)?;
             check_range("`batch`", Some(load.batch.into()), 1.0, 5000.0)?;
+            check_range("a load's `publishers`", load.publishers.map(f64::from), 1.0, PUBLISHERS.into())?;
+            check_range("a load's `from_s`", Some(load.from_s.into()), 0.0, self.seconds - 1.0)?;
         }
         for Phase { name, from_s, to_s } in &self.phases {
             ensure!(
@@ -174,11 +187,16 @@ impl Scenario {
     pub(crate) fn prepare(&mut self, args: &Args) -> Result<World> {
         match self.chaos.take() {
             Some(chaos) => chaos.draw(self, args),
-            None => place_intakes(
-                World::open(args.world.as_deref(), args.servers.or(self.servers))?,
-                &args.intakes,
-            ),
+            None => {
+                let world = World::open(args.world.as_deref(), None)?.grown(self.cities.unwrap_or(0))?;
+                let servers = args.servers.or(self.servers).unwrap_or(world.servers());
+                place_intakes(world.scaled(servers)?, &args.intakes)
+            }
         }
+    }
+
+    pub(crate) fn has_heavy_publishers(&self) -> bool {
+        self.loads.iter().any(|load| load.publishers.is_some())
     }
 
     pub(crate) fn sources(&self, world: &World, places: &Places, args: &Args) -> Result<Vec<Source>> {
@@ -188,6 +206,9 @@ impl Scenario {
         ensure!(purges <= MAX_PURGES, "a scenario holds at most {MAX_PURGES} purges, not {purges:.0}");
         let mut sources = Vec::new();
         for load in &self.loads {
+            let from_ms = f64::from(load.from_s) * 1e3;
+            let load_us = ms_to_us(args.seconds.unwrap_or(self.seconds) * 1e3);
+            let from_us = ms_to_us(self.stretch(from_ms, from_ms, load_us).0);
             let shares = match &load.from {
                 Some(place) => vec![(world.find_city(&places.resolve(place)?)?, 1.0)],
                 None => world.publisher_shares().into_iter().enumerate().collect(),
@@ -198,6 +219,7 @@ impl Scenario {
                     city,
                     load,
                     load.purges_per_s * scale * share,
+                    from_us,
                     args.seed,
                 ));
             }

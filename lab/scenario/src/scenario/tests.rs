@@ -3,7 +3,7 @@ use std::collections::{BTreeSet, HashSet};
 use larkspur_world::Continent;
 
 use super::BUILT_IN;
-use crate::{Args, Harness, Plan, Record, Report, Request, SECOND, Scenario};
+use crate::{Args, Harness, PUBLISHERS, Plan, Record, Report, Request, SECOND, Scenario};
 
 fn plan(name: &str, seconds: f64, rate: Option<f64>) -> Plan {
     Plan::new(&Args { servers: Some(200), seconds: Some(seconds), rate, ..Args::scenario(name) }).unwrap()
@@ -72,6 +72,15 @@ fn a_variant_moves_the_burst() {
 }
 
 #[test]
+fn an_overload_comes_from_three_heavy_publishers_in_its_own_phase() {
+    let (heavy, others): (Vec<_>, Vec<_>) = requests(&plan("overload", 4.0, Some(100_000.0)), |_| true)
+        .into_iter()
+        .partition(|request| request.publisher >= PUBLISHERS);
+    assert_eq!(heavy.iter().map(|request| request.publisher).collect::<BTreeSet<_>>().len(), 3);
+    assert_eq!([&heavy, &others].map(|requests| requests[0].at_us / SECOND), [2, 0]);
+}
+
+#[test]
 fn a_shrunken_long_split_keeps_its_shape_and_its_distinct_keys() {
     let plan = plan("long-split", 34.0, Some(2000.0));
     let spans: Vec<_> =
@@ -105,6 +114,9 @@ fn mistakes_in_a_scenario_are_named() {
         ("seconds = 5\nload = [{purges_per_s = -1}]".to_owned(), "`purges_per_s` is from"),
         ("seconds = 9000\nload = [{purges_per_s = 1e6}]".to_owned(), "at most 1000000000 purges"),
         (format!("{load}fault = [{{fault = 'kill', where = 'all', for_ms = 1e12}}]"), "a fault's end"),
+        ("seconds = 5\nload = [{purges_per_s = 1, from_s = 5}]".to_owned(), "`from_s` is from 0 to 4"),
+        ("seconds = 5\nload = [{purges_per_s = 1, publishers = 0}]".to_owned(), "`publishers` is from 1"),
+        (format!("{load}cities = 5000"), "at most 1000 cities"),
         (format!("{load}second = 3"), "unknown field `second`"),
         (format!("{load}fault = [{{fault = 'flood'}}]"), "not `flood`"),
         (format!("{load}fault = [{{fault = 'kill', where = '@moon'}}]"), "`@moon` is not"),

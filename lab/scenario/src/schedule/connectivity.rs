@@ -6,6 +6,7 @@ use anyhow::Result;
 use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 
 use super::clocks::is_wild;
+use super::groups::Groups;
 use super::{ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
 
@@ -15,12 +16,12 @@ const JOIN_US: Micros = 2 * SECOND;
 const RECOVERY_US: Micros = 3 * SECOND;
 
 /// The speed promise covers this much loss.
-const FAIR_LOSS: f64 = 0.1001;
+pub(super) const FAIR_LOSS: f64 = 0.1001;
 /// Links beyond these limits are not counted on as routes.
 const USABLE_LOSS: f64 = 0.4;
 const USABLE_DELAY_MS: f64 = 300.0;
 pub(super) const USABLE_MBIT_S: f64 = 20.0;
-const USABLE_MTU: u16 = 576;
+pub(super) const USABLE_MTU: u16 = 576;
 const USABLE_SYNC_MS: f64 = 500.0;
 
 pub(super) struct Connectivity {
@@ -138,73 +139,4 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         }
     }
     Ok(result)
-}
-
-/// Nodes that no partition tells apart. Each intake is a group of its own, with its node's number.
-struct Groups {
-    of: Vec<usize>,
-    members: Vec<Vec<usize>>,
-}
-
-impl Groups {
-    fn new(world: &World, faults: &[ScheduledFault]) -> Result<Self> {
-        let mut alone: BTreeSet<usize> = (0..world.intakes().len()).collect();
-        for fault in faults {
-            if let FaultKind::Link(LinkFault::Partition { sides, .. }) = &fault.fault.kind {
-                for place in sides.iter().flatten().filter(|place| !place.eq_ignore_ascii_case("rest")) {
-                    if let [node] = world.select(place)?[..] {
-                        alone.insert(node);
-                    }
-                }
-            }
-        }
-        let mut groups = Self { of: Vec::new(), members: Vec::new() };
-        let mut of_city = vec![None; world.cities().len()];
-        for (node, details) in world.nodes().iter().enumerate() {
-            let next = groups.members.len();
-            let group = if alone.contains(&node) { next } else { *of_city[details.city].get_or_insert(next) };
-            if group == next {
-                groups.members.push(Vec::new());
-            }
-            groups.members[group].push(node);
-            groups.of.push(group);
-        }
-        Ok(groups)
-    }
-
-    /// For each group, the first intake with which it has routes both ways through usable nodes.
-    fn sides(
-        &self,
-        intakes: usize,
-        links: &Links,
-        now_ns: u64,
-        usable: impl Fn(usize) -> bool,
-    ) -> Vec<Option<usize>> {
-        let usable: Vec<bool> =
-            self.members.iter().map(|nodes| nodes.iter().any(|&node| usable(node))).collect();
-        let carries =
-            |from: usize, to: usize| !links.is_cut(self.members[from][0], self.members[to][0], now_ns);
-        let reach = |source: usize, linked: &dyn Fn(usize, usize) -> bool| {
-            let mut reached = vec![false; usable.len()];
-            let mut open = vec![source];
-            while let Some(from) = open.pop() {
-                for to in 0..usable.len() {
-                    if !reached[to] && usable[to] && linked(from, to) {
-                        reached[to] = true;
-                        open.push(to);
-                    }
-                }
-            }
-            reached
-        };
-        let mut sides = vec![None; usable.len()];
-        for intake in (0..intakes).filter(|&intake| usable[intake]) {
-            if sides[intake].is_none() {
-                let (there, back) = (reach(intake, &carries), reach(intake, &|from, to| carries(to, from)));
-                let both = (0..usable.len()).filter(|&group| there[group] && back[group]);
-                both.for_each(|group| sides[group] = Some(intake));
-            }
-        }
-        sides
-    }
 }

@@ -2,6 +2,8 @@
 
 mod clocks;
 mod connectivity;
+mod groups;
+mod physics;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -10,6 +12,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use larkspur_world::{Fault, FaultKind, LinkFault, Links, NodeFault, Rates, World};
+pub(crate) use physics::{Offered, Physics, Reach, TAIL_PROMISE_US};
 pub(crate) use timeline::{CATCH_UP_US, Standing, Timeline};
 
 use crate::{MILLISECOND, Micros, SECOND, ms_to_us};

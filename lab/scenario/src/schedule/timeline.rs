@@ -1,4 +1,4 @@
-//! How one node stands over time.
+//! How a node's condition changes over time.
 
 use std::ops::Range;
 
@@ -19,26 +19,32 @@ pub(crate) enum Standing {
     Absent,
 }
 
-/// The spans in which a node is not [`Standing::Fair`], in order.
+/// The spans in which a condition is worse than its default, in order.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Timeline(Vec<(Range<Micros>, Standing)>);
+pub(crate) struct Timeline<T = Standing>(Vec<(Range<Micros>, T)>);
 
-impl Timeline {
-    pub(super) fn extend(&mut self, span: Range<Micros>, standing: Standing) {
+impl<T: Copy + Default + Ord> Timeline<T> {
+    pub(super) fn extend(&mut self, span: Range<Micros>, standing: T) {
         match self.0.last_mut() {
             Some((last, same)) if last.end == span.start && *same == standing => last.end = span.end,
-            _ if standing == Standing::Fair => {}
+            _ if standing == T::default() => {}
             _ => self.0.push((span, standing)),
         }
     }
 
     #[inline]
-    pub fn worst(&self, from_us: Micros, to_us: Micros) -> Standing {
+    pub fn worst(&self, from_us: Micros, to_us: Micros) -> T {
         let later = &self.0[self.0.partition_point(|(span, _)| span.end <= from_us)..];
         let overlapping = later.iter().take_while(|(span, _)| span.start <= to_us);
         overlapping.map(|&(_, standing)| standing).max().unwrap_or_default()
     }
 
+    pub(super) fn changes_us(&self) -> impl Iterator<Item = Micros> {
+        self.0.iter().flat_map(|(span, _)| [span.start, span.end])
+    }
+}
+
+impl Timeline {
     pub fn absences(&self) -> impl Iterator<Item = &Range<Micros>> {
         self.0.iter().filter(|(_, standing)| *standing == Standing::Absent).map(|(span, _)| span)
     }

@@ -27,14 +27,21 @@ pub(crate) struct Source {
 
 impl Source {
     /// `number` tells it from the run's other sources.
-    pub fn new(number: usize, city: usize, load: &Load, purges_per_s: f64, seed: u64) -> Self {
+    pub fn new(
+        number: usize,
+        city: usize,
+        load: &Load,
+        purges_per_s: f64,
+        from_us: Micros,
+        seed: u64,
+    ) -> Self {
         let mut source = Self {
             city,
             load: load.clone(),
             mean_gap_us: 1e6 * f64::from(load.batch) / purges_per_s,
             random: Rng::with_seed(mix(seed, number as u64)),
             next_id: (number as u64) << SEQUENCE_BITS,
-            next_us: 0.0,
+            next_us: from_us as f64,
         };
         source.advance();
         source
@@ -46,7 +53,10 @@ impl Source {
 
     fn take(&mut self) -> Request {
         let (id, random) = (self.next_id, &mut self.random);
-        let publisher = zipf(random, PUBLISHERS);
+        let publisher = match self.load.publishers {
+            Some(heavy) => PUBLISHERS + random.u32(..heavy),
+            None => zipf(random, PUBLISHERS),
+        };
         let (by_tag, soft) = (random.f64() < TAG_SHARE, random.f64() < SOFT_SHARE);
         let keys = (0..random.u32(1..2 * self.load.batch))
             .map(|index| match (by_tag, self.load.distinct) {
