@@ -22,6 +22,7 @@ mod service;
 mod settings;
 mod waiters;
 
+pub use admission::{REFUSAL_PAUSE, Rates};
 pub use api::native::{Progress, Saved};
 pub use daemon::{Daemon, run};
 pub use id::parse_id;

@@ -23,6 +23,7 @@ pub struct Cache {
     /// In the order in which they began.
     flights: Vec<Flight>,
     next_fetch: u64,
+    gathering: Vec<Waiter>,
     /// Only under [`Bug::ReuseFrameNumbers`]: the furthest frame applied of each stream.
     furthest: FxHashMap<u8, Position>,
 }
@@ -43,6 +44,7 @@ struct Flight {
     number: u64,
     key: Key,
     is_heirs: bool,
+    may_be_joined: bool,
     fetch: Fetch,
     /// What the origin has said, or will say.
     reply: Reply,
@@ -136,10 +138,15 @@ impl Cache {
             }
             Some((Verdict::Refetch, _)) | None => (Served::Fetched, None),
         };
-        let newest = self.flights.iter_mut().rfind(|flight| flight.key == key);
+        let newest = self.flights.iter_mut().rfind(|flight| flight.key == key && flight.may_be_joined);
         let step = waiter.reader.next_step(now, newest.as_ref().map(|it| (&it.fetch, FetchState::InFlight)));
-        if let (Step::Join, Some(flight)) = (step, newest) {
-            return flight.waiting.push(waiter);
+        match (step, newest) {
+            (Step::Join, Some(flight)) => return flight.waiting.push(waiter),
+            (Step::Gather(time), _) => {
+                host.complete(time.as_nanos() as u64, Input::Gathered { read: waiter.read });
+                return self.gathering.push(waiter);
+            }
+            _ => {}
         }
 
         let keys = &shared.object_keys[object][usize::from(waiter.is_heirs)];
@@ -158,6 +165,7 @@ impl Cache {
             number,
             key,
             is_heirs: waiter.is_heirs,
+            may_be_joined: step == Step::Lead,
             fetch,
             reply,
             validator,
@@ -167,6 +175,13 @@ impl Cache {
             2 * ORIGIN_NS + planned.origin_delay_us as u64 * 1000,
             Input::OriginReply { fetch: number },
         );
+    }
+
+    pub fn handle_gathered(&mut self, now: Time, read: u32, host: &mut Host) {
+        if let Some(place) = self.gathering.iter().position(|waiter| waiter.read == read) {
+            let waiter = self.gathering.swap_remove(place);
+            self.serve(now, waiter, host);
+        }
     }
 
     pub fn handle_reply(&mut self, now: Time, number: u64, host: &mut Host) {
@@ -196,6 +211,10 @@ impl Cache {
 
     /// The reads that wait for the origin.
     pub fn open_reads(&self) -> impl Iterator<Item = u32> {
-        self.flights.iter().flat_map(|flight| &flight.waiting).map(|waiter| waiter.read)
+        self.flights
+            .iter()
+            .flat_map(|flight| &flight.waiting)
+            .chain(&self.gathering)
+            .map(|waiter| waiter.read)
     }
 }

@@ -10,7 +10,9 @@ use larkspur_types::Time;
 use larkspur_world::{NodeFault, mix};
 
 use crate::Bug;
+use crate::backlog::socket_bytes;
 use crate::clock::Clock;
+use crate::cpu::Cpu;
 use crate::event::{EventKind, EventQueue, EventSource, Input};
 use crate::network::{CityNetwork, FIRST_PORT, Nic};
 use crate::operators::TableEdit;
@@ -29,6 +31,8 @@ pub struct Environment<'run> {
     pub audit: Verdict,
     /// Passed to the publishers and operators at the end of the round.
     pub notices: Vec<TimedNotice>,
+    /// Always empty between turns. Reusing it saves an allocation in each.
+    pub spare_inputs: Vec<Input>,
 }
 
 pub struct TimedNotice {
@@ -78,6 +82,7 @@ impl<'run> Environment<'run> {
             record: Record::default(),
             audit: Verdict::default(),
             notices: Vec::new(),
+            spare_inputs: Vec::new(),
         }
     }
 
@@ -90,13 +95,6 @@ impl<'run> Environment<'run> {
         let (server, object, ended_us) =
             (planned.server, planned.object, self.timebase.harness_us(self.now_ns));
         self.record.reads.push(Read { server, object, started_us: planned.at_us, ended_us, reply });
-    }
-
-    #[inline]
-    pub fn applied(&mut self, server: usize, frame: &FrameRef) {
-        if !frame.payload.0.is_empty() {
-            self.meter.applied(server, frame.stream, frame.position.0, self.timebase.harness_us(self.now_ns));
-        }
     }
 
     /// The port that an operator would have written down for an intake at this time.
@@ -113,6 +111,7 @@ impl<'run> Environment<'run> {
 /// The parts of a machine that its process uses through a [`Host`].
 pub struct Platform {
     pub nic: Nic,
+    pub cpu: Cpu,
     /// Each process starts with new ones.
     pub paths: Paths,
     pub clock: Clock,
@@ -123,8 +122,8 @@ pub struct Platform {
 impl Platform {
     #[inline]
     pub fn host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
-        let Self { nic, paths, clock, process_number } = self;
-        Host { env, nic, paths, clock, process_number: *process_number }
+        let Self { nic, cpu, paths, clock, process_number } = self;
+        Host { env, nic, cpu, paths, clock, process_number: *process_number }
     }
 }
 
@@ -132,6 +131,7 @@ impl Platform {
 pub struct Host<'a, 'run> {
     pub env: &'a mut Environment<'run>,
     pub nic: &'a mut Nic,
+    pub cpu: &'a mut Cpu,
     pub paths: &'a mut Paths,
     pub clock: &'a Clock,
     pub process_number: u32,
@@ -152,12 +152,23 @@ impl Host<'_, '_> {
         self.env.notify(self.nic.node, notice);
     }
 
+    /// Dates a frame by when the work so far in this turn is done.
+    #[inline]
+    pub fn applied(&mut self, frame: &FrameRef) {
+        if !frame.payload.0.is_empty() {
+            let at_us = self.env.timebase.harness_us(self.cpu.busy_until_ns);
+            self.env.meter.applied(self.nic.node, frame.stream, frame.position.0, at_us);
+        }
+    }
+
     /// Passes a datagram through the path layer, as a daemon's driver does. Other inputs come back as they are.
     #[inline]
     pub fn receive(&mut self, now: Time, input: Input) -> Option<Input> {
         let Input::Message(datagram) = &input else { return Some(input) };
+        self.cpu.receive(self.env.now_ns, socket_bytes(&input));
         let Environment { now_ns, network, events, .. } = self.env;
-        let wire = &mut |to: &[_], datagram: &[_]| network.send(*now_ns, self.nic, to, datagram, events);
+        let wire =
+            &mut |to: &[_], datagram: &[_]| network.send(*now_ns, (self.nic, self.cpu), to, datagram, events);
         match self.paths.receive(now, datagram, wire)? {
             Cow::Borrowed(_) => Some(input),
             Cow::Owned(message) => Some(Input::Message(message.into())),
@@ -174,7 +185,8 @@ impl Host<'_, '_> {
 impl Network for Host<'_, '_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
         let Environment { now_ns, network, events, .. } = self.env;
-        let wire = &mut |to: &[_], datagram: &[_]| network.send(*now_ns, self.nic, to, datagram, events);
+        let wire =
+            &mut |to: &[_], datagram: &[_]| network.send(*now_ns, (self.nic, self.cpu), to, datagram, events);
         self.paths.send(self.clock.read(*now_ns), to, message, wire);
     }
 }

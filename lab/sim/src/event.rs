@@ -5,10 +5,10 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use larkspur_protocol::{Read, TableBatch, TableUpdate};
-use larkspur_scenario::Micros;
+use larkspur_scenario::{Micros, Owner};
+use larkspur_types::Purge;
 use larkspur_world::NodeFault;
 
-use crate::intake::Submission;
 use crate::operators::TableEdit;
 
 pub struct Event {
@@ -70,7 +70,7 @@ pub enum EventKind {
     },
 }
 
-/// What a process is handed. While it is paused, these wait.
+/// What a process is handed. While it is busy or paused, these wait.
 pub enum Input {
     Message(Arc<[u8]>),
     /// An index into the plan's reads.
@@ -78,7 +78,16 @@ pub enum Input {
     OriginReply {
         fetch: u64,
     },
+    /// A read has waited long enough for others to gather.
+    Gathered {
+        read: u32,
+    },
+    /// A request reaches the intake's HTTP side, which ends with one of the next two.
     Submit(Box<Submission>),
+    Admitted(Box<Submission>),
+    Refuse {
+        ticket: u64,
+    },
     Synced,
     DiskRead(Read),
     Edit(TableEdit),
@@ -89,6 +98,25 @@ pub enum Input {
     TryTokens {
         started_us: Micros,
     },
+}
+
+impl Input {
+    /// Whether a real node handles it on an HTTP thread, without waiting for the protocol thread.
+    pub fn is_for_http(&self) -> bool {
+        use Input::*;
+        matches!(
+            self,
+            Read(_) | OriginReply { .. } | Gathered { .. } | Submit(_) | Refuse { .. } | TryTokens { .. }
+        )
+    }
+}
+
+pub struct Submission {
+    pub ticket: u64,
+    pub purges: Vec<Purge>,
+    pub sender: Owner,
+    /// Whether it has URLs of a host in the table. Only that host's owner may purge them.
+    pub claims_host: bool,
 }
 
 /// Events in order of time and rank.

@@ -11,12 +11,13 @@ use larkspur_protocol::{
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Table, TokenTry};
-use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
 use crate::Bug;
+use crate::admission::Admission;
 use crate::disk::{Disk, READ_NS};
 use crate::environment::{Host, Notice};
-use crate::event::Input;
+use crate::event::{Input, Submission};
 use crate::operators::TableEdit;
 use crate::table;
 
@@ -25,18 +26,12 @@ const TOKEN_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct IntakeProcess {
     pub core: Intake,
+    admission: Admission,
     daemon: Daemon,
     store: TableStore,
     table: Publishers,
     /// Requests that wait for that confirmation, each with its deadline.
     unauthorised: VecDeque<(Time, Submission)>,
-}
-
-pub struct Submission {
-    pub ticket: u64,
-    pub purges: Vec<Purge>,
-    /// The sender, if the request has URLs. Only the owner of their host may purge them.
-    pub claim: Option<Owner>,
 }
 
 /// What the protocol's calls act on.
@@ -77,6 +72,7 @@ impl IntakeProcess {
                 edits: VecDeque::new(),
                 is_proposing: false,
             },
+            admission: Admission::new(),
             store,
             table: Publishers::default(),
             unauthorised: VecDeque::new(),
@@ -89,7 +85,9 @@ impl IntakeProcess {
             Input::Message(message) => {
                 core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon })
             }
-            Input::Submit(submission) => self.unauthorised.push_back((now + TOKEN_PATIENCE, *submission)),
+            Input::Submit(submission) => self.admission.admit(now, submission, host),
+            Input::Refuse { ticket } => host.notify(Notice::Settled { ticket, id: None }),
+            Input::Admitted(submission) => self.unauthorised.push_back((now + TOKEN_PATIENCE, *submission)),
             Input::Synced if host.has_bug(Bug::AcknowledgeBeforeSync) => {
                 daemon.unsynced = daemon.appended.take();
                 core.handle_synced(now, &Positions::zero(host.env.shared.plan.world.intakes().len()));
@@ -126,7 +124,9 @@ impl IntakeProcess {
                     env.record.token_tries.push(TokenTry { change, intake, started_us, ended_us, was_taken });
                 }
             }
-            Input::Read(_) | Input::OriginReply { .. } => unreachable!("an intake has no cache"),
+            Input::Read(_) | Input::OriginReply { .. } | Input::Gathered { .. } => {
+                unreachable!("an intake has no cache")
+            }
         }
     }
 
@@ -134,12 +134,12 @@ impl IntakeProcess {
         let Self { core, daemon, table, unauthorised, .. } = self;
         let host = &mut DiskHost { host, now, disk, daemon };
         let takes_tokens = now < host.daemon.tokens_until;
-        while let Some((_, Submission { ticket, purges, claim })) =
+        while let Some((_, Submission { ticket, purges, sender, claims_host })) =
             unauthorised.pop_front_if(|(deadline, _)| takes_tokens || *deadline <= now)
         {
             let owns =
                 |owner: Owner| table.by_host(&owner.host()).is_none_or(|it| it.publisher.id == owner.id());
-            if takes_tokens && claim.is_none_or(owns) {
+            if takes_tokens && (!claims_host || owns(sender)) {
                 core.submit(now, ticket, &purges, host);
             } else {
                 host.host.notify(Notice::Settled { ticket, id: None });

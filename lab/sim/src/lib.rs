@@ -3,11 +3,14 @@
 //! [`run`] carries out a [`larkspur_scenario::Plan`], and the lab judges the record that it leaves. The same
 //! plan gives the same record on any number of threads.
 
+mod admission;
 mod audit;
+mod backlog;
 mod bug;
 mod cache;
 mod city;
 mod clock;
+mod cpu;
 mod disk;
 mod environment;
 mod event;

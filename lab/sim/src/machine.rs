@@ -1,12 +1,14 @@
-//! One node's machine: its clock, network interface and disk, the process on it, and what faults do to them.
+//! One node's machine: its processor, clock, network interface and disk, the process on it, and what faults do to them.
 
 use larkspur_path::Paths;
-use larkspur_protocol::{City, Config, Events, NodeStatus, TAG_BYTES};
+use larkspur_protocol::{City, Config, Events, NodeStatus};
 use larkspur_types::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate};
 
+use crate::backlog::{Backlog, socket_bytes};
 use crate::cache::Cache;
 use crate::clock::Clock;
+use crate::cpu::{Cpu, REQUEST_NS, TURN_NS};
 use crate::disk::Disk;
 use crate::environment::{Environment, Notice, Platform};
 use crate::event::{EventKind, Input};
@@ -16,16 +18,20 @@ use crate::process::Process;
 
 /// A real timer is no finer than this, and it keeps a deadline in the past from stopping time.
 const TIMER_SLACK_NS: u64 = 20_000;
-/// What a paused process's socket holds. Later datagrams are dropped.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// After a request, further ones wait up to this long, and so share one turn, as in the real loop.
+const NAP_NS: u64 = 150_000;
 
 pub struct Machine {
     platform: Platform,
     process: Option<Process>,
-    /// When the timer is due. Timer events at other times are stale, and ignored.
+    backlog: Backlog,
+    /// When the protocol thread's next turn is due.
+    due_ns: u64,
+    /// When the timer event fires, which may be sooner. Timer events at other times are stale, and ignored.
     timer_ns: u64,
+    nap_until_ns: u64,
     faults: Vec<(u32, NodeFault)>,
-    paused: Option<Backlog>,
+    is_paused: bool,
     disk: Disk,
     /// When this machine replaced another, and so when its configuration was written.
     installed_ns: u64,
@@ -33,25 +39,23 @@ pub struct Machine {
     pub exited: Vec<NodeStatus>,
 }
 
-#[derive(Default)]
-struct Backlog {
-    inputs: Vec<Input>,
-    socket_bytes: usize,
-}
-
 impl Machine {
     pub fn new(node: usize, env: &mut Environment) -> Self {
         Self {
             platform: Platform {
                 nic: Nic::new(node),
+                cpu: Cpu::new(&mut env.random),
                 paths: Paths::new(address(node, FIRST_PORT), 0),
                 clock: Clock::new(0, &mut env.random),
                 process_number: 0,
             },
             process: None,
+            backlog: Backlog::default(),
+            due_ns: u64::MAX,
             timer_ns: u64::MAX,
+            nap_until_ns: 0,
             faults: Vec::new(),
-            paused: None,
+            is_paused: false,
             disk: Disk::default(),
             installed_ns: 0,
             exited: Vec::new(),
@@ -71,7 +75,7 @@ impl Machine {
             }
             EventKind::Timer if env.now_ns == self.timer_ns => {
                 self.timer_ns = u64::MAX;
-                self.run(None, env);
+                self.wake_at(self.due_ns, env);
             }
             EventKind::Input(input) => self.deliver(input, env),
             EventKind::Completion { process_number, input }
@@ -89,30 +93,26 @@ impl Machine {
 
     #[inline]
     fn deliver(&mut self, input: Input, env: &mut Environment) {
-        if self.process.is_none() {
-            return self.refuse(input, env);
+        let Some(process) = &mut self.process else { return self.refuse(input, env) };
+        if input.is_for_http() && !self.is_paused {
+            let now = self.platform.clock.read(env.now_ns);
+            return process.handle(now, input, &self.disk, &mut self.platform.host(env));
         }
-        if let Input::Message(message) = &input {
-            let bytes = message.len() + TAG_BYTES;
-            if let Some(backlog) = &mut self.paused {
-                backlog.socket_bytes += bytes;
-                if backlog.socket_bytes > SOCKET_BUFFER_BYTES {
-                    return;
-                }
-            }
-            self.platform.nic.traffic.datagrams_received += 1;
-            self.platform.nic.traffic.bytes_received += bytes as u64;
+        let (bytes, traffic) = (socket_bytes(&input), &mut self.platform.nic.traffic);
+        let at_ns = if matches!(input, Input::Admitted(_)) { self.nap_until_ns } else { env.now_ns };
+        if !self.backlog.push(input) {
+            traffic.queue_drops += 1;
+            return;
         }
-        match &mut self.paused {
-            Some(backlog) => backlog.inputs.push(input),
-            None => self.run(Some(input), env),
-        }
+        traffic.datagrams_received += u64::from(bytes > 0);
+        traffic.bytes_received += bytes as u64;
+        self.wake_at(at_ns, env);
     }
 
     fn refuse(&mut self, input: Input, env: &mut Environment) {
         match input {
             Input::Read(read) => env.end_read(read, None),
-            Input::Submit(submission) => {
+            Input::Submit(submission) | Input::Admitted(submission) => {
                 env.notify(self.platform.nic.node, Notice::Unreachable { ticket: submission.ticket })
             }
             Input::Edit(edit) => env.notify(self.platform.nic.node, Notice::Edited { edit, version: None }),
@@ -120,22 +120,45 @@ impl Machine {
         }
     }
 
-    /// Hands the process its inputs, then polls it and sets its timer.
+    /// Has the protocol thread take a turn by this time, or as soon afterwards as it is free.
     #[inline]
-    fn run(&mut self, inputs: impl IntoIterator<Item = Input>, env: &mut Environment) {
-        let (Some(process), None) = (&mut self.process, &self.paused) else { return };
-        let now = self.platform.clock.read(env.now_ns);
+    fn wake_at(&mut self, at_ns: u64, env: &mut Environment) {
+        if self.is_paused {
+            return;
+        }
+        self.due_ns = self.due_ns.min(at_ns).max(self.platform.cpu.busy_until_ns);
+        if self.due_ns <= env.now_ns {
+            let mut inputs = std::mem::take(&mut env.spare_inputs);
+            self.backlog.take_turn(&mut inputs);
+            self.run_turn(&mut inputs, env);
+            env.spare_inputs = inputs;
+        } else if self.due_ns < self.timer_ns {
+            self.timer_ns = self.due_ns;
+            self.schedule(self.timer_ns, EventKind::Timer, env);
+        }
+    }
+
+    /// Hands the process its inputs, polls it, and arranges the next turn.
+    fn run_turn(&mut self, inputs: &mut Vec<Input>, env: &mut Environment) {
+        self.due_ns = u64::MAX;
+        let Some(process) = &mut self.process else { return };
+        let (now_ns, now) = (env.now_ns, self.platform.clock.read(env.now_ns));
         let host = &mut self.platform.host(env);
-        for input in inputs {
+        host.cpu.charge(now_ns, TURN_NS);
+        for input in inputs.drain(..) {
+            if matches!(input, Input::Admitted(_)) {
+                host.cpu.charge(now_ns, REQUEST_NS);
+                self.nap_until_ns = now_ns + NAP_NS;
+            }
             if let Some(input) = host.receive(now, input) {
                 process.handle(now, input, &self.disk, host);
             }
         }
         let deadline = process.poll(now, &self.disk, host);
-        let due_ns = self.platform.clock.reaches(deadline).max(env.now_ns + TIMER_SLACK_NS);
-        if deadline != Time::NEVER && due_ns < self.timer_ns {
-            self.timer_ns = due_ns;
-            self.schedule(due_ns, EventKind::Timer, env);
+        if !self.backlog.is_empty() {
+            self.wake_at(now_ns, env);
+        } else if deadline != Time::NEVER {
+            self.wake_at(self.platform.clock.reaches(deadline).max(now_ns + TIMER_SLACK_NS), env);
         }
     }
 
@@ -183,7 +206,7 @@ impl Machine {
                 }
             }
         };
-        self.run(None, env);
+        self.wake_at(env.now_ns, env);
     }
 
     fn stop(&mut self, graceful: bool, env: &mut Environment) {
@@ -191,11 +214,10 @@ impl Machine {
         let now = self.platform.clock.read(env.now_ns);
         self.exited.push(process.status(now));
         let host = &mut self.platform.host(env);
-        process.stop(graceful && self.paused.is_none(), host);
+        process.stop(graceful && !self.is_paused, host);
         self.platform.process_number += 1;
-        self.timer_ns = u64::MAX;
-        let backlog = self.paused.as_mut().map(std::mem::take).unwrap_or_default();
-        backlog.inputs.into_iter().for_each(|input| self.refuse(input, env));
+        (self.due_ns, self.timer_ns) = (u64::MAX, u64::MAX);
+        self.backlog.take_all().into_iter().for_each(|input| self.refuse(input, env));
     }
 
     /// At the end of a run, so that the reads still open are on record.
@@ -235,19 +257,19 @@ impl Machine {
         self.platform.nic.inward_mbit_s = actions.clone().filter_map(mbit_s).fold(LINK_MBIT_S, f64::min);
         let ppm = |action| if let NodeFault::ClockRate { ppm } = action { Some(ppm) } else { None };
         let rate = actions.filter_map(ppm).map(clock_rate).reduce(|a, b| a * b);
+        let pauses = self.has_fault(|action| action == NodeFault::Pause);
+        let was_paused = std::mem::replace(&mut self.is_paused, pauses);
         if self.platform.clock.set_rate(env.now_ns, rate) {
             // The timer was set for the old rate.
-            self.timer_ns = env.now_ns + TIMER_SLACK_NS;
-            self.schedule(self.timer_ns, EventKind::Timer, env);
+            self.wake_at(env.now_ns + TIMER_SLACK_NS, env);
         }
-        if self.has_fault(|action| action == NodeFault::Pause) {
-            self.paused.get_or_insert_default();
-        } else if let Some(Backlog { mut inputs, .. }) = self.paused.take() {
+        if was_paused && !pauses {
+            let mut inputs = self.backlog.take_all();
             // The worst order for a cache is reads first, and for a confirmation, old datagrams first.
             if env.random.bool() {
                 inputs.sort_by_key(|input| !matches!(input, Input::Read(_) | Input::TryTokens { .. }));
             }
-            self.run(inputs, env);
+            self.run_turn(&mut inputs, env);
         }
     }
 
@@ -259,8 +281,12 @@ impl Machine {
         &self.platform.nic
     }
 
+    pub fn cpu_used_ns(&self) -> u64 {
+        self.platform.cpu.used_ns
+    }
+
     pub fn is_paused(&self) -> bool {
-        self.paused.is_some()
+        self.is_paused
     }
 
     /// The running process's events, with its own time.
@@ -274,8 +300,8 @@ impl Machine {
 
     /// The intake that runs here and is not paused, with its own time.
     pub fn intake(&self, now_ns: u64) -> Option<(&IntakeProcess, Time)> {
-        match (&self.process, &self.paused) {
-            (Some(Process::Intake(process)), None) => Some((process, self.platform.clock.read(now_ns))),
+        match (&self.process, self.is_paused) {
+            (Some(Process::Intake(process)), false) => Some((process, self.platform.clock.read(now_ns))),
             _ => None,
         }
     }

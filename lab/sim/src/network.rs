@@ -7,6 +7,7 @@ use std::sync::Arc;
 use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
 use larkspur_world::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
 
+use crate::cpu::Cpu;
 use crate::event::{Event, EventKind, EventQueue};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
@@ -121,7 +122,7 @@ impl CityNetwork {
     pub fn send(
         &mut self,
         now_ns: u64,
-        nic: &mut Nic,
+        (nic, cpu): (&mut Nic, &mut Cpu),
         to: &[SocketAddr],
         message: &[u8],
         events: &mut EventQueue,
@@ -130,13 +131,14 @@ impl CityNetwork {
         assert!(bytes <= MAX_DATAGRAM_BYTES, "the protocol sent a datagram of {bytes} bytes");
         let message: Arc<[u8]> = message.into();
         for &address in to {
+            let ready_ns = cpu.send(now_ns, bytes);
             nic.traffic.datagrams_sent += 1;
             nic.traffic.bytes_sent += bytes as u64;
             let Some(node) = node_at(address).filter(|&node| node < self.nodes) else { continue };
             let from_another_city = self.links.city_of(node) != self.city;
-            let mut sent_ns = nic.outward.admit(now_ns, bytes, LINK_MBIT_S);
+            let mut sent_ns = nic.outward.admit(ready_ns, bytes, LINK_MBIT_S);
             if from_another_city {
-                // Both queues are entered now, because a queue must see time in order.
+                // The city's queue is entered now, because it must see the times of all its machines in order.
                 let mbit_s = self.links.wide_area_mbit_s(self.city, fault_time_ns);
                 sent_ns = sent_ns.and_then(|ns| Some(ns.max(self.outward.admit(now_ns, bytes, mbit_s)?)));
             }

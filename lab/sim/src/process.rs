@@ -101,6 +101,7 @@ impl EdgeProcess {
             }
             (Input::Read(read), Some(cache)) => cache.read(now, read, &self.table, host),
             (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
+            (Input::Gathered { read }, Some(cache)) => cache.handle_gathered(now, read, host),
             (Input::Install(update), cache) => {
                 let old = self.table.clone();
                 let snapshot = table::install(&mut self.table, &update, host);
@@ -139,7 +140,7 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         if let Some(cache) = &mut self.server.cache {
             cache.apply(&frame, issued_by, self.host);
         }
-        self.host.env.applied(self.host.nic.node, &frame);
+        self.host.applied(&frame);
     }
 
     fn invalidate_all(&mut self, cause: Skip) {

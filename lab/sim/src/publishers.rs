@@ -12,8 +12,7 @@ use larkspur_scenario::{
 use larkspur_types::Purge;
 
 use crate::environment::{Notice, TimedNotice};
-use crate::event::{EventKind, Input};
-use crate::intake::Submission;
+use crate::event::{EventKind, Input, Submission};
 use crate::operators::Operators;
 use crate::receipts::Receipts;
 use crate::shared::{Shared, Timebase};
@@ -107,8 +106,7 @@ impl<'run> Publishers<'run> {
         let arrived_us = (sent_us + one_way_us(self.shared, city, intake)).max(now_us);
         let owner = plan.table.tenure_at(pending.request.publisher, sent_us).owner;
         let purges = self.fingerprint(&pending.request, owner);
-        let claim =
-            (!pending.request.urls.is_empty() && plan.table.sites.contains(&owner.site)).then_some(owner);
+        let claims_host = !pending.request.urls.is_empty() && plan.table.sites.contains(&owner.site);
         let open = OpenAttempt { pending, owner, intake, sent_us, arrived_us };
         match purges {
             _ if !plan.schedule.publisher_reaches(city, intake, sent_us) => {
@@ -118,7 +116,8 @@ impl<'run> Publishers<'run> {
             Some(purges) => {
                 let ticket = self.first_ticket + self.open_attempts.len() as u64;
                 self.open_attempts.push_back(Some(open));
-                post(arrived_us, intake, Input::Submit(Box::new(Submission { ticket, purges, claim })));
+                let submission = Submission { ticket, purges, sender: owner, claims_host };
+                post(arrived_us, intake, Input::Submit(Box::new(submission)));
             }
         }
     }

@@ -24,6 +24,7 @@ pub struct Sampler<'plan> {
 #[derive(Default)]
 struct Tracked {
     traffic: Traffic,
+    cpu_ns: u64,
     cost: NodeCost,
     /// How many of its earlier processes are in `cost`.
     exits_counted: usize,
@@ -52,6 +53,9 @@ struct RoleSummary {
     total: Traffic,
     /// Of any one node in any one second.
     most: Traffic,
+    cpu_seconds: f64,
+    /// Of any one node in any one second, as a share of a core.
+    peak_cpu: f64,
     largest_state_bytes: usize,
 }
 
@@ -60,6 +64,7 @@ impl<'plan> Sampler<'plan> {
     pub fn new(plan: &'plan Plan, simulation: &Simulation, confirmed_after_ms: Option<u64>) -> Self {
         let track = |machine: &crate::machine::Machine| Tracked {
             traffic: machine.nic().traffic,
+            cpu_ns: machine.cpu_used_ns(),
             cost: NodeCost { node: machine.nic().node, ..NodeCost::default() },
             exits_counted: 0,
         };
@@ -84,6 +89,8 @@ impl<'plan> Sampler<'plan> {
         for (node, (machine, tracked)) in simulation.machines().zip(&mut self.nodes).enumerate() {
             let traffic =
                 machine.nic().traffic - std::mem::replace(&mut tracked.traffic, machine.nic().traffic);
+            let cpu_ns =
+                machine.cpu_used_ns() - std::mem::replace(&mut tracked.cpu_ns, machine.cpu_used_ns());
             self.summary.queue_drops += traffic.queue_drops;
             if node >= plan.world.intakes().len() {
                 let city = &mut cities[plan.world.nodes()[node].city];
@@ -105,6 +112,8 @@ impl<'plan> Sampler<'plan> {
                 role.node_seconds += seconds;
                 role.reader_seconds +=
                     if plan.readers.servers.binary_search(&node).is_ok() { seconds } else { 0.0 };
+                role.cpu_seconds += cpu_ns as f64 / 1e9;
+                role.peak_cpu = role.peak_cpu.max(cpu_ns as f64 / 1e9 / seconds);
                 role.total += traffic;
                 role.most = role.most.max(traffic);
             }
@@ -149,6 +158,35 @@ fn counters(simulation: &Simulation) -> Counters {
     sums
 }
 
+fn role_name(role: &Role) -> String {
+    format!("{role:?}").to_lowercase()
+}
+
+impl RoleSummary {
+    /// The mean and the peak.
+    fn cpu_percent(&self) -> [f64; 2] {
+        [self.cpu_seconds / self.node_seconds, self.peak_cpu].map(|share| share * 100.0)
+    }
+}
+
+impl Summary {
+    fn roles(&self) -> impl Iterator<Item = (&Role, &RoleSummary)> {
+        ROLES.iter().zip(&self.roles).filter(|(_, summary)| summary.node_seconds > 0.0)
+    }
+
+    /// With the same names as in a report of real processes.
+    pub(crate) fn roles_json(&self) -> serde_json::Value {
+        let figures = |(role, summary): (&Role, &RoleSummary)| {
+            let [mean, peak] = summary.cpu_percent();
+            let figures = serde_json::json!({
+                "node_seconds": summary.node_seconds, "protocol_cpu_percent": mean, "peak_protocol_cpu_percent": peak,
+            });
+            (role_name(role), figures)
+        };
+        self.roles().map(figures).collect()
+    }
+}
+
 impl fmt::Display for Summary {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(ms) = self.confirmed_after_ms {
@@ -156,12 +194,11 @@ impl fmt::Display for Summary {
         }
         writeln!(out, "Under load, a second for each node (mean / most):")?;
         let titles = ["datagrams in", "kB in", "datagrams out", "kB out"].map(|title| format!("{title:>18}"));
-        writeln!(out, "  role      nodes   read{}   drops  state, kB", titles.concat())?;
-        for (role, summary) in ROLES.iter().zip(&self.roles).filter(|(_, summary)| summary.node_seconds > 0.0)
-        {
-            let RoleSummary { node_seconds, reader_seconds, total, most, largest_state_bytes } = summary;
+        writeln!(out, "  role      nodes   read{}       CPU, %   drops  state, kB", titles.concat())?;
+        for (role, summary) in self.roles() {
+            let RoleSummary { node_seconds, reader_seconds, total, most, largest_state_bytes, .. } = summary;
             let (nodes, read) = (node_seconds / self.load_s, reader_seconds / self.load_s);
-            write!(out, "  {:<8}{nodes:>7.0}{read:>7.0}", format!("{role:?}").to_lowercase())?;
+            write!(out, "  {:<8}{nodes:>7.0}{read:>7.0}", role_name(role))?;
             for (total, most, unit) in [
                 (total.datagrams_received, most.datagrams_received, 1),
                 (total.bytes_received, most.bytes_received, 1000),
@@ -174,6 +211,8 @@ impl fmt::Display for Summary {
                     format!("{:.0} / {}", (total / unit) as f64 / node_seconds, most / unit)
                 )?;
             }
+            let [mean, peak] = summary.cpu_percent();
+            write!(out, "{:>13}", format!("{mean:.1} / {peak:.0}"))?;
             writeln!(out, "{:>8}{:>11}", total.queue_drops, largest_state_bytes / 1000)?;
         }
         writeln!(out, "{:<30}{:>16}{:>16}", "Counters", "under load", "whole run")?;

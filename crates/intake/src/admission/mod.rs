@@ -11,14 +11,13 @@ use larkspur_service::pool::{self, Pool};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use self::rates::Rates;
-pub use self::rates::Verdict;
+pub use self::rates::{Rates, Verdict};
 use self::turnstile::Turnstile;
 use crate::Limits;
 use crate::failure::Failure;
 
 /// A client that retries the moment it is refused would otherwise spin, on our processor.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+pub const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
 /// For a publisher with so many connections that even the short pause would leave it spinning.
 const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
@@ -36,11 +35,10 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(limits: &Limits, clock: Clock) -> Self {
-        let longest_delay = Duration::from_millis(limits.longest_delay_ms.into());
         Self {
             clock,
             default_purges_per_s: limits.publisher_purges_per_s,
-            rates: Mutex::new(Rates::new(limits.total_purges_per_s, longest_delay)),
+            rates: Mutex::new(Rates::within(limits)),
             parked: Pool::new(limits.connections / 2),
             body_bytes: Pool::new(limits.body_memory_mib << 20),
         }

@@ -7,6 +7,7 @@ use larkspur_types::{Time, TokenBucket};
 use rustc_hash::FxHashMap;
 
 use super::Turnstile;
+use crate::Limits;
 
 /// A publisher may run ahead of its rate by a second, but by no more than this: others queue behind a burst.
 const MAX_BURST_PURGES: u32 = 20_000;
@@ -53,7 +54,11 @@ pub struct Rates {
 }
 
 impl Rates {
-    pub fn new(capacity_per_s: u32, longest_delay: Duration) -> Self {
+    pub fn within(limits: &Limits) -> Self {
+        Self::new(limits.total_purges_per_s, Duration::from_millis(limits.longest_delay_ms.into()))
+    }
+
+    fn new(capacity_per_s: u32, longest_delay: Duration) -> Self {
         Self {
             capacity_per_s,
             longest_delay,

@@ -1,0 +1,74 @@
+//! The processor time of a node's protocol thread. The costs were measured on real processes, as
+//! journal/honest-lab.md describes.
+
+/// One turn of the thread's loop: waking, polling the protocol and going back to sleep.
+pub const TURN_NS: u64 = 37_000;
+const RECEIVE_NS: u64 = 9_000;
+/// For each recipient.
+const SEND_NS: u64 = 2_000;
+/// Each way, mostly for authentication.
+const BYTE_NS: u64 = 1;
+/// Taking one request from an intake's HTTP threads.
+pub const REQUEST_NS: u64 = 5_000;
+
+/// What costs are multiplied by on most machines, and on the few that are old or share their cores.
+const USUAL_SLOWNESS: std::ops::Range<f64> = 0.7..1.3;
+const LAGGARD_SLOWNESS: std::ops::Range<f64> = 1.3..2.5;
+const LAGGARD_CHANCE: f64 = 0.05;
+
+pub struct Cpu {
+    slowness: f64,
+    /// When the work charged so far is done. During a turn, this is the thread's own present.
+    pub busy_until_ns: u64,
+    pub used_ns: u64,
+}
+
+impl Cpu {
+    pub fn new(random: &mut fastrand::Rng) -> Self {
+        let range = if random.f64() < LAGGARD_CHANCE { LAGGARD_SLOWNESS } else { USUAL_SLOWNESS };
+        Self {
+            slowness: range.start + random.f64() * (range.end - range.start),
+            busy_until_ns: 0,
+            used_ns: 0,
+        }
+    }
+
+    /// Queues work behind all earlier work, and returns when it is done.
+    #[inline]
+    pub fn charge(&mut self, now_ns: u64, cost_ns: u64) -> u64 {
+        let cost_ns = (cost_ns as f64 * self.slowness) as u64;
+        self.used_ns += cost_ns;
+        self.busy_until_ns = self.busy_until_ns.max(now_ns) + cost_ns;
+        self.busy_until_ns
+    }
+
+    #[inline]
+    pub fn receive(&mut self, now_ns: u64, bytes: usize) -> u64 {
+        self.charge(now_ns, RECEIVE_NS + bytes as u64 * BYTE_NS)
+    }
+
+    #[inline]
+    pub fn send(&mut self, now_ns: u64, bytes: usize) -> u64 {
+        self.charge(now_ns, SEND_NS + bytes as u64 * BYTE_NS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn machines_are_uneven_round_the_measured_cost() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut costs: Vec<u64> = (0..1000).map(|_| Cpu::new(&mut random).charge(0, 1000)).collect();
+        costs.sort_unstable();
+        assert!(costs[0] < 750 && (970..1060).contains(&costs[500]) && costs[990] > 2000, "{costs:?}");
+    }
+
+    #[test]
+    fn work_queues_behind_work_but_not_behind_idleness() {
+        let mut cpu = Cpu { slowness: 2.0, busy_until_ns: 0, used_ns: 0 };
+        assert_eq!([100, 110, 500].map(|now_ns| cpu.charge(now_ns, 10)), [120, 140, 520]);
+        assert_eq!(cpu.used_ns, 60);
+    }
+}
