@@ -32,6 +32,5 @@ the protocol threads' time.
 would then be connected until somebody told it, and 4,000 calls do not land together. One schedule file for each machine,
 checked with a `stat` every 50 ms (0.7% of the threads' time), has neither problem, and leaves the admin port read-only.
 
-**Not modelled.** A city's link is one queue in the simulator, but here each process has its own copy. The head carries nearly
-all wide-area traffic, so the difference shows mainly in a city that also has an intake. The real path's delay is not
-subtracted.
+**Not modelled.** The real path's delay is not subtracted. At first each process also had its own copy of its city's link;
+[honest-lab.md](honest-lab.md) tells how they came to share it.

@@ -63,3 +63,18 @@ impl Backlog {
 pub fn socket_bytes(input: &Input) -> usize {
     if let Input::Message(message) = input { message.len() + TAG_BYTES } else { 0 }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_socket_drops_datagrams_and_delays_nothing_else() {
+        let (mut backlog, mut turn) = (Backlog::default(), Vec::new());
+        let datagram = || Input::Message([0; 1024 - TAG_BYTES].into());
+        assert_eq!((0..5000).filter(|_| backlog.push(datagram())).count(), 4096);
+        assert!(backlog.push(Input::Synced));
+        backlog.take_turn(&mut turn);
+        assert!(matches!(turn[RECEIVE_BATCH..], [Input::Synced]) && backlog.push(datagram()));
+    }
+}

@@ -1,6 +1,6 @@
 //! Small versions of the built-in scenarios, and the simulator's own promises.
 
-use larkspur_scenario::{Args, Plan};
+use larkspur_scenario::{Args, Attempt, PUBLISHERS, Plan, SECOND};
 
 use crate::trial::Run;
 
@@ -27,6 +27,51 @@ fn lossy() {
 #[test]
 fn burst() {
     small("burst", 60, 4.0, 40_000.0).passes(&["accepts"]);
+}
+
+#[test]
+fn flood() {
+    small("flood", 24, 2.0, 100_000.0).passes(&["accepts"]);
+}
+
+#[test]
+fn overload() {
+    let run = small("overload", 12, 6.0, 450_000.0);
+    let is_slowed =
+        |attempt: &&Attempt| attempt.saved().is_none() || attempt.ended_us - attempt.sent_us > SECOND / 2;
+    let slowed = Vec::from_iter(run.outcome.record.attempts.iter().filter(is_slowed));
+    assert!(slowed.iter().all(|attempt| attempt.publisher >= PUBLISHERS), "only heavy publishers are slowed");
+    let held = slowed.iter().filter(|attempt| attempt.saved().is_some()).count();
+    assert!(0 < held && held < slowed.len(), "some are held back, and the rest refused");
+}
+
+#[test]
+fn thin_hub() {
+    let run = small("thin-hub", 40, 3.0, 4000.0);
+    assert_eq!(run.report.checks["fast"].examined, 40, "a link with room for the purges excuses nobody");
+}
+
+#[test]
+fn slow_servers() {
+    assert_eq!(small("slow-servers", 60, 3.0, 4000.0).report.checks["fast"].examined, 58);
+}
+
+#[test]
+fn processor_time_and_bytes_sent_follow_the_load() {
+    let costs = |rate| {
+        let report = small("steady", 24, 2.0, rate).report.to_json();
+        let pointers = [
+            "/roles/intake/protocol_cpu_percent",
+            "/roles/leaf/protocol_cpu_percent",
+            "/busiest_sender_mbit_s",
+        ];
+        pointers.map(|pointer| report.pointer(pointer).unwrap().as_f64().unwrap())
+    };
+    let (light, heavy) = (costs(10.0), costs(3000.0));
+    assert!(
+        light.iter().zip(heavy).all(|(&light, heavy)| 0.0 < light && 2.0 * light < heavy),
+        "{light:?} {heavy:?}"
+    );
 }
 
 #[test]
