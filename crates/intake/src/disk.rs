@@ -1,17 +1,38 @@
 //! The disk's threads. Reads and the table of publishers have their own, so that neither delays an acknowledgement.
 
-use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
+use std::time::Duration;
 
-use larkspur_log::{Log, Reader, TableStore};
+use larkspur_log::{Error, Log, Reader, TableStore};
 use larkspur_protocol::{Batch, Read, TableBatch};
 use larkspur_runtime::{Clock, Protocol};
+use parking_lot::Mutex;
 
 use crate::machine::{Command, Disk, IntakeMachine};
 
-/// The error that ended voting, if one has.
-pub type DiskFailure = Arc<OnceLock<String>>;
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The error that keeps the intake from voting, if one does.
+pub type DiskFailure = Arc<Failure>;
+
+#[derive(Default)]
+pub struct Failure(Mutex<Option<String>>);
+
+impl Failure {
+    pub fn get(&self) -> Option<String> {
+        self.0.lock().clone()
+    }
+}
+
+/// What the log's writer and the table's have in common.
+#[derive(Clone)]
+struct Writer {
+    log: Arc<Mutex<Log>>,
+    protocol: Protocol<IntakeMachine>,
+    failure: DiskFailure,
+}
 
 impl Disk {
     pub fn start(
@@ -25,50 +46,81 @@ impl Disk {
         let (reader, results) = (log.reader(), protocol.clone());
         thread::Builder::new().name("log-reader".into()).spawn(move || read(&reader, &requests, &results))?;
         let (table_writes, table_batches) = mpsc::channel();
-        let (results, table_failure) = (protocol.clone(), Arc::clone(&failure));
+        let writer = Writer { log: Arc::new(Mutex::new(log)), protocol, failure };
+        let table_writer = writer.clone();
         thread::Builder::new()
             .name("table-writer".into())
-            .spawn(move || write_table(store, &table_batches, &results, &table_failure))?;
-        thread::Builder::new()
-            .name("log-writer".into())
-            .spawn(move || write(log, &clock, &batches, &protocol, &failure))?;
+            .spawn(move || table_writer.write_table(store, &table_batches))?;
+        thread::Builder::new().name("log-writer".into()).spawn(move || writer.write(&clock, &batches))?;
         Ok(Self { writes, reads, table_writes })
     }
 }
 
-fn write(
-    mut log: Log,
-    clock: &Clock,
-    batches: &Receiver<Batch>,
-    protocol: &Protocol<IntakeMachine>,
-    failure: &DiskFailure,
-) {
-    for batch in batches {
-        match log.commit(clock.now(), &batch) {
-            Ok(discarded) => protocol.send(Command::Synced { discarded }),
-            Err(error) => return fail("the log", &error, protocol, failure),
+impl Writer {
+    fn write(&self, clock: &Clock, batches: &Receiver<Batch>) {
+        for batch in batches {
+            let mut is_appended = false;
+            let committed = self.until_there_is_room(batches, || {
+                let mut log = self.log.lock();
+                let appended = if is_appended { Ok(()) } else { log.append(clock.now(), &batch) };
+                is_appended = appended.is_ok();
+                let synced = appended.and_then(|()| log.sync());
+                if matches!(synced, Err(Error::Full)) {
+                    self.protocol.send(Command::DiskFull);
+                }
+                synced
+            });
+            match committed {
+                Ok(discarded) => self.protocol.send(Command::Synced { discarded }),
+                Err(error) => return self.fail("the log", &error),
+            }
         }
     }
-}
 
-fn write_table(
-    mut store: TableStore,
-    batches: &Receiver<TableBatch>,
-    protocol: &Protocol<IntakeMachine>,
-    failure: &DiskFailure,
-) {
-    for batch in batches {
-        match store.write(&batch) {
-            Ok(()) => protocol.send(Command::TableSynced),
-            Err(error) => return fail("the table of publishers", &error, protocol, failure),
+    fn write_table(&self, mut store: TableStore, batches: &Receiver<TableBatch>) {
+        for batch in batches {
+            let written = self.until_there_is_room(batches, || {
+                loop {
+                    match store.write(&batch) {
+                        Err(Error::Full) => self.log.lock().make_room()?,
+                        written => return written,
+                    }
+                }
+            });
+            match written {
+                Ok(()) => self.protocol.send(Command::TableSynced),
+                Err(error) => return self.fail("the table of publishers", &error),
+            }
         }
     }
-}
 
-fn fail(what: &str, error: &larkspur_log::Error, protocol: &Protocol<IntakeMachine>, failure: &DiskFailure) {
-    tracing::error!(%error, "cannot save to {what}");
-    failure.get_or_init(|| error.to_string());
-    protocol.send(Command::DiskFailed);
+    /// No further batch is sent meanwhile, so waiting on the queue shows only whether the intake has stopped.
+    fn until_there_is_room<T, B>(
+        &self,
+        queue: &Receiver<B>,
+        mut write: impl FnMut() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut result = write();
+        if let Err(full @ Error::Full) = &result {
+            tracing::error!("{full}. The intake votes again when there is room");
+            let message = full.to_string();
+            while matches!(result, Err(Error::Full)) {
+                self.failure.0.lock().get_or_insert_with(|| message.clone());
+                if !matches!(queue.recv_timeout(ROOM_CHECK_INTERVAL), Err(RecvTimeoutError::Timeout)) {
+                    return result;
+                }
+                result = write();
+            }
+            self.failure.0.lock().take_if(|failure| *failure == message);
+        }
+        result
+    }
+
+    fn fail(&self, what: &str, error: &Error) {
+        tracing::error!(%error, "cannot save to {what}");
+        *self.failure.0.lock() = Some(error.to_string());
+        self.protocol.send(Command::DiskFailed);
+    }
 }
 
 fn read(reader: &Reader, requests: &Receiver<Read>, protocol: &Protocol<IntakeMachine>) {

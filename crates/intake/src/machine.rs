@@ -35,6 +35,7 @@ pub enum Command {
     Synced {
         discarded: Positions,
     },
+    DiskFull,
     DiskFailed,
     Read {
         read: Read,
@@ -168,6 +169,7 @@ impl Machine for IntakeMachine {
                 intake.submit(now, ticket, &purges, &mut host);
             }
             Command::Synced { discarded } => self.intake.handle_synced(now, &discarded),
+            Command::DiskFull => self.intake.handle_disk_full(),
             Command::DiskFailed => self.intake.handle_disk_failure(),
             Command::Read { read, frames } => self.intake.handle_read(now, read, frames),
             Command::Propose { base, change, outcome } => {
@@ -270,7 +272,8 @@ fn explain(status: &IntakeStatus) {
         }
         IntakeState::DiskFailed => {
             tracing::error!(
-                "refusing purges and not voting: the disk has failed. Mend it, then restart this intake"
+                "refusing purges and not voting: the disk has failed or is full. Free some room, \
+                 or else mend the disk and restart this intake"
             );
         }
     }

@@ -41,12 +41,15 @@ impl Found {
         self.newest.as_ref().map(|(_, checkpoint)| checkpoint)
     }
 
+    pub fn open(&self, storage: &dyn Storage) -> Result<CheckpointFile, Error> {
+        let next_serial = self.newest.as_ref().map_or(0, |(serial, _)| serial.wrapping_add(1));
+        Ok(CheckpointFile { file: storage.open_to_write(FILE_NAME)?, next_serial })
+    }
+
     /// Writes the file again, since a failed sync may have left it only in the kernel's cache.
-    pub fn settle(self, storage: &dyn Storage) -> Result<CheckpointFile, Error> {
-        let file = storage.open_to_write(FILE_NAME)?;
+    pub fn settle(&self, CheckpointFile { file, .. }: &CheckpointFile) -> Result<(), Error> {
         file.write_at(0, &self.bytes)?;
-        file.sync()?;
-        Ok(CheckpointFile { file, next_serial: self.newest.map_or(0, |(serial, _)| serial.wrapping_add(1)) })
+        Ok(file.sync()?)
     }
 }
 

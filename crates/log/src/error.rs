@@ -6,7 +6,10 @@ use crate::record::FORMAT_VERSION;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the log's disk failed: {0}")]
-    Disk(#[from] io::Error),
+    Disk(io::Error),
+    /// Unlike any other failure of the disk, it leaves the call to be made again.
+    #[error("the disk is full, and the log has nothing more that it can delete")]
+    Full,
     #[error("cannot use {} as the log's folder: {cause}", path.display())]
     Folder { path: PathBuf, cause: io::Error },
     #[error("another process is using the log in {}", .0.display())]
@@ -27,4 +30,13 @@ pub enum Error {
     BadBatch(&'static str),
     #[error("the log takes no more writes, because an earlier write or sync failed")]
     Poisoned,
+}
+
+impl From<io::Error> for Error {
+    fn from(cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Disk(cause),
+        }
+    }
 }

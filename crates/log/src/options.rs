@@ -8,7 +8,7 @@ const MIN_DISK_BYTES: u64 = 64 << 10;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 
 /// Retention drops whole segments, so one segment is at most this share of either limit.
-const MIN_SEGMENTS: u32 = 8;
+pub const MIN_SEGMENTS: u32 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {

@@ -34,7 +34,7 @@ pub struct Stats {
     pub damage: Damage,
     /// Reads of a segment, since then, that met damage or a disk error.
     pub damaged_reads: u64,
-    /// Segments that the disk cap removed before their retention was up.
+    /// Segments that the disk cap or a full disk removed before their retention was up.
     pub segments_dropped_early: u64,
 }
 

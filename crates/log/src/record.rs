@@ -4,12 +4,15 @@
 //! bytes nor a record in the wrong place pass for a record, and it is safe to hunt byte by byte for the
 //! next record after damage.
 
+use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_protocol::{Frame, FrameRef, Marks, Positions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::File;
 
 pub const FORMAT_VERSION: u32 = 1;
 
@@ -74,6 +77,10 @@ impl Encoder {
 
     pub fn end(&self) -> u64 {
         self.start + self.bytes.len() as u64
+    }
+
+    pub fn write_to(&self, file: &dyn File) -> io::Result<()> {
+        file.write_at(self.start, &self.bytes)
     }
 
     /// Returns where the record will lie. The caller has checked that it is not too long.

@@ -1,4 +1,4 @@
-//! Opening a log: find every intact record, explain the rest, and make sure that all of it is on disk.
+//! Opening a log: find every intact record, and explain the rest.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -21,6 +21,8 @@ pub struct Recovered {
     pub uptime: Duration,
     pub previous_segment_end: u64,
     pub damage: Damage,
+    /// The last commit, which must be written again before anything counts.
+    pub unsettled: Option<(SegmentName, Encoder)>,
     expects_checkpoint: bool,
 }
 
@@ -46,6 +48,7 @@ pub fn recover(
         uptime: Duration::ZERO,
         previous_segment_end: 0,
         damage: Damage::default(),
+        unsettled: None,
         expects_checkpoint: false,
     };
     let mut bytes = Vec::new();
@@ -63,7 +66,7 @@ pub fn recover(
             let synced_holes = tail.holes.extract_if(.., |hole| hole.start < synced_end);
             recovered.count_corruption(synced_holes.chain(std::iter::once(segment.end..synced_end)));
             recovered.damage.torn_bytes = torn_bytes(segment.end.max(synced_end), &tail, &bytes);
-            settle(storage, &mut segment, &tail, &bytes)?;
+            recovered.unsettled = Some((name, cut_tail(storage, &mut segment, &tail, &bytes)?));
         } else {
             recovered.count_corruption(tail.holes.drain(..));
         }
@@ -222,20 +225,17 @@ fn torn_bytes(end: u64, tail: &Tail, bytes: &[u8]) -> u64 {
     trailing as u64 + tail.holes.iter().map(|hole| hole.end - hole.start).sum::<u64>()
 }
 
-/// Puts the last commit on disk, and cuts off what follows it.
+/// Cuts off what follows the last commit, and returns that commit to be written again.
 ///
 /// A sync alone would not do. After a failed one the kernel calls the pages clean, goes on serving
 /// them from its cache, and lets later syncs succeed. Writing the same bytes again makes them dirty.
-fn settle(storage: &dyn Storage, segment: &mut Segment, tail: &Tail, bytes: &[u8]) -> Result<(), Error> {
-    let file = storage.open_to_write(&segment.name.to_string())?;
-    file.truncate(segment.end)?;
+fn cut_tail(storage: &dyn Storage, segment: &mut Segment, tail: &Tail, bytes: &[u8]) -> Result<Encoder, Error> {
+    storage.open_to_write(&segment.name.to_string())?.truncate(segment.end)?;
     let mut encoder = Encoder::new(segment.name.salt, tail.start);
     encoder.bytes.extend_from_slice(&bytes[tail.start as usize..segment.end as usize]);
     if !tail.holes.is_empty() {
         encoder.push(&Record::Torn);
     }
-    file.write_at(tail.start, &encoder.bytes)?;
-    file.sync()?;
     (segment.end, segment.file_bytes) = (encoder.end(), encoder.end());
-    Ok(())
+    Ok(encoder)
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use larkspur_protocol::{Frame, Positions, Read, Span, SpanSet};
 
+use crate::options::MIN_SEGMENTS;
 use crate::reader::Shared;
 use crate::record::bytes_at_most;
 use crate::segment::Segment;
@@ -17,6 +18,8 @@ const INDEX_WEIGHT: u64 = 64;
 /// How much of a segment may be copied forward when it goes.
 const CARRIED_SHARE: u64 = 16;
 
+const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
+
 /// The oldest segments, which are deleted once the commit in progress is synced.
 #[derive(Default)]
 pub struct Expiry {
@@ -27,6 +30,13 @@ pub struct Expiry {
 
 pub fn weight(segment: &Segment) -> u64 {
     segment.file_bytes.max(segment.index.memory_bytes() * INDEX_WEIGHT)
+}
+
+/// The weight at which the newest segment ends. A small log has small segments, so that one on a small disk
+/// can make room by deleting a part of itself.
+pub fn full_weight(segments: &VecDeque<Segment>, options: &Options) -> u64 {
+    let share = segments.iter().map(weight).sum::<u64>() / u64::from(MIN_SEGMENTS);
+    share.max(SMALL_SEGMENT_BYTES).min(options.segment_bytes())
 }
 
 pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &Options) -> Expiry {

@@ -84,39 +84,44 @@ impl TableStore {
         self.damaged_bytes
     }
 
-    /// Appends and syncs. After a failure it takes no more.
+    /// Appends and syncs. After [`Error::Full`], give it the same batch again. After any other failure it takes no more.
     pub fn write(&mut self, batch: &TableBatch) -> Result<(), Error> {
-        if std::mem::replace(&mut self.is_poisoned, true) {
+        if self.is_poisoned {
             return Err(Error::Poisoned);
         }
-        let replaced = self.file.take_if(|_| batch.replaces_all).map(|_| self.number);
-        if replaced.is_some() {
-            (self.number, self.end) = (self.number + 1, 0);
-        }
-        let is_new = self.file.is_none();
-        let file = match &mut self.file {
-            Some(file) => file,
-            none => none.insert(self.storage.open_to_write(&name(self.number))?),
-        };
-        let mut checksum = Xxh3::with_seed(self.end);
-        let mut end = self.end + HEADER_BYTES as u64;
-        for part in batch.parts.iter().filter(|part| !part.is_empty()) {
-            checksum.update(part);
-            file.write_at(end, part)?;
-            end += part.len() as u64;
-        }
-        let length = end - self.end - HEADER_BYTES as u64;
-        file.write_at(self.end, [length, checksum.digest()].map(u64::to_le_bytes).as_flattened())?;
-        file.sync()?;
-        if is_new {
-            self.storage.sync_names()?;
-        }
-        if let Some(number) = replaced {
-            self.storage.remove(&name(number))?;
-        }
-        (self.end, self.is_poisoned) = (end, false);
-        Ok(())
+        let written = self.try_write(batch);
+        self.is_poisoned = written.as_ref().is_err_and(|error| !matches!(error, Error::Full));
+        written
     }
+
+    fn try_write(&mut self, batch: &TableBatch) -> Result<(), Error> {
+        if let Some(file) = self.file.as_ref().filter(|_| !batch.replaces_all) {
+            self.end = write_record(&**file, self.end, batch)?;
+            return Ok(());
+        }
+        let replaced = self.file.as_ref().map(|_| self.number);
+        let number = self.number + u64::from(replaced.is_some());
+        let file = self.storage.open_to_write(&name(number))?;
+        let end = write_record(&*file, 0, batch)?;
+        self.storage.sync_names()?;
+        (self.number, self.file, self.end) = (number, Some(file), end);
+        replaced.map_or(Ok(()), |number| self.storage.remove(&name(number)).map_err(Error::Disk))
+    }
+}
+
+/// Syncs it too, and returns where it ends.
+fn write_record(file: &dyn File, start: u64, batch: &TableBatch) -> Result<u64, Error> {
+    let mut checksum = Xxh3::with_seed(start);
+    let mut end = start + HEADER_BYTES as u64;
+    for part in batch.parts.iter().filter(|part| !part.is_empty()) {
+        checksum.update(part);
+        file.write_at(end, part)?;
+        end += part.len() as u64;
+    }
+    let length = end - start - HEADER_BYTES as u64;
+    file.write_at(start, [length, checksum.digest()].map(u64::to_le_bytes).as_flattened())?;
+    file.sync()?;
+    Ok(end)
 }
 
 fn name(number: u64) -> String {

@@ -20,7 +20,11 @@ const MAX_BATCH_BYTES: u64 = MAX_FILE_BYTES / 2;
 /// How often the uptime is saved, if the marks do not change.
 const STATE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The writing side. After any failed write or sync it refuses all further ones.
+/// A full disk never takes these. One of the two holds the newest marks, even if the other has only just begun.
+const KEPT_SEGMENTS: usize = 2;
+
+/// The writing side. On a full disk it deletes its oldest segments. After any other failed write or sync it
+/// refuses all further ones.
 pub struct Log {
     options: Options,
     shared: Arc<Shared>,
@@ -32,6 +36,8 @@ pub struct Log {
     once_held: Positions,
     opened: (Time, Duration),
     phase: Phase,
+    /// Present while the marks in memory must still be committed, with the frames that must go with them.
+    owed: Option<Vec<Frame>>,
 }
 
 enum Phase {
@@ -43,8 +49,13 @@ enum Phase {
 /// What takes effect once it is synced.
 struct Commit {
     frames: Vec<(Frame, Extent)>,
-    end: u64,
-    expiry: Expiry,
+    records: Encoder,
+    /// Whether the records have reached the file since the last failure.
+    is_written: bool,
+    /// The last of the oldest segments, which then go.
+    expires_through: Option<u64>,
+    /// How many of those go early.
+    early: u64,
 }
 
 impl Log {
@@ -56,9 +67,9 @@ impl Log {
     ) -> Result<(Self, Stored), Error> {
         options.check()?;
         let found = checkpoint::Found::read(&storage)?;
-        let Recovered { segments, stored, uptime, previous_segment_end, damage, .. } =
+        let Recovered { segments, stored, uptime, previous_segment_end, damage, unsettled, .. } =
             recovery::recover(&storage, &options, found.checkpoint())?;
-        let checkpoint_file = found.settle(&storage)?;
+        let checkpoint_file = found.open(&storage)?;
         let newest = &segments[segments.len() - 1];
         let (is_unwritten, segment_began) = (newest.end == 0, newest.began);
         let file = storage.open_to_write(&newest.name.to_string())?;
@@ -81,14 +92,19 @@ impl Log {
             once_held: stored.once_held.clone(),
             opened: (now, uptime),
             phase: Phase::Synced,
+            // The folder belongs to this intake from its first state on.
+            owed: is_unwritten.then(Vec::new),
         };
-        log.save_checkpoint(0)?;
-        if is_unwritten {
-            // The folder belongs to this intake from now on.
-            let commit = log.write(Vec::new(), true, Expiry::default())?;
-            log.finish(commit)?;
+        if let Some((name, records)) = unsettled {
+            let file = log.shared.storage.open_to_write(&name.to_string())?;
+            log.with_room(|_| Ok(records.write_to(&*file).and_then(|()| file.sync())?))?;
         }
-        Ok((log, stored))
+        log.with_room(|log| found.settle(&log.checkpoint_file))?;
+        log.with_room(|log| log.save_checkpoint(None))?;
+        match log.sync() {
+            Ok(_) | Err(Error::Full) => Ok((log, stored)),
+            Err(error) => Err(error),
+        }
     }
 
     /// What was unreadable when the log was opened.
@@ -107,15 +123,16 @@ impl Log {
     }
 
     /// Writes a batch, of which a power cut may leave any part. The last one must have been synced.
+    /// After [`Error::Full`] it has taken nothing.
     pub fn append(&mut self, now: Time, batch: &Batch) -> Result<(), Error> {
         match self.phase {
             Phase::Synced => self.check(batch)?,
             Phase::Appended(_) => return Err(Error::BadBatch("the previous batch has not been synced")),
             Phase::Poisoned => return Err(Error::Poisoned),
         }
-        self.phase = Phase::Poisoned;
+        self.pay_owed()?;
         let uptime = self.opened.1.saturating_add(now - self.opened.0).max(self.state.uptime);
-        let began_segment = self.roll_if_due(uptime)?;
+        let began_segment = self.with_room(|log| log.roll_if_due(uptime))?;
 
         if let Some(marks) = &batch.marks {
             let discarded = std::mem::replace(&mut self.state.marks, marks.clone()).discarded;
@@ -128,9 +145,7 @@ impl Log {
         let mut frames = batch.frames.clone();
         let expiry = retention::due(&self.shared.segments.read(), uptime, &self.options);
         if expiry.segments > 0 {
-            let discarded = &mut self.state.marks.discarded;
-            frames.extend(retention::discard(&self.shared, &expiry, &self.held, discarded, &self.options));
-            self.count_discarded_as_held();
+            frames.extend(self.discard(&expiry));
         }
 
         let with_state = began_segment
@@ -140,19 +155,95 @@ impl Log {
         if with_state {
             self.state.uptime = uptime;
         }
-        self.phase = Phase::Appended(self.write(frames, with_state, expiry)?);
+        let mut commit = self.encode(frames, with_state, &expiry);
+        match self.with_room(|log| Ok(commit.records.write_to(&*log.file)?)) {
+            Ok(()) => commit.is_written = true,
+            Err(Error::Full) => {}
+            Err(error) => return Err(error),
+        }
+        self.phase = Phase::Appended(commit);
         Ok(())
     }
 
     /// Makes the appended batch durable and readable. Returns how far each stream has been discarded.
+    /// After [`Error::Full`], call it again.
     pub fn sync(&mut self) -> Result<Positions, Error> {
-        match std::mem::replace(&mut self.phase, Phase::Poisoned) {
+        match std::mem::replace(&mut self.phase, Phase::Synced) {
             Phase::Synced => {}
-            Phase::Appended(commit) => self.finish(commit)?,
-            Phase::Poisoned => return Err(Error::Poisoned),
+            Phase::Appended(mut commit) => {
+                let finished = self.finish(&mut commit);
+                if matches!(finished, Err(Error::Full)) {
+                    self.phase = Phase::Appended(commit);
+                }
+                finished?;
+            }
+            Phase::Poisoned => return self.note(Err(Error::Poisoned)),
         }
-        self.phase = Phase::Synced;
+        self.pay_owed()?;
         Ok(self.state.marks.discarded.clone())
+    }
+
+    /// Deletes the oldest segment, for another file on the same disk.
+    pub fn make_room(&mut self) -> Result<(), Error> {
+        if matches!(self.phase, Phase::Poisoned) {
+            return Err(Error::Poisoned);
+        }
+        let dropped = self.drop_oldest();
+        self.note(dropped)?;
+        if matches!(self.phase, Phase::Synced) { self.pay_owed() } else { Ok(()) }
+    }
+
+    fn note<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
+        if result.as_ref().is_err_and(|error| !matches!(error, Error::Full)) {
+            self.phase = Phase::Poisoned;
+        }
+        result
+    }
+
+    /// Repeats a step that the disk has no room for, with one segment fewer each time.
+    fn with_room<T>(&mut self, mut step: impl FnMut(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
+        let result = loop {
+            match step(self) {
+                Err(Error::Full) => {}
+                result => break result,
+            }
+            if let Err(error) = self.drop_oldest() {
+                break Err(error);
+            }
+        };
+        self.note(result)
+    }
+
+    /// There is no room for the discard mark until the segment has gone. A crash before the mark is committed
+    /// therefore looks like damage, and is mended as such.
+    fn drop_oldest(&mut self) -> Result<(), Error> {
+        if self.shared.segments.read().len() <= KEPT_SEGMENTS {
+            return Err(Error::Full);
+        }
+        let carried = self.discard(&Expiry { segments: 1, early: 1 });
+        self.owed.get_or_insert_default().extend(carried);
+        self.shared.segments_dropped_early.fetch_add(1, Ordering::Relaxed);
+        let oldest = self.shared.segments.read()[0].name.number;
+        self.delete_through(oldest)
+    }
+
+    fn pay_owed(&mut self) -> Result<(), Error> {
+        while let Some(frames) = self.owed.take() {
+            let finished = self.finish(&mut self.encode(frames.clone(), true, &Expiry::default()));
+            if finished.is_err() {
+                self.owed.get_or_insert_default().extend(frames);
+            }
+            finished?;
+        }
+        Ok(())
+    }
+
+    /// Returns the frames that must be written again.
+    fn discard(&mut self, expiry: &Expiry) -> Vec<Frame> {
+        let discarded = &mut self.state.marks.discarded;
+        let carried = retention::discard(&self.shared, expiry, &self.held, discarded, &self.options);
+        self.count_discarded_as_held();
+        carried
     }
 
     fn check(&self, batch: &Batch) -> Result<(), Error> {
@@ -193,19 +284,21 @@ impl Log {
         let (number, end, weight) =
             self.with_newest(|newest| (newest.name.number, newest.end, retention::weight(newest)));
         let age = uptime.saturating_sub(self.state.segment_began);
-        if weight < self.options.segment_bytes() && age < self.options.segment_duration() {
+        let full_weight = retention::full_weight(&self.shared.segments.read(), &self.options);
+        if weight < full_weight && age < self.options.segment_duration() {
             return Ok(false);
         }
         let name = SegmentName::new(number + 1, self.options.seed);
-        self.file = self.shared.storage.open_to_write(&name.to_string())?;
+        let file = self.shared.storage.open_to_write(&name.to_string())?;
         self.shared.storage.sync_names()?;
+        self.file = file;
         self.with_newest(|newest| newest.index.shrink_to_fit());
         self.shared.segments.write().push_back(Segment::empty(name, uptime, self.options.intakes));
         (self.state.segment_began, self.state.previous_segment_end) = (uptime, end);
         Ok(true)
     }
 
-    fn write(&mut self, frames: Vec<Frame>, with_state: bool, expiry: Expiry) -> Result<Commit, Error> {
+    fn encode(&self, frames: Vec<Frame>, with_state: bool, expiry: &Expiry) -> Commit {
         let (salt, start) = self.with_newest(|newest| (newest.name.salt, newest.end));
         let mut encoder = Encoder::new(salt, start);
         encoder.push(&Record::Commit);
@@ -218,33 +311,48 @@ impl Log {
             (frame, extent)
         };
         let frames = frames.into_iter().map(place).collect();
-        self.file.write_at(start, &encoder.bytes)?;
-        Ok(Commit { frames, end: encoder.end(), expiry })
+        let expires_through = expiry.segments.checked_sub(1).map(|last| self.shared.segments.read()[last].name.number);
+        Commit { frames, records: encoder, is_written: false, expires_through, early: expiry.early }
     }
 
-    /// Call it when all is synced, and before the oldest `expiring` segments are deleted.
-    fn save_checkpoint(&mut self, expiring: usize) -> Result<(), Error> {
+    /// Call it when all is synced, and before the segments up to `expires_through` are deleted.
+    fn save_checkpoint(&mut self, expires_through: Option<u64>) -> Result<(), Error> {
         self.once_held.raise_to(&self.held.iter().map(SpanSet::prefix).collect());
-        let oldest_segment = self.shared.segments.read()[expiring].name.number;
+        let oldest_segment = (self.shared.segments.read().iter())
+            .map(|segment| segment.name.number)
+            .find(|&number| Some(number) > expires_through)
+            .expect("the newest segment never expires");
         let (newest_segment, end) = self.with_newest(|newest| (newest.name.number, newest.end));
         let (index, once_held) = (self.options.index, self.once_held.clone());
         let epoch = self.state.marks.fences[usize::from(index)].epoch;
         self.checkpoint_file.save(Checkpoint { index, epoch, oldest_segment, newest_segment, end, once_held })
     }
 
-    fn finish(&mut self, commit: Commit) -> Result<(), Error> {
-        self.file.sync()?;
+    /// After [`Error::Full`] it may be called again, and does only what is left.
+    fn finish(&mut self, commit: &mut Commit) -> Result<(), Error> {
+        self.with_room(|log| {
+            // After a failed sync, only writing the same bytes again makes the next one save them.
+            if !std::mem::take(&mut commit.is_written) {
+                commit.records.write_to(&*log.file)?;
+            }
+            Ok(log.file.sync()?)
+        })?;
         self.with_newest(|newest| {
-            (newest.end, newest.file_bytes) = (commit.end, commit.end);
-            commit.frames.iter().for_each(|(frame, extent)| newest.index.add(&frame.borrowed(), *extent));
+            (newest.end, newest.file_bytes) = (commit.records.end(), commit.records.end());
+            commit.frames.drain(..).for_each(|(frame, extent)| newest.index.add(&frame.borrowed(), extent));
         });
-        self.save_checkpoint(commit.expiry.segments)?;
-        let expired: Vec<Segment> = self.shared.segments.write().drain(..commit.expiry.segments).collect();
-        self.shared.segments_dropped_early.fetch_add(commit.expiry.early, Ordering::Relaxed);
-        for segment in expired {
-            self.shared.storage.remove(&segment.name.to_string())?;
+        self.with_room(|log| log.save_checkpoint(commit.expires_through))?;
+        self.shared.segments_dropped_early.fetch_add(std::mem::take(&mut commit.early), Ordering::Relaxed);
+        let deleted = commit.expires_through.map_or(Ok(()), |number| self.delete_through(number));
+        self.note(deleted)
+    }
+
+    fn delete_through(&mut self, number: u64) -> Result<(), Error> {
+        let take_oldest = || self.shared.segments.write().pop_front_if(|oldest| oldest.name.number <= number);
+        while let Some(segment) = take_oldest() {
+            self.shared.storage.remove(&segment.name.to_string()).map_err(Error::Disk)?;
             // One at a time, or a power cut could bring back an older one alone, which looks like damage.
-            self.shared.storage.sync_names()?;
+            self.shared.storage.sync_names().map_err(Error::Disk)?;
         }
         Ok(())
     }

@@ -127,7 +127,7 @@ proptest! {
                 Fault::SyncsFail => disk.set_syncs_fail(true),
             }
             let outcome = promised.run(&disk, commits);
-            prop_assert!(matches!(outcome, Ok(()) | Err(Error::Disk(_))));
+            prop_assert!(matches!(outcome, Ok(()) | Err(Error::Disk(_) | Error::Full)));
             if let Fault::LastSyncFails = fault {
                 let (mut log, _) = open(&disk, small());
                 disk.set_syncs_fail(true);
@@ -161,7 +161,7 @@ fn what_a_failed_sync_left_in_the_cache_is_on_disk_once_open_returns_it() {
 #[test]
 fn a_failed_write_or_sync_poisons_the_log_but_reads_go_on() {
     let faults: [fn(&MemoryDisk, bool); 2] =
-        [MemoryDisk::set_syncs_fail, |disk, is_full| disk.set_capacity(is_full.then(|| disk.used_bytes()))];
+        [MemoryDisk::set_syncs_fail, |disk, has_stopped| disk.set_steps_left(has_stopped.then_some(0))];
     for set_fault in faults {
         let disk = MemoryDisk::default();
         let (mut log, _) = open(&disk, small());

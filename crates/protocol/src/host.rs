@@ -73,7 +73,7 @@ pub enum Refusal {
     NoMajority,
     #[error("this intake has too many unsaved purges")]
     Overloaded,
-    #[error("this intake's disk has failed")]
+    #[error("this intake's disk has failed or is full")]
     DiskFailed,
     #[error("a request holds from 1 to {} purges", MAX_REQUEST_PURGES)]
     BadSize,

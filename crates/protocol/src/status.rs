@@ -82,6 +82,7 @@ pub enum IntakeState {
     Accepting,
     /// Another live process has taken this intake's place.
     Replaced,
+    /// Until a restart, or if the disk is only full, until there is room.
     DiskFailed,
 }
 

@@ -39,7 +39,7 @@ impl Report {
                 IntakeState::Copying => Some("recovering: copying from the other intakes"),
                 IntakeState::NoMajority => Some("out of touch with a majority of intakes"),
                 IntakeState::Replaced => Some("another process has taken this intake's place"),
-                IntakeState::DiskFailed => Some("its disk has failed"),
+                IntakeState::DiskFailed => Some("its disk has failed or is full"),
             },
         }
     }

@@ -65,23 +65,28 @@ fn the_purge_command_speaks_tls_only_to_an_intake_that_it_trusts() {
 
 #[test]
 fn a_failed_disk_ends_acknowledgements_for_good() {
-    let failures: [fn(&MemoryDisk); 2] =
-        [|disk| disk.set_syncs_fail(true), |disk| disk.set_capacity(Some(0))];
-    for fail in failures {
-        let intake = Fixture::start();
-        fail(&intake.disk);
-        // A full disk shows only when the space that was set aside runs out.
-        let mut acknowledged = 0;
-        while intake.purge(0, json!({"tags": tags(10_000)})).status == 200 {
-            acknowledged += 10_000;
-        }
-        intake.disk.set_syncs_fail(false);
-        intake.disk.set_capacity(None);
-        intake.purge(1, json!({"all": true})).expect(503, "disk has failed");
-        intake.admin("/readyz").expect(503, "disk has failed");
-        intake.admin("/status").expect(200, "the log's disk failed");
-        assert!(intake.saved().len() >= acknowledged);
-    }
+    let intake = Fixture::start();
+    intake.disk.set_syncs_fail(true);
+    intake.purge(0, json!({"all": true})).expect(503, "disk has failed");
+    intake.disk.set_syncs_fail(false);
+    intake.purge(1, json!({"all": true})).expect(503, "disk has failed");
+    intake.admin("/readyz").expect(503, "disk has failed");
+    intake.admin("/status").expect(200, "the log's disk failed");
+}
+
+#[test]
+fn a_full_disk_ends_acknowledgements_until_there_is_room() {
+    let intake = Fixture::start();
+    intake.disk.set_capacity(Some(0));
+    assert_eq!(intake.purge(0, json!({"all": true})).status, 503);
+    intake.purge(1, json!({"all": true})).expect(503, "is full");
+    intake.admin("/readyz").expect(503, "is full");
+    intake.admin("/status").expect(200, "the disk is full");
+
+    intake.disk.set_capacity(None);
+    eventually("the intake is ready", || intake.admin("/readyz").status == 200);
+    intake.purge(1, json!({"all": true})).expect(200, "id");
+    intake.admin("/status").expect(200, r#""disk_failure":null"#);
 }
 
 #[test]

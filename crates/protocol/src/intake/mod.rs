@@ -176,6 +176,11 @@ impl Intake {
         self.table.wake();
     }
 
+    /// The batch waits for room. Requests are refused until it is synced, so that publishers turn elsewhere.
+    pub fn handle_disk_full(&mut self) {
+        self.replication.handle_disk_full();
+    }
+
     /// Ends voting for the life of this process.
     pub fn handle_disk_failure(&mut self) {
         self.replication.handle_disk_failure();

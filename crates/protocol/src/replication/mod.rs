@@ -56,6 +56,7 @@ pub(crate) struct Replication {
     /// kept from the last count of votes.
     saved: Position,
     has_majority: bool,
+    is_disk_full: bool,
     superseded_for: Duration,
     announced_state: Option<IntakeState>,
 }
@@ -76,6 +77,7 @@ impl Replication {
             backfill: Backfill::new(intakes),
             saved: Position(0),
             has_majority: false,
+            is_disk_full: false,
             superseded_for: Duration::ZERO,
             announced_state: None,
         }
@@ -125,6 +127,7 @@ impl Replication {
     pub fn state(&self) -> IntakeState {
         let is_open = self.framer.as_ref().is_some_and(|framer| framer.is_open(self.saved));
         match self.quorum.phase() {
+            _ if self.is_disk_full => IntakeState::DiskFailed,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
             Phase::Recovered => IntakeState::NoMajority,
             Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
@@ -236,6 +239,7 @@ impl Replication {
     }
 
     pub fn handle_synced(&mut self, now: Time, discarded: &Positions) {
+        self.is_disk_full = false;
         let (fences, synced) = self.writer.handle_synced(discarded);
         debug_assert!(synced.covers(self.quorum.synced()), "a vote was taken back");
         debug_assert!(
@@ -250,6 +254,10 @@ impl Replication {
     pub fn handle_table_synced(&mut self, registers: Registers) {
         self.quorum.handle_table_synced(registers);
         self.reporter.hurry();
+    }
+
+    pub fn handle_disk_full(&mut self) {
+        self.is_disk_full = true;
     }
 
     pub fn handle_disk_failure(&mut self) {

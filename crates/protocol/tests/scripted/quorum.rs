@@ -346,3 +346,22 @@ fn an_intake_that_has_used_its_last_epoch_stays_in_recovery() {
     net.restart(0);
     net.run_while(secs(3), |net| net.state(0) == IntakeState::AwaitingPeers);
 }
+
+#[test]
+fn an_intake_with_a_full_disk_refuses_purges_and_votes_again_when_there_is_room() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net[0].host.disk.is_held = true;
+    net.with_intake(0, |intake, _, _| intake.handle_disk_full());
+    let refused = net.submit(0, 1);
+    assert_eq!(net.outcome(refused), Some(Err(Refusal::DiskFailed)));
+    for _ in 0..12 {
+        net.acknowledged_purge(1);
+        net.run_while(secs(1), |net| net.is_serving(edge));
+    }
+
+    net[0].host.disk.is_held = false;
+    net.crash(2);
+    net.run_until(secs(1), |net| accepts(net, 0));
+    net.acknowledged_purge(0);
+}
