@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_log::{Log, Options, TableStore};
+use larkspur_log::{Error, Log, Options, TableStore};
 use larkspur_protocol::{
     Batch, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal, TableBatch,
     TableHost, TableRefusal, TableUpdate, Terms,
@@ -22,6 +22,7 @@ use crate::operators::TableEdit;
 use crate::table;
 
 /// How long a request waits for the intake's table of tokens to be confirmed.
+const ROOM_CHECK_NS: u64 = 200_000_000;
 const TOKEN_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct IntakeProcess {
@@ -39,6 +40,8 @@ struct Daemon {
     log: Log,
     /// The batch that awaits its sync, unless appending it failed.
     appended: Option<Batch>,
+    /// A batch that the log had no room even to begin.
+    waits_for_room: Option<Batch>,
     /// Only under [`Bug::AcknowledgeBeforeSync`]: the batch that was reported as synced and is not.
     unsynced: Option<Batch>,
     tokens_until: Time,
@@ -53,7 +56,7 @@ impl IntakeProcess {
         now: Time,
         disk: &Disk,
         host: &mut Host,
-    ) -> Result<Self, larkspur_log::Error> {
+    ) -> Result<Self, Error> {
         let index = host.nic.node as u8;
         let mut options = Options::new(index, config.intakes.len(), config.incarnation);
         if let Some(retention_us) = host.env.shared.plan.retention_us {
@@ -66,7 +69,7 @@ impl IntakeProcess {
             core: Intake::new(config, IntakeConfig { index, trust_disks: false }, stored, stored_table, now),
             daemon: Daemon {
                 log,
-                appended: None,
+                appended: None, waits_for_room: None,
                 unsynced: None,
                 tokens_until: Time::ZERO,
                 edits: VecDeque::new(),
@@ -92,15 +95,24 @@ impl IntakeProcess {
                 daemon.unsynced = daemon.appended.take();
                 core.handle_synced(now, &Positions::zero(host.env.shared.plan.world.intakes().len()));
             }
-            Input::Synced => {
-                match daemon.appended.take().and_then(|batch| Some((batch, daemon.log.sync().ok()?))) {
-                    Some((batch, discarded)) => {
-                        host.notify(Notice::Synced(batch.frames));
-                        core.handle_synced(now, &discarded);
+            Input::Synced => match daemon.appended.take().map(|batch| (batch, daemon.log.sync())) {
+                Some((batch, Ok(discarded))) => {
+                    host.notify(Notice::Synced(batch.frames));
+                    core.handle_synced(now, &discarded);
+                }
+                Some((batch, Err(Error::Full))) => {
+                    daemon.appended = Some(batch);
+                    core.handle_disk_full();
+                    host.complete(ROOM_CHECK_NS, Input::Synced);
+                }
+                _ => match daemon.waits_for_room.take() {
+                    Some(batch) => {
+                        core.handle_disk_full();
+                        DiskHost { host, now, disk, daemon }.write(batch);
                     }
                     None => core.handle_disk_failure(),
-                }
-            }
+                },
+            },
             Input::DiskRead(read) => core.handle_read(now, read, daemon.log.reader().read(read)),
             Input::Edit(edit) => daemon.edits.push_back(edit),
             Input::WriteTable(batch) => match self.store.write(&batch) {
@@ -108,6 +120,7 @@ impl IntakeProcess {
                     let synced_ns = host.env.random.u64(READ_NS);
                     host.complete(synced_ns, Input::TableSynced)
                 }
+                Err(Error::Full) => host.complete(ROOM_CHECK_NS, Input::WriteTable(batch)),
                 Err(_) => core.handle_disk_failure(),
             },
             Input::TableSynced => core.handle_table_synced(now),
@@ -206,10 +219,14 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
             self.host.notify(Notice::Synced(earlier.frames));
         }
         let bytes = batch.frames.iter().map(|frame| frame.payload.len()).sum();
-        let sync_ns = self.disk.sync_ns(bytes, &mut self.host.env.random);
+        let mut sync_ns = self.disk.sync_ns(bytes, &mut self.host.env.random);
         self.daemon.appended = match self.daemon.log.append(self.now, &batch) {
             Ok(()) => Some(batch),
-            Err(error @ larkspur_log::Error::BadBatch(_)) => panic!("{error}"),
+            Err(Error::Full) => {
+                (self.daemon.waits_for_room, sync_ns) = (Some(batch), ROOM_CHECK_NS);
+                None
+            }
+            Err(error @ Error::BadBatch(_)) => panic!("{error}"),
             Err(_) => None,
         };
         self.host.complete(sync_ns, Input::Synced);

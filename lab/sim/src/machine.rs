@@ -201,7 +201,7 @@ impl Machine {
                 match IntakeProcess::open(config, now, &self.disk, host) {
                     Ok(process) => Some(Process::Intake(Box::new(process))),
                     // It stays down until the end of the disk's fault starts it again.
-                    Err(larkspur_log::Error::Disk(_)) if self.has_fault(fails_disk) => None,
+                    Err(larkspur_log::Error::Disk(_) | larkspur_log::Error::Full) if self.has_fault(fails_disk) => None,
                     Err(error) => panic!("{} cannot open its log: {error}", world.nodes()[node].name),
                 }
             }
@@ -242,7 +242,7 @@ impl Machine {
     fn end_fault(&mut self, fault: u32, action: NodeFault, env: &mut Environment) {
         self.faults.retain(|&(number, _)| number != fault);
         let has_disk = self.platform.nic.node < env.shared.plan.world.intakes().len();
-        if fails_disk(action) && has_disk {
+        if action == NodeFault::SyncFailure && has_disk {
             self.stop(true, env);
         }
         self.follow_faults(env);
