@@ -61,6 +61,8 @@ pub struct Checkpoint {
     pub end: u64,
     /// The furthest that each stream has ever been held without a gap.
     pub once_held: Positions,
+    /// As in the marks. On a full disk there is room for it only here.
+    pub discarded: Positions,
 }
 
 /// Records on their way to one place in a segment.

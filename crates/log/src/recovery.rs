@@ -116,6 +116,7 @@ impl Recovered {
             self.begin_segment(after_newest, options);
         }
         self.stored.once_held = checkpoint.once_held.clone();
+        self.stored.marks.discarded.raise_to(&checkpoint.discarded);
         self.raise_own_epoch(checkpoint.epoch, options);
     }
 
@@ -229,7 +230,12 @@ fn torn_bytes(end: u64, tail: &Tail, bytes: &[u8]) -> u64 {
 ///
 /// A sync alone would not do. After a failed one the kernel calls the pages clean, goes on serving
 /// them from its cache, and lets later syncs succeed. Writing the same bytes again makes them dirty.
-fn cut_tail(storage: &dyn Storage, segment: &mut Segment, tail: &Tail, bytes: &[u8]) -> Result<Encoder, Error> {
+fn cut_tail(
+    storage: &dyn Storage,
+    segment: &mut Segment,
+    tail: &Tail,
+    bytes: &[u8],
+) -> Result<Encoder, Error> {
     storage.open_to_write(&segment.name.to_string())?.truncate(segment.end)?;
     let mut encoder = Encoder::new(segment.name.salt, tail.start);
     encoder.bytes.extend_from_slice(&bytes[tail.start as usize..segment.end as usize]);

@@ -67,7 +67,7 @@ impl Log {
     ) -> Result<(Self, Stored), Error> {
         options.check()?;
         let found = checkpoint::Found::read(&storage)?;
-        let Recovered { segments, stored, uptime, previous_segment_end, damage, unsettled, .. } =
+        let Recovered { segments, mut stored, uptime, previous_segment_end, damage, unsettled, .. } =
             recovery::recover(&storage, &options, found.checkpoint())?;
         let checkpoint_file = found.open(&storage)?;
         let newest = &segments[segments.len() - 1];
@@ -101,10 +101,13 @@ impl Log {
         }
         log.with_room(|log| found.settle(&log.checkpoint_file))?;
         log.with_room(|log| log.save_checkpoint(None))?;
-        match log.sync() {
-            Ok(_) | Err(Error::Full) => Ok((log, stored)),
-            Err(error) => Err(error),
+        // A log that could be made to delete something is left to do so at its first commit.
+        if log.shared.segments.read().len() <= KEPT_SEGMENTS {
+            log.pay_owed().or_else(unless_full)?;
         }
+        stored.marks.discarded.raise_to(&log.state.marks.discarded);
+        stored.held.clone_from(&log.held);
+        Ok((log, stored))
     }
 
     /// What was unreadable when the log was opened.
@@ -214,8 +217,8 @@ impl Log {
         self.note(result)
     }
 
-    /// There is no room for the discard mark until the segment has gone. A crash before the mark is committed
-    /// therefore looks like damage, and is mended as such.
+    /// The discard mark goes first, into the checkpoint, which is overwritten in place. A copy-on-write file system
+    /// may refuse even that. A crash before the next commit then looks like damage, and is mended as such.
     fn drop_oldest(&mut self) -> Result<(), Error> {
         if self.shared.segments.read().len() <= KEPT_SEGMENTS {
             return Err(Error::Full);
@@ -224,6 +227,7 @@ impl Log {
         self.owed.get_or_insert_default().extend(carried);
         self.shared.segments_dropped_early.fetch_add(1, Ordering::Relaxed);
         let oldest = self.shared.segments.read()[0].name.number;
+        self.save_checkpoint(Some(oldest)).or_else(unless_full)?;
         self.delete_through(oldest)
     }
 
@@ -311,13 +315,13 @@ impl Log {
             (frame, extent)
         };
         let frames = frames.into_iter().map(place).collect();
-        let expires_through = expiry.segments.checked_sub(1).map(|last| self.shared.segments.read()[last].name.number);
+        let expires_through =
+            expiry.segments.checked_sub(1).map(|last| self.shared.segments.read()[last].name.number);
         Commit { frames, records: encoder, is_written: false, expires_through, early: expiry.early }
     }
 
-    /// Call it when all is synced, and before the segments up to `expires_through` are deleted.
+    /// Call it before the segments up to `expires_through` are deleted.
     fn save_checkpoint(&mut self, expires_through: Option<u64>) -> Result<(), Error> {
-        self.once_held.raise_to(&self.held.iter().map(SpanSet::prefix).collect());
         let oldest_segment = (self.shared.segments.read().iter())
             .map(|segment| segment.name.number)
             .find(|&number| Some(number) > expires_through)
@@ -325,7 +329,16 @@ impl Log {
         let (newest_segment, end) = self.with_newest(|newest| (newest.name.number, newest.end));
         let (index, once_held) = (self.options.index, self.once_held.clone());
         let epoch = self.state.marks.fences[usize::from(index)].epoch;
-        self.checkpoint_file.save(Checkpoint { index, epoch, oldest_segment, newest_segment, end, once_held })
+        let discarded = self.state.marks.discarded.clone();
+        self.checkpoint_file.save(Checkpoint {
+            index,
+            epoch,
+            oldest_segment,
+            newest_segment,
+            end,
+            once_held,
+            discarded,
+        })
     }
 
     /// After [`Error::Full`] it may be called again, and does only what is left.
@@ -341,6 +354,7 @@ impl Log {
             (newest.end, newest.file_bytes) = (commit.records.end(), commit.records.end());
             commit.frames.drain(..).for_each(|(frame, extent)| newest.index.add(&frame.borrowed(), extent));
         });
+        self.once_held.raise_to(&self.held.iter().map(SpanSet::prefix).collect());
         self.with_room(|log| log.save_checkpoint(commit.expires_through))?;
         self.shared.segments_dropped_early.fetch_add(std::mem::take(&mut commit.early), Ordering::Relaxed);
         let deleted = commit.expires_through.map_or(Ok(()), |number| self.delete_through(number));
@@ -356,4 +370,8 @@ impl Log {
         }
         Ok(())
     }
+}
+
+fn unless_full(error: Error) -> Result<(), Error> {
+    if matches!(error, Error::Full) { Ok(()) } else { Err(error) }
 }

@@ -50,6 +50,16 @@ impl Promised {
         Ok(())
     }
 
+    /// Frames above a gap are no vote. A full disk may have no room to move them out of a segment that it deletes.
+    fn forget_frames_above_gaps(&mut self) {
+        let mut prefixes = self.discarded.clone();
+        self.frames.retain(|&(stream, position)| {
+            let prefix = &mut prefixes[usize::from(stream)].0;
+            *prefix += u64::from(position == *prefix + 1);
+            position <= *prefix
+        });
+    }
+
     fn check(&mut self, log: &Log, stored: &Stored) {
         assert!(!log.damage().is_corruption(), "a crash was taken for corruption: {}", log.damage());
         assert!(stored.marks.fences[0].epoch >= self.epoch);
@@ -128,6 +138,9 @@ proptest! {
             }
             let outcome = promised.run(&disk, commits);
             prop_assert!(matches!(outcome, Ok(()) | Err(Error::Disk(_) | Error::Full)));
+            if let Err(Error::Full) = outcome {
+                promised.forget_frames_above_gaps();
+            }
             if let Fault::LastSyncFails = fault {
                 let (mut log, _) = open(&disk, small());
                 disk.set_syncs_fail(true);

@@ -64,22 +64,21 @@ fn a_commit_waits_through_restarts_for_room_that_the_log_cannot_make() {
 }
 
 #[test]
-fn a_power_cut_while_room_is_made_loses_no_frame_unnoticed() {
+fn a_power_cut_while_room_is_made_loses_no_vote() {
     let full = MemoryDisk::default();
     fill(&mut open(&full, options()).0, 0..100).unwrap();
-    for (steps, seed) in (0..16).flat_map(|steps| (0..4).map(move |seed| (steps, seed))) {
+    for (steps, seed) in (0..20).flat_map(|steps| (0..4).map(move |seed| (steps, seed))) {
         let disk = full.snapshot();
         let (mut log, _) = open(&disk, options());
         disk.set_capacity(Some(disk.used_bytes()));
         disk.set_steps_left(Some(steps));
         let is_committed = fill(&mut log, 100..101).is_ok();
-        assert!(is_committed || steps < 15, "the cuts do not reach the end of the commit");
+        assert!(is_committed || steps < 19, "the cuts do not reach the end of the commit");
         disk.set_steps_left(None);
         disk.lose_power(seed);
         let (log, stored) = open(&disk, options());
         let voted = Position(if is_committed { 10_100 } else { 10_000 });
-        assert!(stored.once_held[0] >= voted);
-        assert!(stored.held[0].prefix() >= voted || !is_committed && log.damage().is_corruption());
+        assert!(stored.held[0].prefix() >= voted && !log.damage().is_corruption());
     }
 }
 
