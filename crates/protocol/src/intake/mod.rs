@@ -44,10 +44,12 @@ impl Intake {
         let mut node = Node::new(config, Some(&stored), now);
         node.catch_up.notice_discarded(&stored.marks.discarded);
         node.streams.clock_mut(own.index).keep_only_estimate();
+        let mut receipts = Receipts::new(incarnation, intakes, predates_table);
+        receipts.recall_done(table.done());
         let table = TableDuties::new(now, table, &mut node);
         Self {
             replication: Replication::new(now, own, incarnation, stored, table.synced()),
-            receipts: Receipts::new(incarnation, intakes, predates_table),
+            receipts,
             cities: CityCounts::default(),
             next_tick: now,
             node,
@@ -218,7 +220,8 @@ impl Intake {
         }
         self.use_disk(now, host);
         let (node, overlay) = (&mut self.node, &self.overlay);
-        let table_due = self.table.poll(now, &self.replication, overlay, node, host);
+        let table_due =
+            self.table.poll(now, (&self.replication, self.receipts.done().table), overlay, node, host);
         let applied = (self.receipts.progress(), self.receipts.settled());
         self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
         seal_due.min(table_due).min(node_due).min(self.replication.reports_due()).min(self.next_tick)

@@ -124,11 +124,11 @@ impl TableDuties {
         }
     }
 
-    /// Returns when to call again.
+    /// `done` is the newest version that is in force everywhere. Returns when to call again.
     pub fn poll(
         &mut self,
         now: Time,
-        replication: &Replication,
+        (replication, done): (&Replication, u64),
         overlay: &Overlay,
         node: &mut Node,
         host: &mut impl IntakeHost,
@@ -159,7 +159,7 @@ impl TableDuties {
             if let Some((ticket, outcome)) = self.voter.settle(now, &node.table) {
                 host.settle_table(ticket, outcome);
             }
-            if let Some(batch) = self.voter.take_batch(&node.table) {
+            if let Some(batch) = self.voter.take_batch(&node.table, done) {
                 host.write_table(batch);
             }
         }

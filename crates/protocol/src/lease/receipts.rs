@@ -71,6 +71,11 @@ impl Receipts {
         }
     }
 
+    /// A version stays done, so a restart need not wait a whole lease to find that out again.
+    pub fn recall_done(&mut self, version: u64) {
+        self.done.table = version;
+    }
+
     pub fn recovered(&mut self, now: Time, epoch: u32) {
         self.took_over = (epoch > 1).then_some(now);
         // A process that gets its index back has been counting without the leases that another gave meanwhile.

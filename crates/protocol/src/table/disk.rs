@@ -1,4 +1,5 @@
-//! What an intake keeps of the table on disk: a run of records, each with the registers and any new entries.
+//! What an intake keeps of the table on disk: a run of records, each with the registers, and then any new entries
+//! or else the newest version that is done.
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -22,16 +23,22 @@ pub struct StoredTable {
     pub(super) registers: Registers,
     pub(super) history: History,
     pub(super) accepted: Option<TableEntry>,
+    done: u64,
 }
 
 impl StoredTable {
     /// Takes the records since the last that replaced all, oldest first. Any first few of them make a state
     /// that the intake once had. `None` if they are not such records.
     pub fn from_records(records: impl IntoIterator<Item = Bytes>) -> Option<Self> {
-        let (mut registers, mut entries) = (Registers::default(), FxHashMap::default());
+        let (mut registers, mut entries, mut done) = (Registers::default(), FxHashMap::default(), 0);
         for record in records {
             let rest;
             (registers, rest) = postcard::take_from_bytes(&record).ok()?;
+            // No entry is this short.
+            if let Ok(version) = rest.try_into() {
+                done = u64::from_le_bytes(version);
+                continue;
+            }
             let decoded = TableEntry::decode_all(record.slice(record.len() - rest.len()..))?;
             entries.extend(decoded.into_iter().map(|entry| (entry.revision, entry)));
         }
@@ -53,7 +60,12 @@ impl StoredTable {
         run.reverse();
         let mut history = History::default();
         history.extend(run);
-        (history.newest() == registers.committed).then_some(Self { registers, history, accepted })
+        (history.newest() == registers.committed).then_some(Self { registers, history, accepted, done })
+    }
+
+    /// A version that was known to be in force everywhere. That stays true, however old the disk is.
+    pub(crate) fn done(&self) -> u64 {
+        self.done
     }
 
     /// The newest version that it holds as chosen.
@@ -67,6 +79,7 @@ pub(super) struct Recorder {
     /// As last handed to the disk.
     written: Registers,
     written_snapshot: Option<Base>,
+    written_done: u64,
     synced: Registers,
     is_writing: bool,
 }
@@ -76,6 +89,7 @@ impl Recorder {
         Self {
             written: stored.registers,
             written_snapshot: stored.history.snapshot().map(|snapshot| snapshot.base),
+            written_done: stored.done,
             synced: stored.registers,
             is_writing: false,
         }
@@ -94,21 +108,32 @@ impl Recorder {
         registers: Registers,
         history: &History,
         accepted: Option<&TableEntry>,
+        done: u64,
     ) -> Option<TableBatch> {
         let snapshot = history.snapshot().map(|snapshot| snapshot.base);
         let replaces_all = snapshot != self.written_snapshot;
-        if self.is_writing || (registers == self.written && !replaces_all) {
+        if self.is_writing {
             return None;
         }
+        let header = || Bytes::from(postcard::to_stdvec(&registers).expect("a Vec takes any write"));
+        if registers == self.written && !replaces_all {
+            // A higher number than this disk holds could be used again, if every intake were restored from a backup.
+            let done = done.min(registers.committed.version);
+            self.is_writing = done > self.written_done;
+            return self.is_writing.then(|| {
+                self.written_done = done;
+                TableBatch { replaces_all, parts: vec![header(), done.to_le_bytes().to_vec().into()] }
+            });
+        }
         let entries: Vec<_> = if replaces_all {
+            self.written_done = 0;
             history.whole().chain(accepted).collect()
         } else {
             let on_disk = self.written.accepted.map(|proposal| proposal.revision);
             let new = history.between(self.written.committed, u64::MAX).into_iter().chain(accepted);
             new.filter(|entry| Some(entry.revision) != on_disk).collect()
         };
-        let header = postcard::to_stdvec(&registers).expect("a Vec takes any write");
-        let parts = [header.into()].into_iter().chain(entries.iter().flat_map(|entry| entry.encode(true)));
+        let parts = [header()].into_iter().chain(entries.iter().flat_map(|entry| entry.encode(true)));
         (self.written, self.written_snapshot, self.is_writing) = (registers, snapshot, true);
         Some(TableBatch { replaces_all, parts: parts.collect() })
     }

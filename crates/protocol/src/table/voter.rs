@@ -159,13 +159,13 @@ impl Voter {
     }
 
     /// What has changed and must be written.
-    pub fn take_batch(&mut self, replica: &Replica) -> Option<TableBatch> {
+    pub fn take_batch(&mut self, replica: &Replica, done: u64) -> Option<TableBatch> {
         let accepted = self.accepted.as_ref().map(|(entry, _)| entry);
         debug_assert_eq!(
             accepted.map(|entry| entry.revision),
             self.registers.accepted.map(|proposal| proposal.revision),
             "a vote names content that is not held"
         );
-        self.recorder.next_batch(self.registers, &replica.history, accepted)
+        self.recorder.next_batch(self.registers, &replica.history, accepted, done)
     }
 }
