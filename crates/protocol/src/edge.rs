@@ -13,6 +13,7 @@ use crate::lease::Grantors;
 use crate::multicast::{Membership, forward};
 use crate::node::Node;
 use crate::position::{Positions, Progress};
+use crate::start::Start;
 use crate::status::NodeStatus;
 use crate::table::TableContent;
 use crate::timing::{FROZEN_AFTER, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
@@ -26,6 +27,7 @@ pub struct Edge {
     grantors: Grantors,
     /// When it learned where the streams stand. Before that it pulls nothing.
     started: Option<Time>,
+    start: Start,
     next_tick: Time,
 }
 
@@ -36,6 +38,7 @@ impl Edge {
             city: Membership::new(now, node.cx.tuning()),
             grantors: Grantors::default(),
             started: None,
+            start: Start::Unheard { since: now },
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             node,
         }
@@ -93,12 +96,12 @@ impl Edge {
         self.adopt_confirmation(host);
     }
 
-    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, host: &mut impl EdgeHost) {
         let placement = self.city.hear_ask(now, from, ask, &mut self.node.cx);
         let overlay = self.city.overlay().zip(self.profile(now));
-        self.node.answer(now, (from, ask), overlay, placement, network);
+        self.node.answer(now, (from, ask), overlay, placement, host);
         let source = self.city.source(now, from, ask.profile.is_some());
-        self.read_offers(now, (&ask.digest, ask.table), source, network);
+        self.read_offers(now, (&ask.digest, ask.table), source, host);
     }
 
     fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
@@ -118,7 +121,7 @@ impl Edge {
             self.node.catch_up.set_goal(now, asked, goal);
         }
         if let Some((clock, grant)) = answer.clock.zip(answer.grant) {
-            if self.node.leases.own().age(now).is_none() {
+            if !matches!(self.start, Start::Settled) {
                 self.start_from(now, grant.demand.clone(), host);
             }
             self.node.leases.handle_grant(now, clock, grant);
@@ -133,12 +136,16 @@ impl Edge {
         now: Time,
         (digest, table): (&Digest, u64),
         source: Option<Source>,
-        network: &mut impl Network,
+        host: &mut impl EdgeHost,
     ) {
+        // The digest of an edge that has yet to start itself says nothing.
+        if matches!(self.start, Start::Unheard { .. }) && digest.iter().any(|stream| stream.prefix.0 > 0) {
+            self.start_afresh(now, digest.iter().map(|stream| stream.prefix).collect(), host);
+        }
         if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
             self.node.table.follow(now, source, table);
         }
-        self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()), network);
+        self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()), host);
     }
 
     /// Until its first confirmation an edge has served nothing from cache, so it skips all earlier frames. A head
@@ -147,8 +154,27 @@ impl Edge {
         if now - *self.started.get_or_insert(now) < HEAD_RESTART_GRACE {
             self.city.lower_to_members(&mut start);
         }
-        if !self.node.streams.covers(&start.positions) {
-            self.skip_to(&start.positions, Skip::FreshStart, host);
+        self.start_afresh(now, start.positions.clone(), host);
+        self.node.streams.skip_to(&start.positions);
+    }
+
+    fn start_afresh(&mut self, now: Time, positions: Positions, host: &mut impl EdgeHost) {
+        host.invalidate_all(Skip::FreshStart);
+        if self.start.move_to(now, positions) {
+            self.node.cx.counters.late_starts += 1;
+            self.node.cx.events.emit(now, Event::StartedLate);
+        }
+    }
+
+    /// An edge that gets no grant is on the wrong side of a split, and its readers fill its cache meanwhile.
+    fn settle_start(&mut self, now: Time) {
+        if let Some(positions) = self.start.settle_if_due(now)
+            && self.started.is_none()
+        {
+            let mut start = Progress { positions, table: 0 };
+            self.city.lower_to_members(&mut start);
+            self.node.streams.skip_to(&start.positions);
+            self.started = Some(now);
         }
     }
 
@@ -159,6 +185,7 @@ impl Edge {
 
     fn adopt_confirmation(&mut self, host: &mut impl EdgeHost) {
         if let Some(as_of) = self.node.adopt_confirmation() {
+            self.start = Start::Settled;
             host.confirm(as_of);
         }
     }
@@ -185,6 +212,7 @@ impl Edge {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
+        self.settle_start(now);
         if self.started.is_some() {
             self.review_backlog(now, host);
         }

@@ -44,6 +44,8 @@ pub enum Event {
     LastResort {
         cause: Skip,
     },
+    /// The edge has emptied its cache at its first word from the network, which came long after it started.
+    StartedLate,
     EpochOpened {
         epoch: u32,
     },

@@ -24,6 +24,7 @@ mod node;
 mod position;
 mod replication;
 mod span;
+mod start;
 mod status;
 mod streams;
 mod table;

@@ -23,6 +23,8 @@ pub struct Counters {
     pub catch_up_bytes_sent: u64,
     pub table_bytes_sent: u64,
     pub last_resorts: u64,
+    #[serde(default)]
+    pub late_starts: u64,
     pub route_changes: u64,
     pub head_changes: u64,
     pub clock_disagreements: u64,

@@ -20,6 +20,7 @@ fn topic(event: &Event) -> &'static str {
         Event::LeaseGained | Event::LeaseLost => "lease",
         Event::CatchUpBegan | Event::CatchUpEnded { .. } => "catch_up",
         Event::LastResort { .. } => "last_resort",
+        Event::StartedLate => "start",
         Event::EpochOpened { .. } => "epoch",
         Event::IntakeStateChanged { .. } => "state",
         Event::FramesGivenUp { .. } => "frames",
@@ -116,6 +117,9 @@ fn write((event, skipped): (Event, u64)) {
                 skipped,
                 "invalidated every copy, because missed purges cannot be caught up"
             );
+        }
+        Event::StartedLate => {
+            warn!(topic, skipped, "invalidated the copies that were fetched before any other node was heard");
         }
         Event::EpochOpened { epoch } => info!(topic, epoch, skipped, "recovered, and opened an epoch"),
         // The intake's daemon explains each state itself, with the peers that are to blame.

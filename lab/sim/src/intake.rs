@@ -51,12 +51,7 @@ struct Daemon {
 }
 
 impl IntakeProcess {
-    pub fn open(
-        config: Config,
-        now: Time,
-        disk: &Disk,
-        host: &mut Host,
-    ) -> Result<Self, Error> {
+    pub fn open(config: Config, now: Time, disk: &Disk, host: &mut Host) -> Result<Self, Error> {
         let index = host.nic.node as u8;
         let mut options = Options::new(index, config.intakes.len(), config.incarnation);
         if let Some(retention_us) = host.env.shared.plan.retention_us {
@@ -69,7 +64,8 @@ impl IntakeProcess {
             core: Intake::new(config, IntakeConfig { index, trust_disks: false }, stored, stored_table, now),
             daemon: Daemon {
                 log,
-                appended: None, waits_for_room: None,
+                appended: None,
+                waits_for_room: None,
                 unsynced: None,
                 tokens_until: Time::ZERO,
                 edits: VecDeque::new(),

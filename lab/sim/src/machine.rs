@@ -201,7 +201,11 @@ impl Machine {
                 match IntakeProcess::open(config, now, &self.disk, host) {
                     Ok(process) => Some(Process::Intake(Box::new(process))),
                     // It stays down until the end of the disk's fault starts it again.
-                    Err(larkspur_log::Error::Disk(_) | larkspur_log::Error::Full) if self.has_fault(fails_disk) => None,
+                    Err(larkspur_log::Error::Disk(_) | larkspur_log::Error::Full)
+                        if self.has_fault(fails_disk) =>
+                    {
+                        None
+                    }
                     Err(error) => panic!("{} cannot open its log: {error}", world.nodes()[node].name),
                 }
             }

@@ -15,4 +15,5 @@ mod newer_releases;
 mod outages;
 mod quorum;
 mod receipts;
+mod starts;
 mod table;
