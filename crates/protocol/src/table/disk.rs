@@ -117,12 +117,12 @@ impl Recorder {
         }
         let header = || Bytes::from(postcard::to_stdvec(&registers).expect("a Vec takes any write"));
         if registers == self.written && !replaces_all {
-            // A higher number than this disk holds could be used again, if every intake were restored from a backup.
-            let done = done.min(registers.committed.version);
-            self.is_writing = done > self.written_done;
+            // Only when all that this disk holds is done, so that a run of changes costs one more sync in all.
+            let version = registers.committed.version;
+            self.is_writing = version > self.written_done && done >= version;
             return self.is_writing.then(|| {
-                self.written_done = done;
-                TableBatch { replaces_all, parts: vec![header(), done.to_le_bytes().to_vec().into()] }
+                self.written_done = version;
+                TableBatch { replaces_all, parts: vec![header(), version.to_le_bytes().to_vec().into()] }
             });
         }
         let entries: Vec<_> = if replaces_all {
