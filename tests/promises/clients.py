@@ -27,6 +27,7 @@ class Clients:
         continents = [node["continent"] for node in self.nodes if node["role"] == "intake"]
         self.weights = [PUBLISHERS_BY_CONTINENT.get(each, 4) / continents.count(each) for each in continents]
         self.heads: set[str] = set()
+        self.starved = False
         self.tasks: set[asyncio.Task[Any]] = set()
         self.crashes: list[BaseException] = []
         self.purge_ids: list[tuple[Purge, str]] = []
@@ -184,5 +185,7 @@ class Clients:
         while True:
             due = self.recorder.now() + 0.02
             await self.sleep_until(due)
-            if (late_s := self.recorder.now() - due) > 0.05:
+            late_s = self.recorder.now() - due
+            self.starved = late_s > 0.05
+            if self.starved:
                 self.recorder.add(Stall(due, late_s))

@@ -7,6 +7,7 @@ import json
 import os
 import random
 import resource
+import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -175,6 +176,8 @@ def main() -> None:
     if not (args.cluster or args.binary) or bool(args.upgrade) != bool(args.released):
         parser.error("give --binary or --cluster, and --released together with --upgrade")
 
+    # So that it stops its cluster first.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     args.dir.mkdir(parents=True, exist_ok=True)

@@ -75,7 +75,9 @@ class Workload:
     async def repeat(self, story: Story, per_s: float) -> None:
         while True:
             await asyncio.sleep(self.random.expovariate(per_s))
-            self.clients.spawn(story())
+            # A harness that is short of processor time would pile up stories faster than it ends them.
+            if not self.clients.starved:
+                self.clients.spawn(story())
 
     async def keep_reading(self, edge: str, urls: list[str], purpose: str) -> None:
         while True:
