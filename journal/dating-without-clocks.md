@@ -36,7 +36,7 @@ Three details took most of the thought.
 - **A stopped clock gives equal stamps**, and "I had heard this reading" then proves nothing about a later frame. Each stamp is now at least a microsecond above the last.
 - **An intake that dies during a split** leaves no fresh reading after the gap, and its last one makes the offset look minutes too great. So a reading travels with its
   age. That age comes from other nodes' clocks, so it may only stop the offset from rising.
-- **A restarted intake's stored reading** can be newer than any that its peers heard, and would wipe out the age that they know. It keeps only its estimate.
+- **A restarted intake's stored reading** can be newer than any that its peers heard, and would wipe out the age that they know. So it stores only estimates.
 
 The design notes suggested widening the doubt when the two offsets disagree. That helps only if a clock errs one way and then comes back within one gap. A time daemon does
 that, but it can no longer touch the clock that nodes read. Widening would also double the doubt from any delayed datagram, so it was left out.
@@ -49,9 +49,15 @@ The next 400 seeds had no failure of safety.
 **A second one.** Merging the two oldest intervals, to bound memory, let the first interval swallow the gap. The first has no offset, so everything was dated at the end. A unit test caught it.
 
 **A third, and the worst.** I treated a restart as one more one-way error. But when every intake has been down, the stream's clock loses the outage, with no clock at fault.
-One slewed clock in the same gap is then the opposite error. A random script dated a purge 1.35 s early, and so did chaos seeds 10313 and 30295. Now the offsets on the two sides of an
-epoch must agree, or the frame is dated at the heal. To keep that rare, intakes that all start cold listen to the edges for half a second, since those have counted the outage.
-Storing wall time in the log would also give its length, but would make a third clock part of safety.
+One slewed clock in the same gap is then the opposite error. A random script dated a purge 1.35 s early, and so did chaos seeds 10313 and 30295. Three mends were weighed:
+
+| Option | Result |
+|---|---|
+| Date at the heal unless the offsets on both sides of an epoch agree, and ask edges how long the outage was (55e4ff9) | Safe, but `no-over-purge` failed in 5 of 500 chaos seeds, and in a test with no bad clock. Restarted intakes passed on readings whose age lacked their own outage |
+| The same, but only when the intake declares that nobody saw the outage | Not built. A lone intake that restarts while its edges are cut off would still cost them their refetched pages |
+| **Store estimates with the wall time. A stored estimate yields to any reading from a node that kept running** | Chosen. It is less code than either |
+
+I had ruled out wall time from habit. Here a wrong wall clock is just one error of one clock, which the rule survives anyway.
 
 ## Leases
 

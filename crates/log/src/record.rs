@@ -63,6 +63,8 @@ pub struct Checkpoint {
     pub once_held: Positions,
     /// As in the marks. On a full disk there is room for it only here.
     pub discarded: Positions,
+    /// When the marks were last written, in milliseconds since 1970.
+    pub marks_written_ms: Option<u64>,
 }
 
 /// Records on their way to one place in a segment.

@@ -82,7 +82,7 @@ pub fn recover(
         Some(checkpoint) => recovered.compare_with(checkpoint, options),
         None => recovered.judge_without_checkpoint(options),
     }
-    let Stored { marks, held, once_held } = &mut recovered.stored;
+    let Stored { marks, held, once_held, .. } = &mut recovered.stored;
     for ((held, &through), once_held) in held.iter_mut().zip(marks.discarded.iter()).zip(once_held.iter()) {
         held.insert(Span { after: Position(0), through });
         recovered.damage.incomplete_streams += u64::from(held.prefix() < *once_held);

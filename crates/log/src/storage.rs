@@ -5,6 +5,7 @@ mod memory;
 mod memory_file;
 
 use std::io;
+use std::time::SystemTime;
 
 pub use folder::Folder;
 pub use memory::MemoryDisk;
@@ -22,6 +23,9 @@ pub trait Storage: Send + Sync {
 
     /// Makes creations and removals durable.
     fn sync_names(&self) -> io::Result<()>;
+
+    /// The machine's wall clock, which is the only one that runs on through a reboot.
+    fn wall_time(&self) -> SystemTime;
 }
 
 pub trait File: Send {

@@ -34,6 +34,7 @@ pub struct Log {
     state: State,
     held: Vec<SpanSet>,
     once_held: Positions,
+    marks_written_ms: Option<u64>,
     opened: (Time, Duration),
     phase: Phase,
     /// Present while the marks in memory must still be committed, with the frames that must go with them.
@@ -58,6 +59,10 @@ struct Commit {
     early: u64,
 }
 
+fn wall_ms(storage: &dyn Storage) -> u64 {
+    storage.wall_time().duration_since(std::time::UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}
+
 impl Log {
     /// Recovers the log in `storage`, or begins one. All that it returns is synced.
     pub fn open(
@@ -70,6 +75,9 @@ impl Log {
         let Recovered { segments, mut stored, uptime, previous_segment_end, damage, unsettled, .. } =
             recovery::recover(&storage, &options, found.checkpoint())?;
         let checkpoint_file = found.open(&storage)?;
+        let marks_written_ms = found.checkpoint().and_then(|checkpoint| checkpoint.marks_written_ms);
+        stored.marks_age =
+            Duration::from_millis(marks_written_ms.map_or(0, |then| wall_ms(&storage).saturating_sub(then)));
         let newest = &segments[segments.len() - 1];
         let (is_unwritten, segment_began) = (newest.end == 0, newest.began);
         let file = storage.open_to_write(&newest.name.to_string())?;
@@ -90,6 +98,7 @@ impl Log {
             state: State { index: options.index, marks, uptime, segment_began, previous_segment_end },
             held: stored.held.clone(),
             once_held: stored.once_held.clone(),
+            marks_written_ms,
             opened: (now, uptime),
             phase: Phase::Synced,
             // The folder belongs to this intake from its first state on.
@@ -138,6 +147,7 @@ impl Log {
         let began_segment = self.with_room(|log| log.roll_if_due(uptime))?;
 
         if let Some(marks) = &batch.marks {
+            self.marks_written_ms = Some(wall_ms(&*self.shared.storage));
             let discarded = std::mem::replace(&mut self.state.marks, marks.clone()).discarded;
             self.state.marks.discarded.raise_to(&discarded);
             self.count_discarded_as_held();
@@ -338,6 +348,7 @@ impl Log {
             end,
             once_held,
             discarded,
+            marks_written_ms: self.marks_written_ms,
         })
     }
 

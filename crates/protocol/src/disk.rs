@@ -1,5 +1,7 @@
 //! What an intake asks of its disk. The log is a bag of frames, in any order, plus the latest marks.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
@@ -28,6 +30,7 @@ pub struct ClockReading {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     pub fences: PerIntake<Fence>,
+    /// About what each stream's clock showed. These are estimates, and prove nothing about frames.
     pub clocks: PerIntake<ClockReading>,
     /// Frames up to here are past retention. They count as held, and a reader is told that they are gone.
     pub discarded: Positions,
@@ -59,6 +62,8 @@ pub struct Stored {
     pub held: Vec<SpanSet>,
     /// The furthest that each stream may ever have been held without a gap. Beyond `held` after damage.
     pub once_held: Positions,
+    /// How long ago the marks were written, by the wall clock. Zero if that is not known.
+    pub marks_age: Duration,
 }
 
 impl Stored {
@@ -67,6 +72,7 @@ impl Stored {
             marks: Marks::empty(intakes),
             held: vec![SpanSet::default(); intakes],
             once_held: Positions::zero(intakes),
+            marks_age: Duration::ZERO,
         }
     }
 }

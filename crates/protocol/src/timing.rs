@@ -56,8 +56,6 @@ pub(crate) const SHORT_HISTORY: Duration = secs(3);
 pub(crate) const DATING_MARGIN: Duration = ms(250);
 /// Readings of a stream's clock that are heard this close together are remembered as one.
 pub(crate) const DATING_RESOLUTION: Duration = ms(100);
-/// A new epoch's clock is taken to continue the last one's if it is out by less than this, plus drift.
-pub(crate) const EPOCH_CLOCK_TOLERANCE: Duration = ms(500);
 /// How long before its newest confirmation a node can still date frames exactly.
 pub(crate) const DATES_KEPT_FOR: Duration = secs(3);
 
@@ -103,9 +101,8 @@ pub(crate) const INDEX_TAKEN_FOR: Duration = ms(250);
 pub(crate) const RIVAL_CLAIM_WAIT: Duration = secs(1);
 /// A process that has been superseded for this long reports that it was replaced.
 pub(crate) const REPLACED_AFTER: Duration = secs(3);
-/// An intake with no recovered peer listens to edges first. They know how long it was down, and may remember a
-/// network whose disks are all lost.
-pub(crate) const COLD_START_WAIT: Duration = ms(500);
+/// An intake with nothing on record listens first, since edges may remember a network whose disks are all lost.
+pub(crate) const FIRST_EPOCH_WAIT: Duration = ms(500);
 /// A reading of an intake's own stream that is this far ahead of its clock was made by another process.
 pub(crate) const OWN_CLOCK_SLACK: Duration = secs(1);
 /// Damaged logs that have copied nothing from each other for this long never will.

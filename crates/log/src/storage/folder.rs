@@ -2,6 +2,7 @@ use std::fs::{self, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use super::{File, Storage};
 use crate::Error;
@@ -35,6 +36,10 @@ fn create_durably(path: &Path) -> io::Result<()> {
 }
 
 impl Storage for Folder {
+    fn wall_time(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }

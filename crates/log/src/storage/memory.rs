@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -21,6 +22,7 @@ struct Disk {
     removed_unsynced: BTreeMap<String, MemoryFile>,
     capacity_bytes: Option<u64>,
     syncs_fail: bool,
+    wall_time: Duration,
     steps_left: Option<u64>,
 }
 
@@ -56,6 +58,11 @@ impl MemoryDisk {
             }
             offset -= file.size();
         }
+    }
+
+    /// Its wall clock stands at this time after 1970 until it is set again.
+    pub fn set_wall_time(&self, time: Duration) {
+        self.0.lock().wall_time = time;
     }
 
     /// A write that would pass this size is cut short and fails.
@@ -106,6 +113,10 @@ fn failed_sync() -> io::Error {
 }
 
 impl Storage for MemoryDisk {
+    fn wall_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + self.0.lock().wall_time
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.0.lock().files.keys().cloned().collect())
     }

@@ -43,7 +43,6 @@ impl Intake {
         let overlay = Overlay::new(now, &config, Some(own.index));
         let mut node = Node::new(config, Some(&stored), now);
         node.catch_up.notice_discarded(&stored.marks.discarded);
-        node.streams.clock_mut(own.index).keep_only_estimate();
         let mut receipts = Receipts::new(incarnation, intakes, predates_table);
         receipts.recall_done(table.done());
         let table = TableDuties::new(now, table, &mut node);
@@ -92,7 +91,6 @@ impl Intake {
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         self.table.hear_rumour(now, ask.table);
-        self.replication.hear_digest(now, &ask.digest);
         self.overlay.hear(now, from, ask.profile.clone(), None);
         let overlay = self.profile(now).map(|profile| (&self.overlay, profile));
         self.node.answer(now, (from, ask), overlay, None, network);
@@ -101,11 +99,7 @@ impl Intake {
 
     fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {
         let node = &mut self.node;
-        for (stream, &time) in (0..).zip(&report.clocks) {
-            let clock = node.streams.clock_mut(stream);
-            clock.observe(now, time);
-            clock.observe_age(now, time);
-        }
+        node.streams.observe_clocks(now, report.clocks.iter().copied());
         let is_newest = self.replication.hear(now, from, report);
         self.receipts.hear(now, from, report, is_newest);
         if is_newest {

@@ -42,13 +42,13 @@ pub(super) struct Framer {
 
 impl Framer {
     /// Opens the epoch with a frame that covers everything above what recovery has copied.
-    pub fn open(now: Time, (stream, own): (u8, &Stream), clock: ClockReading, tuning: &Tuning) -> Self {
-        let opening = Position::new(clock.epoch, 0);
+    pub fn open(now: Time, (stream, own): (u8, &Stream), epoch: u32, tuning: &Tuning) -> Self {
+        let opening = Position::new(epoch, 0);
         let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
         let mut framer = Self {
             stream,
             opening,
-            clock_start: (clock.micros, now),
+            clock_start: (own.clock.time(now).estimate_us(), now),
             last_stamp_us: 0,
             next: opening,
             open: Vec::new(),

@@ -33,7 +33,7 @@ use crate::status::{IntakeState, PeerStatus};
 use crate::streams::Streams;
 use crate::table::Registers;
 use crate::timing::{INDEX_FREE_AFTER, REPLACED_AFTER, TICK};
-use crate::wire::{Body, Digest, LogStanding, Report};
+use crate::wire::{Body, LogStanding, Report, StreamTime};
 use backfill::Backfill;
 use framer::Framer;
 use pending::PendingQueue;
@@ -195,10 +195,8 @@ impl Replication {
             && self.guard.allows_opening(now, &self.quorum)
             && self.quorum.try_recover();
         if opens {
-            let own = streams.get(self.index);
-            let clock =
-                ClockReading { epoch: self.quorum.epoch(), micros: self.guard.clock_start_us(now, own) };
-            self.framer = Some(Framer::open(now, (self.index, own), clock, tuning));
+            self.framer =
+                Some(Framer::open(now, (self.index, streams.get(self.index)), self.quorum.epoch(), tuning));
         }
         debug_assert_eq!(self.framer.is_some(), self.is_recovered(), "only a recovered intake writes frames");
         opens.then(|| self.quorum.epoch())
@@ -227,7 +225,8 @@ impl Replication {
     }
 
     pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
-        let clocks = streams.iter().map(|(_, stream)| stream.clock.reading()).collect();
+        let estimate = |time: StreamTime| ClockReading { micros: time.estimate_us(), ..time.reading };
+        let clocks = streams.clocks(now).into_iter().map(estimate).collect();
         let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
         let batch = self.writer.next_batch(now, self.quorum.fences(), clocks, given_up)?;
         for ((stream, &through), _) in
@@ -277,13 +276,6 @@ impl Replication {
         }
         self.count_votes(now);
         is_newest
-    }
-
-    /// Takes what an asker knows of the own stream's clock, until an epoch is open.
-    pub fn hear_digest(&mut self, now: Time, digest: &Digest) {
-        if !self.is_recovered() {
-            self.guard.hear_own_clock(now, digest[usize::from(self.index)].clock);
-        }
     }
 
     fn count_votes(&mut self, now: Time) {

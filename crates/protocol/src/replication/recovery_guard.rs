@@ -7,8 +7,7 @@ use super::quorum::{Phase, Quorum};
 use crate::disk::Stored;
 use crate::position::{Position, Positions};
 use crate::streams::Stream;
-use crate::timing::{COLD_START_WAIT, MENDING_ENDS_AFTER, OWN_CLOCK_SLACK};
-use crate::wire::StreamTime;
+use crate::timing::{FIRST_EPOCH_WAIT, MENDING_ENDS_AFTER, OWN_CLOCK_SLACK};
 
 /// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
 /// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
@@ -16,11 +15,7 @@ use crate::wire::StreamTime;
 /// without them empties its cache.
 pub(super) struct RecoveryGuard {
     own: usize,
-    /// Whether every intake was down just before this one started.
-    is_cold_start: bool,
-    listens_until: Time,
-    /// The highest estimate of its own stream's clock that an edge has sent, and when.
-    witnessed_clock: Option<(u64, Time)>,
+    first_epoch_from: Time,
     started_empty: bool,
     once_held: Positions,
     /// A sum of everyone's prefixes, and until when it may yet rise.
@@ -32,9 +27,7 @@ impl RecoveryGuard {
     pub fn new(now: Time, own: u8, stored: &Stored) -> Self {
         Self {
             own: own.into(),
-            is_cold_start: false,
-            listens_until: now + COLD_START_WAIT,
-            witnessed_clock: None,
+            first_epoch_from: now + FIRST_EPOCH_WAIT,
             started_empty: stored.marks.fences[usize::from(own)].epoch == 0,
             once_held: stored.once_held.clone(),
             mended: u64::MAX,
@@ -55,25 +48,9 @@ impl RecoveryGuard {
         quorum.phase() != Phase::Recovered && !quorum.synced().covers(&self.once_held(quorum))
     }
 
-    pub fn allows_opening(&mut self, now: Time, quorum: &Quorum) -> bool {
-        self.is_cold_start |=
-            quorum.has_enough_answers() && !quorum.in_touch(now).any(|report| report.recovered);
-        let must_listen = (self.is_cold_start || quorum.epoch() == 1) && now < self.listens_until;
-        !must_listen && !quorum.majority_lacks_frames(self.lacks_frames(quorum))
-    }
-
-    pub fn hear_own_clock(&mut self, now: Time, time: StreamTime) {
-        self.witnessed_clock = Some((time.estimate_us().max(self.witnessed_clock_us(now)), now));
-    }
-
-    fn witnessed_clock_us(&self, now: Time) -> u64 {
-        self.witnessed_clock.map_or(0, |(micros, at)| micros.saturating_add((now - at).as_micros() as u64))
-    }
-
-    /// Where a new epoch's clock starts. If every intake was down, only edges have counted the outage.
-    pub fn clock_start_us(&self, now: Time, own: &Stream) -> u64 {
-        let witnessed_us = if self.is_cold_start { self.witnessed_clock_us(now) } else { 0 };
-        own.clock.time(now).estimate_us().max(witnessed_us)
+    pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
+        !quorum.majority_lacks_frames(self.lacks_frames(quorum))
+            && (quorum.epoch() > 1 || now >= self.first_epoch_from)
     }
 
     /// How far to give each stream up, once everyone has answered and the logs have stopped mending each other.

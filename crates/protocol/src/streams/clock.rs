@@ -10,8 +10,7 @@
 //! of the gap. If either clock ran fast, ran slow, jumped or stopped in between, the offset only moved one
 //! way, so the greater of the two is at least what it was when the frame was sealed.
 //!
-//! A new epoch's clock starts from an estimate, which is a second chance to err. So across a change of epoch
-//! the offsets are used only if they agree.
+//! A new epoch's clock goes on from the best estimate of the last one's, outage included. So a restart is no error.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,8 +18,8 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::disk::ClockReading;
-use crate::timing::{DATING_MARGIN, DATING_RESOLUTION, EPOCH_CLOCK_TOLERANCE};
-use crate::wire::StreamTime;
+use crate::timing::{DATING_MARGIN, DATING_RESOLUTION};
+use crate::wire::{Lateness, StreamTime};
 
 /// Past this the oldest are merged, which can only make dates later.
 const MAX_INTERVALS: usize = 1024;
@@ -48,8 +47,12 @@ pub(crate) struct StreamClock {
 }
 
 impl StreamClock {
-    pub fn new(stored: ClockReading, now: Time) -> Self {
-        Self { newest: stored.into(), heard: now, offset_us: UNKNOWN_OFFSET_US, intervals: VecDeque::new() }
+    /// Starts from an estimate that was stored `age` ago. It counts as the epoch's earliest reading, so any
+    /// node that has kept running overrules it.
+    pub fn restored(estimate: ClockReading, age: Duration, now: Time) -> Self {
+        let age_ms = (estimate.micros / 1000).saturating_add(age.as_millis() as u64);
+        let newest = StreamTime { reading: ClockReading { micros: 0, ..estimate }, age_ms };
+        Self { newest, heard: now, offset_us: UNKNOWN_OFFSET_US, intervals: VecDeque::new() }
     }
 
     pub fn reading(&self) -> ClockReading {
@@ -70,12 +73,10 @@ impl StreamClock {
         // that age was measured by other nodes' clocks, so it may keep the offset from rising and no more.
         let first_hand_us = offset_us(now, time.reading.micros);
         let reported_us = offset_us(now, time.estimate_us());
-        let (before_us, is_new_epoch) = (self.offset_us, time.reading.epoch != self.newest.reading.epoch);
-        let tolerance = EPOCH_CLOCK_TOLERANCE + (now - self.heard) / 1000;
+        let before_us = self.offset_us;
         (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
 
-        let is_broken = is_new_epoch && Duration::from_micros(before_us.abs_diff(self.offset_us)) > tolerance;
-        let offset_us = if is_broken { UNKNOWN_OFFSET_US } else { before_us.max(self.offset_us) };
+        let offset_us = before_us.max(self.offset_us);
         self.intervals.push_back(Interval { through: time.reading, opened: now, heard: now, offset_us });
         match self.intervals.len() {
             count @ 2.. if now - self.intervals[count - 2].opened < DATING_RESOLUTION => {
@@ -94,19 +95,12 @@ impl StreamClock {
         }
     }
 
-    /// For intakes. One that has restarted does not know how long it was down, so it takes the age of a
-    /// reading from its peers.
-    pub fn observe_age(&mut self, now: Time, time: StreamTime) {
-        if time.reading == self.newest.reading && time.age_ms > self.time(now).age_ms {
-            (self.newest, self.heard) = (time, now);
-        }
-    }
-
-    /// For a starting intake's own stream. The last stored reading may be newer than any that the peers heard.
-    /// Sent as it is, it would replace the peers' readings, and only the peers know how old those are.
-    pub fn keep_only_estimate(&mut self) {
-        let reading = ClockReading { micros: 0, ..self.newest.reading };
-        self.newest = StreamTime { reading, age_ms: self.newest.estimate_us() / 1000 };
+    /// A frame's stamp is a reading too. After a restart it may come from a log, and be as old as the outage.
+    pub fn observe_frame(&mut self, now: Time, stamp: ClockReading, late: Lateness) {
+        let is_restored = self.newest.reading == ClockReading { micros: 0, ..stamp };
+        let outage_us =
+            if is_restored { self.time(now).estimate_us().saturating_sub(stamp.micros) } else { 0 };
+        self.observe(now, StreamTime { reading: stamp, age_ms: late.millis().max(outage_us / 1000) });
     }
 
     /// A local time no earlier than the frame with this stamp was sealed.
@@ -149,7 +143,7 @@ mod tests {
 
     /// Has heard the stream's clock at 100 s, when its own showed 500 s.
     fn listening() -> StreamClock {
-        let mut clock = StreamClock::new(ClockReading::default(), Time::ZERO);
+        let mut clock = StreamClock::restored(ClockReading::default(), Duration::ZERO, Time::ZERO);
         clock.observe(at(499 * SECOND_US), stamp(99 * SECOND_US).into());
         clock.observe(at(500 * SECOND_US), stamp(100 * SECOND_US).into());
         clock

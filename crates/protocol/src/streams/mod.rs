@@ -55,7 +55,11 @@ impl Streams {
         let streams = stored.held.iter().zip(&stored.marks.clocks).map(|(held, &reading)| {
             let mut history = History::default();
             history.raise_floor(held.highest());
-            Stream { held: held.clone(), history, clock: StreamClock::new(reading, now) }
+            Stream {
+                held: held.clone(),
+                history,
+                clock: StreamClock::restored(reading, stored.marks_age, now),
+            }
         });
         Self(streams.collect())
     }
@@ -92,7 +96,7 @@ impl Streams {
         }
         stream.held.insert(span);
         let stamp = ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us };
-        stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
+        stream.clock.observe_frame(now, stamp, late);
         let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
         debug_assert!(issued_by <= now, "a frame is dated in the future");
         if now - issued_by < FRAME_FRESH_FOR || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use larkspur_protocol::{
     Batch, Frame, Marks, Position, Positions, Read, Span, SpanSet, Stored, StoredTable, TableBatch,
 };
@@ -8,6 +10,8 @@ pub struct Disk {
     pub frames: Vec<Frame>,
     /// Raise `marks.discarded` to have retention drop frames at the next sync.
     pub marks: Marks,
+    /// In true time.
+    pub(super) marks_written: Option<Duration>,
     /// What the log's checkpoint records. Damage to `frames` leaves it alone.
     pub once_held: Positions,
     pub(super) ever_synced: Vec<SpanSet>,
@@ -28,6 +32,7 @@ impl Disk {
         Self {
             frames: Vec::new(),
             marks,
+            marks_written: None,
             once_held: Positions::zero(intakes),
             ever_synced: vec![SpanSet::default(); intakes],
             unsynced: None,
@@ -38,10 +43,11 @@ impl Disk {
         }
     }
 
-    pub fn open(&self) -> Stored {
+    pub fn open(&self, now: Duration) -> Stored {
+        let marks_age = self.marks_written.map_or(Duration::ZERO, |written| now - written);
         let mut held: Vec<_> = self.marks.discarded.iter().copied().map(SpanSet::through).collect();
         self.frames.iter().for_each(|frame| held[usize::from(frame.stream)].insert(frame.span()));
-        Stored { marks: self.marks.clone(), held, once_held: self.once_held.clone() }
+        Stored { marks: self.marks.clone(), held, once_held: self.once_held.clone(), marks_age }
     }
 
     pub fn open_table(&self) -> StoredTable {
@@ -56,7 +62,7 @@ impl Disk {
         self.table.push(batch.parts.concat());
     }
 
-    pub(super) fn commit(&mut self, batch: Batch) {
+    pub(super) fn commit(&mut self, now: Duration, batch: Batch) {
         batch
             .frames
             .iter()
@@ -64,7 +70,7 @@ impl Disk {
         self.frames.extend(batch.frames);
         if let Some(mut marks) = batch.marks {
             marks.discarded.raise_to(&self.marks.discarded);
-            self.marks = marks;
+            (self.marks, self.marks_written) = (marks, Some(now));
         }
         for (synced, &through) in self.ever_synced.iter_mut().zip(self.marks.discarded.iter()) {
             synced.insert(Span { after: Position(0), through });

@@ -96,7 +96,7 @@ impl Machine {
             Some(intake_config) => Process::Intake(Box::new(Intake::new(
                 config,
                 intake_config,
-                self.host.disk.open(),
+                self.host.disk.open(self.host.now),
                 self.host.disk.open_table(),
                 now,
             ))),
@@ -148,7 +148,7 @@ impl Machine {
             if disk.is_broken {
                 intake.handle_disk_failure();
             } else {
-                disk.commit(batch);
+                disk.commit(self.host.now, batch);
                 intake.handle_synced(now, &disk.marks.discarded);
             }
         }

@@ -175,8 +175,9 @@ fn a_grantor_whose_clock_has_stopped_is_replaced() {
 }
 
 #[test]
-fn copies_fetched_in_a_split_survive_earlier_purges_if_any_edge_saw_how_long_the_intakes_were_down() {
-    let (mut net, _, south) = network();
+fn copies_fetched_in_a_split_survive_earlier_purges_although_every_intake_was_down() {
+    let mut net = Net::new(3);
+    let [south] = net.add_city("south");
     net.isolate(&[south]);
     (0..3).for_each(|intake| net.crash(intake));
     net.run(secs(10));
