@@ -197,13 +197,15 @@ impl Node {
         self.multicast.subscribe(now, (from, ask), overlay.is_some(), self.cx.tuning());
         let (overlay, profile) = overlay.unzip();
         let holder = ask.holder.as_ref();
+        let is_only_intake =
+            self.streams.count() == 1 && ask.profile.as_ref().is_some_and(|it| it.intake().is_some());
         let answer = Answer {
             nonce: ask.nonce,
             digest: self.streams.digest(now),
             table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),
             goal: holder.and_then(|_| self.goal_for_holders(now)),
-            clock: holder.map(|_| self.cx.nonce(now)),
+            clock: (holder.is_some() || is_only_intake).then(|| self.cx.nonce(now)),
             grant: holder.and_then(|report| self.leases.grant(now, (from, ask.nonce.incarnation), report)),
             placement,
         };

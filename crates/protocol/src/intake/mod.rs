@@ -68,6 +68,9 @@ impl Intake {
             Body::Report(report) => self.handle_report(now, from, &report),
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
             Body::Answer(answer) if answer.nonce.incarnation == node.cx.incarnation() => {
+                if let Some(clock) = answer.clock {
+                    node.leases.hear_clock(now, answer.nonce.sent, (from, clock), &mut node.cx);
+                }
                 overlay.hear(now, from, answer.profile, Some(answer.nonce.sent));
                 node.read_digest(now, &answer.digest, overlay.source(now, from), host);
             }

@@ -94,7 +94,7 @@ impl Peer {
 /// The clocks of the peers that grant this node confirmations: an edge's grantors, or the other intakes.
 pub(crate) struct PeerClocks {
     peers: Vec<Peer>,
-    /// The only intake of a network has nobody to ask.
+    /// The only intake of a network asks heads, and must trust its own clock when none answers.
     is_alone: bool,
 }
 
@@ -112,6 +112,12 @@ impl PeerClocks {
             return peer.compare(sample);
         }
         self.peers.sort_by_key(|peer| std::cmp::Reverse(peer.newest().heard));
+        // More heads may answer than there is room for, and each must be kept for a whole wait.
+        if self.is_alone
+            && self.peers.get(MAX_PEERS - 1).is_some_and(|peer| now - peer.newest().heard < STALENESS_BOUND)
+        {
+            return false;
+        }
         self.peers.truncate(MAX_PEERS - 1);
         self.peers.push(Peer {
             incarnation: clock.incarnation,
@@ -134,7 +140,11 @@ impl PeerClocks {
     /// too. So one clock that runs fast cannot end a wait early. `wait` is at most [`STALENESS_BOUND`].
     pub fn horizon(&self, now: Time, wait: Duration) -> Time {
         let witnessed = self.peers.iter().filter_map(|peer| peer.asked_before(peer.newest().reading - wait));
-        let witnessed = if self.is_alone { now } else { witnessed.max().unwrap_or(Time::ZERO) };
+        let spans_wait =
+            |peer: &Peer| now - peer.samples[0].asked > wait && now - peer.newest().heard < wait / 2;
+        let has_witness = self.peers.iter().any(spans_wait);
+        let witnessed =
+            if self.is_alone && !has_witness { now } else { witnessed.max().unwrap_or(Time::ZERO) };
         witnessed.min(now - wait)
     }
 

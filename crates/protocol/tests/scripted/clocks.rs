@@ -189,3 +189,15 @@ fn copies_fetched_in_a_split_survive_earlier_purges_although_every_intake_was_do
     net.run_until(secs(5), |net| !net.lacks(south, purge));
     assert!(net.now() - issued - lateness(&net, south) < ms(400));
 }
+
+#[test]
+fn the_only_intake_checks_its_waits_against_a_head() {
+    let mut net = Net::new(1);
+    let ([_], [south]) = (net.add_city("north"), net.add_city("south"));
+    net.run(secs(10));
+    net.isolate(&[south]);
+    net[0].set_clock_rate(5.0);
+    let purge = net.acknowledged_purge(0);
+    net.run_until(secs(11), |net| net.is_done(purge));
+    assert!(!net.is_serving(south));
+}
