@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit c3445d8, the first that did the whole job. On 120 real edges of the measured world at 10% loss, `curl` purged a page that every edge had cached. Three purges were
+The baseline is commit c3445d8, the first that did the whole job. On 120 real edges of the measured world at 10% loss, `curl` purged a page that every edge had cached. Three purges were
 acknowledged in 96 to 113 ms. Every edge served the new page when read 0.6 s later, and another page stayed a hit on all of them. With the push off, the same worked by gossip alone.
 
 The push was routed from the start, since routes and reports between intakes share their code. So the baseline was already near the floor, and later work went into cost, tails and faults.

@@ -6,7 +6,7 @@ Simulated `lossy`, 4,000 servers, 3 s, seed 11, fan-out 16, at 2c66c01. The floo
 
 | Spacing of frames, between cities, in a city | p95 | p99.9 | Datagrams/s for each server | Busiest head | Busiest intake |
 |---|---|---|---|---|---|
-| Adaptive 1, 1, 2 ms (the `baseline`) | 118.1 | 141.2 | 666 | 50,100 | 46,200 |
+| Adaptive 1, 1, 2 ms (the baseline, c3445d8) | 118.1 | 141.2 | 666 | 50,100 | 46,200 |
 | **Adaptive 2, 2, 2** | 119.2 | 142.5 | 604 | 34,700 | 33,900 |
 | Adaptive 2, 2, 2.5 | 119.7 | 142.7 | 524 | 33,000 | 33,800 |
 | Adaptive 2, 2, 4 | 120.9 | 144.2 | 388 | 30,600 | 33,900 |

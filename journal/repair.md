@@ -48,7 +48,7 @@ Those gains came from the simulator, where no node is ever slow. Timing real pro
 
 | Version | p95, three runs | Bytes for each purge |
 |---|---|---|
-| `baseline` | 167 to 210 (six runs) | 21 to 24 |
+| The baseline, c3445d8 | 167 to 210 (six runs) | 21 to 24 |
 | Quick retries and silence pulls (82c339e) | 606, 1,136, and one that ran out of descriptors | 42 |
 | Waits that follow the slowest round trip, and stretch when repairs come as duplicates (f17e5f4) | 187, 286, 298 | 21 to 29 |
 

@@ -1,4 +1,5 @@
 // Makes one call with a JavaScript SDK and prints its result: node call.cjs SDK METHOD JSON_ARGUMENTS
+const { promisify } = require("node:util");
 const [sdk, method, options] = process.argv.slice(2);
 const { INTAKE, TOKEN } = process.env;
 if (new URL(INTAKE).hostname !== "127.0.0.1") throw new Error("INTAKE must be on loopback");
@@ -13,6 +14,16 @@ const apis = {
     client.authenticate(TOKEN);
     return new Fastly.PurgeApi();
   },
+  // Only its purge of a URL, which goes to the site. Its other calls have Fastly's address built in.
+  "fastly-purge"() {
+    const client = new (require("fastly-purge"))();
+    return {
+      url({ url, softPurge }) {
+        if (new URL(url).hostname !== "127.0.0.1") throw new Error("the site must be on loopback");
+        return promisify(client.url).call(client, url, { softPurge });
+      },
+    };
+  },
   cloudflare() {
     const { Cloudflare } = require("cloudflare");
     return new Cloudflare({ apiToken: TOKEN, baseURL: `${INTAKE}/client/v4` }).cache;
@@ -21,5 +32,5 @@ const apis = {
 
 apis[sdk]()[method](JSON.parse(options)).then(
   (result) => console.log(JSON.stringify(result)),
-  (error) => console.log(JSON.stringify({ refused: error.status ?? String(error.error ?? error) })),
+  (error) => console.log(JSON.stringify({ refused: error.status ?? error.statusCode ?? String(error.error ?? error) })),
 );

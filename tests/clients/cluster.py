@@ -62,12 +62,11 @@ class Cluster:
         """Reads the page at every edge."""
         return {int(request(edge, "GET", host, path)[1]) for edge in self.edges}
 
-    def let_loopback_purge(self, publisher: str, host: str) -> None:
+    def set_publisher(self, publisher: str, *options: str) -> None:
+        """Returns once the change is in force everywhere."""
         file = next(Path(self.folder.name).rglob("publishers.jsonl"))
-        options = ["--file", str(file), "--purge-from", "127.0.0.1"]
-        subprocess.run([os.environ["LARKSPUR"], "publisher", "set", publisher, *options], check=True)
-        intake = urlsplit(self.intake).netloc
-        eventually("the intake takes PURGE", lambda: request(intake, "PURGE", host, "/probe")[0] == 200)
+        command = [os.environ["LARKSPUR"], "publisher", "set", publisher, "--wait", "--file", str(file)]
+        subprocess.run([*command, *options], check=True)
 
 
 def request(address: str, method: str, host: str, path: str) -> tuple[int, bytes]:

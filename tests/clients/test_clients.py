@@ -30,17 +30,17 @@ def stay_on_loopback(event: str, arguments: tuple[Any, ...]) -> None:
 
 
 @contextmanager
-def purging(*paths: str, soft: bool = False, whole_site: bool = False) -> Iterator[None]:
+def purging(*paths: str, soft: bool = False, whole_site: bool = False, host: str = HOST) -> Iterator[None]:
     """Caches pages everywhere and changes them. The block must purge those, and leave a bystander alone."""
     bystander = ("p1.example" if whole_site else HOST, f"/bystander/{Origin.version}")
     for path in paths:
-        cluster.versions(HOST, path)
+        cluster.versions(host, path)
     cached = cluster.versions(*bystander)
     Origin.version += 1
     Origin.revalidated.clear()
-    assert all(Origin.version not in cluster.versions(HOST, path) for path in paths), "it was not cached"
+    assert all(Origin.version not in cluster.versions(host, path) for path in paths), "it was not cached"
     yield
-    eventually(f"{paths} are new", lambda: all(cluster.versions(HOST, p) == {Origin.version} for p in paths))
+    eventually(f"{paths} are new", lambda: all(cluster.versions(host, p) == {Origin.version} for p in paths))
     assert cluster.versions(*bystander) == cached, "a bystander was purged"
     assert not soft or Origin.revalidated >= set(paths), "a soft purge did not keep the copy"
 
@@ -149,6 +149,45 @@ class JavaScriptCloudflare(PythonCloudflare):
         return javascript("cloudflare", method, {"zone_id": "p0", **arguments})
 
 
+class LookUps(unittest.TestCase):
+    def test_cloudflare_finds_its_zone_and_purges_it(self) -> None:
+        cloudflare = import_module("cloudflare")
+        for credentials in [{"api_token": cluster.token}, {"api_key": cluster.token, "api_email": "a@p0.example"}]:
+            with cloudflare.Cloudflare(base_url=f"{cluster.intake}/client/v4", **credentials) as client:
+                self.assertEqual(client.user.tokens.verify().status, "active")
+                [zone] = client.zones.list(name=HOST)
+                self.assertEqual(client.zones.get(zone_id=zone.id).name, HOST)
+                with purging("/found"):
+                    client.cache.purge(zone_id=zone.id, files=[f"https://{HOST}/found"])
+
+    def test_fastly_finds_its_service(self) -> None:
+        fastly = import_module("fastly")
+        configuration = fastly.Configuration()
+        configuration.host, configuration.api_token = cluster.intake, cluster.token
+        with fastly.ApiClient(configuration) as client:
+            services = import_module("fastly.api.service_api").ServiceApi(client)
+            [listed] = services.list_services()
+            self.assertEqual(services.get_service(service_id=listed.id).name, "p0")
+            self.assertEqual(services.search_service(name="p0").id, "p0")
+            self.assertEqual(services.get_service_detail(service_id="p0").active_version.number, 1)
+            tokens = import_module("fastly.api.tokens_api").TokensApi(client)
+            self.assertEqual(tokens.get_token_current().services, ["p0"])
+
+
+class FastlyPurge(unittest.TestCase):
+    def test_purge_sent_to_the_site_itself(self) -> None:
+        edge = cluster.edges[0]
+        cluster.set_publisher("p2", "--host", "127.0.0.1")
+        options: dict[str, Any] = {"url": f"http://{edge}/own?a=1"}
+        self.assertEqual(javascript("fastly-purge", "url", options), {"refused": 403})
+
+        cluster.set_publisher("p2", "--purge-from", "127.0.0.1")
+        for soft in [False, True]:
+            with purging("/own?a=1", host=edge, soft=soft):
+                reply = javascript("fastly-purge", "url", options | {"softPurge": soft})
+                self.assertEqual(reply["status"], "ok")
+
+
 class Wagtail(unittest.TestCase):
     def test_purge_once_the_publisher_allows_it(self) -> None:
         backend = {
@@ -162,7 +201,7 @@ class Wagtail(unittest.TestCase):
             cache.purge_url_from_cache("https://p0.example/blog/")
         self.assertIn("403", logs.output[0])
 
-        cluster.let_loopback_purge("p0", HOST)
+        cluster.set_publisher("p0", "--purge-from", "127.0.0.1")
         with purging("/blog/", "/blog/?page=2"):
             cache.purge_urls_from_cache(["https://p0.example/blog/", "http://p0.example:8000/blog/?page=2"])
 

@@ -85,6 +85,8 @@ impl Daemon {
         let service = Arc::new(Service {
             limits: limits.clone(),
             capacity: crate::http::capacity(&limits),
+            names: settings.parsed_names()?,
+            trouble: Default::default(),
             reports_arrival: config.lab.is_some(),
             clock: node.clock.clone(),
             publishers: node.publishers.clone(),

@@ -100,9 +100,6 @@ impl<'a> Order<'a> {
         publishers: &Publishers,
         keys: PublisherKeys,
     ) -> Result<Vec<Purge>, Failure> {
-        let owns = |host: &Host| {
-            publishers.by_host(host.as_str()).is_some_and(|site| site.publisher.id == publisher.id)
-        };
         let mut purges = Vec::with_capacity(self.size());
         for (index, (kind, key)) in self.keys.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
@@ -110,7 +107,7 @@ impl<'a> Order<'a> {
             }
             let (parsed, before) = (Parsed::new(*kind, key)?, purges.len());
             let mut push = |key: &Parsed| {
-                if key.host().is_none_or(owns) {
+                if key.host().is_none_or(|host| publishers.is_owner(publisher, host)) {
                     purges.push(Purge::new(key.fingerprint(&keys), self.soft));
                 }
             };

@@ -4,14 +4,14 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_keys::Fingerprinter;
+use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::http::Capacity;
 use larkspur_service::{CancellationToken, LivePublishers};
-use larkspur_types::Purge;
-use tokio::sync::oneshot;
+use larkspur_types::{Purge, Time};
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::Limits;
@@ -36,6 +36,10 @@ pub struct Service {
     pub limits: Limits,
     pub capacity: Arc<Capacity>,
     pub reports_arrival: bool,
+    /// As in [`crate::Settings::names`].
+    pub names: Vec<Host>,
+    /// When the protocol was last asked why it is not ready, and its answer.
+    pub trouble: Mutex<Option<(Time, Option<&'static str>)>>,
     pub clock: Clock,
     pub publishers: LivePublishers,
     pub confirmation: Arc<Confirmation>,
@@ -156,9 +160,13 @@ impl Service {
             .ids
             .verify(&publisher.id, text)
             .ok_or(Failure::NotFound("this publisher has no such purge"))?;
+        self.admit_question(publisher).await.map(|()| id)
+    }
+
+    /// Counts a request that purges nothing as one purge.
+    pub async fn admit_question(&self, publisher: &Publisher) -> Result<(), Failure> {
         let _place = self.admission.screen(publisher).await?;
-        self.hold_back(self.admission.charge(publisher, 1)?.delay).await?;
-        Ok(id)
+        self.hold_back(self.admission.charge(publisher, 1)?.delay).await
     }
 
     /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.

@@ -4,7 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use larkspur_keys::Host;
 use larkspur_log::Options;
 use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 pub struct Settings {
     /// Where publishers send purges.
     pub listen: SocketAddr,
+    /// The DNS names by which publishers reach it. A `PURGE` with one as `Host` means all the publisher's hosts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
     /// The log's folder, which is made if it is missing.
     pub data: PathBuf,
     /// How long a cut-off edge can be away and still catch up exactly.
@@ -49,12 +53,19 @@ impl Settings {
     pub fn new(listen: SocketAddr, data: impl Into<PathBuf>) -> Self {
         Self {
             listen,
+            names: Vec::new(),
             data: data.into(),
             retention_s: Options::DEFAULT_RETENTION.as_secs() as u32,
             max_disk_mib: (Options::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
             tls: None,
             limits: Limits::default(),
         }
+    }
+
+    pub(crate) fn parsed_names(&self) -> Result<Vec<Host>> {
+        let parse =
+            |name| Host::parse(name).with_context(|| format!("{name:?} in `names` is not a host name"));
+        self.names.iter().map(parse).collect()
     }
 }
 
@@ -92,6 +103,7 @@ impl RoleSettings for Settings {
     const SECTION: &'static str = "intake";
 
     fn resolve(&mut self, folder: &Path) -> Result<()> {
+        self.parsed_names()?;
         self.data = folder.join(&self.data);
         if let Some(tls) = &mut self.tls {
             tls.resolve(folder);

@@ -6,7 +6,7 @@ mod key;
 mod limits;
 mod spelling;
 
-pub use fingerprinter::{Fingerprinter, PublisherKeys};
+pub use fingerprinter::{Fingerprinter, PublisherKeys, SENDER_HEADER};
 pub use host::Host;
 pub use key::{Prefix, Tag, Url};
 pub use limits::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES};

@@ -21,7 +21,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
     let workers = workers::start(config.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
     let mut ports = vec![(workers::listen(settings.listen, &workers).context("for `listen`")?, tls)];
-    if let Some(address) = settings.plain_listen {
+    if let Some(address) = settings.plain_address() {
         ports.push((workers::listen(address, &workers).context("for `plain_listen`")?, None));
     }
 

@@ -50,13 +50,20 @@ impl<'a> Peer<'a> {
 
     /// The reader's address and then each trusted proxy's. A proxy vouches only for the hop before it.
     fn hops(&self, request: &HeaderMap) -> HeaderValue {
-        let lines = request.get_all(&X_FORWARDED_FOR).into_iter();
-        let mut claimed = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b',')).rev();
-        let before = |&hop: &IpAddr| parse_address(claimed.next().filter(|_| self.trusts(hop))?);
-        let mut hops: Vec<_> =
-            std::iter::successors(Some(self.address), before).map(|hop| hop.to_string()).collect();
+        let mut hops: Vec<_> = self.hops_back(request).map(|hop| hop.to_string()).collect();
         hops.reverse();
         HeaderValue::try_from(hops.join(", ")).expect("addresses are ASCII")
+    }
+
+    pub fn reader(&self, request: &HeaderMap) -> IpAddr {
+        self.hops_back(request).last().unwrap_or(self.address).to_canonical()
+    }
+
+    fn hops_back(&self, request: &HeaderMap) -> impl Iterator<Item = IpAddr> {
+        let lines = request.get_all(&X_FORWARDED_FOR).into_iter();
+        let mut claimed = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b',')).rev();
+        let before = move |&hop: &IpAddr| parse_address(claimed.next().filter(|_| self.trusts(hop))?);
+        std::iter::successors(Some(self.address), before)
     }
 }
 

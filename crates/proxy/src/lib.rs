@@ -16,6 +16,7 @@ mod origin;
 mod pass;
 mod proxy;
 mod read;
+mod relay;
 mod reply;
 mod rules;
 mod settings;
@@ -24,5 +25,5 @@ mod state;
 mod workers;
 
 pub use daemon::run;
-pub use settings::Settings;
+pub use settings::{Listen, Settings};
 pub use state::Proxy;

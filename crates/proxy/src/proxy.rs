@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use http::header::{IF_MATCH, IF_UNMODIFIED_SINCE};
+use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
 use http::{Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
@@ -11,16 +11,18 @@ use larkspur_service::CancellationToken;
 use larkspur_service::tls::TlsAcceptor;
 use tokio::net::TcpListener;
 
+use crate::body::Body;
 use crate::forwarding::Peer;
 use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
 use crate::rules::fields::{self, CDN_LOOP};
-use crate::{Proxy, miss, pass};
+use crate::{Proxy, miss, pass, relay};
 
 enum Route {
     Answered(Response),
     Miss(Arc<Read>),
     Pass(Arc<Read>),
+    Relay(Box<Read>),
 }
 
 impl Proxy {
@@ -45,6 +47,8 @@ impl Proxy {
             Ok(Route::Answered(response)) => response,
             Ok(Route::Miss(read)) => Box::pin(miss::answer(self, read)).await,
             Ok(Route::Pass(read)) => Box::pin(pass::answer(self, read, body)).await,
+            Ok(Route::Relay(read)) => Box::pin(relay::answer(self, *read, body)).await,
+            Err(refusal) if is_probe(&request, refusal) => self.readiness(),
             Err(refusal) => {
                 self.metrics.refused.inc();
                 refusal.response()
@@ -55,8 +59,13 @@ impl Proxy {
     fn route(&self, request: &Parts, is_empty: bool, peer: Peer<'_>) -> Result<Route, Refusal> {
         let Parts { method, headers, .. } = request;
         let is_read = method == Method::GET || method == Method::HEAD;
-        if !is_read {
-            refuse_misleading(method)?;
+        let is_purge = !is_read && relay::is_purge(method);
+        if is_purge && self.purge_intakes.is_empty() {
+            let message = "nothing was purged: send purges to an intake, or give this edge `purge_intakes`";
+            return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, message));
+        }
+        if method == Method::CONNECT {
+            return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, "an edge opens no tunnels"));
         }
         if !is_empty && fields::has_transfer_coding(headers) {
             return Err(Refusal(StatusCode::NOT_IMPLEMENTED, "the only transfer coding allowed is chunked"));
@@ -86,22 +95,26 @@ impl Proxy {
             self.metrics.hits.inc();
             return Ok(Route::Answered(response));
         }
-        let read = Arc::new(Read::new(request, aim, site, peer, &self.fingerprinter)?);
-        Ok(if is_cacheable { Route::Miss(read) } else { Route::Pass(read) })
+        let mut read = Read::new(request, aim, site, peer, &self.fingerprinter)?;
+        if is_purge {
+            read.headers = relay::headers(request, &read, peer.reader(headers));
+            return Ok(Route::Relay(read.into()));
+        }
+        Ok(if is_cacheable { Route::Miss(read.into()) } else { Route::Pass(read.into()) })
+    }
+
+    fn readiness(&self) -> Response {
+        if self.gate.is_confirmed(self.clock.now()) && self.publishers.current().version() > 0 {
+            reply::assemble(StatusCode::OK, Default::default(), Body::Whole("ready\n".into()))
+        } else {
+            Refusal(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed").response()
+        }
     }
 }
 
-/// Many origins answer 200 to any method, which the sender would take for a purge.
-fn refuse_misleading(method: &Method) -> Result<(), Refusal> {
-    let name = method.as_str().to_ascii_uppercase();
-    if name.contains("PURGE") || name.ends_with("BAN") || name == "REFRESH" {
-        return Err(Refusal(
-            StatusCode::METHOD_NOT_ALLOWED,
-            "nothing was purged: send purges to an intake, not an edge",
-        ));
-    }
-    if method == Method::CONNECT {
-        return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, "an edge opens no tunnels"));
-    }
-    Ok(())
+/// Whether a load balancer asks for `/readyz`. On a publisher's host, that path is the publisher's.
+fn is_probe(request: &Parts, Refusal(status, _): Refusal) -> bool {
+    let names_no_site = matches!(status, StatusCode::MISDIRECTED_REQUEST | StatusCode::SERVICE_UNAVAILABLE)
+        || request.uri.authority().is_none() && !request.headers.contains_key(HOST);
+    names_no_site && matches!(request.method, Method::GET | Method::HEAD) && request.uri.path() == "/readyz"
 }

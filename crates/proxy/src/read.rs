@@ -5,7 +5,7 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use larkspur_keys::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
-use larkspur_publishers::{Publisher, Site};
+use larkspur_publishers::Site;
 use smallvec::SmallVec;
 
 use crate::cache::Key;
@@ -74,7 +74,7 @@ impl Read {
         Ok(Self {
             method: request.method.clone(),
             key: Key::from(&aim.key(site, peer)[..]),
-            origin_uri: origin_uri(site.publisher, aim.target).ok_or(invalid)?,
+            origin_uri: origin_uri(&site.publisher.origin, aim.target).ok_or(invalid)?,
             headers: forwarding::headers(request, authority, peer),
             publisher: fingerprinter.publisher(&site.publisher.id),
             url: Url::from_request(aim.host, aim.target),
@@ -82,7 +82,6 @@ impl Read {
     }
 }
 
-fn origin_uri(publisher: &Publisher, target: &str) -> Option<Uri> {
-    let origin = &publisher.origin;
+pub fn origin_uri(origin: &url::Url, target: &str) -> Option<Uri> {
     Uri::builder().scheme(origin.scheme()).authority(origin.authority()).path_and_query(target).build().ok()
 }

@@ -6,6 +6,7 @@ use ipnet::IpNet;
 use larkspur_publishers::Publisher;
 use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Deserializer, Serialize, de};
+use url::Url;
 
 /// The `[edge]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,10 +15,13 @@ pub struct Settings {
     /// Where readers connect. It speaks TLS if `tls` is given.
     pub listen: SocketAddr,
     /// A second port without TLS, such as 80 beside 443.
-    pub plain_listen: Option<SocketAddr>,
+    pub plain_listen: Option<Listen>,
     /// Load balancers and TLS terminators, whose word on the reader's address and scheme is believed.
     #[serde(deserialize_with = "networks")]
     pub trusted_proxies: Vec<IpNet>,
+    /// The intakes' APIs, to try in order with a `PURGE` or `BAN` that is sent to a site. With none, those get 405.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub purge_intakes: Vec<Url>,
     /// For the whole process. Copies take three quarters at most, and one object a sixteenth.
     pub memory_mib: usize,
     /// The least lifetime of a reply that states none.
@@ -31,12 +35,30 @@ pub struct Settings {
     pub tls: Option<TlsFiles>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "write a port, such as 80, or an address, such as \"192.0.2.11:80\"")]
+pub enum Listen {
+    /// On the IP address of `listen`, so that a copied config has one address less to change.
+    Port(u16),
+    Address(SocketAddr),
+}
+
+impl Settings {
+    pub(crate) fn plain_address(&self) -> Option<SocketAddr> {
+        self.plain_listen.map(|listen| match listen {
+            Listen::Port(port) => (self.listen.ip(), port).into(),
+            Listen::Address(address) => address,
+        })
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 8080).into(),
             plain_listen: None,
             trusted_proxies: Vec::new(),
+            purge_intakes: Vec::new(),
             memory_mib: 1024,
             default_ttl_s: 0,
             origin_timeout_ms: 30_000,
@@ -57,6 +79,10 @@ impl RoleSettings for Settings {
             "`origin_timeout_ms` must be from 1 to 3600000"
         );
         ensure!((1..=1_000_000).contains(&self.max_fetches), "`max_fetches` must be from 1 to 1000000");
+        ensure!(
+            self.purge_intakes.iter().all(Publisher::is_origin),
+            "each of `purge_intakes` must be like https://intake.example:7402, with no path, query or user"
+        );
         self.origin_ca = self.origin_ca.take().map(|path| folder.join(path));
         if let Some(tls) = &mut self.tls {
             tls.resolve(folder);

@@ -32,6 +32,7 @@ pub struct Proxy {
     pub(crate) metrics: Metrics,
     pub(crate) default_ttl_s: u64,
     pub(crate) trusted_proxies: Vec<IpNet>,
+    pub(crate) purge_intakes: Vec<url::Url>,
     pub(crate) publishers: LivePublishers,
     pub(crate) fingerprinter: Fingerprinter,
 }
@@ -53,6 +54,7 @@ impl Proxy {
             metrics: Metrics::default(),
             default_ttl_s: settings.default_ttl_s,
             trusted_proxies: settings.trusted_proxies.clone(),
+            purge_intakes: settings.purge_intakes.clone(),
             gate,
             clock,
             publishers,

@@ -85,6 +85,13 @@ impl Publisher {
             .map_err(|_| anyhow!("{text:?} is neither an IP address nor a network such as 192.0.2.0/24"))
     }
 
+    /// Whether it has only a web scheme, a host and perhaps a port.
+    pub fn is_origin(url: &Url) -> bool {
+        matches!(url.scheme(), "http" | "https")
+            && (url.username(), url.password()) == ("", None)
+            && (url.path(), url.query(), url.fragment()) == ("/", None, None)
+    }
+
     /// Checks every field, and spells the hosts as lookups will.
     pub(crate) fn normalise(&mut self) -> Result<()> {
         let Self { id, origin, .. } = &*self;
@@ -95,9 +102,7 @@ impl Publisher {
         );
         // The origin is not quoted, since it may hold a password.
         ensure!(
-            matches!(origin.scheme(), "http" | "https")
-                && (origin.username(), origin.password()) == ("", None)
-                && (origin.path(), origin.query(), origin.fragment()) == ("/", None, None),
+            Self::is_origin(origin),
             "the origin of {id} must be like https://origin.example:8443, with no path, query or user"
         );
         ensure!(self.purges_per_s != Some(0), "`purges_per_s` of {id} must be above zero");

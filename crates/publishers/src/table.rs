@@ -100,6 +100,10 @@ impl Publishers {
         self.listed(host).or_else(|| self.listed(self.wildcard_over(host)?.key()))
     }
 
+    pub fn is_owner(&self, publisher: &Publisher, host: &Host) -> bool {
+        self.by_host(host.as_str()).is_some_and(|site| site.publisher.id == publisher.id)
+    }
+
     fn wildcard_over(&self, host: &str) -> Option<&HostEntry> {
         Host::parse_pattern(host).ok()?.wildcards().find_map(|wildcard| self.hosts.get(wildcard.as_str()))
     }

@@ -126,7 +126,15 @@ impl Blueprint {
             let config = |udp| match self.world.nodes()[node].role {
                 Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
                 Role::Edge => {
-                    self.config(node, udp, shared, larkspur_proxy::Settings { listen, ..Default::default() })
+                    let intakes = self.addresses[..self.world.intakes().len()].iter();
+                    let urls = intakes.map(|intake| format!("http://{}", intake.service).parse());
+                    let purge_intakes = urls.collect::<Result<_, _>>()?;
+                    self.config(
+                        node,
+                        udp,
+                        shared,
+                        larkspur_proxy::Settings { listen, purge_intakes, ..Default::default() },
+                    )
                 }
             };
             let (config, successor_config) = (config(listen)?, config(self.addresses[node].successor())?);

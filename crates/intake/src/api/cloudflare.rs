@@ -1,10 +1,14 @@
 //! Cloudflare's purge API. A zone is a publisher.
 
+use http::{Method, StatusCode};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::common::{BEARER_HEADER, Reply, bearer_token, require_method, split_once, vendor_reply};
+use super::cloudflare_lookups::Lookup;
+use super::common::{
+    BEARER_HEADER, Reply, bearer_token, json_reply, require_method, require_own_id, split_once, vendor_reply,
+};
 use super::headers;
 use super::json::{List, Text, parse_object};
 use crate::body::Body;
@@ -45,21 +49,33 @@ enum File<'a> {
 
 pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]) -> Result<Reply, Failure> {
     let (path, query) = split_once(rest, b'?');
-    let (zone, soft) = match path.strip_prefix(b"zones/").map(|rest| split_once(rest, b'/')) {
-        Some((zone, b"purge_cache")) => (zone, false),
-        Some((zone, b"invalidate_cache")) => (zone, true),
+    let segments: Vec<_> = path.strip_suffix(b"/").unwrap_or(path).splitn(5, |&byte| byte == b'/').collect();
+    let token = bearer_token(head).or_else(|| head.header("x-auth-key"));
+    if let Some(lookup) = Lookup::of(&segments) {
+        require_method(head, "GET")?;
+        let publisher = service.authenticate(token, BEARER_HEADER)?;
+        service.admit_question(&publisher).await?;
+        let mut body =
+            success(lookup.result(token.unwrap_or_default(), &publisher, &*service.publishers()?, query)?);
+        if let Some(count) = body["result"].as_array().map(Vec::len) {
+            body["result_info"] = json!({"count": count, "total_count": count, "total_pages": 1});
+        }
+        return Ok(json_reply(StatusCode::OK, &body));
+    }
+    let (zone, soft) = match segments[..] {
+        [b"zones", zone, b"purge_cache"] => (zone, false),
+        [b"zones", zone, b"invalidate_cache"] => (zone, true),
         _ => {
             return Err(Failure::NotFound(
-                "of Cloudflare's API, only purge_cache and invalidate_cache are here",
+                "of Cloudflare's API, only purge_cache, invalidate_cache and the look-ups before them are here",
             ));
         }
     };
-    require_method(head, "POST")?;
-    let publisher = service.authenticate(bearer_token(head), BEARER_HEADER)?;
-    if zone != publisher.id.as_bytes() {
-        let (zone, id) = (quote(zone), &publisher.id);
-        return Err(Failure::Forbidden(format!("this token's zone is {id:?}, not {zone}")));
+    if head.method != Method::DELETE {
+        require_method(head, "POST")?;
     }
+    let publisher = service.authenticate(token, BEARER_HEADER)?;
+    require_own_id(&publisher, "zone", zone)?;
     headers::refuse_selectors(head, &[])?;
     if !query.is_empty() {
         return Err(Failure::BadRequest(format!(
@@ -68,7 +84,11 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
         )));
     }
     let (_, id) = service.purge(&publisher, body, |body| translate(body, soft)).await?;
-    Ok(vendor_reply(&id, &json!({"success": true, "errors": [], "messages": [], "result": {"id": id}})))
+    Ok(vendor_reply(&id, &success(json!({"id": id}))))
+}
+
+fn success(result: serde_json::Value) -> serde_json::Value {
+    json!({"success": true, "errors": [], "messages": [], "result": result})
 }
 
 /// Cloudflare's codes start at 1000, so ours are that plus the status.

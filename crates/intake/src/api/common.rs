@@ -1,12 +1,15 @@
 //! What the APIs share in reading a request and writing a reply.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderValue, Response, StatusCode};
 use http_body_util::Full;
+use larkspur_publishers::Publisher;
+use percent_encoding::percent_decode;
 use serde::Serialize;
 
-use crate::failure::Failure;
+use crate::failure::{Failure, quote};
 use crate::head::Head;
 
 pub type Reply = Response<Full<Bytes>>;
@@ -34,9 +37,34 @@ pub fn require_method(head: &Head, allow: &'static str) -> Result<(), Failure> {
     if head.method == allow { Ok(()) } else { Err(Failure::WrongMethod { allow }) }
 }
 
+/// `kind` is the vendor's word for a publisher's ID.
+pub fn require_own_id(publisher: &Publisher, kind: &str, named: &[u8]) -> Result<(), Failure> {
+    if named == publisher.id.as_bytes() {
+        return Ok(());
+    }
+    Err(Failure::Forbidden(format!("this token's {kind} is {:?}, not {}", publisher.id, quote(named))))
+}
+
 pub fn bearer_token(head: &Head) -> Option<&[u8]> {
-    let (scheme, token) = split_once(head.header(AUTHORIZATION)?, b' ');
-    scheme.eq_ignore_ascii_case(b"bearer").then_some(token.trim_ascii())
+    credentials(head, b"bearer")
+}
+
+/// The password of `Authorization: Basic`, or the user if there is none. Clients that take only a URL send this.
+pub fn basic_token(head: &Head) -> Option<Vec<u8>> {
+    let pair = BASE64_STANDARD.decode(credentials(head, b"basic")?).ok()?;
+    let (user, password) = split_once(&pair, b':');
+    Some(if password.is_empty() { user } else { password }.to_vec())
+}
+
+fn credentials<'a>(head: &'a Head, wanted: &[u8]) -> Option<&'a [u8]> {
+    let (scheme, rest) = split_once(head.header(AUTHORIZATION)?, b' ');
+    scheme.eq_ignore_ascii_case(wanted).then_some(rest.trim_ascii())
+}
+
+/// A query parameter's value, unescaped.
+pub fn parameter(query: &[u8], wanted: &str) -> Option<Vec<u8>> {
+    let mut pairs = query.split(|&byte| byte == b'&').map(|pair| split_once(pair, b'='));
+    pairs.find(|(name, _)| *name == wanted.as_bytes()).map(|(_, value)| percent_decode(value).collect())
 }
 
 /// The parts before and after the first `delimiter`. Without one, the second is empty.

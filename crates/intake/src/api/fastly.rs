@@ -11,7 +11,7 @@ use percent_encoding::percent_decode;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::common::{Reply, require_method, split_once, vendor_reply};
+use super::common::{Reply, require_method, require_own_id, split_once, vendor_reply};
 use super::headers;
 use super::json::{List, Text, parse_object};
 use crate::body::Body;
@@ -23,6 +23,8 @@ use crate::service::Service;
 
 pub const KEY_HEADER: &str = "Fastly-Key";
 const MAX_TAGS: usize = 256;
+const NOT_HERE: Failure =
+    Failure::NotFound("of a service, only its details, purge, purge/KEY and purge_all are here");
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
@@ -51,11 +53,11 @@ pub async fn purge_service(
     rest: &[u8],
 ) -> Result<Reply, Failure> {
     let (name, action) = split_once(rest, b'/');
-    let publisher = authenticate(service, head)?;
-    if name != publisher.id.as_bytes() {
-        let (name, id) = (quote(name), &publisher.id);
-        return Err(Failure::Forbidden(format!("this token's service ID is {id:?}, not {name}")));
+    if !action.starts_with(b"purge") {
+        return Err(NOT_HERE);
     }
+    let publisher = authenticate(service, head)?;
+    require_own_id(&publisher, "service ID", name)?;
     match action.strip_prefix(b"purge/") {
         Some(tag) => {
             headers::refuse_selectors(head, &[])?;
@@ -74,7 +76,7 @@ pub async fn purge_service(
             let (_, id) = service.purge(&publisher, body, |_| Ok(order)).await?;
             Ok(vendor_reply(&id, &json!({"status": "ok"})))
         }
-        None => Err(Failure::NotFound("of Fastly's API, only purge, purge/KEY and purge_all are here")),
+        None => Err(NOT_HERE),
     }
 }
 

@@ -17,8 +17,9 @@ const HARMLESS: &[&str] = &[
     "postman-token", "purge-reason", "purge-secret", "purge-source", "purge-token", "requested-with",
     "ua-device", "user-context-hash", "vc-purge-key",
     // Proxies and load balancers
-    "cdn-loop", "cluster-client-ip", "forwarded", "forwarded-prefix", "nginx-proxy", "queue-start", "real-ip",
-    "scheme", "surrogate-capability", "true-client-ip", "unique-id", "url-scheme", "varnish",
+    "cdn-loop", "cluster-client-ip", "forwarded", "forwarded-prefix", "larkspur-sender", "nginx-proxy",
+    "queue-start", "real-ip", "scheme",
+    "surrogate-capability", "true-client-ip", "unique-id", "url-scheme", "varnish",
     // Tracers
     "b3", "baggage", "cloud-trace-context", "correlation-context", "correlation-id", "datadog-tags",
     "dynatrace", "elastic-apm-traceparent", "grpc-trace-bin", "newrelic", "sentry-trace", "span-id", "sw8",

@@ -1,16 +1,19 @@
 //! Routes a request to its API. Each one only translates: the work is done by [`Service`].
 
 mod cloudflare;
+mod cloudflare_lookups;
 mod common;
 mod fastly;
+mod fastly_lookups;
 mod headers;
 mod json;
 pub mod native;
 mod plain;
+mod readiness;
 mod selection;
 
 use http::header::{ALLOW, RETRY_AFTER, WWW_AUTHENTICATE};
-use http::{HeaderValue, StatusCode};
+use http::{HeaderValue, Method, StatusCode};
 
 pub use self::common::Reply;
 use self::common::json_reply;
@@ -20,14 +23,19 @@ use crate::head::Head;
 use crate::service::Service;
 
 pub async fn answer(service: &Service, head: &Head, body: &mut Body) -> Reply {
-    service.await_publishers().await;
     let (host, path) = head.host_and_path();
+    if path == b"/readyz" && matches!(head.method, Method::GET | Method::HEAD) {
+        return Box::pin(readiness::answer(service)).await;
+    }
+    service.await_publishers().await;
     // The rarer APIs are boxed, so that the common request's future stays small.
     let (outcome, word): (_, fn(&Failure) -> serde_json::Value) =
         if plain::METHODS.contains(&head.method.as_str()) {
             (Box::pin(plain::answer(service, head, body, host, path)).await, fastly::word)
         } else if let Some(url) = path.strip_prefix(b"/purge/") {
             (Box::pin(fastly::purge_url(service, head, body, url)).await, fastly::word)
+        } else if let Some(lookup) = fastly_lookups::Lookup::of(path) {
+            (Box::pin(lookup.answer(service, head)).await, fastly::word)
         } else if let Some(rest) = path.strip_prefix(b"/service/") {
             (Box::pin(fastly::purge_service(service, head, body, rest)).await, fastly::word)
         } else if let Some(rest) = path.strip_prefix(b"/client/v4/") {

@@ -1,12 +1,13 @@
 //! `PURGE` and its kin, as Varnish and Fastly take them: the request is addressed to the site itself.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use http::header::{AUTHORIZATION, HOST};
-use larkspur_keys::Host;
+use larkspur_keys::{Host, SENDER_HEADER};
 use larkspur_publishers::Publisher;
 
-use super::common::{BEARER_HEADER, Reply, bearer_token};
+use super::common::{BEARER_HEADER, Reply, basic_token, bearer_token};
 use super::{fastly, selection};
 use crate::body::Body;
 use crate::failure::{Failure, quote};
@@ -36,11 +37,12 @@ pub async fn answer(
     let publisher = match head.header(fastly::KEY_HEADER) {
         Some(token) => service.authenticate(Some(token), fastly::KEY_HEADER)?,
         None if head.headers.contains_key(AUTHORIZATION) => {
-            service.authenticate(bearer_token(head), BEARER_HEADER)?
+            service.authenticate(bearer_token(head).or(basic_token(head).as_deref()), BEARER_HEADER)?
         }
-        None => trusting_owner(service, head, &host)?,
+        None => trusting_publisher(service, head, &host)?,
     };
-    let read = |order| selection::read(head, &publisher, &host, path, order);
+    let host = site_host(service, &publisher, &host)?;
+    let read = |order| selection::read(head, &publisher, host, path, order);
     let outcome = fastly::purge_head(service, &publisher, head, body, read).await;
     // Charged afterwards, since a request that is over the rate by its own patterns could never pass.
     if let cost @ 1.. = selection::cost(head)
@@ -51,16 +53,47 @@ pub async fn answer(
     outcome
 }
 
-/// The host's publisher, if it lets this source address purge with no token.
-fn trusting_owner(service: &Service, head: &Head, host: &Host) -> Result<Arc<Publisher>, Failure> {
-    let publishers = service.publishers()?;
-    let owner = publishers.by_host(host.as_str()).map(|site| Arc::clone(site.publisher));
-    owner.filter(|owner| owner.purge_from.iter().any(|network| network.contains(&head.peer))).ok_or_else(
-        || {
+/// The publisher that lets this sender purge with no token: the host's owner, or else the only one that does.
+fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Arc<Publisher>, Failure> {
+    let (publishers, method) = (service.publishers()?, &head.method);
+    let owner = publishers.by_host(host.as_str()).map(|site| site.publisher);
+    let sender = sender(service, head, owner)?;
+    if let Some(owner) = owner {
+        let is_trusted = owner.purge_from.iter().any(|network| network.contains(&sender));
+        return is_trusted.then(|| Arc::clone(owner)).ok_or_else(|| {
             Failure::Forbidden(format!(
-                "{} needs a token, or {} in the purge_from list of the publisher that owns {host}",
-                head.method, head.peer
+                "{method} needs a token, or {sender} in the purge_from list of the publisher that owns {host}"
             ))
-        },
-    )
+        });
+    }
+    let mut trusting = publishers.trusting(sender);
+    match trusting.next() {
+        Some(first) if trusting.all(|other| other.id == first.id) => Ok(Arc::clone(first)),
+        _ => Err(Failure::Forbidden(format!(
+            "no publisher owns {host}, so {method} needs a token, or {sender} in the purge_from list of exactly one \
+             publisher; a URL can carry the token, as in https://:TOKEN@{host}"
+        ))),
+    }
+}
+
+/// An edge's own address must never count: any reader can make it pass a request on.
+fn sender(service: &Service, head: &Head, owner: Option<&Arc<Publisher>>) -> Result<IpAddr, Failure> {
+    let Some(voucher) = head.header(SENDER_HEADER) else { return Ok(head.peer) };
+    let sender = owner.and_then(|owner| service.fingerprinter.publisher(&owner.id).vouched(voucher));
+    sender.ok_or_else(|| {
+        Failure::Forbidden(format!("{SENDER_HEADER} is not from an edge that serves this host"))
+    })
+}
+
+/// The host that the request's paths are on, or `None` if it names the intake, and so means the whole site.
+fn site_host<'a>(
+    service: &Service,
+    publisher: &Publisher,
+    host: &'a Host,
+) -> Result<Option<&'a Host>, Failure> {
+    let name = host.as_str();
+    let is_address = name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    let is_intake =
+        (is_address || service.names.contains(host)) && !service.publishers()?.is_owner(publisher, host);
+    Ok((!is_intake).then_some(host))
 }

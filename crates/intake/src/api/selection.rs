@@ -49,11 +49,11 @@ pub fn cost(head: &Head) -> usize {
     (bytes + if has_regex_target { head.target.len() } else { 0 }) / PATTERN_BYTES_PER_PURGE
 }
 
-/// Adds to `order` at least the pages that the request picks.
+/// Adds to `order` at least the pages that the request picks. With no `host`, it is on all the publisher's.
 pub fn read(
     head: &Head,
     publisher: &Publisher,
-    host: &Host,
+    host: Option<&Host>,
     target: &[u8],
     order: Order<'static>,
 ) -> Result<Order<'static>, Failure> {
@@ -132,7 +132,7 @@ fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, F
     Ok(order)
 }
 
-fn hosts(head: &Head, publisher: &Publisher, host: &Host) -> Result<Vec<String>, Failure> {
+fn hosts(head: &Head, publisher: &Publisher, host: Option<&Host>) -> Result<Vec<String>, Failure> {
     let mut hosts = Vec::new();
     for text in values(head, Selector::HostPattern) {
         let Some(named) = pattern::hosts(text).map_err(unclear(text))? else {
@@ -144,7 +144,11 @@ fn hosts(head: &Head, publisher: &Publisher, host: &Host) -> Result<Vec<String>,
     if let Some(name) = hosts.iter().find(|name| Host::parse(name).is_err()) {
         return Err(unclear(name.as_bytes())(Unclear::NotHosts));
     }
-    Ok(if hosts.is_empty() { vec![host.to_string()] } else { hosts })
+    Ok(match host {
+        _ if !hosts.is_empty() => hosts,
+        Some(host) => vec![host.to_string()],
+        None => publisher.hosts.clone(),
+    })
 }
 
 fn values(head: &Head, wanted: Selector) -> impl Iterator<Item = &[u8]> {

@@ -141,13 +141,14 @@ impl Fixture {
     }
 
     /// The request must be saved as exactly these hard purges of p0's, in any order. Each is `url:KEY`,
-    /// `tag:KEY`, `prefix:KEY` or `all`.
+    /// `queries:KEY`, `tag:KEY`, `prefix:KEY` or `all`.
     #[track_caller]
     pub fn assert_purges(&self, request: &[u8], wanted: &[&str]) {
         let (before, keys) = (self.saved().len(), self.keys(0));
         let reply = self.wire().send(request).reply();
         let wanted = wanted.iter().map(|key| match key.split_once(':') {
             Some(("url", url)) => self.url(0, url),
+            Some(("queries", url)) => keys.queries(&Url::parse(url).unwrap()),
             Some(("tag", tag)) => self.tag(0, tag),
             Some(("prefix", prefix)) => keys.prefix(&Prefix::parse(prefix).unwrap()),
             None if *key == "all" => keys.everything(),

@@ -17,6 +17,8 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
         // W3 Total Cache, Proxy Cache Purge, Varnish Caching and WP Rocket
         ("PURGE /.*", &["prefix:p0.example"]),
         ("PURGE /a_(b)/.*\nX-Purge-Method: regex", &["prefix:p0.example/a_(b)"]),
+        ("PURGE /a?.*\nX-Purge-Method: regex", &["url:p0.example/a", "queries:p0.example/a"]),
+        ("BAN /\nX-Url: ^/a(\\?.*)?$", &["url:p0.example/a", "queries:p0.example/a"]),
         ("PURGE /a?b\nX-Purge-Method: default", &["url:p0.example/a?b"]),
         (
             "PURGE /.*\nX-VC-Purge-Method: regex\nX-VC-Purge-Host: p0.example\nX-VC-Purge-Key: k",

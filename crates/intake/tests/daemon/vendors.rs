@@ -1,9 +1,10 @@
+use larkspur_intake::Settings;
 use larkspur_keys::{Host, Prefix};
 use larkspur_types::Purge;
 use serde_json::json;
 
-use crate::fixture::{Fixture, hard, tags};
-use crate::wire::Reply;
+use crate::fixture::{Fixture, eventually, hard, tags};
+use crate::wire::{Reply, request};
 
 fn fastly(intake: &Fixture, start: impl AsRef<[u8]>, headers: &[&str], body: &str) -> Reply {
     let key = format!("Fastly-Key: {}", intake.tokens[0]);
@@ -141,9 +142,12 @@ fn a_cloudflare_refusal_has_an_error_status() {
 #[test]
 fn purge_needs_a_token_or_the_publishers_leave() {
     let intake = Fixture::start();
-    for host in ["Host: p0.example", "Host: p2.example", "Host: nobody.example"] {
+    for host in ["Host: p0.example", "Host: p2.example"] {
         intake.call("PURGE /a", &[host, "X-Forwarded-For: 192.0.2.1"], "").expect(403, "purge_from");
     }
+    intake.call("PURGE /a", &["Host: nobody.example"], "").expect(403, "not one of p1's");
+    let forged = ["Host: p0.example", "Larkspur-Sender: 192.0.2.1 0123456789abcdef"];
+    intake.call("PURGE /a", &forged, "").expect(403, "not from an edge");
     intake.call("PURGE /a", &[], "").expect(400, "no host");
     intake.call("PURGE /a", &["Host: p1.example", "Authorization: Bearer wrong"], "").expect(401, "wrong");
     fastly(&intake, "PURGE /a", &["Host: p1.example"], "").expect(403, "not one of p0's");
@@ -159,4 +163,45 @@ fn purge_needs_a_token_or_the_publishers_leave() {
         intake.tag(1, "t"),
     ];
     assert_eq!(intake.saved(), hard(wanted));
+}
+
+#[test]
+fn a_path_sent_to_one_of_the_intakes_names_is_on_every_host() {
+    let intake =
+        Fixture::launch(Settings { names: vec!["Intake.example".into()], ..Settings::default() }, 1, false);
+    eventually("it is ready", || intake.call("GET /readyz", &[], "").status == 200);
+    for host in ["Host: intake.example:7402", "Host: [::1]", "Host: localhost"] {
+        let request = request("PURGE /a", &[host, &intake.bearer(0)], "");
+        intake.assert_purges(&request, &["url:p0.example/a", "url:bücher.example/a"]);
+    }
+}
+
+#[test]
+fn the_public_port_says_why_an_intake_is_not_ready() {
+    Fixture::launch(Settings::default(), 3, false)
+        .call("GET /readyz", &[], "")
+        .expect(503, "too few intakes");
+}
+
+#[test]
+fn a_look_up_shows_only_the_tokens_own_publisher() {
+    let intake = Fixture::start();
+    let get = |path: &str| intake.call(format!("GET /client/v4/{path}"), &[&intake.bearer(0)], "");
+    assert_eq!(get("zones?name=p1.example").json()["result"], json!([]));
+    assert_eq!(get("zones?name=B%C3%BCcher.example").json()["result"][0]["id"], "p0");
+    get("zones?name=*").expect(400, "zone");
+    for path in ["zones/p1", "zones/p1/pagerules", "zones/p1/settings/always_use_https"] {
+        get(path).expect(403, "zone");
+    }
+    get("zones/p0/purge_cache").expect(405, "POST");
+    get("zones/p0/dns_records").expect(404, "look-ups");
+    intake.call("DELETE /client/v4/zones/p0", &[&intake.bearer(0)], "").expect(405, "GET");
+    intake.call("GET /client/v4/user/tokens/verify", &["X-Auth-Key: no"], "").expect(401, "wrong");
+
+    fastly(&intake, "GET /service/p1", &[], "").expect(403, "service ID");
+    fastly(&intake, "GET /service/search?name=p1", &[], "").expect(404, "name");
+    fastly(&intake, "POST /service/p0", &[], "").expect(405, "GET");
+    fastly(&intake, "PUT /service/p0/version/1/clone", &[], "").expect(404, "only its details");
+    intake.call("GET /tokens/self", &[], "").expect(401, "Fastly-Key");
+    intake.assert_nothing_was_purged();
 }

@@ -43,7 +43,7 @@ fn edits_at_the_same_time_are_all_kept_and_a_refused_one_changes_nothing() {
     assert_eq!(site.ok("publisher list"), listed);
 
     site.ok("publisher set news --purges-per-s 77 --purge-from 192.0.2.0/24");
-    assert!(site.ok("publisher list").ends_with("13      77        192.0.2.0/24  10 s"));
+    assert!(site.ok("publisher list").ends_with("13      77        192.0.2.0/24  10 s   no"));
     site.ok("publisher set news --purges-per-s 0 --purge-from");
     assert_eq!(site.ok("publisher list"), listed);
 }

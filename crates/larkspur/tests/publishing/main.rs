@@ -6,5 +6,6 @@ mod common;
 mod hosts;
 mod matching;
 mod meaning;
+mod plugins;
 mod receipts;
 mod site;

@@ -105,7 +105,7 @@ impl Args {
             let mut role = larkspur_proxy::Settings { tls: tls.clone(), ..Default::default() };
             role.listen.set_ip(place.ip);
             if self.tls {
-                role.plain_listen = Some(role.listen);
+                role.plain_listen = Some(larkspur_proxy::Listen::Port(role.listen.port()));
                 role.listen.set_port(EDGE_TLS_PORT);
             }
             configs.push((

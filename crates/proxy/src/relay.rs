@@ -1,0 +1,64 @@
+//! Passes a purge that was sent to the site itself on to an intake, which alone can check its token.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::{CONTENT_LENGTH, EXPECT, HOST};
+use http::request::Parts;
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use larkspur_keys::SENDER_HEADER;
+use tokio::time::timeout;
+
+use crate::Proxy;
+use crate::body::Body;
+use crate::read::{Read, origin_uri};
+use crate::reply::{self, Refusal, Response};
+use crate::rules::fields::{self, CDN_LOOP};
+
+/// An intake takes only a blank body, such as `null`.
+const MAX_BODY_BYTES: usize = 64;
+/// For each intake. It holds a request back for a second at most, and then needs a round trip to a majority.
+const PATIENCE: Duration = Duration::from_secs(3);
+const ID_HEADER: &str = "larkspur-purge-id";
+
+/// Many origins answer 200 to any method, which the sender would take for a purge. So these never go to one.
+pub fn is_purge(method: &Method) -> bool {
+    let name = method.as_str().to_ascii_uppercase();
+    name.contains("PURGE") || name.ends_with("BAN") || name == "REFRESH"
+}
+
+/// Keeps the headers that an origin is not shown, since some of them pick pages.
+pub fn headers(request: &Parts, read: &Read, sender: IpAddr) -> HeaderMap {
+    let mut headers = request.headers.clone();
+    fields::remove_hop_by_hop(&mut headers, |_| false);
+    headers.remove(EXPECT);
+    headers.insert(HOST, read.headers[HOST].clone());
+    headers.append(&CDN_LOOP, HeaderValue::from_static("larkspur"));
+    headers.insert(SENDER_HEADER, read.publisher.vouch(sender).try_into().expect("a voucher is ASCII"));
+    headers
+}
+
+pub async fn answer(proxy: Arc<Proxy>, mut read: Read, body: Incoming) -> Response {
+    let Ok(Ok(body)) = timeout(PATIENCE, Limited::new(body, MAX_BODY_BYTES).collect()).await else {
+        return Refusal(StatusCode::BAD_REQUEST, "nothing was purged: this request takes no body").response();
+    };
+    let body = body.to_bytes();
+    read.headers.insert(CONTENT_LENGTH, body.len().into());
+    for intake in &proxy.purge_intakes {
+        let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
+        let Some(uri) = origin_uri(intake, target) else { continue };
+        read.origin_uri = uri;
+        let sending =
+            proxy.origins.send(&read, read.method.clone(), read.headers.clone(), Body::Whole(body.clone()));
+        let Ok(Ok(reply)) = timeout(PATIENCE, sending).await else { continue };
+        // A success with no ID comes from something that is not an intake.
+        if reply.status.is_client_error() || reply.headers.contains_key(ID_HEADER) {
+            return reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
+        }
+        reply.discard();
+    }
+    Refusal(StatusCode::SERVICE_UNAVAILABLE, "no intake confirmed the purge: send it again").response()
+}
