@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::files;
+use crate::{IntakeEntry, files};
 
 /// The section that holds one role's own settings.
 pub trait RoleSettings: Serialize + DeserializeOwned {
@@ -19,13 +19,6 @@ pub trait RoleSettings: Serialize + DeserializeOwned {
 
     /// Checks the values, and joins each path to the folder of the config file.
     fn resolve(&mut self, folder: &Path) -> Result<()>;
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct IntakeEntry {
-    pub city: String,
-    pub address: SocketAddr,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +47,9 @@ pub struct Config<S> {
     pub protocol: Tuning,
     /// For the test equipment, which reads it and gives the node its [`larkspur_runtime::Seams`].
     pub lab: Option<toml::Table>,
+    /// Why some intakes' names have no address.
+    #[serde(skip)]
+    pub warnings: Vec<String>,
     /// Where the file is. Paths in `lab` are relative to it.
     #[serde(skip)]
     pub folder: PathBuf,
@@ -93,6 +89,7 @@ impl<S: RoleSettings> Config<S> {
             intakes,
             protocol: Tuning::default(),
             lab: None,
+            warnings: Vec::new(),
             folder: PathBuf::new(),
             role,
         }
@@ -110,12 +107,44 @@ impl<S: RoleSettings> Config<S> {
             "there is no [{role}] section, so this is not an {role}'s config"
         );
         let mut config: Self = toml::from_str(text)?;
+        config.resolve_intakes()?;
         config.check()?;
         config.secrets = folder.join(&config.secrets);
         config.publishers = folder.join(&config.publishers);
         config.folder = folder.to_owned();
         config.role.resolve(folder).with_context(|| format!("in [{role}]"))?;
         Ok(config)
+    }
+
+    /// The names are looked up side by side, so that a dead DNS server costs one timeout.
+    fn resolve_intakes(&mut self) -> Result<()> {
+        let (own, is_intake) = (self.address, S::SECTION == "intake");
+        let failures: Vec<_> = std::thread::scope(|scope| {
+            let mut lookups = Vec::new();
+            let entries = self.intakes.iter_mut().zip(0..MAX_INTAKES as u8);
+            for (entry, index) in entries.filter(|(entry, _)| entry.name.is_some()) {
+                if is_intake && entry.city == self.city {
+                    // A replacement must be able to start before its name has moved to it.
+                    entry.address = own;
+                } else {
+                    lookups.push(scope.spawn(move || entry.resolve(index, own)));
+                }
+            }
+            lookups
+                .into_iter()
+                .filter_map(|lookup| lookup.join().expect("a lookup does not panic").err())
+                .collect()
+        });
+        // Names are not looked up again, so a node that could reach too few must fail and be restarted.
+        let needed = if is_intake { self.intakes.len() / 2 + 1 } else { 1 };
+        let has_enough = self.intakes.len() - failures.len() >= needed || !self.seeds.is_empty();
+        for failure in failures {
+            if !has_enough {
+                return Err(failure.context("too few of [[intakes]] have an address"));
+            }
+            self.warnings.push(format!("{failure:#}"));
+        }
+        Ok(())
     }
 
     pub fn to_toml(&self) -> Result<String> {
@@ -149,7 +178,8 @@ impl<S: RoleSettings> Config<S> {
                 "`location` must be [latitude, longitude], within ±90 and ±180"
             );
         }
-        let intakes = self.intakes.iter().map(|intake| &intake.address);
+        let intakes =
+            self.intakes.iter().filter(|intake| !intake.is_unresolved()).map(|intake| &intake.address);
         for address in [&self.address].into_iter().chain(intakes).chain(&self.seeds) {
             ensure!(
                 !address.ip().is_unspecified() && address.port() != 0,
@@ -165,7 +195,7 @@ impl<S: RoleSettings> Config<S> {
 
     fn check_intakes(&self) -> Result<()> {
         ensure!((1..=MAX_INTAKES).contains(&self.intakes.len()), "list from 1 to {MAX_INTAKES} [[intakes]]");
-        for (index, IntakeEntry { city, address }) in self.intakes.iter().enumerate() {
+        for (index, IntakeEntry { city, address, .. }) in self.intakes.iter().enumerate() {
             check_city(city)?;
             for earlier in &self.intakes[..index] {
                 ensure!(

@@ -4,6 +4,7 @@ mod admin;
 mod config;
 pub mod files;
 pub mod http;
+mod intake_entry;
 mod logging;
 mod node;
 pub mod pool;
@@ -13,7 +14,8 @@ mod secrets;
 pub mod tls;
 
 pub use admin::{Admin, Status, Verifier, sign};
-pub use config::{Config, IntakeEntry, RoleSettings};
+pub use config::{Config, RoleSettings};
+pub use intake_entry::{IntakeEntry, is_dns_name};
 pub use logging::init_logging;
 pub use node::Node;
 pub use publishers::{Installer, LivePublishers, file as publishers_file, table_content};

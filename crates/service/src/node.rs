@@ -79,6 +79,9 @@ impl Node {
             emulated_links = wiring.seams.transport.is_some(),
             "starting"
         );
+        for warning in &config.warnings {
+            tracing::warn!(warning, "this intake's address must be learned from other nodes");
+        }
         Ok(Self {
             clock: wiring.seams.clock.clone(),
             protocol,

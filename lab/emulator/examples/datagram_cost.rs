@@ -112,7 +112,7 @@ fn address(node: usize) -> SocketAddr {
 }
 
 fn start(folder: &Path, node: usize, lab: Option<LabConfig>, meter: Meter) -> Result<Protocol<Meter>> {
-    let intakes = vec![IntakeEntry { city: "unused".into(), address: address(9_999) }];
+    let intakes = vec![IntakeEntry { city: "unused".into(), address: address(9_999), name: None }];
     let lab = lab.map(|lab| lab.to_section()).transpose()?;
     let config =
         Config { admin: address(node), lab, ..Config::new(address(node), "any", intakes, Settings {}) };

@@ -180,6 +180,7 @@ impl Blueprint {
         let intakes = self.world.intakes().iter().enumerate().map(|(intake, &city)| IntakeEntry {
             city: cities[city].id.clone(),
             address: if intake == node { udp } else { self.addresses[intake].service },
+            name: None,
         });
         let lab = LabConfig {
             map: self.emulate_links.then(|| map.to_owned()),

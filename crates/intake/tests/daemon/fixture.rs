@@ -45,8 +45,7 @@ impl Fixture {
         // A loopback address of its own spares each test a race for ports.
         let [.., high, low] = std::process::id().to_be_bytes();
         let ip = Ipv4Addr::new(127, NEXT.fetch_add(1, Ordering::Relaxed), high, low);
-        let entries =
-            (0..intakes).map(|n| IntakeEntry { city: format!("city-{n}"), address: (ip, 6400 + n).into() });
+        let entries = (0..intakes).map(|n| IntakeEntry::new(format!("city-{n}"), (ip, 6400 + n)));
         let folder = tempfile::tempdir().unwrap();
         let settings =
             Settings { listen: (Ipv4Addr::LOCALHOST, 0).into(), data: folder.path().into(), ..settings };

@@ -118,3 +118,39 @@ fn the_example_alerts_and_the_guide_name_only_real_metrics() {
         named.iter().for_each(|name| assert!(exported.contains(name), "{file} names {name}"));
     }
 }
+
+#[test]
+fn intakes_are_found_by_name_or_else_through_other_nodes() {
+    let site = Site::init(21);
+    // The system's resolver reads a hexadecimal name as an address, so no DNS server is needed.
+    let name = |machine| format!("{:#x}", site.ip(machine).parse::<std::net::Ipv4Addr>().unwrap().to_bits());
+    let by_name =
+        (0..3).fold(site.init_command(), |line, machine| line.replace(&site.ip(machine), &name(machine)));
+    site.ok(&by_name.replace("--dir .", "--dir named"));
+    for node in NODES {
+        fs::rename(site.path().join(format!("named/{node}.toml")), site.path().join(format!("{node}.toml")))
+            .unwrap();
+    }
+    // No label may be this long, so the lookup fails without a query.
+    let unknown = format!("{}.invalid:7400", "x".repeat(64));
+    for config in ["edge-lima-1.toml", "intake-tokyo.toml"] {
+        site.edit(config, &format!("{}:7400", name(0)), &unknown);
+        assert!(
+            String::from_utf8_lossy(&site.run(&format!("check --config {config}")).stderr)
+                .contains("cannot look up")
+        );
+    }
+    let token = site.add_publisher();
+    let _daemons = site.start_all();
+    (0..3).for_each(|machine| assert_eq!(site.purge(machine, &token), 200));
+}
+
+#[test]
+fn a_tls_edges_address_is_only_where_the_guide_says_to_change_it() {
+    let site = Site::init(22);
+    site.ok("init --dir tls --tls --intake oslo=192.0.2.1 --edge lima=192.0.2.11");
+    let config = fs::read_to_string(site.path().join("tls/edge-lima-1.toml")).unwrap();
+    let keys =
+        config.lines().filter(|line| line.contains("192.0.2.11")).filter_map(|line| line.split(' ').next());
+    assert_eq!(keys.collect::<Vec<_>>(), ["address", "listen"]);
+}

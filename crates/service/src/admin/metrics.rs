@@ -1,5 +1,6 @@
 //! A [`Status`] as Prometheus metrics.
 
+use std::collections::HashSet;
 use std::fmt::{self, Write};
 
 use larkspur_protocol::{CityStatus, IntakeStatus};
@@ -47,6 +48,19 @@ impl Collector for Status {
             Report::Edge(_) => Ok(()),
         }
     }
+}
+
+/// OpenMetrics text in Prometheus's older format, in which a counter's comments have its `_total` too.
+pub fn to_classic(text: &str) -> String {
+    let counters: HashSet<_> =
+        text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter")).collect();
+    let convert = |line: &str| match line.splitn(4, ' ').collect::<Vec<_>>()[..] {
+        ["#", kind @ ("HELP" | "TYPE"), name, rest] if counters.contains(name) => {
+            format!("# {kind} {name}_total {rest}\n")
+        }
+        _ => format!("{line}\n"),
+    };
+    text.lines().map(convert).collect()
 }
 
 fn flag(value: bool) -> f64 {

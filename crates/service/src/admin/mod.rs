@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
@@ -102,13 +102,21 @@ impl<M: Machine> Port<M> {
         port.status().await.map(Json)
     }
 
-    async fn metrics(State(port): State<Arc<Self>>) -> Result<impl IntoResponse, Failure> {
+    async fn metrics(
+        State(port): State<Arc<Self>>,
+        request: HeaderMap,
+    ) -> Result<impl IntoResponse, Failure> {
         let mut snapshot = Registry::with_prefix(METRIC_PREFIX);
         snapshot.register_collector(Box::new(port.status().await?));
         let mut text = String::new();
         (encode_registry(&mut text, &port.registry).and_then(|()| encode(&mut text, &snapshot)))
             .map_err(|_| unavailable("cannot encode the metrics"))?;
-        Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+        let mut accepted = request.get_all(ACCEPT).iter().filter_map(|line| line.to_str().ok());
+        Ok(if accepted.any(|line| line.contains("application/openmetrics-text")) {
+            ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+        } else {
+            ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], metrics::to_classic(&text))
+        })
     }
 
     async fn status(&self) -> Result<Status, Failure> {

@@ -30,5 +30,8 @@ async fn a_citys_name_stays_one_label_value() {
     node.protocol.call(move |relay, _| relay.report = report).await.unwrap();
     let metrics = node.get("/metrics").await.1;
     assert!(metrics.contains(r#"larkspur_city_servers{city="a\"} 1\nforged\\"} 3"#), "{metrics}");
+    for comment in ["HELP", "TYPE"] {
+        assert!(metrics.contains(&format!("\n# {comment} larkspur_datagrams_rejected_total ")), "{metrics}");
+    }
     assert!(metrics.contains("\nlarkspur_datagrams_rejected_total 0") && metrics.ends_with("# EOF\n"));
 }

@@ -52,3 +52,25 @@ fn each_mistake_is_named() {
         assert!(error.contains(cause), "{wrong}: {error}");
     }
 }
+
+#[test]
+fn an_intake_can_be_given_by_name() {
+    let config = parse(&CLEAN.replace("192.0.2.1:", "localhost:")).unwrap();
+    assert_eq!(config.intakes[0].address.to_string(), "127.0.0.1:7400");
+    assert!(config.to_toml().unwrap().contains("localhost:7400") && config.warnings.is_empty());
+    for wrong in ["localhost", "localhost:0", "192.0.2.256:7400", "http://localhost:7400"] {
+        assert!(
+            parse(&CLEAN.replace("192.0.2.1:7400", wrong)).unwrap_err().contains("socket address"),
+            "{wrong}"
+        );
+    }
+}
+
+#[test]
+fn a_name_with_no_address_stops_a_node_only_if_it_leaves_no_way_in() {
+    // No label may be this long, so the resolver fails without sending a query.
+    let unknown = format!("{}.invalid:", "x".repeat(64));
+    let one_lost = CLEAN.replace("192.0.2.1:", &unknown);
+    assert!(parse(&one_lost).unwrap().warnings[0].contains("cannot look up xxx"));
+    assert!(parse(&one_lost.replace("192.0.2.2:", &unknown)).unwrap_err().contains("too few"));
+}

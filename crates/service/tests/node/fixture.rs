@@ -45,7 +45,7 @@ impl Files {
     }
 
     pub fn config(&self) -> Config<Settings> {
-        let intakes = vec![IntakeEntry { city: "oslo".into(), address: free_address() }];
+        let intakes = vec![IntakeEntry::new("oslo", free_address())];
         let config =
             Config { admin: free_address(), ..Config::new(free_address(), "lima", intakes, Settings {}) };
         Config::parse(&config.to_toml().unwrap(), self.0.path()).unwrap()

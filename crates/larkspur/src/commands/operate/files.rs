@@ -21,6 +21,7 @@ fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) ->
     let keys = Secrets::load(&config.secrets)?.packet_keys_id();
     let file = config.publishers.exists().then(|| publishers_file::read(&config.publishers)).transpose()?;
     let publishers = file.map_or("from the network".into(), |file| file.publishers.len().to_string());
+    config.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let Config { city, address, intakes, .. } = &config;
     println!(
         "ok: {} in {city} at {address}; intakes {}, publishers {publishers}, packet keys {keys}",

@@ -1,10 +1,13 @@
 use std::fs::{DirBuilder, File};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_service::{Config, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, publishers_file};
+use larkspur_service::{
+    Config, IntakeEntry, RoleSettings, Secrets, TlsFiles, files, is_dns_name, publishers_file,
+};
+use url::Url;
 
 const INTAKE_UDP_PORT: u16 = 7400;
 const EDGE_UDP_PORT: u16 = 7410;
@@ -17,7 +20,7 @@ pub struct Args {
     /// The folder to write, which must be new or empty
     #[arg(long, value_name = "FOLDER")]
     dir: PathBuf,
-    /// An intake's city and machine, once for each. Seven ride out three failures, five two, three one
+    /// An intake's city and its IP address or DNS name, once for each. Seven ride out three failures, five two, three one
     #[arg(long = "intake", value_name = "CITY=IP", value_parser = Place::parse, required = true)]
     intakes: Vec<Place>,
     /// An edge's city and machine, once for each. More can be added at any time
@@ -33,17 +36,27 @@ pub struct Args {
 struct Place {
     city: String,
     ip: IpAddr,
+    /// If it was given by DNS name.
+    name: Option<String>,
 }
 
 impl Place {
     fn parse(text: &str) -> Result<Self> {
-        let (city, ip) = text.split_once('=').context("write it like frankfurt=192.0.2.1")?;
+        let (city, machine) = text.split_once('=').context("write it like frankfurt=192.0.2.1")?;
         let city = city.split_whitespace().collect::<Vec<_>>().join("-").to_lowercase();
         ensure!(
             city.chars().all(|letter| letter.is_alphanumeric() || "-_".contains(letter)),
             "name the city with letters, digits, '-' and '_', since it names a file too"
         );
-        Ok(Self { city, ip: ip.trim().parse().context("after the '=' comes an IP address, with no port")? })
+        let machine = machine.trim();
+        if let Ok(ip) = machine.parse() {
+            return Ok(Self { city, ip, name: None });
+        }
+        ensure!(is_dns_name(machine), "after the '=' comes an IP address or a DNS name, with no port");
+        // IPv4 sorts first.
+        let found = (machine, 0).to_socket_addrs().ok().and_then(Iterator::min);
+        let ip = found.with_context(|| format!("cannot look up {machine}"))?.ip();
+        Ok(Self { city, ip, name: Some(machine.into()) })
     }
 
     /// Keeps a port on loopback. Nodes that are tried out on one machine each have their own address there.
@@ -89,6 +102,7 @@ impl Args {
         for place in &self.intakes {
             let name = format!("intake-{}", place.city);
             let mut role = larkspur_intake::Settings { tls: tls.clone(), ..Default::default() };
+            role.names.extend(place.name.clone());
             role.listen =
                 if self.tls { (place.ip, role.listen.port()).into() } else { place.private(role.listen) };
             role.data = if place.ip.is_loopback() { role.data.join(&name) } else { DATA_FOLDER.into() };
@@ -104,6 +118,7 @@ impl Args {
             let number = 1 + earlier.iter().filter(|other| other.city == place.city).count();
             let mut role = larkspur_proxy::Settings { tls: tls.clone(), ..Default::default() };
             role.listen.set_ip(place.ip);
+            role.purge_intakes = self.intakes.iter().filter_map(|intake| self.api_url(intake)).collect();
             if self.tls {
                 role.plain_listen = Some(larkspur_proxy::Listen::Port(role.listen.port()));
                 role.listen.set_port(EDGE_TLS_PORT);
@@ -116,10 +131,22 @@ impl Args {
         Ok(configs)
     }
 
+    /// Where an edge can reach the intake's API. Over TLS that takes a name, for the certificate.
+    fn api_url(&self, intake: &Place) -> Option<Url> {
+        let port = larkspur_intake::Settings::default().listen.port();
+        let url = match (self.tls, &intake.name) {
+            (true, Some(name)) => format!("https://{name}:{port}"),
+            (false, _) if intake.ip.is_loopback() => format!("http://{}", SocketAddr::new(intake.ip, port)),
+            _ => return None,
+        };
+        url.parse().ok()
+    }
+
     fn config(&self, place: &Place, port: u16, role: impl RoleSettings) -> Result<String> {
         let entry = |intake: &Place| IntakeEntry {
             city: intake.city.clone(),
             address: (intake.ip, INTAKE_UDP_PORT).into(),
+            name: intake.name.as_ref().map(|name| format!("{name}:{INTAKE_UDP_PORT}")),
         };
         let mut config =
             Config::new((place.ip, port).into(), &place.city, self.intakes.iter().map(entry).collect(), role);
