@@ -152,7 +152,10 @@ class JavaScriptCloudflare(PythonCloudflare):
 class LookUps(unittest.TestCase):
     def test_cloudflare_finds_its_zone_and_purges_it(self) -> None:
         cloudflare = import_module("cloudflare")
-        for credentials in [{"api_token": cluster.token}, {"api_key": cluster.token, "api_email": "a@p0.example"}]:
+        for credentials in [
+            {"api_token": cluster.token},
+            {"api_key": cluster.token, "api_email": "a@p0.example"},
+        ]:
             with cloudflare.Cloudflare(base_url=f"{cluster.intake}/client/v4", **credentials) as client:
                 self.assertEqual(client.user.tokens.verify().status, "active")
                 [zone] = client.zones.list(name=HOST)
