@@ -125,9 +125,15 @@ impl Node {
                 if let Some(chunk) =
                     self.catch_up.handle_message(now, message, &self.streams, outbox, network)
                 {
-                    // These need no lateness: the answer that set the goal brought a later reading of each clock.
-                    let frames =
-                        chunk_frames(&chunk.bytes, intakes).map(|frame| Some((Lateness::default(), frame?)));
+                    // A log can hold stamps that no running node has heard, so an intake works out how late they
+                    // are. An edge must not trust its own clock for that, and has heard the intake's reading.
+                    let late = |frame: &FrameRef| match self.catch_up.has_log() {
+                        true => self.streams.get(frame.stream).clock.lateness(now, frame.stamp_us),
+                        false => Lateness::default(),
+                    };
+                    let frames = chunk_frames(&chunk.bytes, intakes)
+                        .map(|frame| frame.map(|frame| (late(&frame), frame)));
+                    let frames = frames.collect::<Vec<_>>().into_iter();
                     self.cx.counters.frames_caught_up += self.accept_all(now, frames);
                 }
             }

@@ -17,7 +17,7 @@ use crate::timing::{
     NEXT_REPAIR_SOURCE_AFTER, PUSH_FLOWING_FOR, REPAIR_BACKOFF_FOR, REPAIR_BURST, REPAIR_BURST_PER_ASKER,
     STALE_PULL_AFTER,
 };
-use crate::wire::{Body, Digest, Lateness, Outbox, Pull};
+use crate::wire::{Body, Digest, Outbox, Pull};
 
 const MAX_WANTS: usize = 512;
 const MAX_SPANS_IN_A_PULL: usize = 48;
@@ -249,8 +249,7 @@ impl Responder {
             if packer.total_bytes() >= MAX_REPLY_BYTES {
                 break;
             }
-            let now_us = streams.get(frame.stream).clock.time(now).estimate_us();
-            packer.add(frame, Lateness::new(Duration::from_micros(now_us.saturating_sub(frame.stamp_us))));
+            packer.add(frame, streams.get(frame.stream).clock.lateness(now, frame.stamp_us));
         }
         let bytes = packer.finish();
         self.total.spend(now, bytes);

@@ -95,12 +95,9 @@ impl StreamClock {
         }
     }
 
-    /// A frame's stamp is a reading too. After a restart it may come from a log, and be as old as the outage.
-    pub fn observe_frame(&mut self, now: Time, stamp: ClockReading, late: Lateness) {
-        let is_restored = self.newest.reading == ClockReading { micros: 0, ..stamp };
-        let outage_us =
-            if is_restored { self.time(now).estimate_us().saturating_sub(stamp.micros) } else { 0 };
-        self.observe(now, StreamTime { reading: stamp, age_ms: late.millis().max(outage_us / 1000) });
+    /// How long ago a frame with this stamp was sealed, by the estimate.
+    pub fn lateness(&self, now: Time, stamp_us: u64) -> Lateness {
+        Lateness::new(Duration::from_micros(self.time(now).estimate_us().saturating_sub(stamp_us)))
     }
 
     /// A local time no earlier than the frame with this stamp was sealed.

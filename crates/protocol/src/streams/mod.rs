@@ -96,7 +96,7 @@ impl Streams {
         }
         stream.held.insert(span);
         let stamp = ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us };
-        stream.clock.observe_frame(now, stamp, late);
+        stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
         let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
         debug_assert!(issued_by <= now, "a frame is dated in the future");
         if now - issued_by < FRAME_FRESH_FOR || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
