@@ -59,6 +59,9 @@ One slewed clock in the same gap is then the opposite error. A random script dat
 
 I had ruled out wall time from habit. Here a wrong wall clock is just one error of one clock, which the rule survives anyway.
 
+One more over-purge came in the next 700 seeds (201347). I first blamed the forgetting of old intervals, and changing that did nothing. The cause was a frame that only a failed disk
+held: read back from that log, it passed for a fresh reading. Intakes now work out how late such a frame is.
+
 ## Leases
 
 A grant used to carry its age, as measured by each node on the way. A head with a slow clock could so keep healthy members confirmed, and one with a fast clock could stop waiting for a
@@ -77,6 +80,8 @@ clock has run at under a 25th of their own for half a second. A gentler ratio wo
 
 The first term was 80% of the bound less 150 ms. Under a bound of 2 s the wait and the round trip to a peer then overran the bound in 46 of 400 chaos seeds. The oldest confirmation seen on 4,000 servers at
 10% loss was 0.9 s, so the term at that bound went from 1.45 s to 1.29 s.
+
+A network's only intake at first trusted its own clock, and a racing one ended a receipt 4.3 s early (seed 200401). It now checks against its heads.
 
 A logical clock that a majority of intakes advances was the rival for the second question. Each of its ticks costs a round trip, so it runs well behind true time, and a 2 s bound could not use it.
 
