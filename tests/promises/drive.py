@@ -31,6 +31,7 @@ async def local_cluster(args: argparse.Namespace, origin_url: str) -> AsyncItera
     folder = args.dir / "cluster"
     options = ["--servers", str(args.servers), "--publishers", str(TABLE_SIZE)]
     options += ["--dir", str(folder), "--origin", origin_url]
+    options += ["--cache", args.cache] if args.cache else []
     with (args.dir / "up.log").open("w") as log:
         up = await asyncio.create_subprocess_exec(
             args.binary, "up", *options, stdout=asyncio.subprocess.PIPE, stderr=log
@@ -106,7 +107,7 @@ async def drive_local(args: argparse.Namespace, origin: Origin) -> None:
     async with local_cluster(args, origin_url) as folder:
         cluster = json.loads((folder / "cluster.json").read_text())
         async with under_load(
-            cluster, origin, args, topics=topics, one_way_s=emulated_delays(folder)
+            cluster, origin, args, topics=topics, cache=args.cache, one_way_s=emulated_delays(folder)
         ) as workload:
             table = TableLoad(workload, args.binary, folder / "nodes", origin_url)
             await start_topics(topics, workload, table)
@@ -164,6 +165,7 @@ def main() -> None:
     target.add_argument("--upgrade", choices=upgrade.ORDERS, help="upgrade a local network from --released")
     target.add_argument("--cluster", type=Path, help="only load a running one, listed as in cluster.json")
     local = parser.add_argument_group("with --binary")
+    local.add_argument("--cache", choices=["varnish", "nginx"], help="in place of the built-in one")
     local.add_argument("--servers", type=int, default=18)
     local.add_argument(
         "--topics", nargs="*", choices=TOPICS, default=TOPICS, help="load besides reads and purges"

@@ -143,6 +143,10 @@ class History:
         return (reads[index] for index in reversed(range(count)))
 
     def first_hit(self, edge: str, after: float) -> float:
+        # A real cache goes on hitting under its dead agent's confirmation, which says nothing of the next agent.
+        for fault in self.reach.restarts[edge] if self.run.cache else []:
+            if fault.earliest <= after <= fault.latest:
+                after = max(after, fault.start + STALENESS_BOUND_S)
         hits = self.hits_at[edge]
         first = bisect.bisect_left(hits, after, key=lambda hit: hit.end)
         return next((hits[at].end for at in range(first, len(hits)) if hits[at].start >= after), math.inf)

@@ -17,6 +17,7 @@ class Run:
     nodes: list[dict[str, Any]]
     topics: list[str] = field(default_factory=list)  # The optional kinds of load that it had.
     one_way_s: dict[str, dict[str, float]] = field(default_factory=dict)  # From city to city, if emulated.
+    cache: str | None = None  # The real cache beside each edge's agent, which outlives the agent's faults.
 
 
 @dataclass

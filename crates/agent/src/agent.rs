@@ -1,4 +1,5 @@
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use larkspur_gate::Gate;
@@ -10,6 +11,7 @@ use prometheus_client::registry::Registry;
 
 use crate::machine::{EdgeMachine, Effects, TableInstalled};
 use crate::publishers;
+use crate::sink::Sink;
 
 /// What a cache consults on each request.
 #[derive(Clone)]
@@ -59,24 +61,38 @@ impl Agent {
 
     /// Joins the network, and returns when the cache may take its first readers.
     pub async fn run(mut self, admin: Admin) -> Result<Running> {
+        let running = self.join(Arc::new(self.gate.clone()), admin)?;
+        publishers::await_first(&self.node, &self.gate, &self.publishers_file).await?;
+        Ok(running)
+    }
+
+    pub(crate) fn join(&mut self, gate: Arc<dyn Sink>, admin: Admin) -> Result<Running> {
         let protocol = Protocol::new();
-        let effects = Effects {
-            gate: self.gate.clone(),
-            installer: self.start_installer(protocol.clone())?,
-            observer: self.node.observer.clone(),
-        };
+        let installer = self.start_installer(Arc::clone(&gate), protocol.clone())?;
+        let effects = Effects { gate, installer, observer: self.node.observer.clone() };
         let core = Edge::new(self.node.protocol.clone(), self.node.clock.now());
         let protocol = self.node.run_with(protocol, EdgeMachine { core, effects }, admin)?;
-        publishers::await_first(&self.node, &self.gate, &self.publishers_file).await?;
         Ok(Running(protocol))
     }
 
-    fn start_installer(&self, protocol: Protocol<EdgeMachine>) -> std::io::Result<Installer> {
-        let Guard { gate, clock, publishers: live, fingerprinter } = self.guard();
+    fn start_installer(
+        &self,
+        gate: Arc<dyn Sink>,
+        protocol: Protocol<EdgeMachine>,
+    ) -> std::io::Result<Installer> {
+        let Guard { clock, publishers: live, fingerprinter, .. } = self.guard();
         let observer = self.node.observer.clone();
         Installer::start(
             live.clone(),
-            move |old, new| publishers::prepare(&gate, &fingerprinter, old, new, clock.now()),
+            move |old, new| {
+                gate.prepare(&fingerprinter, old, new, clock.now());
+                if new.rewinds(old) {
+                    gate.invalidate_all();
+                    tracing::warn!(
+                        "invalidated every copy, because the publishers have gone back to an earlier state"
+                    );
+                }
+            },
             move |snapshot| {
                 observer.iter().for_each(|observer| observer.installed(live.current().version()));
                 protocol.send(TableInstalled(snapshot));

@@ -17,9 +17,15 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! For a cache in another process, [`run`] is the whole daemon, and keeps the gate in shared memory.
 
 mod agent;
+mod daemon;
 mod machine;
 mod publishers;
+mod shared;
+mod sink;
 
 pub use agent::{Agent, Guard, Running};
+pub use daemon::{Settings, run};

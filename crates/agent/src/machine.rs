@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use larkspur_gate::Gate;
 use larkspur_protocol::{
     Edge, EdgeHost, Events, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate,
 };
@@ -11,13 +10,15 @@ use larkspur_runtime::{Machine, Observer, Outbox, Report};
 use larkspur_service::Installer;
 use larkspur_types::Time;
 
+use crate::sink::Sink;
+
 pub struct EdgeMachine {
     pub core: Edge,
     pub effects: Effects,
 }
 
 pub struct Effects {
-    pub gate: Gate,
+    pub gate: Arc<dyn Sink>,
     pub installer: Installer,
     pub observer: Option<Arc<dyn Observer>>,
 }
@@ -69,7 +70,7 @@ impl TableHost for Host<'_> {
 
 impl EdgeHost for Host<'_> {
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
-        self.0.gate.apply(frame.purges(), issued_by);
+        self.0.gate.apply(&frame, issued_by);
         if let Some(observer) = &self.0.observer {
             observer.applied(frame.stream, frame.position);
         }

@@ -1,30 +1,15 @@
-//! How the network's table of publishers takes effect on an edge.
+//! The publishers that an edge goes by when it starts.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use larkspur_gate::Gate;
-use larkspur_keys::Fingerprinter;
-use larkspur_publishers::Publishers;
 use larkspur_service::{Node, publishers_file};
-use larkspur_types::{STALENESS_BOUND, Time};
 use tokio::time::{Instant, sleep};
 
 /// How long the first readers are kept waiting for the table.
 const START_PATIENCE: Duration = Duration::from_secs(2);
-
-/// Tells the gate what a new table means for the copies that it guards. Call it before any reader sees that table.
-pub fn prepare(gate: &Gate, fingerprinter: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time) {
-    for (id, entry) in new.bounds_since(old) {
-        let bound = entry.map_or(STALENESS_BOUND, |entry| entry.publisher.staleness_bound());
-        gate.set_bound(fingerprinter.publisher(id).everything(), bound, now);
-    }
-    if new.rewinds(old) {
-        gate.invalidate_all();
-        tracing::warn!("invalidated every copy, because the publishers have gone back to an earlier state");
-    }
-}
 
 /// Waits a moment for the table. An edge that starts while cut off then goes by its file, if it has
 /// one, and asks the origin on every read.

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
 use crate::index::{Index, Mark};
+use crate::rule::shortening;
 
 #[derive(Default)]
 pub(crate) struct Bounds {
@@ -14,11 +15,6 @@ pub(crate) struct Bounds {
     marks: FxHashMap<Fingerprint, Arc<Mark>>,
     /// Bounds that wait for a confirmation, each with the time at which it was set.
     waiting: FxHashMap<Fingerprint, (Time, Duration)>,
-}
-
-/// How much sooner a confirmation lapses under `bound` than under everyone's.
-pub(crate) fn shortening(bound: Duration) -> Duration {
-    lease_term(STALENESS_BOUND) - lease_term(bound.clamp(LEAST_STALENESS_BOUND, STALENESS_BOUND))
 }
 
 impl Bounds {

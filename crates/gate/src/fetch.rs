@@ -73,8 +73,9 @@ impl Fetch {
             void: false,
         };
         // A 304 may drop the very tag that was purged, and must not bring a dead body back.
-        let old_copy_overtaken = renewed
-            .is_some_and(|old| old.is_dead() || old.marks.iter().any(|mark| began < mark.soft_before()));
+        let old_copy_overtaken = renewed.is_some_and(|old| {
+            old.is_dead() || old.marks.iter().any(|mark| began < mark.purged.soft_before())
+        });
         stamp.void = pages.is_none() || old_copy_overtaken;
         replay(&pages.unwrap_or_default(), &stamp);
         stamp
@@ -92,7 +93,7 @@ fn replay(pages: &[Arc<Page>], stamp: &Stamp) {
     for (issued_by, purges) in pages.iter().flat_map(|page| page.frames_since(stamp.began)) {
         for &purge in purges.iter().filter(|purge| may_match[bucket(purge.fingerprint())]) {
             if let Ok(found) = stamp.marks.binary_search_by_key(&purge.fingerprint(), |mark| mark.key) {
-                stamp.marks[found].record(purge, issued_by);
+                stamp.marks[found].purged.record(purge, issued_by);
             }
         }
     }

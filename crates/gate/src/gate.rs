@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_types::{Fingerprint, Purge, STALENESS_BOUND, Time, lease_term};
+use larkspur_types::{Fingerprint, Purge, Time};
 use parking_lot::Mutex;
 
 use crate::bounds::Bounds;
@@ -95,7 +95,7 @@ impl Gate {
 
     /// Says that every purge acknowledged before `as_of` has been applied.
     pub fn confirm(&self, as_of: Time) {
-        let until = as_of + lease_term(STALENESS_BOUND);
+        let until = crate::rule::confirmed_until(as_of);
         self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
         let State { bounds, index, .. } = &mut *self.lock();
         bounds.confirm(index, as_of);

@@ -8,6 +8,8 @@ use arrayvec::ArrayVec;
 use larkspur_types::{Fingerprint, Purge, Time};
 use rustc_hash::FxHashMap;
 
+use crate::rule::Purged;
+
 /// A table moves all its entries when it grows, with the lock held. Many tables keep that pause short.
 const TABLES: usize = 256;
 
@@ -16,34 +18,18 @@ pub(crate) const BATCH: usize = 64;
 /// When one key was last purged. Every copy that carries the key points here, so a purge is one write.
 pub(crate) struct Mark {
     pub key: Fingerprint,
-    /// Fetches begun before these times are purged. Kept apart, so that soft never weakens hard.
-    hard_before: AtomicU64,
-    soft_before: AtomicU64,
+    pub purged: Purged,
     /// For copies with this key, a confirmation lapses this many nanoseconds early.
     shortening: AtomicU64,
 }
 
 impl Mark {
-    pub fn record(&self, purge: Purge, issued_by: Time) {
-        let before = if purge.is_soft() { &self.soft_before } else { &self.hard_before };
-        // Purges arrive in any order, and an old one must not undo a newer.
-        before.fetch_max(issued_by.as_nanos().saturating_add(1), Ordering::Release);
-    }
-
     pub fn shorten(&self, by: Duration) {
         self.shortening.store(by.as_nanos() as u64, Ordering::Release);
     }
 
     pub fn shortening(&self) -> Duration {
         Duration::from_nanos(self.shortening.load(Ordering::Acquire))
-    }
-
-    pub fn hard_before(&self) -> Time {
-        Time::from_nanos(self.hard_before.load(Ordering::Acquire))
-    }
-
-    pub fn soft_before(&self) -> Time {
-        Time::from_nanos(self.soft_before.load(Ordering::Acquire))
     }
 }
 
@@ -72,9 +58,9 @@ impl Index {
             Some((purge, &**self.tables.get(table_of(key))?.get(&key)?))
         };
         let mut found: ArrayVec<_, BATCH> = purges.iter().filter_map(find).collect();
-        found.retain(|(_, mark)| mark.hard_before() <= issued_by);
+        found.retain(|(_, mark)| mark.purged.hard_before() <= issued_by);
         for (purge, mark) in found {
-            mark.record(purge, issued_by);
+            mark.purged.record(purge, issued_by);
         }
     }
 
@@ -82,7 +68,7 @@ impl Index {
         self.tables.resize_with(TABLES, FxHashMap::default);
         let mark = self.tables[table_of(key)].entry(key).or_insert_with(|| {
             self.keys += 1;
-            Arc::new(Mark { key, hard_before: 0.into(), soft_before: 0.into(), shortening: 0.into() })
+            Arc::new(Mark { key, purged: Purged::default(), shortening: 0.into() })
         });
         Arc::clone(mark)
     }

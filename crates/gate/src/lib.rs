@@ -28,10 +28,12 @@ mod gate;
 mod index;
 mod reader;
 mod recent;
+pub mod rule;
 mod stamp;
 
 pub use fetch::Fetch;
 pub use gate::{Gate, Usage};
 pub use reader::{Delivery, FetchState, Reader, Step};
 pub use recent::MAX_RECENT_BYTES;
-pub use stamp::{Doubt, Stamp, Verdict};
+pub use rule::{Doubt, Verdict};
+pub use stamp::Stamp;

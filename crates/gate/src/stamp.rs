@@ -1,29 +1,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Time};
+use larkspur_types::{Fingerprint, Time};
 
 use crate::Gate;
-use crate::bounds::shortening;
 use crate::index::Mark;
-
-/// What a read may do with a copy. HTTP's own rules of freshness come on top.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// The only verdict under which a copy may be sent unchecked, fresh or as a stale fallback.
-    Serve,
-    /// Ask the origin, with the copy's validators. If the origin fails, refuse.
-    Revalidate(Doubt),
-    /// The copy is dead, and so are its validators.
-    Refetch,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Doubt {
-    SoftPurged,
-    /// The cache cannot show that it holds every purge.
-    Unconfirmed,
-}
+use crate::rule::{self, Verdict};
 
 /// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
 pub struct Stamp {
@@ -47,10 +29,7 @@ impl Stamp {
     pub fn check(&self, now: Time) -> Verdict {
         // Read first: a confirmation vouches only for the marks written before it.
         let confirmed = self.is_confirmed_by(self.gate.confirmed_for(now));
-        match self.purges() {
-            Verdict::Serve if !confirmed => Verdict::Revalidate(Doubt::Unconfirmed),
-            verdict => verdict,
-        }
+        self.purges().given(confirmed)
     }
 
     /// False once any purge, soft ones too, has overtaken the reply.
@@ -92,9 +71,7 @@ impl Stamp {
     /// since a bound rises only once a newer confirmation's purges are in.
     #[inline]
     pub(crate) fn is_confirmed_by(&self, left: Duration) -> bool {
-        // Nearly always it is new enough for any bound.
-        left > shortening(LEAST_STALENESS_BOUND)
-            || !left.is_zero() && self.marks.iter().all(|mark| left > mark.shortening())
+        rule::covers(left, self.marks.iter().map(|mark| mark.shortening()))
     }
 
     fn purges(&self) -> Verdict {
@@ -102,16 +79,7 @@ impl Stamp {
             return Verdict::Refetch;
         }
         let validated = if self.is_weakly_validated { self.body_began } else { self.began };
-        let mut verdict = Verdict::Serve;
-        for mark in &self.marks {
-            if self.body_began < mark.hard_before() {
-                return Verdict::Refetch;
-            }
-            if validated < mark.soft_before() {
-                verdict = Verdict::Revalidate(Doubt::SoftPurged);
-            }
-        }
-        verdict
+        rule::judge(self.body_began, validated, self.marks.iter().map(|mark| &mark.purged))
     }
 }
 

@@ -44,6 +44,15 @@ enum Kind {
 }
 
 impl PublisherKeys {
+    /// For handing to a cache in another process. They are as secret as the cluster's key.
+    pub const fn to_bits(self) -> u128 {
+        u128::from_le_bytes(self.0)
+    }
+
+    pub const fn from_bits(bits: u128) -> Self {
+        Self(bits.to_le_bytes())
+    }
+
     pub fn url(&self, url: &Url) -> Fingerprint {
         let mut hasher = self.start(Kind::Url, url.host().as_bytes());
         hasher.write(url.target());

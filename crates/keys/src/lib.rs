@@ -5,8 +5,10 @@ mod host;
 mod key;
 mod limits;
 mod spelling;
+mod tag_header;
 
 pub use fingerprinter::{Fingerprinter, PublisherKeys, SENDER_HEADER};
 pub use host::Host;
 pub use key::{Prefix, Tag, Url};
 pub use limits::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES};
+pub use tag_header::MAX_TAGS;

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use larkspur_protocol::Events;
 use larkspur_types::Time;
 
-use crate::clock::{Clock, boot_time};
 use crate::outbox::{Outbox, Traffic};
 use crate::report::Report;
 use crate::seal::Keyring;
 use crate::socket::Inbox;
+use larkspur_clock::{Clock, boot_time};
 
 /// One role's protocol core, with whatever it needs to act as the core's host. No method may block.
 pub trait Machine: Send + Sized + 'static {

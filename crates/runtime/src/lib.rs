@@ -2,7 +2,6 @@
 //!
 //! Test equipment reaches a node only through its [`Seams`].
 
-mod clock;
 mod driver;
 mod event_log;
 mod mailbox;
@@ -13,8 +12,8 @@ mod seams;
 mod socket;
 mod thread;
 
-pub use clock::{Clock, ClockSource, boot_time, process_cpu_ns, thread_cpu_ns};
 pub use driver::{Driver, Machine};
+pub use larkspur_clock::{Clock, ClockSource, boot_time, process_cpu_ns, thread_cpu_ns};
 pub use mailbox::Protocol;
 pub use outbox::{Outbox, Traffic};
 pub use report::Report;

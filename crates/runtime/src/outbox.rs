@@ -4,10 +4,10 @@ use larkspur_path::{PathCounters, Paths};
 use larkspur_protocol::Network;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::boot_time;
 use crate::seal::Keyring;
 use crate::seams::Transport;
 use crate::socket::{Batch, Socket};
+use larkspur_clock::boot_time;
 
 /// A longer batch saves no more, and makes its first datagram wait.
 const SEND_BATCH: usize = 64;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use larkspur_protocol::{Position, Skip};
 use larkspur_types::Time;
 
-use crate::clock::Clock;
 use crate::socket::Batch;
+use larkspur_clock::Clock;
 
 /// The default is the machine's own clock and network, and no observer.
 #[derive(Default)]

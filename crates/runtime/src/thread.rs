@@ -7,7 +7,6 @@ use larkspur_types::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
-use crate::clock::boot_time;
 use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
 use crate::mailbox::{Job, Protocol, Sleep};
@@ -15,6 +14,7 @@ use crate::outbox::{Outbox, Wire};
 use crate::seal::Keyring;
 use crate::seams::Seams;
 use crate::socket::{Inbox, Socket};
+use larkspur_clock::boot_time;
 
 /// After a command, further ones wait up to this long, and so share one wake-up.
 const NAP: Duration = Duration::from_micros(150);

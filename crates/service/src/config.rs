@@ -14,7 +14,7 @@ use crate::{IntakeEntry, files};
 
 /// The section that holds one role's own settings.
 pub trait RoleSettings: Serialize + DeserializeOwned {
-    /// `edge` or `intake`.
+    /// `edge`, `agent` or `intake`.
     const SECTION: &'static str;
 
     /// Checks the values, and joins each path to the folder of the config file.
@@ -53,7 +53,7 @@ pub struct Config<S> {
     /// Where the file is. Paths in `lab` are relative to it.
     #[serde(skip)]
     pub folder: PathBuf,
-    #[serde(rename = "edge", alias = "intake", skip_serializing)]
+    #[serde(rename = "edge", alias = "intake", alias = "agent", skip_serializing)]
     pub role: S,
 }
 

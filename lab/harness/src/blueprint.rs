@@ -13,6 +13,8 @@ use larkspur_service::{Config, IntakeEntry, Key, RoleSettings, Secrets, files, p
 use larkspur_world::{Role, World};
 use url::Url;
 
+use crate::cache::{Cache, agent_settings};
+
 /// `service` is for both HTTP and the protocol's UDP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Addresses {
@@ -74,6 +76,8 @@ pub struct Blueprint {
     pub key: RootKey,
     pub publishers: usize,
     pub origin: Url,
+    /// In place of the built-in one.
+    pub cache: Option<Cache>,
     pub tuning: Tuning,
     pub seed: u64,
     pub intake_threads: usize,
@@ -94,6 +98,15 @@ impl Blueprint {
             data: file("data"),
             backups: file("backups"),
             trace: file("applied.trace"),
+        }
+    }
+
+    /// The subcommand of `program` that runs the node.
+    pub fn daemon(&self, node: usize) -> &'static str {
+        match self.world.nodes()[node].role {
+            Role::Intake => "intake",
+            Role::Edge if self.cache.is_some() => "agent",
+            Role::Edge => "edge",
         }
     }
 
@@ -125,6 +138,9 @@ impl Blueprint {
             let listen = self.addresses[node].service;
             let config = |udp| match self.world.nodes()[node].role {
                 Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
+                Role::Edge if self.cache.is_some() => {
+                    self.config(node, udp, shared, agent_settings(self.publishers))
+                }
                 Role::Edge => {
                     let intakes = self.addresses[..self.world.intakes().len()].iter();
                     let urls = intakes.map(|intake| format!("http://{}", intake.service).parse());

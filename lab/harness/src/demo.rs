@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::blueprint::{publisher_host, publisher_id};
+use crate::cache::Cache;
 use crate::client::{self, Client, PATIENCE};
 use crate::fleet::Fleet;
 use crate::process;
@@ -36,7 +37,7 @@ const DIM: Style = Style::new().dimmed();
 const GOOD: Style = AnsiColor::Green.on_default();
 const BAR: Style = AnsiColor::Blue.on_default();
 
-pub async fn demo() -> Result<()> {
+pub async fn demo(cache: Option<Cache>) -> Result<()> {
     let stop_requested = process::stop_requested()?;
     let dir = tempfile::Builder::new().prefix("larkspur-demo-").tempdir()?;
     let args = UpArgs {
@@ -46,6 +47,7 @@ pub async fn demo() -> Result<()> {
         intakes: Vec::new(),
         publishers: 1,
         origin: None,
+        cache,
         tune: Vec::new(),
     };
     let cluster = Cluster::start(&args).await?;

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use larkspur_emulator::{ClockFault, Faults};
 use larkspur_runtime::boot_time;
+use larkspur_service::files;
 use larkspur_types::Time;
 use larkspur_world::{Fault, FaultKind, NodeFault, Role};
 use parking_lot::Mutex;
+use tokio::process::Child;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
@@ -36,6 +39,7 @@ pub struct Fleet {
     /// Of each local node, in order.
     pub states: watch::Receiver<Vec<State>>,
     emulated: Mutex<Faults>,
+    caches: Mutex<Vec<Child>>,
 }
 
 /// Why real processes cannot suffer this fault, if they cannot.
@@ -52,6 +56,7 @@ impl Fleet {
     /// Writes the nodes' files, and starts none of them yet.
     pub fn new(blueprint: Blueprint) -> Result<Arc<Self>> {
         check_memory(blueprint.local.len())?;
+        blueprint.cache.map(|cache| cache.module(&blueprint.program)).transpose()?;
         raise_open_file_limit()?;
         blueprint.write()?;
         let (publisher, states) = watch::channel(vec![State::Starting; blueprint.local.len()]);
@@ -62,12 +67,19 @@ impl Fleet {
             let (program, files) = (blueprint.program.clone(), blueprint.files(node));
             let (sender, receiver) = mpsc::unbounded_channel();
             tokio::spawn(
-                Supervisor::new(program, role, files, keep_backups, (publisher.clone(), slot)).run(receiver),
+                Supervisor::new(
+                    program,
+                    blueprint.daemon(node),
+                    files,
+                    keep_backups,
+                    (publisher.clone(), slot),
+                )
+                .run(receiver),
             );
             (node, sender)
         };
         let orders = blueprint.local.iter().enumerate().map(supervise).collect();
-        Ok(Arc::new(Self { blueprint, orders, states, emulated: Mutex::default() }))
+        Ok(Arc::new(Self { blueprint, orders, states, emulated: Mutex::default(), caches: Mutex::default() }))
     }
 
     /// Each node that has ended unasked, with the reason.
@@ -88,6 +100,7 @@ impl Fleet {
         for (_, orders) in chosen() {
             let _ = orders.send(Order::Start);
         }
+        try_join_all(chosen().map(|(&node, _)| self.start_cache(node))).await?;
         for (&node, _) in chosen() {
             let deadline = Instant::now() + STALL_TIME;
             loop {
@@ -108,6 +121,17 @@ impl Fleet {
                 );
                 sleep(Duration::from_millis(50)).await;
             }
+        }
+        Ok(())
+    }
+
+    async fn start_cache(&self, node: usize) -> Result<()> {
+        let Blueprint { cache, program, world, addresses, origin, .. } = &self.blueprint;
+        if let (Some(cache), Role::Edge) = (cache, world.nodes()[node].role) {
+            let config = self.blueprint.files(node).config;
+            let child =
+                cache.start(program, files::folder_of(&config), addresses[node].service, origin).await?;
+            self.caches.lock().push(child);
         }
         Ok(())
     }
@@ -166,6 +190,8 @@ impl Fleet {
         for orders in self.orders.values() {
             orders.closed().await;
         }
+        let caches = std::mem::take(&mut *self.caches.lock());
+        crate::cache::stop(caches).await;
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bench;
 mod blueprint;
+mod cache;
 mod client;
 mod demo;
 mod disks;
@@ -17,6 +18,7 @@ mod testbed;
 mod up;
 
 pub use bench::{BenchArgs, Part, Stage, bench};
+pub use cache::Cache;
 pub use demo::demo;
 pub use machine_time::now_us;
 pub use manifest::{Control, Manifest, NodeEntry, PublisherEntry};

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use larkspur_world::{NodeFault, Role};
+use larkspur_world::NodeFault;
 use rustix::process::Signal;
 use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, watch};
@@ -42,7 +42,7 @@ pub enum State {
 
 pub struct Supervisor {
     program: PathBuf,
-    role: Role,
+    daemon: &'static str,
     files: NodeFiles,
     backups: Option<Backups>,
     /// Each node's state, of which `slot` is this one's.
@@ -57,13 +57,13 @@ pub struct Supervisor {
 impl Supervisor {
     pub fn new(
         program: PathBuf,
-        role: Role,
+        daemon: &'static str,
         files: NodeFiles,
         keep_backups: bool,
         (states, slot): (watch::Sender<Vec<State>>, usize),
     ) -> Self {
         let backups = keep_backups.then(|| Backups::new(files.data.clone(), files.backups.clone()));
-        Self { program, role, files, backups, states, slot, child: None, outages: 0, pauses: 0 }
+        Self { program, daemon, files, backups, states, slot, child: None, outages: 0, pauses: 0 }
     }
 
     pub async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>) {
@@ -128,9 +128,9 @@ impl Supervisor {
     async fn start(&mut self) -> Result<()> {
         let log = OpenOptions::new().create(true).append(true).open(&self.files.log)?;
         let mut command = Command::new(&self.program);
-        command.arg(if self.role == Role::Intake { "intake" } else { "edge" });
+        command.arg(self.daemon);
         // Huge pages would make an idle edge four times as large, and a machine holds hundreds.
-        command.env("MIMALLOC_ALLOW_THP", if self.role == Role::Intake { "1" } else { "0" });
+        command.env("MIMALLOC_ALLOW_THP", if self.daemon == "intake" { "1" } else { "0" });
         command.arg("--config").arg(&self.files.config);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child =

@@ -21,6 +21,7 @@ use tokio::net::TcpListener;
 use url::Url;
 
 use crate::blueprint::{Addresses, Blueprint, RootKey, publisher_host, publisher_id};
+use crate::cache::Cache;
 use crate::client::{self, Client};
 use crate::fleet::{Fleet, unsupported};
 use crate::manifest::{self, Control, Manifest, NodeEntry, PublisherEntry};
@@ -52,6 +53,9 @@ pub struct UpArgs {
     /// Every publisher's origin [default: a built-in one, where a POST to a page changes it]
     #[arg(long, value_name = "URL")]
     pub origin: Option<Url>,
+    /// Makes each edge this real cache with its agent. Build its module first, with modules/build
+    #[arg(long, value_name = "CACHE")]
+    pub cache: Option<Cache>,
     /// Changes a setting of the protocol on every node, such as push=false
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -95,6 +99,7 @@ impl Cluster {
             emulate_links: true,
             trace_applies: false,
             keep_backups: true,
+            cache: args.cache,
             folder,
             world,
             origin,

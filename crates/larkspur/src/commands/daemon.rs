@@ -21,6 +21,12 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Run one edge beside Varnish or nginx, which then obeys purges
+    Agent {
+        /// An edge's TOML file, with an [agent] section in place of [edge]
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 impl Command {
@@ -30,6 +36,10 @@ impl Command {
             Self::Intake { config, trust_disks } => {
                 let config = config::load(&config)?;
                 larkspur_intake::run(&config, config::seams(&config)?, trust_disks)?;
+            }
+            Self::Agent { config } => {
+                let config = config::load(&config)?;
+                larkspur_agent::run(&config, config::seams(&config)?)?;
             }
             Self::Edge { config } => {
                 let config = config::load(&config)?;

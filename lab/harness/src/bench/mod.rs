@@ -36,6 +36,7 @@ use team::Team;
 use tokio::task::block_in_place;
 
 use crate::blueprint::Blueprint;
+use crate::cache::Cache;
 use crate::client::Client;
 use crate::fleet::{Fleet, unsupported};
 use crate::machine_time::{from_us, now_us};
@@ -56,6 +57,9 @@ pub struct BenchArgs {
     /// Keeps each node's config, log, data and trace in this new folder [default: a temporary one]
     #[arg(long, value_name = "FOLDER")]
     pub dir: Option<PathBuf>,
+    /// Makes each edge this real cache with its agent. Build its module first, with modules/build
+    #[arg(long, value_name = "CACHE")]
+    pub cache: Option<Cache>,
     /// Emulates no delay and applies no fault of links or clocks, for when they come from outside
     #[arg(long)]
     pub real_links: bool,
@@ -124,6 +128,7 @@ async fn run(
         retention_s: plan.retention_us.map(|retention_us| (retention_us / SECOND) as u32),
         emulate_links: !args.real_links,
         trace_applies: true,
+        cache: args.cache,
         keep_backups: plan.schedule.faults.iter().any(|fault| fault.action() == Some(NodeFault::Rollback)),
         folder,
         addresses,

@@ -104,12 +104,12 @@ impl Clock {
     }
 
     #[inline]
-    pub(crate) fn at(&self, real: Time) -> Time {
+    pub fn at(&self, real: Time) -> Time {
         self.0.as_ref().map_or(real, |source| source.at(real))
     }
 
     #[inline]
-    pub(crate) fn sleep_for(&self, real: Time, deadline: Time) -> Duration {
+    pub fn sleep_for(&self, real: Time, deadline: Time) -> Duration {
         self.0.as_ref().map_or(deadline - real, |source| source.sleep_for(real, deadline))
     }
 

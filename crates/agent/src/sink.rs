@@ -1,0 +1,40 @@
+//! Where an agent writes what it learns.
+
+use larkspur_gate::Gate;
+use larkspur_keys::Fingerprinter;
+use larkspur_protocol::FrameRef;
+use larkspur_publishers::Publishers;
+use larkspur_types::{STALENESS_BOUND, Time};
+
+/// The writing side of a gate, in this process or in shared memory.
+pub trait Sink: Send + Sync {
+    fn apply(&self, frame: &FrameRef<'_>, issued_by: Time);
+
+    fn invalidate_all(&self);
+
+    fn confirm(&self, as_of: Time);
+
+    /// Says what a new table means for the copies, before the network hears that it is in force.
+    fn prepare(&self, fingerprinter: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time);
+}
+
+impl Sink for Gate {
+    fn apply(&self, frame: &FrameRef<'_>, issued_by: Time) {
+        Gate::apply(self, frame.purges(), issued_by);
+    }
+
+    fn invalidate_all(&self) {
+        Gate::invalidate_all(self);
+    }
+
+    fn confirm(&self, as_of: Time) {
+        Gate::confirm(self, as_of);
+    }
+
+    fn prepare(&self, fingerprinter: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time) {
+        for (id, entry) in new.bounds_since(old) {
+            let bound = entry.map_or(STALENESS_BOUND, |entry| entry.publisher.staleness_bound());
+            self.set_bound(fingerprinter.publisher(id).everything(), bound, now);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The rules themselves, apart from where their state is kept. [`crate::Gate`] keeps it on the heap, and
+//! `larkspur-shm` in memory that processes share.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use larkspur_types::{LEAST_STALENESS_BOUND, Purge, STALENESS_BOUND, Time, lease_term};
+
+/// What a read may do with a copy. HTTP's own rules of freshness come on top.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The only verdict under which a copy may be sent unchecked, fresh or as a stale fallback.
+    Serve,
+    /// Ask the origin, with the copy's validators. If the origin fails, refuse.
+    Revalidate(Doubt),
+    /// The copy is dead, and so are its validators.
+    Refetch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    SoftPurged,
+    /// The cache cannot show that it holds every purge.
+    Unconfirmed,
+}
+
+impl Verdict {
+    /// Adds the confirmation to what the purges say. Read it before them: it vouches only for earlier writes.
+    #[inline]
+    pub fn given(self, is_confirmed: bool) -> Self {
+        match self {
+            Self::Serve if !is_confirmed => Self::Revalidate(Doubt::Unconfirmed),
+            verdict => verdict,
+        }
+    }
+}
+
+/// When one key was last purged. All zeros means never.
+#[derive(Default)]
+#[repr(C)]
+pub struct Purged {
+    /// Fetches begun before these times are purged. Kept apart, so that soft never weakens hard.
+    hard_before: AtomicU64,
+    soft_before: AtomicU64,
+}
+
+impl Purged {
+    pub fn record(&self, purge: Purge, issued_by: Time) {
+        let before = if purge.is_soft() { &self.soft_before } else { &self.hard_before };
+        // Purges arrive in any order, and an old one must not undo a newer.
+        before.fetch_max(issued_by.as_nanos().saturating_add(1), Ordering::Release);
+    }
+
+    #[inline]
+    pub(crate) fn hard_before(&self) -> Time {
+        Time::from_nanos(self.hard_before.load(Ordering::Acquire))
+    }
+
+    #[inline]
+    pub(crate) fn soft_before(&self) -> Time {
+        Time::from_nanos(self.soft_before.load(Ordering::Acquire))
+    }
+}
+
+/// What the purges of a copy's keys say of it. Hard ones go by the request that brought its body, and soft
+/// ones by the last request that vouched for it.
+#[inline]
+pub fn judge<'a>(body_began: Time, validated: Time, keys: impl IntoIterator<Item = &'a Purged>) -> Verdict {
+    let mut verdict = Verdict::Serve;
+    for purged in keys {
+        if body_began < purged.hard_before() {
+            return Verdict::Refetch;
+        }
+        if validated < purged.soft_before() {
+            verdict = Verdict::Revalidate(Doubt::SoftPurged);
+        }
+    }
+    verdict
+}
+
+/// When a confirmation lapses, under everyone's bound.
+pub fn confirmed_until(as_of: Time) -> Time {
+    as_of + lease_term(STALENESS_BOUND)
+}
+
+/// How much sooner a confirmation lapses under `bound` than under everyone's.
+pub fn shortening(bound: Duration) -> Duration {
+    lease_term(STALENESS_BOUND) - lease_term(bound.clamp(LEAST_STALENESS_BOUND, STALENESS_BOUND))
+}
+
+/// Whether a confirmation with `left` to run covers a copy whose bounds have these shortenings.
+#[inline]
+pub fn covers(left: Duration, shortenings: impl IntoIterator<Item = Duration>) -> bool {
+    // Nearly always it is new enough for any bound.
+    left > shortening(LEAST_STALENESS_BOUND) || !left.is_zero() && shortenings.into_iter().all(|by| left > by)
+}

@@ -1,0 +1,65 @@
+//! Each host's publisher, as far as a cache needs it. Only the agent writes this table.
+//!
+//! A fetch may read an entry that is half written. The agent purges the host's tenure key after each
+//! change, so the stamp of such a fetch is dead.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use larkspur_keys::PublisherKeys;
+use larkspur_types::Fingerprint;
+
+use crate::index::places;
+
+#[repr(C)]
+pub struct HostEntry {
+    /// The host's tenure key with the lowest bit set, or zero if the entry is free.
+    name: AtomicU64,
+    owner: [AtomicU64; 2],
+    /// For this host's copies, a confirmation lapses this many nanoseconds early.
+    shortening: AtomicU64,
+}
+
+impl HostEntry {
+    pub fn owner(&self) -> PublisherKeys {
+        let [low, high] = self.owner.each_ref().map(|word| u128::from(word.load(SeqCst)));
+        PublisherKeys::from_bits(high << 64 | low)
+    }
+
+    pub fn assign(&self, host: Fingerprint, owner: PublisherKeys) {
+        self.owner[0].store(owner.to_bits() as u64, SeqCst);
+        self.owner[1].store((owner.to_bits() >> 64) as u64, SeqCst);
+        self.shorten(Duration::ZERO);
+        self.name.store(host.to_bits() | 1, SeqCst);
+    }
+
+    pub fn free(&self) {
+        self.name.store(0, SeqCst);
+    }
+
+    pub fn shorten(&self, by: Duration) {
+        self.shortening.store(by.as_nanos() as u64, SeqCst);
+    }
+
+    pub fn shortening(&self) -> Duration {
+        Duration::from_nanos(self.shortening.load(SeqCst))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Hosts<'a>(pub &'a [HostEntry]);
+
+impl<'a> Hosts<'a> {
+    fn entry_named(self, host: Fingerprint, name: u64) -> Option<&'a HostEntry> {
+        places(host, self.0.len()).map(|place| &self.0[place]).find(|entry| entry.name.load(SeqCst) == name)
+    }
+
+    pub fn find(self, host: Fingerprint) -> Option<&'a HostEntry> {
+        self.entry_named(host, host.to_bits() | 1)
+    }
+
+    pub fn find_or_free(self, host: Fingerprint) -> Option<&'a HostEntry> {
+        self.find(host).or_else(|| self.entry_named(host, 0))
+    }
+}

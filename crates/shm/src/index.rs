@@ -1,0 +1,101 @@
+//! The keys that copies carry. Caches do not report evictions, so a new key takes the place of one that
+//! has not been read for longest. Whatever still points at that place then reads as purged.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use larkspur_gate::rule::Purged;
+use larkspur_types::{Fingerprint, Purge, Time};
+
+pub const WAYS: usize = 8;
+const GENERATION_MASK: u64 = (1 << 20) - 1;
+
+#[repr(C)]
+pub struct Slot {
+    /// The top of a key's fingerprint, over a generation that rises with each tenant. Zero if never used.
+    tenant: AtomicU64,
+    /// Never reset, so a slot changes hands in one write. A former tenant's purges are all in the past,
+    /// and can cost the next at most one fetch.
+    pub purged: Purged,
+    last_read: AtomicU64,
+}
+
+#[repr(C)]
+pub struct Counts {
+    pub keys: AtomicU64,
+    pub evictions: AtomicU64,
+}
+
+/// A slot's number, over the low half of its tenant.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Claim(pub u64);
+
+#[derive(Clone, Copy)]
+pub struct Index<'a> {
+    pub slots: &'a [Slot],
+    pub counts: &'a Counts,
+}
+
+/// The places where a key may be, in a table of `length`: two sets, taken in turn so that they fill evenly.
+pub fn places(key: Fingerprint, length: usize) -> impl Iterator<Item = usize> + Clone {
+    let start = |odd: u64| {
+        let mixed = u128::from((key.to_bits() >> 1).wrapping_mul(odd));
+        ((mixed * (length / WAYS) as u128) >> 64) as usize * WAYS
+    };
+    let starts = [0x9e37_79b9_7f4a_7c15, 0xc2b2_ae3d_27d4_eb4f].map(start);
+    (0..WAYS).flat_map(move |way| starts.map(|start| start + way))
+}
+
+fn holds(tenant: u64, key: Fingerprint) -> bool {
+    tenant != 0 && (tenant ^ key.to_bits()) & !GENERATION_MASK == 0
+}
+
+impl Slot {
+    /// Counts in steps of 17 s, so that hits on a hot key almost never write.
+    pub fn touch(&self, now: Time) {
+        let step = (now.as_nanos() >> 34) + 1;
+        if self.last_read.load(Relaxed) < step {
+            self.last_read.store(step, Relaxed);
+        }
+    }
+}
+
+impl<'a> Index<'a> {
+    /// Two workers can index one key at once, so it may be in several slots.
+    pub fn record(self, purge: Purge, issued_by: Time) {
+        for slot in places(purge.fingerprint(), self.slots.len()).map(|place| &self.slots[place]) {
+            if holds(slot.tenant.load(SeqCst), purge.fingerprint()) {
+                slot.purged.record(purge, issued_by);
+            }
+        }
+    }
+
+    pub fn claim(self, key: Fingerprint, now: Time) -> Claim {
+        let claim = |place: usize, tenant: u64| {
+            self.slots[place].touch(now);
+            Claim((place as u64) << 32 | u64::from(tenant as u32))
+        };
+        loop {
+            let mut tenants =
+                places(key, self.slots.len()).map(|place| (place, self.slots[place].tenant.load(SeqCst)));
+            let candidates = tenants.clone();
+            if let Some((place, tenant)) = tenants.find(|&(_, tenant)| holds(tenant, key)) {
+                return claim(place, tenant);
+            }
+            let (place, old) = candidates
+                .min_by_key(|&(place, tenant)| (tenant != 0, self.slots[place].last_read.load(Relaxed)))
+                .expect("a set has slots");
+            let new = key.to_bits() & !GENERATION_MASK | ((old & GENERATION_MASK) % GENERATION_MASK + 1);
+            if !holds(old, key) && self.slots[place].tenant.compare_exchange(old, new, SeqCst, SeqCst).is_ok()
+            {
+                if old == 0 { &self.counts.keys } else { &self.counts.evictions }.fetch_add(1, Relaxed);
+                return claim(place, new);
+            }
+        }
+    }
+
+    /// `None` once the slot has had another tenant, since purges may then have passed it by.
+    pub fn slot(self, Claim(claim): Claim) -> Option<&'a Slot> {
+        self.slots.get((claim >> 32) as usize).filter(|slot| slot.tenant.load(SeqCst) as u32 == claim as u32)
+    }
+}

@@ -1,0 +1,161 @@
+//! The shared file: a header, the recent purges, the hosts and the index, in that order.
+
+use std::fs::{self, File};
+use std::hash::BuildHasher;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::time::Duration;
+
+use larkspur_keys::{Host, PublisherKeys};
+use larkspur_types::{Fingerprint, Time};
+use memmap2::MmapRaw;
+use rustc_hash::FxBuildHasher;
+
+use crate::hosts::{HostEntry, Hosts};
+use crate::index::{Counts, Index, Slot, WAYS};
+use crate::recent::{Recent, RecentEntry};
+
+/// Its last byte changes with the layout, or with the meaning of anything in it.
+const MAGIC: u64 = u64::from_le_bytes(*b"larkspr1");
+const HEADER_BYTES: usize = 4096;
+
+/// Tells this machine's clock from that of another boot or time namespace, whose times mean nothing here.
+pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
+    let files = ["/proc/sys/kernel/random/boot_id", "/proc/self/timens_offsets"];
+    match files.map(fs::read) {
+        [Ok(boot), offsets] => FxBuildHasher.hash_one((boot, offsets.ok())),
+        // Matching nobody else is safe.
+        _ => fastrand::u64(..),
+    }
+});
+
+#[repr(C, align(64))]
+struct CacheLine<T>(T);
+
+#[repr(C)]
+pub struct Header {
+    magic: AtomicU64,
+    clock_id: AtomicU64,
+    slots: AtomicU64,
+    /// The fingerprint key of hosts that have no publisher.
+    nobody: [AtomicU64; 2],
+    /// Stamps of any other epoch are dead. It starts at random.
+    pub epoch: AtomicU64,
+    pub confirmed_until: AtomicU64,
+    /// Every hit reads the fields above, so those that change often lie apart.
+    recent_count: CacheLine<AtomicU64>,
+    counts: CacheLine<Counts>,
+}
+
+pub struct Region {
+    map: MmapRaw,
+    slots: usize,
+    pub inode: u64,
+}
+
+/// A million at most, which is 26 s at 40,000 purges a second.
+fn recent_entries(slots: usize) -> usize {
+    (slots * 4).next_power_of_two().min(1 << 20)
+}
+
+fn host_entries(slots: usize) -> usize {
+    slots / 8
+}
+
+fn hosts_offset(slots: usize) -> usize {
+    HEADER_BYTES + recent_entries(slots) * size_of::<RecentEntry>()
+}
+
+fn index_offset(slots: usize) -> usize {
+    hosts_offset(slots) + host_entries(slots) * size_of::<HostEntry>()
+}
+
+fn file_bytes(slots: usize) -> usize {
+    index_offset(slots) + slots * size_of::<Slot>()
+}
+
+impl Region {
+    /// Lays out a new, empty file.
+    pub fn create(file: &File, index_bytes: usize) -> io::Result<Self> {
+        let slots = (index_bytes / size_of::<Slot>()).max(1).next_multiple_of(8 * WAYS);
+        // With holes, a full file system would kill the cache with SIGBUS.
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, file_bytes(slots) as u64)?;
+        let region = Self { map: MmapRaw::map_raw(file)?, slots, inode: file.metadata()?.ino() };
+        let header = region.header();
+        // The standard library seeds this hasher from the kernel.
+        let random = std::hash::RandomState::new();
+        for (number, word) in header.nobody.iter().chain([&header.epoch]).enumerate() {
+            word.store(random.hash_one(number), Relaxed);
+        }
+        header.clock_id.store(*CLOCK_ID, Relaxed);
+        header.slots.store(slots as u64, Relaxed);
+        header.magic.store(MAGIC, Release);
+        Ok(region)
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path)?;
+        let require = |holds: bool, or_else| holds.then_some(()).ok_or_else(|| io::Error::other(or_else));
+        require(file.metadata()?.len() >= HEADER_BYTES as u64, "it is not an agent's gate")?;
+        let mut region = Self { map: MmapRaw::map_raw(&file)?, slots: 0, inode: file.metadata()?.ino() };
+        let header = region.header();
+        require(header.magic.load(Acquire) == MAGIC, "it is not the gate of an agent of this release")?;
+        require(header.clock_id.load(Relaxed) == *CLOCK_ID, "it is from another boot or time namespace")?;
+        let slots = header.slots.load(Relaxed) as u32 as usize;
+        require(slots >= 8 * WAYS && file_bytes(slots) == region.map.len(), "it has the wrong length")?;
+        region.slots = slots;
+        Ok(region)
+    }
+
+    /// `T` is made of atomics alone.
+    fn array<T>(&self, offset: usize, length: usize) -> &[T] {
+        assert!(offset + length * size_of::<T>() <= self.map.len() && offset.is_multiple_of(align_of::<T>()));
+        // SAFETY: the range is mapped and aligned. Any bits are valid in atomics, whoever else writes them.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().add(offset).cast(), length) }
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.array(0, 1)[0]
+    }
+
+    pub fn recent(&self) -> Recent<'_> {
+        let entries = self.array(HEADER_BYTES, recent_entries(self.slots));
+        Recent { count: &self.header().recent_count.0, entries }
+    }
+
+    pub fn hosts(&self) -> Hosts<'_> {
+        Hosts(self.array(hosts_offset(self.slots), host_entries(self.slots)))
+    }
+
+    pub fn index(&self) -> Index<'_> {
+        Index { slots: self.array(index_offset(self.slots), self.slots), counts: &self.header().counts.0 }
+    }
+
+    /// A key that every copy of the host carries, and that the agent purges when the host changes hands.
+    pub fn tenure_key(&self, host: &Host) -> Fingerprint {
+        let [low, high] = self.header().nobody.each_ref().map(|word| u128::from(word.load(Relaxed)));
+        PublisherKeys::from_bits(high << 64 | low).host(host)
+    }
+
+    /// The tenure keys of the names under which a publisher may list this host, the narrowest first.
+    pub fn tenure_keys(&self, host: &Host) -> impl Iterator<Item = Fingerprint> {
+        [self.tenure_key(host)].into_iter().chain(host.wildcards().map(|wildcard| self.tenure_key(&wildcard)))
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.header().epoch.load(SeqCst)
+    }
+
+    /// What is left of the latest confirmation, under everyone's bound.
+    pub fn confirmed_for(&self, now: Time) -> Duration {
+        Time::from_nanos(self.header().confirmed_until.load(Acquire)) - now
+    }
+
+    pub fn withdraw_confirmation(&self) {
+        self.header().confirmed_until.store(0, SeqCst);
+    }
+}

@@ -1,0 +1,82 @@
+//! What a cache stores in each copy: 64-bit words in hexadecimal, so that it fits in a header.
+
+use std::fmt::Write;
+
+use larkspur_gate::{Verdict, rule};
+use larkspur_types::{Fingerprint, Time};
+use smallvec::SmallVec;
+
+use crate::index::Claim;
+use crate::region::{CLOCK_ID, Region};
+
+const DIGITS: usize = 16;
+
+pub struct Stamp {
+    /// `None` if the copy was dead from the start.
+    pub epoch: Option<u64>,
+    pub began: Time,
+    /// When the request that brought the body began, which a 304 does not change.
+    pub body_began: Time,
+    /// When the last request that could answer a soft purge began.
+    pub validated: Time,
+    /// The tenure key of each host by which the copy can be purged.
+    pub hosts: SmallVec<[Fingerprint; 2]>,
+    pub claims: SmallVec<[Claim; 16]>,
+}
+
+fn word(digits: &[u8; DIGITS]) -> Option<u64> {
+    // Without a branch for each digit, since every hit runs this.
+    let value = |digit: u8| u64::from((digit & 15) + 9 * (digit >> 6));
+    let is_valid = digits.iter().fold(true, |so_far, digit| so_far & digit.is_ascii_hexdigit());
+    is_valid.then(|| digits.iter().fold(0, |word, &digit| word << 4 | value(digit)))
+}
+
+impl Stamp {
+    pub fn to_text(&self) -> String {
+        let times = [self.began, self.body_began, self.validated].map(Time::as_nanos);
+        let counts = (self.hosts.len() as u64) << 32 | self.claims.len() as u64;
+        let words = [*CLOCK_ID, self.epoch.unwrap_or(0), counts].into_iter().chain(times);
+        let words = words.chain(self.hosts.iter().map(|host| host.to_bits()));
+        words.chain(self.claims.iter().map(|claim| claim.0)).fold(String::new(), |mut text, word| {
+            _ = write!(text, "{word:016x}");
+            text
+        })
+    }
+
+    /// `None` if the text is cut short, is no stamp, or has the times of another clock.
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let (words, []) = text.as_chunks() else { return None };
+        let (fixed, rest) = words.split_first_chunk::<6>()?;
+        let [clock_id, epoch, counts, began, body_began, validated] = fixed.each_ref().map(word);
+        let (hosts, claims) = rest.split_at_checked((counts? >> 32) as usize)?;
+        if clock_id? != *CLOCK_ID || claims.len() != counts? as u32 as usize {
+            return None;
+        }
+        Some(Self {
+            epoch: epoch.filter(|&epoch| epoch != 0),
+            began: Time::from_nanos(began?),
+            body_began: Time::from_nanos(body_began?),
+            validated: Time::from_nanos(validated?),
+            hosts: hosts
+                .iter()
+                .map(|digits| word(digits).map(Fingerprint::from_hash))
+                .collect::<Option<_>>()?,
+            claims: claims.iter().map(|digits| word(digits).map(Claim)).collect::<Option<_>>()?,
+        })
+    }
+
+    /// What the purges say of the copy. It also keeps the copy's keys in the index.
+    pub fn purges(&self, region: &Region, now: Time) -> Verdict {
+        if self.epoch != Some(region.epoch()) {
+            return Verdict::Refetch;
+        }
+        let (index, mut is_indexed) = (region.index(), true);
+        let slots = self.claims.iter().map_while(|&claim| {
+            let slot = index.slot(claim).inspect(|slot| slot.touch(now));
+            is_indexed = slot.is_some();
+            slot
+        });
+        let verdict = rule::judge(self.body_began, self.validated, slots.map(|slot| &slot.purged));
+        if is_indexed { verdict } else { Verdict::Refetch }
+    }
+}

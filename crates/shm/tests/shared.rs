@@ -1,0 +1,283 @@
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use larkspur_clock::boot_time;
+use larkspur_gate::{Doubt, Verdict};
+use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
+use larkspur_shm::{Fetch, Gate, Renewal, Writer};
+use larkspur_types::{Purge, Time};
+use tempfile::TempDir;
+
+const HOST: &[u8] = b"news.example";
+const SOFT_PURGED: Verdict = Verdict::Revalidate(Doubt::SoftPurged);
+const UNCONFIRMED: Verdict = Verdict::Revalidate(Doubt::Unconfirmed);
+/// Enough for a few dozen copies.
+const TINY: usize = 128 * 32;
+const ROOMY: usize = 1 << 20;
+
+fn host() -> Host {
+    Host::parse(HOST).unwrap()
+}
+
+fn keys(publisher: &str) -> PublisherKeys {
+    Fingerprinter::new([7; 32]).publisher(publisher)
+}
+
+fn tag_purge(tag: &str, soft: bool) -> Purge {
+    Purge::new(keys("news").tag(&Tag::parse(tag).unwrap()), soft)
+}
+
+/// A confirmation from the future, so that a slow machine cannot make it lapse.
+fn far_ahead() -> Time {
+    boot_time() + Duration::from_secs(3600)
+}
+
+struct Site {
+    agent: Writer,
+    cache: Cache,
+    path: PathBuf,
+    _folder: TempDir,
+}
+
+struct Cache(Gate);
+
+impl Site {
+    fn unconfirmed(index_bytes: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("gate");
+        let mut agent = Writer::create(&path, index_bytes).unwrap();
+        assert!(agent.set_owner(&host(), keys("news")));
+        Self { agent, cache: Cache(Gate::new(path.clone())), path, _folder: folder }
+    }
+
+    fn new(index_bytes: usize) -> Self {
+        let mut site = Self::unconfirmed(index_bytes);
+        site.agent.confirm(far_ahead());
+        site
+    }
+
+    fn purge(&mut self, tag: &str, soft: bool) {
+        self.agent.apply([tag_purge(tag, soft)], boot_time());
+    }
+}
+
+impl Cache {
+    fn begin(&self) -> Fetch {
+        let mut fetch = self.0.begin_fetch();
+        fetch.add_url(HOST, b"/");
+        fetch
+    }
+
+    fn fill(&self, tags: &str) -> String {
+        finish(self.begin(), tags)
+    }
+
+    fn verdict(&self, stamp: &str) -> Verdict {
+        self.0.check(HOST, stamp.as_bytes()).verdict
+    }
+}
+
+fn finish(mut fetch: Fetch, tags: &str) -> String {
+    fetch.add_header(b"Surrogate-Key", tags.as_bytes());
+    fetch.stamp(None)
+}
+
+#[test]
+fn a_late_purge_spares_what_was_fetched_since() {
+    let mut site = Site::new(ROOMY);
+    let (old, issued_by, new) = (site.cache.fill("a"), boot_time(), site.cache.fill("a"));
+    site.agent.apply([tag_purge("a", false)], issued_by);
+    assert_eq!([old, new].map(|stamp| site.cache.verdict(&stamp)), [Verdict::Refetch, Verdict::Serve]);
+}
+
+#[test]
+fn a_fetch_that_outlasts_the_recent_purges_counts_as_overtaken() {
+    let mut site = Site::new(TINY);
+    let (long, short) = (site.cache.begin(), site.cache.begin());
+    site.purge("b", false);
+    assert_eq!(site.cache.verdict(&finish(short, "a")), Verdict::Serve);
+    site.purge("a", false);
+    (0..600).for_each(|_| site.purge("b", false));
+    assert_eq!(site.cache.verdict(&finish(long, "c")), Verdict::Refetch);
+}
+
+#[test]
+fn a_key_that_lost_its_slot_reads_as_purged_even_when_it_is_back_in_the_same_one() {
+    let mut site = Site::new(TINY);
+    let (mut stamps, mut others) = (Vec::new(), 0..);
+    for _ in 0..50 {
+        stamps.push(site.cache.fill("a"));
+        others.by_ref().take(300).for_each(|other| drop(site.cache.fill(&other.to_string())));
+        site.purge("a", false);
+        site.cache.fill("a");
+        assert!(stamps.iter().all(|stamp| site.cache.verdict(stamp) == Verdict::Refetch));
+    }
+    assert!(site.agent.usage().evictions > 10_000);
+}
+
+#[test]
+fn an_index_that_is_three_quarters_full_has_lost_next_to_nothing() {
+    let site = Site::new(ROOMY);
+    let stamps: Vec<_> = (0..ROOMY / 32 * 3 / 4).map(|tag| site.cache.fill(&tag.to_string())).collect();
+    let lost = stamps.iter().filter(|stamp| site.cache.verdict(stamp) != Verdict::Serve).count();
+    assert!(lost * 1000 < stamps.len(), "lost {lost}");
+}
+
+#[test]
+fn a_304_answers_a_soft_purge_only_by_etag_and_a_hard_one_never() {
+    let mut site = Site::new(ROOMY);
+    let (old, issued_by) = (site.cache.fill("a"), boot_time());
+    site.purge("a", true);
+    let renew = |by_etag| site.cache.begin().stamp(Some(Renewal { stamp: old.as_bytes(), by_etag }));
+    let renewed = [renew(true), renew(false)];
+    assert_eq!(renewed.each_ref().map(|stamp| site.cache.verdict(stamp)), [Verdict::Serve, SOFT_PURGED]);
+    site.agent.apply([tag_purge("a", false)], issued_by);
+    assert_eq!(site.cache.verdict(&renewed[0]), Verdict::Refetch);
+}
+
+#[test]
+fn a_change_of_owner_or_a_skip_kills_copies_and_fetches_in_flight() {
+    let changes: [fn(&mut Writer); 3] = [
+        |agent| assert!(agent.set_owner(&host(), keys("other"))),
+        |agent| agent.remove_host(&host()),
+        Writer::invalidate_all,
+    ];
+    for change in changes {
+        let mut site = Site::new(ROOMY);
+        let (copy, fetch) = (site.cache.fill("a"), site.cache.begin());
+        change(&mut site.agent);
+        let stamps = [copy, finish(fetch, "a"), site.cache.fill("a")];
+        let verdicts = stamps.map(|stamp| site.cache.verdict(&stamp));
+        assert_eq!(verdicts, [Verdict::Refetch, Verdict::Refetch, Verdict::Serve]);
+    }
+}
+
+#[test]
+fn a_host_follows_the_narrowest_name_that_covers_it() {
+    let mut site = Site::new(ROOMY);
+    let wildcard = Host::parse_pattern("*.example").unwrap();
+    let copy = site.cache.fill("a");
+    assert!(site.agent.set_owner(&wildcard, keys("other")));
+    assert_eq!(site.cache.verdict(&copy), Verdict::Serve);
+    site.agent.remove_host(&host());
+    let changes: [&dyn Fn(&mut Site); 5] = [
+        &|site| assert!(site.agent.set_owner(&wildcard, keys("news"))),
+        &|site| site.purge("a", false),
+        &|site| site.agent.remove_host(&wildcard),
+        &|site| assert!(site.agent.set_owner(&wildcard, keys("news"))),
+        &|site| assert!(site.agent.set_owner(&host(), keys("other"))),
+    ];
+    for change in changes {
+        let copy = site.cache.fill("a");
+        assert_eq!(site.cache.verdict(&copy), Verdict::Serve);
+        change(&mut site);
+        assert_eq!(site.cache.verdict(&copy), Verdict::Refetch);
+    }
+}
+
+#[test]
+fn a_bound_rises_only_with_a_confirmation_from_after_the_change() {
+    let mut site = Site::unconfirmed(ROOMY);
+    let (copy, now, seconds) = (site.cache.fill("a"), boot_time(), Duration::from_secs);
+    site.agent.set_bound(&host(), seconds(10), now);
+    site.agent.confirm(now - seconds(2));
+    assert_eq!(site.cache.verdict(&copy), UNCONFIRMED);
+    site.agent.confirm(far_ahead());
+    assert_eq!(site.cache.verdict(&copy), Verdict::Serve);
+}
+
+#[test]
+fn hosts_that_do_not_fit_leave_the_cache_unconfirmed() {
+    let mut site = Site::new(TINY);
+    let copy = site.cache.fill("a");
+    assert!(!(0..100).all(|n| site.agent.set_owner(&Host::parse(format!("h{n}")).unwrap(), keys("news"))));
+    site.agent.confirm(far_ahead());
+    assert_eq!(site.cache.verdict(&copy), UNCONFIRMED);
+}
+
+#[test]
+fn a_new_agent_takes_over_from_a_dead_one_and_never_from_a_live_one() {
+    let Site { agent, cache, path, _folder } = Site::new(ROOMY);
+    let (copy, fetch) = (cache.fill("a"), cache.begin());
+    assert_eq!(Writer::create(&path, TINY).err().unwrap().to_string(), "another agent is using it");
+    assert_eq!(cache.verdict(&copy), Verdict::Serve);
+    drop(agent);
+    let mut agent = Writer::create(&path, TINY).unwrap();
+    assert_ne!(cache.verdict(&copy), Verdict::Serve);
+    agent.confirm(far_ahead());
+    sleep(Duration::from_millis(50));
+    let verdicts = [copy, finish(fetch, "a"), cache.fill("a")].map(|stamp| cache.verdict(&stamp));
+    assert_eq!(verdicts, [Verdict::Refetch, Verdict::Refetch, Verdict::Serve]);
+}
+
+#[test]
+fn a_file_that_is_foreign_short_or_from_another_boot_vouches_for_nothing() {
+    let site = Site::new(TINY);
+    let (copy, whole) = (site.cache.fill("a"), std::fs::read(&site.path).unwrap());
+    let flipped = |at: usize| [&whole[..at], &[!whole[at]], &whole[at + 1..]].concat();
+    for (bytes, trouble) in [
+        (Vec::new(), "not an agent's gate"),
+        (whole[..5000].to_vec(), "wrong length"),
+        (flipped(7), "of this release"),
+        (flipped(8), "another boot"),
+    ] {
+        let path = site.path.with_file_name("copy");
+        std::fs::write(&path, bytes).unwrap();
+        let cache = Cache(Gate::new(path));
+        assert!(cache.0.trouble().unwrap().contains(trouble));
+        assert_eq!(cache.verdict(&copy), Verdict::Refetch);
+    }
+}
+
+#[test]
+fn a_stamp_that_is_cut_short_or_from_another_boot_reads_as_purged_and_as_old() {
+    let site = Site::new(ROOMY);
+    let copy = site.cache.fill("a b");
+    let other_boot = format!("{}{}", "0".repeat(16), &copy[16..]);
+    for stamp in (0..copy.len()).map(|length| &copy[..length]).chain([&*other_boot, &copy.replace('0', "x")])
+    {
+        let finding = site.cache.0.check(HOST, stamp.as_bytes());
+        assert_eq!((finding.verdict, finding.is_newer_than(Time::ZERO)), (Verdict::Refetch, false));
+    }
+}
+
+#[test]
+fn racing_workers_that_evict_each_other_never_serve_an_old_version() {
+    const TAGS: usize = 150;
+    let Site { mut agent, cache, _folder, .. } = Site::new(TINY);
+    let [at_origin, purged] = [(); 2].map(|()| [const { AtomicU64::new(0) }; TAGS]);
+    let is_done = AtomicBool::new(false);
+    let work = || {
+        let (mut copies, mut hits) = (HashMap::<usize, (u64, String)>::new(), 0);
+        for _ in 0..50_000 {
+            let tag = fastrand::usize(..TAGS);
+            let due = purged[tag].load(SeqCst);
+            if let Some((version, _)) =
+                copies.get(&tag).filter(|copy| cache.verdict(&copy.1) == Verdict::Serve)
+            {
+                assert!(*version >= due);
+                hits += 1;
+            } else {
+                let (fetch, version) = (cache.begin(), at_origin[tag].load(SeqCst));
+                copies.insert(tag, (version, finish(fetch, &tag.to_string())));
+            }
+        }
+        hits
+    };
+    scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(SeqCst) {
+                let tag = fastrand::usize(..TAGS);
+                let version = at_origin[tag].fetch_add(1, SeqCst) + 1;
+                agent.apply([tag_purge(&tag.to_string(), false)], boot_time());
+                purged[tag].store(version, SeqCst);
+            }
+        });
+        let outcomes = [(); 3].map(|()| scope.spawn(work)).map(|worker| worker.join());
+        is_done.store(true, SeqCst);
+        assert!(outcomes.map(Result::unwrap).iter().sum::<u32>() > 0);
+    });
+}

@@ -1,0 +1,161 @@
+"""A small cluster, an origin whose pages a test controls, and a reader."""
+
+import contextlib
+import http.client
+import json
+import os
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from email.message import Message
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+PATIENCE_S = 60
+LARKSPUR = Path(os.environ["LARKSPUR"])
+MODULES = Path(__file__).resolve().parents[2] / "modules"
+
+
+@dataclass
+class Page:
+    """Its body is its version, unless it has a text."""
+
+    version: int = 1
+    text: str = ""
+    status: int = 200
+    headers: dict[str, str] = field(default_factory=dict)
+    requests: list[Message] = field(default_factory=list)
+    # A request that finds this waits for it, once its reply has been chosen.
+    hold: threading.Event | None = None
+
+
+PAGES: dict[str, Page] = defaultdict(Page)
+
+
+class Origin(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        page = PAGES[self.path.partition("?")[0]]
+        status, hold, body = page.status, page.hold, (page.text or str(page.version)).encode()
+        headers = {"Cache-Control": "max-age=3600", "ETag": f'"{page.version}"'} | page.headers
+        page.requests.append(self.headers)
+        if hold:
+            hold.wait(PATIENCE_S)
+        if status == 200 and self.headers["If-None-Match"] == headers["ETag"]:
+            status, body = 304, b""
+        elif status == 200 and (wanted := self.headers["Range"]):
+            first, last = map(int, wanted.removeprefix("bytes=").split("-"))
+            headers["Content-Range"] = f"bytes {first}-{min(last, len(body) - 1)}/{len(body)}"
+            status, body = 206, body[first : last + 1]
+        self.send_response(status)
+        for name, value in (headers if status < 500 else {}).items():
+            self.send_header(name, value)
+        self.send_header("Content-Type", "text/html")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        with contextlib.suppress(ConnectionError):
+            self.wfile.write(body)
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class OriginServer(ThreadingHTTPServer):
+    request_queue_size = 128
+
+
+@dataclass
+class Reply:
+    status: int
+    headers: Message
+    body: bytes
+
+    @property
+    def cache_status(self) -> str:
+        return self.headers["Cache-Status"] or ""
+
+    @property
+    def is_hit(self) -> bool:
+        return self.cache_status.endswith("; hit")
+
+
+def send(port: int, method: str, path: str, headers: dict[str, str], body: str | None = None) -> Reply:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE_S)) as connection:
+        connection.request(method, path, body, headers)
+        reply = connection.getresponse()
+        return Reply(reply.status, reply.headers, reply.read())
+
+
+def eventually(what: str, holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not holds():
+        assert time.monotonic() < deadline, f"never happened: {what}"
+        time.sleep(0.02)
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+@contextlib.contextmanager
+def running(*command: str | Path, **options: Any) -> Iterator["subprocess.Popen[str]"]:
+    with subprocess.Popen(command, text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+class Cluster:
+    """`larkspur up --cache`. Tests put caches of their own beside the agent of one edge."""
+
+    def __init__(self, stack: contextlib.ExitStack, cache: str) -> None:
+        origin = stack.enter_context(OriginServer(("127.0.0.1", 0), Origin))
+        threading.Thread(target=origin.serve_forever, daemon=True).start()
+        stack.callback(origin.shutdown)
+        self.origin_port = origin.server_port
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        options = f"--cache {cache} --servers 6 --publishers 8 --intakes london,frankfurt,paris"
+        options += f" --origin http://127.0.0.1:{self.origin_port}"
+        up = stack.enter_context(
+            running(LARKSPUR, "up", "--dir", self.folder, *options.split(), stdout=subprocess.PIPE)
+        )
+        assert up.stdout and up.stdout.readline().startswith("ready"), "the cluster did not start"
+        manifest = json.loads((self.folder / "cluster.json").read_text())
+        self.tokens = {publisher["id"]: publisher["token"] for publisher in manifest["publishers"]}
+        self.intake_port = urlsplit(manifest["nodes"][0]["http"]).port or 0
+        self.edges = [node for node in manifest["nodes"] if node["role"] == "edge"]
+        # Alone in its city, so that a fault can be aimed at it.
+        cities = [edge["city"] for edge in self.edges]
+        self.edge = next(edge for edge in self.edges if cities.count(edge["city"]) == 1)
+        self.gate = self.folder / "nodes" / self.edge["name"] / "gate"
+
+    def purge(self, publisher: str = "p0", wait: bool = True, **request: object) -> None:
+        headers = {"Authorization": f"Bearer {self.tokens[publisher]}", "Content-Type": "application/json"}
+        path = "/v1/purges?wait=applied" if wait else "/v1/purges"
+        reply = send(self.intake_port, "POST", path, headers, json.dumps(request))
+        assert reply.status == 200, reply
+
+    def fault(self, kind: str, seconds: float) -> None:
+        fault: dict[str, object] = {"fault": kind, "for_ms": seconds * 1000}
+        if kind == "partition":
+            fault["sides"] = [[self.edge["city"]], ["rest"]]
+        else:
+            fault |= {"where": self.edge["city"], "role": "edge", "count": 1}
+        subprocess.check_output([LARKSPUR, "fault", "--dir", self.folder, json.dumps(fault)])
+
+    def publisher(self, *arguments: str) -> None:
+        file = self.folder / "nodes" / "publishers.jsonl"
+        subprocess.check_output([LARKSPUR, "publisher", "--file", file, *arguments], stderr=subprocess.STDOUT)
