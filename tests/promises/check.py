@@ -35,6 +35,8 @@ def for_topics(checks: dict[str, list[Check]], history: History) -> list[Check]:
 def report(findings: dict[Check, dict[str, Finding]], failure: str, shown: int) -> bool:
     passed = True
     for check, by_lane in findings.items():
+        if timings := [finding for finding in by_lane.values() if isinstance(finding, liveness.Timings)]:
+            by_lane = {"all lanes": sum(timings[1:], timings[0])}
         examined = sum(finding.examined for finding in by_lane.values())
         violations = sum(len(finding.violations) for finding in by_lane.values())
         excused = sum(finding.excused for finding in by_lane.values())

@@ -35,7 +35,26 @@ def accepts(history: History) -> Finding:
     return allowing(0.001, finding)
 
 
-def applied_within(history: History, seconds: float, share_late: float) -> Finding:
+class Timings(Finding):
+    """How many purges were late at each edge, and how many were not. Lanes add up, since one gives an edge too few."""
+
+    def __init__(self, counts: Counter[tuple[str, bool]], share_late: float, slower_floors: int) -> None:
+        self.counts, self.share_late, self.slower_floors = counts, share_late, slower_floors
+        late = {edge: count for (edge, is_late), count in counts.items() if is_late}
+        totals = {edge: count + counts[edge, False] for edge, count in late.items()}
+        misses = [
+            f"{edge}: {late[edge]} of {total} late"
+            for edge, total in totals.items()
+            if late[edge] > share_late * total
+        ]
+        note = f"{sum(late.values())} late in all; {slower_floors} were judged by a slower floor"
+        super().__init__(counts.total(), misses, note)
+
+    def __add__(self, other: "Timings") -> "Timings":
+        return Timings(self.counts + other.counts, self.share_late, self.slower_floors + other.slower_floors)
+
+
+def applied_within(history: History, seconds: float, share_late: float) -> Timings:
     """Reads from that long after a purge was sent, or from just after its floor if that is later. Each edge is judged on its own."""
     floors = Floors(history, ((purge.sent, purge) for purge in history.acknowledged))
     connected = history.reach.connected
@@ -55,16 +74,8 @@ def applied_within(history: History, seconds: float, share_late: float) -> Findi
                     beyond.add(sample)
                     is_late = read.start >= sent + floor_s + OVER_THE_FLOOR_S
                 samples[sample] = samples.get(sample, False) or is_late
-    examined = Counter(edge for edge, _ in samples)
-    late = Counter(edge for (edge, _), is_late in samples.items() if is_late)
-    misses = [
-        f"{edge}: {late[edge]} of {count} late"
-        for edge, count in examined.items()
-        if late[edge] > share_late * count
-    ]
-    return Finding(
-        examined.total(), misses, f"{late.total()} late in all; {len(beyond)} judged by a slower floor"
-    )
+    counts = Counter((edge, is_late) for (edge, _), is_late in samples.items())
+    return Timings(counts, share_late, len(beyond))
 
 
 def fast_95_percent(history: History) -> Finding:
