@@ -128,3 +128,67 @@ were still catching up. European edges that never restarted then gave 4,521 read
 One full run of 03a0a8d, seed 222299636, load 12 to 24: 320,574 reads and 10,627 purge requests. All 11 safety checks passed, and six of seven for liveness. Catch-up took 3.5 s, so the longer wait was not exercised.
 **`fast-95-percent` failed again:** São Paulo had 22 of 343 over 150 ms, where 17 may be. All 22 fell in `partial_split`, from intakes whose fastest remaining path takes 158 to 188 ms. Outside that phase it had 0 of 313, and the other edges had 3 of 5,344 in the whole run.
 By reading, the change cannot serve a stale copy, since the edge stays unconfirmed while it waits. But an edge that finishes in 30 to 60 s misses the 30 s of `catch-up`, so `docs/guarantees.md` lists that as beyond its assumptions.
+
+## Clocks, the table, wordings, privacy and the upgrade
+
+The promises grew, and the checks for the new ones were again written from the manual and the running binary alone.
+
+| Question | Choice | Why, and what lost |
+|---|---|---|
+| How to fit 29 phases into minutes | Clusters side by side, each with a harness of its own | Phases mostly wait for the 10 s to pass. Each edge's timings are added up over the lanes: judged apart, one late read in five failed the 95%. |
+| When to change the table | Throughout every fault, at any intake | A phase of its own would never meet a wipe or a stopped clock. |
+| How to judge a purge in other words | Record what it plainly means, and let every check bind it | A refusal passes only where the manual does not promise to take it. |
+| What a bad clock excuses | Only that node, until the bound has passed on its own clock | It came to about 100 reads a run, and the report counts them. |
+| `fast` where no path takes under 150 ms | Judge it 10 to 35 ms after the floor that the faults leave | Leaving those purges out would pass any detour. 35 ms is the room that 150 leaves over the world's p95 floor. |
+| A starved harness | Start no new stories while its timers are 50 ms late | At a load average of 200, stories piled up until one phase took 160 s. With this, a full run took under 4 minutes at 200 to 286. |
+
+### Does it bite?
+
+Every check fails on a doctored record. On real processes:
+
+| Run | Wrong |
+|---|---|
+| The released protocol with slewed and frozen clocks (d3e14b5) | `never-lost` 940 of 1,997, `receipt` 619 of 5,054 |
+| ab9aa33, with lost segments, every wording and private pages | `saved` 50 of 3,143, `a-200-purges` 129 of 492, `no-shared-page` 66 of 176 |
+| All seven disks lost | `changes-kept` 182 of 385. No longer `saved`: the edges now notice, and empty their caches. |
+| An upgrade that deletes the logs | `upgrade-keeps-purges` 50 of 50, `receipt` 337 of 2,672 |
+
+`revocation`, `moved-host`, `own-bound` and `publishers-stay` have failed only on doctored records. The first three did see real
+wrong answers from nodes whose own clocks had stopped, which they excuse.
+
+### What it found
+
+1. **An outage of every intake during a split made the doubt the whole of a purge's lateness.** Cut-off edges dropped copies fetched 10 s
+   after their purge: 45 reads with true clocks, and 48 with a slew. Mended in 36288c4.
+2. **`Cache-Status` said `unconfirmed` for a stored copy,** when the confirmation came while the reader waited. Once in 1,001, and mended.
+3. **Changes at different intakes take turns.** At about two commands a second, 312 of 869 reads of a new host still got 421 after 1 s. With no other change running, none of 174 did.
+4. **Under a bound of 2 s, receipts took up to 5.6 s** in the seconds after intakes restarted.
+
+Each assumption and caveat of the manual was then read for what an ordinary fleet does, and the likely ones were tried by hand on 55e4ff9:
+
+| Tried | Got |
+|---|---|
+| Change a publisher's origin while an edge is cut off, then purge | `done`, and that edge still fetched the page from the old origin |
+| The publishers file lacks its last line for 3 s | That publisher was removed, and its token revoked for good |
+| `token revoke` on a machine whose intake is down | Exit status 0, and the token still worked |
+| An edge frozen with its clock: 1.5 s or 3 s in a split, and 11 s without one | Nothing stale; stale hits for 0.7 s after `done`; the first two reads stale |
+| Every intake's folder lost, with an old file in place | A revoked token worked again, and the edge said it was ready |
+| 35 less common forwarding and proxy headers | Ten reached the origin, and so the next reader's hit |
+
+### Wrong guesses
+
+- A `done` receipt for a purge from before the upgrade seemed to prove that its log had survived. It passed with every log deleted,
+  so the check now compares the segments too.
+- Every `PURGE` got 400. The harness sent a timing header of its own with each request, and the refusal was right.
+- A moved host's copy seemed to be dropped twice. The edge was cut off, and had fetched the second one for the former owner.
+
+### Runs
+
+All on one 32-core machine that other work kept busy, with debug builds.
+
+| Run | Commit | Load average | Reads | Safety | Liveness |
+|---|---|---|---|---|---|
+| Quick, with three upgrades | 967826e | 64 to 112 | 210,668 | Passed, but for findings 1 and 2, which were judged apart | Not judged |
+| The same | 13f2592 | 202 to 250 | 174,777 | The same | Not judged |
+| Full | 13f2592 | 197 to 286 | 468,536 | The same | **Late:** `accepts` 63 of 3,077, all in `long_split`'s lane, whose harness stalled for up to 2 s; `receipt-time` 3 of 148. `fast-95-percent` passed with 56 of 7,437 late. Catch-up in 14.9 s. |
+| Quick, with three upgrades, and nothing judged apart | 58d28ca | 152 to 182 | 212,635 | Passed | Not judged |

@@ -23,7 +23,7 @@ SAFETY: dict[str, list[Check]] = {
     "upgrade": [safety.upgrade_keeps_purges],
 }
 LIVENESS: dict[str, list[Check]] = {
-    "": [*liveness.CHECKS, safety.outage_doubt],
+    "": [*liveness.CHECKS],
     "table": [*table_checks.LIVENESS],
 }
 

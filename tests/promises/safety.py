@@ -1,7 +1,5 @@
 """Wrong answers. Every time is taken in the system's favour, so a slow harness raises no alarm."""
 
-import bisect
-import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -81,31 +79,11 @@ def unsure_never_serves(history: History) -> Finding:
         cut_off &= not history.clocks.ran_slow(read.edge, read.start - bound_s, read.start)
         if read.status == NO_REPLY or not (cut_off or "unconfirmed" in read.cache_status):
             continue
-        if not cut_off and "collapsed" in read.cache_status and confirmed_meanwhile(history, read):
-            continue
         fetch = history.fetches.get(read.fetch)
         refusals += read.status != 200
         finding.judge(read.status != 200 or bool(fetch and fetch.arrived >= read.start), read, fetch)
     finding.note = f"{refusals} refused"
     return finding
-
-
-def confirmed_meanwhile(history: History, read: Read) -> bool:
-    """A reader who waits to share a fetch is told how things stood when it came. The next reader shows how they ended."""
-    hit = history.first_hit(read.edge, read.end)
-    host, later = (
-        read.url.partition("/")[0],
-        bisect.bisect_right(history.reads, read.end, key=lambda each: each.end),
-    )
-    return hit < math.inf and not any(
-        each.edge == read.edge
-        and each.start > read.end
-        and each.url.startswith(host)
-        and "unconfirmed" in each.cache_status
-        for each in itertools.takewhile(
-            lambda each: each.end <= hit, itertools.islice(history.reads, later, None)
-        )
-    )
 
 
 def no_going_back(history: History) -> Finding:
@@ -140,42 +118,6 @@ def only_explanation(history: History, read: Read) -> Purge | None:
 
 def no_over_purge(history: History) -> Finding:
     """A confirmed edge goes back to the origin for a copy only if a matching purge came after its fetch."""
-    return judge_refetches(history, after_blind_outages=False)
-
-
-def outage_doubt(history: History) -> Finding:
-    """The same, for the one case where the guarantees give up. This allows only the length of the outage."""
-    return judge_refetches(history, after_blind_outages=True)
-
-
-def blind_outage(history: History, purge: Purge, edge: str, fetched: float) -> bool:
-    """A split kept the purge from the edge. Every intake restarted, and a clock erred or no edge could watch them."""
-    reach = history.reach
-    splits = [
-        each
-        for each in history.faults
-        if each.sides and each.earliest <= purge.end and purge.sent <= each.latest
-    ]
-    if (reach.city_of[purge.intake], reach.city_of[edge]) not in reach.cuts(splits):
-        return False
-    for start, end in reach.connected.absences(edge):
-        if start <= purge.end and purge.sent <= end and fetched <= history.first_hit(edge, end):
-            restarted = {
-                node
-                for node in reach.city_of
-                for each in reach.restarts[node]
-                if start <= each.earliest <= end
-            }
-            erred = any(history.clocks.during(node, start, end) for node in (edge, *reach.intakes))
-            watched = any(
-                reach.connected.throughout(each, purge.sent, purge.sent)
-                for each in set(reach.edges) - restarted
-            )
-            return reach.intakes <= restarted and (erred or not watched)
-    return False
-
-
-def judge_refetches(history: History, after_blind_outages: bool) -> Finding:
     finding, outlived = Finding(), 0
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
@@ -187,12 +129,6 @@ def judge_refetches(history: History, after_blind_outages: bool) -> Finding:
         if not held or not fetch or history.restarted(read.edge, fetch.asked, read.end):
             continue
         purges = history.purges_of[read.url]
-        newest = next((each for each in reversed(purges) if each.sent <= read.end), None)
-        blind = bool(
-            newest and blind_outage(history, newest, read.edge, history.fetches[held.body_fetch].asked)
-        )
-        if blind != after_blind_outages:
-            continue
         outlived += read.hit and "unconfirmed" in held.cache_status and bool(purges)
         # A 304 answers a soft purge. A hard one is about the body, and leaves nothing to revalidate.
         body_fetch = fetch if "fwd=stale" in read.cache_status else history.fetches[held.body_fetch]

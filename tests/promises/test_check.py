@@ -34,7 +34,6 @@ NODES = [{"name": city, "city": city, "role": "intake"} for city in "abc"] + [
     {"name": "far", "city": "c", "role": "edge"},
 ]
 ONE, TWO, LOGO = "site/news/1", "site/news/2", "site/newsletter"
-MISSED = "site/missed"
 MOVED, SEAT, HOME = "shop.example/hat", "tickets.example/seat", "new.example/home"
 # The way from a to c takes 100 ms, and 180 ms through b.
 ONE_WAY_S = {"a": {"b": 0.09, "c": 0.1}, "b": {"a": 0.09, "c": 0.09}, "c": {"a": 0.1, "b": 0.09}}
@@ -73,7 +72,7 @@ class Story:
         }
         self.events: list[Event] = [
             Run(0, 0, NODES, one_way_s=ONE_WAY_S),
-            *(Page(url, [], bystander=url == LOGO) for url in (ONE, TWO, LOGO, MOVED, SEAT, HOME, MISSED)),
+            *(Page(url, [], bystander=url == LOGO) for url in (ONE, TWO, LOGO, MOVED, SEAT, HOME)),
             *(Change(url, 2, 9.9) for url in (ONE, TWO, MOVED, SEAT, HOME)),
             Fault("wipe", 12, 12, 13, 13, ["a"]),
             Fault("partition", 40, 40, 60, 60, sides=[["c"], ["a", "b"]]),
@@ -95,7 +94,6 @@ class Story:
         self.read("moved, later", "near", MOVED, 75, "hit")
         self.read("added", "near", HOME, 75, "fwd=uri-miss; stored", "in force")
         self.read("sold", "near", SEAT, 92.3, "fwd=miss; detail=purged; stored")
-        self.with_blind_outage()
 
     def read(self, name: str, edge: str, url: str, at: float, outcome: str, purpose: str = "") -> None:
         number = len(self.events) + len(self.named)
@@ -136,16 +134,6 @@ class Story:
                 self.doctor(other, body_fetch=body_fetch)
         return self
 
-    def with_blind_outage(self) -> "Story":
-        """All but the far edge restart while it misses a purge. It fetched the page 12 s after that purge."""
-        self.named["missed"] = Purge(108, "a", "site", {"urls": [f"https://{MISSED}"]}, 112, 112.1, 200)
-        self.read("fetched in the split", "far", MISSED, 124, "fwd=stale; detail=unconfirmed; stored")
-        self.read("back", "far", LOGO, 128.5, "hit")
-        self.read("restarted", "near", LOGO, 135, "hit")
-        self.read("kept", "far", MISSED, 129, "hit")
-        self.with_fault("kill", 124, 125, nodes=["a", "b", "c", "near"])
-        return self.with_fault("partition", 111, 125, sides=[["c"], ["a", "b"]])
-
     def with_fault(self, kind: str, start: float, end: float, **fields: Any) -> "Story":
         self.events.append(Fault(kind, start, start, end, end, **fields))
         return self
@@ -179,7 +167,6 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (liveness.catch_up, Story().doctor("healed", start=91, end=91.01)),
     (liveness.recovers_unaided, Story().doctor("phase", unready=["far"])),
     (liveness.bounded_cost, Story().doctor("status", last_resorts=1)),
-    (safety.outage_doubt, Story().refetch("kept")),
     (
         safety.unsure_never_serves,
         Story().doctor("newer copy", cache_status="x; detail=unconfirmed; collapsed"),
