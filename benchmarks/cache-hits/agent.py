@@ -1,0 +1,294 @@
+"""Varnish and nginx alone, with the agent, and with purges forwarded to xkey. Started by `run`."""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import threading
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from compare import ACKNOWLEDGED, FORK, HERE, PURGERS, Cache, cpu_seconds, purge, start, wait_for
+
+SHIPPED_VCL = (HERE / "../../modules/varnish/larkspur.vcl").read_text()
+BACKEND = 'backend origin { .host = "127.0.0.1"; .port = "8000"; }\n'
+# As xkey.vcl does, so that all send the same headers.
+HIDE_TAGS = "sub vcl_deliver { unset resp.http.Surrogate-Key; }\n"
+ORIGIN = """
+    server {
+        listen 127.0.0.1:8000;
+        location /fetches { stub_status; }
+        location /race { proxy_pass http://127.0.0.1:8001; }
+        location ~ "^/pages/(?<page>.*?(?<section>..?))$" {
+            add_header Cache-Control max-age=36000;
+            add_header Surrogate-Key "page-$page section-$section site";
+            return 200 BODY;
+        }
+    }"""
+PROXY = """
+    proxy_cache_path cache levels=2 keys_zone=pages:256m inactive=1d use_temp_path=off;
+    upstream origin { server 127.0.0.1:ORIGIN; keepalive 256; keepalive_requests 1000000000; }
+    proxy_http_version 1.1;
+    proxy_hide_header Surrogate-Key;
+    server {
+        listen 127.0.0.1:PORT reuseport;
+        location / {
+            proxy_pass http://origin;
+            proxy_set_header Connection "";
+            proxy_set_header Host $host;
+            proxy_cache pages;
+            EXTRA
+        }
+    }"""
+# SIDECAR
+SIDECAR_VCL = """
+backend sidecar { .host = "127.0.0.1"; .port = "8091"; }
+sub vcl_recv { if (req.restarts == 0) { set req.http.ask = "1"; return (pass); } }
+sub vcl_hash { hash_data(req.http.generation); }
+sub vcl_deliver {
+    if (req.http.ask) { unset req.http.ask; set req.http.generation = resp.http.generation; return (restart); }
+}
+"""
+SIDECAR_NGINX = """auth_request /ask; auth_request_set $generation $upstream_http_generation;
+    proxy_cache_key $generation$request_uri; }
+    location = /ask { proxy_pass http://origin$request_uri; proxy_set_header Connection "";
+    proxy_set_header Host $host; proxy_set_header ask 1;"""
+# END
+
+
+def family(pid: int) -> list[int]:
+    return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+
+
+def get(port: int, path: str) -> str:
+    connection = HTTPConnection("127.0.0.1", port)
+    connection.request("GET", path, headers={"Host": "127.0.0.1"})
+    return connection.getresponse().read().decode()
+
+
+class Rig:
+    def __init__(self, args: argparse.Namespace) -> None:
+        available = sorted(os.sched_getaffinity(0), reverse=True)
+        self.args, self.work = args, args.work
+        self.cores, self.readers = available[: args.cores], available[args.cores : 2 * args.cores]
+        self.others = available[2 * args.cores :]
+        os.sched_setaffinity(0, self.others)
+        self.nginx("origin", self.others, ORIGIN.replace("BODY", "x" * args.bytes))
+        start(self.others, args.larkspur, "intake", "--config", self.work / "intake.toml")
+        self.agent = start(self.cores, args.larkspur, "agent", "--config", self.agent_config(7400))
+        wait_for(7401, "/readyz")
+
+    def agent_config(self, port: int) -> Path:
+        edge = (self.work / "edge.toml").read_text().partition("[edge]")[0]
+        config = self.work / f"agent-{port}.toml"
+        edge = edge.replace(":7400", f":{port}").replace(":7401", f":{port + 1}")
+        config.write_text(f'{edge}[agent]\ngate = "gate"\n')
+        return config
+
+    def nginx(self, name: str, cores: list[int], http: str, module: bool = False) -> int:
+        folder = self.work / name
+        folder.mkdir()
+        load = f"load_module {self.args.larkspur.with_name('ngx_http_larkspur_module.so')};" if module else ""
+        paths = "".join(
+            f"{kind}_temp_path tmp;" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        )
+        (folder / "nginx.conf").write_text(
+            f"{load} daemon off; user root; pid nginx.pid; worker_processes {self.args.cores};"
+            f"events {{ worker_connections 4096; }} http {{ access_log off; keepalive_requests 1000000000; {paths} {http} }}"
+        )
+        return start(cores, "nginx", "-e", "stderr", "-p", folder, "-c", "nginx.conf")
+
+    def varnish(self, port: int, vcl: str) -> int:
+        (self.work / f"{port}.vcl").write_text(vcl)
+        options = f"-F -j none -a 127.0.0.1:{port} -s malloc,8g -p thread_pool_min=300"
+        paths = ["-n", self.work / str(port), "-f", self.work / f"{port}.vcl"]
+        modules = subprocess.check_output(
+            ["pkg-config", "--variable=vmoddir", "varnishapi"], text=True
+        ).strip()
+        vmod_path = f"vmod_path={self.args.larkspur.parent}:{modules}"
+        return start(self.cores, "varnishd", *options.split(), *paths, "-p", vmod_path)
+
+    def to_intake(self, tags: list[str]) -> str:
+        body, token = json.dumps({"tags": tags}), self.token
+        head = f"POST /v1/purges HTTP/1.1\r\nHost: intake\r\nAuthorization: Bearer {token}\r\n"
+        return f"{head}Content-Length: {len(body)}\r\n\r\n{body}"
+
+    def start_caches(self) -> dict[str, Cache]:
+        self.token = (self.work / "token").read_text()
+        gate = self.work / "gate"
+
+        def proxy(port: int, extra: str = "", origin: int = 8000) -> str:
+            return PROXY.replace("PORT", str(port)).replace("ORIGIN", str(origin)).replace("EXTRA", extra)
+
+        def to_xkey(tags: list[str]) -> str:
+            return f"PURGE / HTTP/1.1\r\nHost: cache\r\nxkey: {' '.join(tags)}\r\n\r\n"
+
+        use_gate = f'sub vcl_init {{ larkspur.use_gate("{gate}"); }}\n'
+        guarded = f"larkspur_gate {gate}; {proxy(8085)}"
+        started = {
+            "varnish": (8081, [self.varnish(8081, f"vcl 4.1;\n{BACKEND}{HIDE_TAGS}")]),
+            "varnish+agent": (
+                8082,
+                [self.varnish(8082, f"vcl 4.1;\n{SHIPPED_VCL}{use_gate}{BACKEND}{HIDE_TAGS}"), self.agent],
+            ),
+            "varnish+xkey": (8083, [self.varnish(8083, (HERE / "xkey.vcl").read_text())]),
+            "nginx": (8084, [self.nginx("alone", self.cores, proxy(8084))]),
+            "nginx+agent": (8085, [self.nginx("guarded", self.cores, guarded, module=True), self.agent]),
+        }
+        # SIDECAR
+        sidecars = []
+        for udp, port in (7410, 8091), (7420, 8092):
+            program = self.args.larkspur.parent / "examples/sidecar"
+            sidecars.append(
+                start(self.cores, program, self.agent_config(udp), str(port), "http://127.0.0.1:8000")
+            )
+            wait_for(udp + 1, "/readyz")
+        started["varnish+sidecar"] = (
+            8086,
+            [self.varnish(8086, f"vcl 4.1;{SIDECAR_VCL}{HIDE_TAGS}"), sidecars[0]],
+        )
+        started["nginx+sidecar"] = (
+            8087,
+            [self.nginx("asking", self.cores, proxy(8087, SIDECAR_NGINX, 8092)), sidecars[1]],
+        )
+        # END
+        caches = {}
+        for name, (port, pids) in started.items():
+            wait_for(port, "/pages/0")
+            purge_port, request = (port, to_xkey) if "xkey" in name else (7402, self.to_intake)
+            caches[name] = Cache(name, port, purge_port, request, family(pids[0]) + pids[1:])
+        return caches
+
+    def wrk(self, cache: Cache, options: str, *script_args: str) -> list[str]:
+        target = [f"http://127.0.0.1:{cache.port}", "--", str(self.args.pages), *script_args]
+        return ["wrk", *options.split(), "--timeout", "30", "-s", str(HERE / "many.lua"), *target]
+
+    def warm(self, caches: list[Cache]) -> None:
+        """On every core, since only the measuring needs to be pinned."""
+
+        def pin(cores: list[int]) -> None:
+            for pid in {pid for cache in caches for pid in cache.pids}:
+                command = [
+                    "taskset",
+                    "--all-tasks",
+                    "--pid",
+                    "--cpu-list",
+                    ",".join(map(str, cores)),
+                    str(pid),
+                ]
+                subprocess.run(command, capture_output=True, check=False)
+
+        pin(self.cores + self.readers + self.others)
+        for loader in [subprocess.Popen(self.wrk(cache, "-t1 -c64 -d1h", "once")) for cache in caches]:
+            loader.wait()
+        pin(self.cores)
+
+    def measure(self, cache: Cache, batch: int) -> tuple[float, float]:
+        """Hits a second, and µs of CPU for each."""
+        args, ACKNOWLEDGED.value = self.args, 0
+        shares = range(PURGERS if batch else 0)
+        purgers = [
+            FORK.Process(target=purge, args=[cache, batch, args.pages, args.seconds, n]) for n in shares
+        ]
+        cpu, fetches = cpu_seconds(cache.pids), origin_requests()
+        for purger in purgers:
+            purger.start()
+        pinned = ["taskset", "--cpu-list", ",".join(map(str, self.readers))]
+        output = subprocess.check_output(
+            pinned + self.wrk(cache, f"-t{args.cores} -c128 -d{args.seconds}"), text=True
+        )
+        for purger in purgers:
+            purger.join()
+        cpu, fetches = cpu_seconds(cache.pids) - cpu, origin_requests() - fetches - 1
+        reads, micros, failed = map(int, output.splitlines()[-1].split())
+        hits = reads - fetches - failed
+        print(
+            f"  {cache.name:16} batch {batch:3}: {hits / micros * 1e6:7,.0f} hits/s, {cpu / hits * 1e6:5.1f} µs each;"
+            f" {ACKNOWLEDGED.value // args.seconds:,} purges/s, {fetches} misses, {failed} failed;"
+            f" load {os.getloadavg()[0]:.0f}",
+            flush=True,
+        )
+        return hits / micros * 1e6, cpu / hits * 1e6
+
+
+def origin_requests() -> int:
+    return int(get(8000, "/fetches").splitlines()[2].split()[2])
+
+
+class SlowOrigin(BaseHTTPRequestHandler):
+    version, asked, released = 1, threading.Event(), threading.Event()
+
+    def do_GET(self) -> None:
+        body = str(SlowOrigin.version).encode()
+        SlowOrigin.asked.set()
+        SlowOrigin.released.wait()
+        self.send_response_only(200)
+        self.send_header("Cache-Control", "max-age=3600")
+        self.send_header("Surrogate-Key", "raced")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def race(cache: Cache, rounds: int = 20) -> None:
+    """Changes and purges a page while its first fetch is in flight, and reads it when that has ended."""
+    stale = 0
+    for number in range(rounds):
+        SlowOrigin.asked.clear()
+        SlowOrigin.released.clear()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(get, cache.port, f"/race/{number}")
+            SlowOrigin.asked.wait()
+            SlowOrigin.version += 1
+            connection = HTTPConnection("127.0.0.1", cache.purge_port)
+            connection.send(cache.purge_request(["raced"]).encode())
+            assert connection.sock.recv(4096).startswith(b"HTTP/1.1 200")
+            time.sleep(0.1)
+            SlowOrigin.released.set()
+        stale += int(get(cache.port, f"/race/{number}")) < SlowOrigin.version
+    print(f"  {cache.name:16} kept the old version in {stale} of {rounds} races", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("larkspur", type=Path)
+    parser.add_argument("work", type=Path)
+    parser.add_argument(
+        "--cores", type=int, default=4, help="for the cache and its agent; readers get as many"
+    )
+    parser.add_argument("--seconds", type=int, default=5, help="for each run")
+    parser.add_argument("--runs", type=int, default=5, help="for each cache and load")
+    parser.add_argument(
+        "--pages", type=int, default=1_000_000, help="in each cache; a million take 20 GB in all"
+    )
+    parser.add_argument("--bytes", type=int, default=1024, help="in each page")
+    args = parser.parse_args()
+    rig = Rig(args)
+    caches = rig.start_caches()
+    threading.Thread(
+        target=ThreadingHTTPServer(("127.0.0.1", 8001), SlowOrigin).serve_forever, daemon=True
+    ).start()
+    for name, cache in caches.items():
+        if "+" in name:
+            race(cache)
+    rig.warm(list(caches.values()))
+    print(f"  index: {json.loads(get(7401, '/status'))['details']}", flush=True)
+    # A cache alone gets no purges. An intake makes frames of them, so their batches matter only to xkey.
+    loads = [(name, 100 if "+" in name else 0) for name in sorted(caches)] + [("varnish+xkey", 1)]
+    results = defaultdict(list)
+    for _ in range(args.runs):
+        for name, batch in loads:
+            results[name, batch].append(rig.measure(caches[name], batch))
+    print("Medians")
+    for (name, batch), runs in results.items():
+        rate, cpu = map(statistics.median, zip(*runs, strict=True))
+        print(f"  {name:16} batch {batch:3}: {rate:7,.0f} hits/s, {cpu:5.1f} µs of CPU each")
+
+
+if __name__ == "__main__":
+    main()
