@@ -19,5 +19,5 @@ pub use outbox::{Outbox, Traffic};
 pub use report::Report;
 pub use seal::Keyring;
 pub use seams::{Observer, Seams, Transport};
-pub use socket::{Batch, Socket, WANTED_BUFFER_BYTES};
-pub use thread::{Wiring, spawn};
+pub use socket::{Batch, RECEIVE_BATCH, Socket, WANTED_BUFFER_BYTES};
+pub use thread::{NAP, Wiring, spawn};

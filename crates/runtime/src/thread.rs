@@ -17,7 +17,7 @@ use crate::socket::{Inbox, Socket};
 use larkspur_clock::boot_time;
 
 /// After a command, further ones wait up to this long, and so share one wake-up.
-const NAP: Duration = Duration::from_micros(150);
+pub const NAP: Duration = Duration::from_micros(150);
 /// The kernel's timers stop while the machine is suspended, so no sleep is left to run for long.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 

@@ -3,12 +3,9 @@
 use std::collections::VecDeque;
 
 use larkspur_protocol::TAG_BYTES;
-use larkspur_runtime::WANTED_BUFFER_BYTES;
+use larkspur_runtime::{RECEIVE_BATCH, WANTED_BUFFER_BYTES};
 
 use crate::event::Input;
-
-/// The most that the real loop reads from its socket in one turn.
-const RECEIVE_BATCH: usize = 32;
 
 /// Each input is numbered in order of arrival.
 #[derive(Default)]

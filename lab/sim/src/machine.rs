@@ -2,6 +2,7 @@
 
 use larkspur_path::Paths;
 use larkspur_protocol::{City, Config, Events, NodeStatus};
+use larkspur_runtime::NAP;
 use larkspur_types::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate};
 
@@ -18,8 +19,6 @@ use crate::process::Process;
 
 /// A real timer is no finer than this, and it keeps a deadline in the past from stopping time.
 const TIMER_SLACK_NS: u64 = 20_000;
-/// After a request, further ones wait up to this long, and so share one turn, as in the real loop.
-const NAP_NS: u64 = 150_000;
 
 pub struct Machine {
     platform: Platform,
@@ -29,6 +28,7 @@ pub struct Machine {
     due_ns: u64,
     /// When the timer event fires, which may be sooner. Timer events at other times are stale, and ignored.
     timer_ns: u64,
+    /// Until then requests do not wake the thread, so that several share a turn.
     nap_until_ns: u64,
     faults: Vec<(u32, NodeFault)>,
     is_paused: bool,
@@ -148,7 +148,7 @@ impl Machine {
         for input in inputs.drain(..) {
             if matches!(input, Input::Admitted(_)) {
                 host.cpu.charge(now_ns, REQUEST_NS);
-                self.nap_until_ns = now_ns + NAP_NS;
+                self.nap_until_ns = now_ns + NAP.as_nanos() as u64;
             }
             if let Some(input) = host.receive(now, input) {
                 process.handle(now, input, &self.disk, host);

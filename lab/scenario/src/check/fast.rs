@@ -21,7 +21,8 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         if promised.total() > 0 {
             let (p95, p99_9) = (tally.fair.quantile_ms(0.95), promised.quantile_ms(0.999));
             verdict.examine(1, (p95.is_nan() || p95 <= PROMISE_MS) && p99_9 <= TAIL_PROMISE_MS, || {
-                format!("{name} has p95 {p95:.1} ms and p99.9 {p99_9:.1} ms")
+                let p95 = if p95.is_nan() { String::new() } else { format!("p95 {p95:.1} ms and ") };
+                format!("{name} has {p95}p99.9 {p99_9:.1} ms")
             });
         }
     }
