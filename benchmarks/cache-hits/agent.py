@@ -62,7 +62,9 @@ SIDECAR_NGINX = """auth_request /ask; auth_request_set $generation $upstream_htt
 
 
 def family(pid: int) -> list[int]:
-    return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+    """Without nginx's cache loader, which exits after a minute."""
+    children = map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
+    return [pid, *(child for child in children if "loader" not in Path(f"/proc/{child}/cmdline").read_text())]
 
 
 def get(port: int, path: str) -> str:
