@@ -12,14 +12,27 @@ use crate::rules::fields::{self, CDN_LOOP, SURROGATE_CAPABILITY, X_FORWARDED_FOR
 
 // Origins take these for a proxy's word on the address, scheme, host or path. None is in the cache key, so
 // with one of them a reader could plant links, or another page, in everyone's copy. `X-` is left off.
-const FORWARDING_NAMES: &str = "arr-ssl base-url cf-visitor fastly-ssl forward-for forward-proto \
+const FORWARDING_NAMES: &str = "base-url cf-visitor fastly-ssl forward-for forward-proto \
     front-end-https host host-override http-destinationurl http-host-override https ingress-path matched-path \
     middleware-subrequest now-route-matches original-for original-host original-method original-path \
-    original-prefix original-proto original-uri original-url originating-ip override-url proto protocol proxy \
-    proxy-host proxy-url real-host remote-addr remote-ip request-uri rewrite-url scheme script-name ssl \
-    surrogate-capability unencoded-url url-scheme";
-const FORWARDING_PARTS: [&str; 6] =
-    ["forwarded", "client-ip", "connecting-ip", "real-ip", "envoy-", "invoke-"];
+    original-prefix original-proto original-uri originating-ip override-url proto protocol proxy \
+    proxy-host proxy-url real-host request-uri rewrite-url scheme script-name ssl \
+    surrogate-capability url-scheme";
+const FORWARDING_PARTS: [&str; 9] = [
+    "forwarded",
+    "client-ip",
+    "connecting-ip",
+    "real-ip",
+    "envoy-",
+    "invoke-",
+    "original-url",
+    "unencoded-url",
+    "remote-user",
+];
+/// Families by which a front end tells who has logged in, where the site is mounted, or that it sends files itself.
+const FORWARDING_PREFIXES: &str = "accel- amzn-oidc-identity appengine- appgw- appservice- arr- auth-request- \
+    authenticated-user azure- client-cert goog-authenticated-user iis- ms-client-principal ms-original- ms-token- \
+    remote- sendfile ssl-client- vhm- waws- webauth-";
 
 /// With one of these, the reply to another method would be stored as the page.
 const METHOD_OVERRIDES: [&str; 3] = ["http-method", "http-method-override", "method-override"];
@@ -80,6 +93,7 @@ pub fn headers(request: &Parts, authority: HeaderValue, peer: Peer<'_>) -> Heade
         let spelling = fields::words(name).collect::<Vec<_>>().join("-");
         let bare = spelling.strip_prefix("x-").unwrap_or(&spelling);
         let is_forwarding = FORWARDING_NAMES.split(' ').any(|known| known == bare)
+            || FORWARDING_PREFIXES.split(' ').any(|prefix| bare.starts_with(prefix))
             || FORWARDING_PARTS.iter().any(|part| bare.contains(part));
         !(is_forwarding || *name == EXPECT || request.method.is_safe() && METHOD_OVERRIDES.contains(&bare))
     };

@@ -28,7 +28,10 @@ async fn no_spelling_of_a_readers_forwarding_header_reaches_the_origin() {
         X-Forwarded-Scheme X-Forwarded-Prefix X-Forwarded-Ssl X-Forwarded-Anything X-Original-URL \
         X-Original-Host X-Rewrite-URL X-Host X-HTTP-Host-Override X-Scheme X-Url-Scheme X-Script-Name \
         Front-End-Https X-Real-IP True-Client-IP CF-Connecting-IP CF-Visitor CloudFront-Forwarded-Proto \
-        X-Envoy-Original-Path X-Middleware-Subrequest Surrogate-Capability Proxy";
+        X-Envoy-Original-Path X-Middleware-Subrequest Surrogate-Capability Proxy X-MS-Original-URL \
+        X-WAWS-Unencoded-URL X-Vhm-Host X-Vhm-Root X-Azure-ClientIP X-Azure-SocketIP X-ARR-ClientCert \
+        IIS-WasUrlRewritten X-AppEngine-User-Email Remote-User X-Remote-User Remote-Groups X-Auth-Request-Email \
+        X-MS-Client-Principal-Name X-WebAuth-User X-SSL-Client-DN X-Sendfile-Type X-Accel-Mapping";
     let mut reached = Vec::new();
     // A trusted proxy passes on whatever it does not set itself.
     for rig in [Rig::new().await, behind(&["127.0.0.1"]).await] {
@@ -44,7 +47,7 @@ async fn no_spelling_of_a_readers_forwarding_header_reaches_the_origin() {
 #[tokio::test]
 async fn an_applications_own_headers_pass_and_a_read_stays_a_read() {
     let rig = Rig::new().await;
-    let own = "api_key: 1\nhx-current-url: 2\nx-original-filename: 3\nx-http-method-override: DELETE";
+    let own = "api_key: 1\nhx-current-url: 2\nx-original-filename: 3\nx-ms-version: 4\nx-auth-token: 5\nx-http-method-override: DELETE";
     let head = head_for(&rig, "POST", own).await;
     assert!(own.lines().all(|line| head.contains(line)), "{head}");
     let overrides = "X-HTTP-Method-Override: HEAD\nX_HTTP_Method: HEAD\nX-Method-Override: HEAD";
