@@ -7,10 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use larkspur_client::publishers::{Action, Endpoint, FileState, Intakes, Saved};
 use larkspur_intake::Settings;
-use larkspur_protocol::IntakeStatus;
+use larkspur_protocol::{CityStatus, IntakeStatus};
 use larkspur_publishers::{Operation, Publishers, PublishersFile, Revision};
 use larkspur_service::files::{self, Watch};
 use larkspur_service::{Config, Secrets, publishers_file, random_u64};
+
+/// Far longer than a connected node takes to report a change, and well short of a lease.
+const ABSENT_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct Network {
@@ -26,6 +29,9 @@ pub struct Network {
     /// Fail if no intake is running, instead of editing only the file
     #[arg(long, global = true)]
     wait: bool,
+    /// Edit only the file, as for a master copy or a network that has not started
+    #[arg(long, global = true, conflicts_with_all = ["wait", "no_wait", "admin"])]
+    file_only: bool,
     /// Return once the change is saved, before it is in force everywhere
     #[arg(long, global = true, conflicts_with = "wait")]
     no_wait: bool,
@@ -35,7 +41,12 @@ pub struct Network {
 }
 
 /// A change that the network has saved, or that only the file has.
-pub struct Made(Option<(Intakes, u64, Instant)>);
+pub struct Made {
+    saved: Option<(Intakes, u64, Instant)>,
+    ends_tokens: bool,
+    /// It may give a host another origin or owner.
+    moves_hosts: bool,
+}
 
 impl Network {
     /// The table, or the file if no intake can give that.
@@ -57,10 +68,16 @@ impl Network {
             digest: file.publishers.digest(),
             revision: file.revision.as_ref().map(Revision::to_string),
         });
+        let ends_tokens = matches!(operation, Operation::Remove { .. } | Operation::RevokeToken { .. });
+        let moves_hosts = match &operation {
+            Operation::Set { fields, .. } => fields.hosts.is_some() || fields.origin.is_some(),
+            Operation::Add(_) | Operation::Remove { .. } => true,
+            Operation::AddToken { .. } | Operation::RevokeToken { .. } => false,
+        };
         let Some(saved) = self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
         else {
             self.edit_file(file?, operation)?;
-            return Ok(Made(None));
+            return Ok(Made { saved: None, ends_tokens, moves_hosts });
         };
         let version = saved.version;
         if self.file.exists()
@@ -68,37 +85,57 @@ impl Network {
         {
             eprintln!("warning: the change is saved, but the file is left as it was: {error:#}");
         }
-        Ok(Made(Some((intakes, version, began))))
+        Ok(Made { saved: Some((intakes, version, began)), ends_tokens, moves_hosts })
     }
 
     /// Says how far the change has come, having waited for it unless told not to.
-    pub fn follow(&self, Made(saved): Made) -> ExitCode {
-        let Some((intakes, version, began)) = saved else {
-            eprintln!(
-                "No intake is running here, so only {} has changed. That takes effect when an intake reads it.",
-                self.file.display()
-            );
-            return ExitCode::SUCCESS;
+    pub fn follow(&self, made: Made) -> ExitCode {
+        let Some((intakes, version, began)) = made.saved else {
+            return self.report_file_edit(made.ends_tokens);
         };
         if self.no_wait {
             eprintln!("Saved as version {version}. It may not be in force everywhere yet.");
             return ExitCode::SUCCESS;
         }
+        let saved_at = Instant::now();
         let outcome = intakes.await_version(version, Duration::from_secs(self.timeout_s.into()));
         if !outcome.is_everywhere {
             let lagging = outcome.status.as_ref().map(|status| lagging(status, version)).unwrap_or_default();
             eprintln!("Saved as version {version}, but not yet known to be in force everywhere.{lagging}");
             return ExitCode::FAILURE;
         }
-        let barred =
-            match outcome.status.iter().flat_map(|status| &status.cities).map(|city| city.barred).sum() {
-                0u32 => String::new(),
-                count => format!(
-                    " Edges that are out of touch ({count}) serve nothing from cache until they have it."
-                ),
-            };
         let seconds = began.elapsed().as_secs_f64();
-        eprintln!("Version {version} is in force everywhere, after {seconds:.1} s.{barred}");
+        eprintln!("Version {version} is in force everywhere, after {seconds:.1} s.");
+        // Cities' counts trail behind, so a wait for leases to run out may be the only sign of an absent edge.
+        let mut cities = outcome.status.iter().flat_map(|status| &status.cities);
+        let is_absent = |city: &CityStatus| {
+            city.confirmed < city.servers || Duration::from_millis(city.silent_ms) > ABSENT_AFTER
+        };
+        let may_lack_edges = saved_at.elapsed() > ABSENT_AFTER || cities.any(is_absent);
+        if may_lack_edges {
+            eprintln!(
+                "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`."
+            );
+        }
+        if may_lack_edges && made.moves_hosts {
+            eprintln!(
+                "warning: if a host has changed origin or owner, they may go on asking the old origin until they \
+                 return. Keep it current or shut it, or send their readers elsewhere."
+            );
+        }
+        ExitCode::SUCCESS
+    }
+
+    fn report_file_edit(&self, ends_tokens: bool) -> ExitCode {
+        let lead = if self.file_only { "Only" } else { "No intake is running here, so only" };
+        eprintln!("{lead} {} has changed. That takes effect when an intake reads it.", self.file.display());
+        if ends_tokens && !self.file_only {
+            eprintln!(
+                "Until then, a running network still takes the tokens. To end them now, run this beside a running \
+                 intake or give --admin. If the file is all that you meant to change, give --file-only next time."
+            );
+            return ExitCode::FAILURE;
+        }
         ExitCode::SUCCESS
     }
 
@@ -139,7 +176,7 @@ impl Network {
         if let Some((_, table)) = intakes.read()?.filter(|_| !watch.changed()) {
             publishers_file::write(&self.file, &table)?;
         }
-        Ok(Made(Some((intakes, saved.version, began))))
+        Ok(Made { saved: Some((intakes, saved.version, began)), ends_tokens: true, moves_hosts: true })
     }
 
     fn lock(&self) -> Result<Option<std::fs::File>> {
@@ -175,6 +212,7 @@ impl Network {
     fn no_intake(&self) -> String {
         match &self.admin {
             Some(admin) => format!("no intake is running at {admin}"),
+            None if self.file_only => "this needs an intake, so leave out --file-only".into(),
             None => format!(
                 "no running intake has its config beside {}: run this on an intake's machine, or give --admin",
                 self.file.display()
@@ -183,6 +221,9 @@ impl Network {
     }
 
     fn intakes(&self) -> Result<Intakes> {
+        if self.file_only {
+            return Intakes::new(Vec::new());
+        }
         let folder = files::folder_of(&self.file);
         if let Some(admin) = &self.admin {
             let secrets = Secrets::load(&self.secrets.clone().unwrap_or(folder.join("secrets.toml")))?;
