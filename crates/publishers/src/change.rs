@@ -72,14 +72,20 @@ pub struct Change {
     pub(crate) request: u64,
     pub(crate) is_takeover: bool,
     pub(crate) updates: Vec<Update>,
+    /// Tokens that can never be added again.
+    pub(crate) revoked: Vec<TokenHash>,
 }
 
 impl Change {
     pub(crate) fn new(request: u64, updates: Vec<Update>) -> Self {
-        Self { request, is_takeover: false, updates }
+        Self { request, is_takeover: false, updates, revoked: Vec::new() }
     }
 
-    /// With none, the table already is as it was asked to be.
+    /// Whether the table already is as it was asked to be.
+    pub fn is_empty(&self) -> bool {
+        self.updates.is_empty() && self.revoked.is_empty()
+    }
+
     pub fn updates(&self) -> &[Update] {
         &self.updates
     }

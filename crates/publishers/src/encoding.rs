@@ -23,12 +23,13 @@ pub struct Encoded {
 
 type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct SecretChange<'a> {
     request: u64,
     is_takeover: bool,
     /// One for each update that is not a removal.
     records: Vec<Secret<'a>>,
+    revoked: Vec<[u8; 32]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,7 +105,8 @@ impl<'a> Joiner<'a> {
 impl Change {
     pub fn encode(&self) -> Encoded {
         let (public, records) = split(&self.updates);
-        let secret = SecretChange { request: self.request, is_takeover: self.is_takeover, records };
+        let revoked = self.revoked.iter().map(|token| token.0).collect();
+        let secret = SecretChange { request: self.request, is_takeover: self.is_takeover, records, revoked };
         Encoded { public: write(&public), secret: write(&secret) }
     }
 }
@@ -118,12 +120,13 @@ impl Publishers {
             return Ok(());
         }
         self.is_public |= secret.is_empty();
-        let SecretChange { request, is_takeover, records } = match secret {
-            [] => SecretChange { request: 0, is_takeover: false, records: Vec::new() },
+        let SecretChange { request, is_takeover, records, revoked } = match secret {
+            [] => SecretChange::default(),
             secret => read(secret)?,
         };
         let updates = Joiner::default().updates(read(public)?, records)?;
-        *self = self.after(version, &Change { request, is_takeover, updates })?;
+        let revoked = revoked.into_iter().map(TokenHash).collect();
+        *self = self.after(version, &Change { request, is_takeover, updates, revoked })?;
         Ok(())
     }
 

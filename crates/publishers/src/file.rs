@@ -10,19 +10,22 @@ use url::Url;
 
 use crate::{Publisher, Publishers, Revision};
 
+/// Follows the revision on a first line that is not also the last.
+const CONTINUES: &str = "...";
+
 #[derive(Clone, Default)]
 pub struct PublishersFile {
     pub publishers: Publishers,
-    /// A field of the first line and of the last, so that every line is still one publisher.
+    /// A field of the first line and of the last. It has a line of its own only if there is no publisher.
     pub revision: Option<Revision>,
-    /// The last line has the revision, so the file was not cut short.
+    /// It has the revision that was written last, so the file was not cut short.
     pub(crate) is_whole: bool,
 }
 
 #[derive(Serialize)]
 struct Line<'a> {
     #[serde(flatten)]
-    publisher: &'a Publisher,
+    publisher: Option<&'a Publisher>,
     #[serde(skip_serializing_if = "Option::is_none")]
     revision: Option<&'a str>,
 }
@@ -65,15 +68,16 @@ impl PublishersFile {
             return Ok(());
         }
         ensure!(!line.contains("}\r{"), "lines end in a bare carriage return; use LF or CRLF");
-        let (mut publisher, revision) = parse_object(line).map_err(|error| {
+        let (publisher, revision) = parse_object(line).map_err(|error| {
             let message = error.to_string().replace(" at line 1 column ", " at column ");
             let message = message.replace("expected u32", "expected a whole number with no quotes or point");
             anyhow!("{message} (each line is one publisher, as a JSON object)")
         })?;
-        self.is_whole = revision.is_some();
         if let Some(revision) = revision {
-            self.revision = Some(revision.parse()?);
+            self.is_whole |= !revision.ends_with(CONTINUES);
+            self.revision = Some(revision.trim_end_matches(CONTINUES).parse()?);
         }
+        let Some(mut publisher) = publisher else { return Ok(()) };
         match origins.get(&publisher.origin) {
             Some(shared) => publisher.origin = Arc::clone(shared),
             None => _ = origins.insert(Arc::clone(&publisher.origin)),
@@ -84,8 +88,14 @@ impl PublishersFile {
     pub fn to_text(&self) -> Vec<u8> {
         let (mut text, count) = (Vec::new(), self.publishers.len());
         let revision = self.revision.as_ref().map(Revision::to_string);
-        for (index, publisher) in self.publishers.iter().enumerate() {
-            let revision = revision.as_deref().filter(|_| index == 0 || index + 1 == count);
+        let first = revision.as_ref().map(|revision| format!("{revision}{CONTINUES}"));
+        let bare = (count == 0 && revision.is_some()).then_some(None);
+        for (index, publisher) in self.publishers.iter().map(|line| Some(&**line)).chain(bare).enumerate() {
+            let revision = if index + 1 >= count {
+                revision.as_deref()
+            } else {
+                first.as_deref().filter(|_| index == 0)
+            };
             serde_json::to_writer(&mut text, &Line { publisher, revision }).expect("memory takes any value");
             text.push(b'\n');
         }
@@ -94,12 +104,13 @@ impl PublishersFile {
     }
 }
 
-fn parse_object(line: &str) -> serde_json::Result<(Publisher, Option<String>)> {
+fn parse_object(line: &str) -> serde_json::Result<(Option<Publisher>, Option<String>)> {
     // Serde cannot both flatten a struct and refuse unknown fields, so the few marked lines go by a map.
     if line.contains("\"revision\"") {
         let mut fields: Map<String, Value> = serde_json::from_str(line)?;
         let revision = fields.remove("revision").map(serde_json::from_value).transpose()?.flatten();
-        return Ok((serde_json::from_value(fields.into())?, revision));
+        let publisher = (!fields.is_empty()).then(|| serde_json::from_value(fields.into()));
+        return Ok((publisher.transpose()?, revision));
     }
-    Ok((serde_json::from_str(line)?, None))
+    Ok((Some(serde_json::from_str(line)?), None))
 }

@@ -146,15 +146,22 @@ impl Edit<'_> {
 
     fn refuse_mass_removal(&self, edits: &[Update]) -> Result<()> {
         let removals: Vec<_> = edits.iter().filter(|(_, edited)| edited.is_none()).collect();
-        let lacks_last_line =
-            || self.base.iter().last().is_some_and(|last| self.file.publishers.by_id(&last.id).is_none());
+        let count = removals.len();
         ensure!(
-            removals.len() < 2 || removals.len() <= MAX_REMOVALS && !(self.may_be_cut && lacks_last_line()),
-            "it would remove {} publishers ({}), as if it were cut short",
-            removals.len(),
+            count == 0 || count <= MAX_REMOVALS && !(self.may_be_cut && self.lacks_end(count)),
+            "it would remove {count} publisher{} ({}), as if it were cut short or an old copy",
+            if count == 1 { "" } else { "s" },
             names(removals.iter().copied())
         );
         Ok(())
+    }
+
+    fn lacks_end(&self, removals: usize) -> bool {
+        let (file, base) = (&self.file.publishers, self.base);
+        let last = base.iter().filter(|old| self.table.by_id(&old.id).is_some()).last();
+        let is_renamed = removals == 1 && file.iter().last().is_some_and(|new| base.by_id(&new.id).is_none());
+        self.file.revision.is_some() && !self.file.is_whole
+            || last.is_some_and(|last| file.by_id(&last.id).is_none()) && !is_renamed
     }
 
     /// An old copy, edited or not, has every publisher that has changed since as it was then.

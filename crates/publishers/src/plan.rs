@@ -11,7 +11,7 @@ use crate::{Change, Operation, Publisher, Publishers, TokenHash, Update};
 impl Publishers {
     /// Checks operations against this version. They take effect together or not at all.
     pub fn plan(&self, request: u64, operations: &[Operation]) -> Result<Change> {
-        let mut draft = Draft { table: self, touched: BTreeMap::new() };
+        let mut draft = Draft { table: self, touched: BTreeMap::new(), revoked: Vec::new() };
         operations.iter().try_for_each(|operation| draft.apply(operation))?;
         let mut touched: Vec<_> = draft.touched.into_iter().collect();
         touched.sort_unstable_by_key(|(_, (order, _))| *order);
@@ -19,7 +19,7 @@ impl Publishers {
             publisher.as_mut().map(Publisher::normalise).transpose()?;
             Ok((id, publisher.map(Arc::new)))
         });
-        self.plan_updates(request, updates.collect::<Result<_>>()?)
+        self.plan_revoking(request, updates.collect::<Result<_>>()?, draft.revoked)
     }
 
     /// The change that makes this table equal to `wanted`, except that revoked tokens stay revoked.
@@ -33,11 +33,27 @@ impl Publishers {
         self.plan_updates(request, updates)
     }
 
-    /// `updates` are normalised, and name each publisher once.
-    pub fn plan_updates(&self, request: u64, mut updates: Vec<Update>) -> Result<Change> {
+    /// `updates` are normalised, and name each publisher once. A token that is taken from a publisher is
+    /// revoked. Those of a publisher that is removed are not, since a line can go missing by accident.
+    pub fn plan_updates(&self, request: u64, updates: Vec<Update>) -> Result<Change> {
+        self.plan_revoking(request, updates, Vec::new())
+    }
+
+    fn plan_revoking(
+        &self,
+        request: u64,
+        mut updates: Vec<Update>,
+        mut revoked: Vec<TokenHash>,
+    ) -> Result<Change> {
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
         let change = Change::new(request, updates);
-        self.after(self.version + 1, &change).map(|_| change)
+        let next = self.after(self.version + 1, &change)?;
+        let kept = change.updates.iter().filter_map(|(id, new)| new.as_ref().and(self.by_id(id)));
+        revoked.extend(kept.flat_map(|old| &old.tokens));
+        revoked.retain(|token| next.by_token_hash(token).is_none() && !self.is_revoked(token));
+        revoked.sort_unstable_by_key(|token| token.0);
+        revoked.dedup();
+        Ok(Change { revoked, ..change })
     }
 }
 
@@ -45,6 +61,7 @@ struct Draft<'a> {
     table: &'a Publishers,
     /// Each record as it now is, with the order in which it was first touched.
     touched: BTreeMap<String, (usize, Option<Publisher>)>,
+    revoked: Vec<TokenHash>,
 }
 
 impl Draft<'_> {
@@ -57,7 +74,8 @@ impl Draft<'_> {
             }
             Operation::Set { id, fields } => fields.apply(self.existing(id)?),
             Operation::Remove { id } => {
-                self.existing(id)?;
+                let tokens = std::mem::take(&mut self.existing(id)?.tokens);
+                self.revoked.extend(tokens);
                 *self.record(id) = None;
             }
             Operation::AddToken { id, token } => self.existing(id)?.tokens.push(*token),
@@ -70,12 +88,16 @@ impl Draft<'_> {
     fn revoke(&mut self, token_id: &str) -> Result<()> {
         let (table, prefix) = (self.table, TokenHash::parse_id(token_id));
         let is_named = |token: &&TokenHash| prefix.is_some_and(|prefix| token.0.starts_with(&prefix));
-        let named: Vec<_> = table.tokens().filter(is_named).collect();
+        // The token of a publisher that a file removed could come back with it.
+        let former = table.history.since(0).flat_map(|step| &step.former).flat_map(|(_, old)| old);
+        let named: Vec<_> =
+            table.tokens().chain(former.flat_map(|old| &old.tokens)).filter(is_named).collect();
         ensure!(
             !named.is_empty() || table.revoked.iter().any(|token| is_named(&token)),
             "no publisher has that token: `larkspur token list` shows the IDs"
         );
         for token in named {
+            self.revoked.push(*token);
             if let Some(Some(owner)) = table.by_token_hash(token).map(|owner| self.record(&owner.id)) {
                 owner.tokens.retain(|held| held != token);
             }

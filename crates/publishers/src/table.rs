@@ -192,11 +192,7 @@ impl Publishers {
         if !self.is_public {
             let former: Vec<Update> =
                 change.updates.iter().map(|(id, _)| (id.clone(), self.by_id(id).cloned())).collect();
-            for token in former.iter().flat_map(|(_, old)| old).flat_map(|old| &old.tokens) {
-                if next.by_token_hash(token).is_none() {
-                    next.revoked.insert(*token);
-                }
-            }
+            change.revoked.iter().for_each(|token| next.revoked.insert(*token));
             let step = Step { version, request: change.request, former_digest: self.digest, former };
             next.history.push(step, change.is_takeover);
         }

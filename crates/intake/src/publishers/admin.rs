@@ -62,7 +62,6 @@ impl Port {
         port.signed_body(&headers, body).await?;
         port.watcher.catch_up().await?;
         let table = port.editor.latest().await?;
-        // The version comes first, since an empty file has no line for its revision.
         blocking(move || {
             [format!("{}\n", table.version()).into_bytes(), PublishersFile::of(&table).to_text()].concat()
         })

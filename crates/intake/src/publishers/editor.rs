@@ -63,7 +63,7 @@ impl Editor {
             let (base, plan) = (Arc::clone(&table), Arc::clone(&plan));
             // The first change is made even if it is empty, since nodes wait for a first version.
             let is_needed =
-                move |change: &Change, base: &Publishers| !change.updates().is_empty() || base.version() == 0;
+                move |change: &Change, base: &Publishers| !change.is_empty() || base.version() == 0;
             let encode = move || plan(&base).map(|change| is_needed(&change, &base).then(|| change.encode()));
             let outcome = match spawn_blocking(encode).await.map_err(|_| EditError::Unavailable)? {
                 Ok(Some(change)) => match self.propose(table.version(), change).await {

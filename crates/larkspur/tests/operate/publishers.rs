@@ -32,7 +32,8 @@ fn a_frozen_edge_drops_the_copies_of_a_host_that_moved_and_moved_back() {
     let machines = Machines::start(7);
     assert_eq!(machines.read("moving.example").as_deref(), Ok("0"));
     machines.signal(EDGE, Signal::STOP);
-    machines.run(0, "publisher set a --host a.example");
+    let (code, said) = stderr(&machines, 0, "publisher set a --host a.example");
+    assert!(code == Some(0) && said.contains("may go on asking the old origin"), "{said}");
     machines.run(0, "publisher set b --host b.example,moving.example");
     let new = machines.change_pages();
     machines.purge(0, &machines.tokens[1], "moving.example");
@@ -92,6 +93,40 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
     machines.run(0, "publisher push --force");
     assert_eq!(machines.read("p19.example"), Err(421));
     machines.site.await_status(0, |status| status["reload_errors"][0].is_null());
+}
+
+#[test]
+fn a_token_outlives_its_lines_absence_from_the_file_unless_it_is_revoked_meanwhile() {
+    let machines = Machines::start(20);
+    let whole = machines.file(0);
+    machines.put_file(0, &whole.split_inclusive('\n').take(21).collect::<String>());
+    machines.await_file_error(0, "cut short");
+    assert!(machines.read("p19.example").is_ok());
+
+    machines.put_file(0, &whole.split_inclusive('\n').skip(2).collect::<String>());
+    eventually("the publishers are gone", || machines.read("a.example") == Err(421));
+    machines.run(1, &format!("token revoke {}", machines.tokens[1]));
+    machines.put_file(0, &whole);
+    machines.run(0, "publisher push --force");
+    assert_eq!(machines.tokens.each_ref().map(|token| machines.site.purge(0, token)), [200, 401]);
+}
+
+#[test]
+fn a_revocation_that_reaches_only_the_file_is_no_success_unless_that_was_asked_for() {
+    let mut machines = Machines::start(23);
+    machines.daemons[0] = None;
+    let [first, second] = machines.tokens.clone();
+    for command in [&format!("token revoke {first}"), "publisher remove p0 --no-wait"] {
+        let (code, said) = stderr(&machines, 0, command);
+        assert!(code == Some(1) && said.contains("still takes"), "{said}");
+    }
+    assert_eq!(machines.site.run(&format!("token revoke {second}")).status.code(), Some(1));
+    machines.site.ok("publisher remove p1 --file-only");
+    assert!(!machines.site.ok("publisher list").contains("p1.example"));
+    assert_eq!(machines.site.purge(1, &first), 200);
+
+    machines.restart(&[0]);
+    eventually("the file's edit is in force", || machines.site.purge(1, &first) == 401);
 }
 
 #[test]

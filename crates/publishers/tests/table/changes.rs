@@ -129,7 +129,7 @@ fn the_stored_format_is_fixed() {
     let record = b"\x01\x09a.example\x16http://origin.example/\x00";
     let change = Publishers::default().plan(7, &[Operation::Add(publisher("a"))]).unwrap().encode();
     assert_eq!(change.public, [b"\x01\x01\x01a\x01", &record[..]].concat());
-    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}000000"));
+    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}00000000"));
     let mut table = Publishers::default();
     table.apply(3, &change.public, &change.secret).unwrap();
     assert_eq!(table.snapshot().public, [b"\x01\x01\x01a", &record[..], b"\x01\x03\x03\x00"].concat());

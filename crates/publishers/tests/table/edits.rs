@@ -139,7 +139,7 @@ fn a_file_cut_short_drops_nobody() {
     let (mut network, mut watcher, plain) = start(&ids.iter().map(String::as_str).collect::<Vec<_>>());
     let offline = by_offline_command(&plain, 1, set_bound("p0", 2));
     for file in [plain, offline, by_command(&mut network, set_bound("p1", 2))] {
-        for lines in [0, 10, 298] {
+        for lines in [0, 1, 10, 298, 299] {
             let text: Vec<_> = file
                 .to_text()
                 .split_inclusive(|&byte| byte == b'\n')
@@ -154,6 +154,45 @@ fn a_file_cut_short_drops_nobody() {
         }
     }
     assert_eq!(network.intake.len(), 300);
+}
+
+#[test]
+fn no_cut_of_a_small_file_is_taken_even_if_the_whole_was_never_seen() {
+    let (mut network, watcher, plain) = start(&["a", "b", "c"]);
+    let offline = by_offline_command(&plain, 1, set_bound("a", 2));
+    let written = by_command(&mut network, set_bound("b", 2));
+    let reordered = written.publishers.iter().map(|publisher| (**publisher).clone()).collect::<Vec<_>>();
+    let reordered = Publishers::new(reordered.into_iter().rev()).unwrap();
+    for file in [plain, offline, PublishersFile::new(reordered, written.revision.clone()), written] {
+        let text = file.to_text();
+        for cut in (0..text.len() - 1).filter_map(|length| PublishersFile::parse(&text[..length]).ok()) {
+            assert_refused(watcher.clone().sees_exactly(&mut network, cut), "cut short");
+        }
+    }
+}
+
+#[test]
+fn the_last_line_can_be_renamed_by_hand_and_removed_by_a_command() {
+    let (mut network, mut watcher, _) = start(&["a", "b", "c"]);
+    let mut file = generated(&["a", "b", "d"]);
+    assert_eq!(watcher.sees(&mut network, &file), Ok(2));
+    for (random, id) in (1..).zip(["d", "b", "a"]) {
+        file = by_offline_command(&file, random, remove(id));
+        assert_eq!(watcher.sees(&mut network, &file), Ok(1));
+    }
+    assert!(network.intake.is_empty());
+}
+
+#[test]
+fn a_removal_by_file_is_undone_with_the_tokens_that_nobody_revoked() {
+    let (mut network, mut watcher, file) = start(&["a", "b", "c", "d"]);
+    let edited = by_hand(&file, &[remove("a"), remove("b"), revoke("c")]);
+    assert_eq!(watcher.sees(&mut network, &edited), Ok(3));
+    assert!(network.intake.by_token(b"a").is_none());
+    network.run(&[revoke("b")]).unwrap();
+    network.commit(&network.intake.plan_replacement(1, &file.publishers).unwrap());
+    let works = [b"a", b"b", b"c"].map(|token| network.intake.by_token(token).is_some());
+    assert_eq!((network.intake.len(), works), (4, [true, false, false]));
 }
 
 #[test]
