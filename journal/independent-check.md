@@ -192,3 +192,4 @@ All on one 32-core machine that other work kept busy, with debug builds.
 | The same | 13f2592 | 202 to 250 | 174,777 | The same | Not judged |
 | Full | 13f2592 | 197 to 286 | 468,536 | The same | **Late:** `accepts` 63 of 3,077, all in `long_split`'s lane, whose harness stalled for up to 2 s; `receipt-time` 3 of 148. `fast-95-percent` passed with 56 of 7,437 late. Catch-up in 14.9 s. |
 | Quick, with three upgrades, and nothing judged apart | 58d28ca | 152 to 182 | 212,635 | Passed | Not judged |
+| Full, the same | 58d28ca | 96 to 186 | 558,112 | Passed | **Late:** `accepts` 2 of 3,387, both 503s; `receipt-time` 1 of 228; `bounded-cost`, because Tokyo's edges also took the last resort in the lane that loses segments. `fast-95-percent` passed with 61 of 8,944 late. |
