@@ -62,6 +62,9 @@ I had ruled out wall time from habit. Here a wrong wall clock is just one error 
 One more over-purge came in the next 700 seeds (201347). I first blamed the forgetting of old intervals, and changing that did nothing. The cause was a frame that only a failed disk
 held: read back from that log, it passed for a fresh reading. Intakes now work out how late such a frame is.
 
+The next 600 seeds had a stale page (202061). One intake ran slow, another ran three times too fast, and all restarted. The slow one took its new clock from the fast one's estimate. It now takes
+whichever estimate is nearest to its own disk's. Trusting the disk outright would make every reboot's wall clock a source of error.
+
 ## Leases
 
 A grant used to carry its age, as measured by each node on the way. A head with a slow clock could so keep healthy members confirmed, and one with a fast clock could stop waiting for a

@@ -48,7 +48,7 @@ impl Framer {
         let mut framer = Self {
             stream,
             opening,
-            clock_start: (own.clock.time(now).estimate_us(), now),
+            clock_start: (own.clock.next_epoch_us(now), now),
             last_stamp_us: 0,
             next: opening,
             open: Vec::new(),

@@ -44,6 +44,17 @@ pub(crate) struct StreamClock {
     /// Local time minus the stream's, as of `heard`. Delay on the way makes it greater, which is safe.
     offset_us: i64,
     intervals: VecDeque<Interval>,
+    /// On a restarted intake, until the stream's next epoch.
+    restart: Option<Restart>,
+}
+
+/// Two views of where a stream's clock has got to, each as an offset to the local clock.
+struct Restart {
+    epoch: u32,
+    /// By this intake's disk and wall clock.
+    stored_us: i64,
+    /// Of all that other nodes have said, what is nearest to that.
+    nearest_us: Option<i64>,
 }
 
 impl StreamClock {
@@ -52,7 +63,10 @@ impl StreamClock {
     pub fn restored(estimate: ClockReading, age: Duration, now: Time) -> Self {
         let age_ms = (estimate.micros / 1000).saturating_add(age.as_millis() as u64);
         let newest = StreamTime { reading: ClockReading { micros: 0, ..estimate }, age_ms };
-        Self { newest, heard: now, offset_us: UNKNOWN_OFFSET_US, intervals: VecDeque::new() }
+        let stored_us = offset_us(now, newest.estimate_us());
+        let restart =
+            (estimate.epoch > 0).then_some(Restart { epoch: estimate.epoch, stored_us, nearest_us: None });
+        Self { newest, heard: now, offset_us: UNKNOWN_OFFSET_US, intervals: VecDeque::new(), restart }
     }
 
     pub fn reading(&self) -> ClockReading {
@@ -66,6 +80,11 @@ impl StreamClock {
 
     /// Takes a reading that the stream's intake made at some moment before `now`.
     pub fn observe(&mut self, now: Time, time: StreamTime) {
+        self.restart.take_if(|restart| restart.epoch < time.reading.epoch);
+        if let Some(restart) = self.restart.as_mut().filter(|restart| restart.epoch == time.reading.epoch) {
+            let views = restart.nearest_us.into_iter().chain([offset_us(now, time.estimate_us())]);
+            restart.nearest_us = views.min_by_key(|view_us| view_us.abs_diff(restart.stored_us));
+        }
         if time.reading <= self.newest.reading {
             return;
         }
@@ -92,6 +111,15 @@ impl StreamClock {
         if let Some(Interval { through, heard, offset_us, .. }) = self.intervals.remove(index + 1) {
             let first = &mut self.intervals[index];
             *first = Interval { through, heard, offset_us: offset_us.max(first.offset_us), ..*first };
+        }
+    }
+
+    /// Where the stream's next epoch starts. The other nodes' views outvote a wrong wall clock, and the wall
+    /// clock picks among them, so that no one clock decides.
+    pub fn next_epoch_us(&self, now: Time) -> u64 {
+        match self.restart.as_ref().and_then(|restart| restart.nearest_us) {
+            Some(offset_us) => (now.as_nanos() / 1000).saturating_sub_signed(offset_us),
+            None => self.time(now).estimate_us(),
         }
     }
 

@@ -201,3 +201,24 @@ fn the_only_intake_checks_its_waits_against_a_head() {
     net.run_until(secs(11), |net| net.is_done(purge));
     assert!(!net.is_serving(south));
 }
+
+#[test]
+fn one_intakes_racing_clock_does_not_set_anothers_at_a_restart() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[edge]);
+    net[0].set_clock_rate(0.3);
+    net.run(secs(4));
+    let purge = net.acknowledged_purge(0);
+    net[0].set_clock_rate(1.0);
+    net[1].set_clock_rate(5.0);
+    // Intake 1 hears the last reading, and is the first to tell of it.
+    net.set_delay(0, 2, ms(50));
+    net.run(ms(200));
+    net.crash(0);
+    net.run(secs(2));
+    net.restart(0);
+    net.run(secs(2));
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(edge, purge));
+}
