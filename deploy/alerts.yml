@@ -72,6 +72,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} ignores an edit of its publishers or secrets; `larkspur status` says why"
+      - alert: LarkspurPublishersChangesLost
+        expr: larkspur_publishers_changes_lost > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Changes to the publishers may be lost, so revoked tokens may work; see `larkspur status`"
       - alert: LarkspurPublishersBehind
         expr: larkspur_publishers_version < scalar(max(larkspur_publishers_version offset 1m))
         for: 1m

@@ -74,16 +74,18 @@ pub struct Change {
     pub(crate) updates: Vec<Update>,
     /// Tokens that can never be added again.
     pub(crate) revoked: Vec<TokenHash>,
+    /// An operator vouches for the table, in spite of [`crate::Publishers::lost_after`].
+    pub(crate) settles_loss: bool,
 }
 
 impl Change {
     pub(crate) fn new(request: u64, updates: Vec<Update>) -> Self {
-        Self { request, is_takeover: false, updates, revoked: Vec::new() }
+        Self { request, is_takeover: false, updates, revoked: Vec::new(), settles_loss: false }
     }
 
     /// Whether the table already is as it was asked to be.
     pub fn is_empty(&self) -> bool {
-        self.updates.is_empty() && self.revoked.is_empty()
+        self.updates.is_empty() && self.revoked.is_empty() && !self.settles_loss
     }
 
     pub fn updates(&self) -> &[Update] {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use larkspur_types::VERSIONS_IN_AN_ERA;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -30,6 +31,7 @@ struct SecretChange<'a> {
     /// One for each update that is not a removal.
     records: Vec<Secret<'a>>,
     revoked: Vec<[u8; 32]>,
+    settles_loss: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +53,7 @@ struct SecretSnapshot<'a> {
     earliest: u64,
     table_id: u64,
     is_edited: bool,
+    lost_after: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,7 +109,8 @@ impl Change {
     pub fn encode(&self) -> Encoded {
         let (public, records) = split(&self.updates);
         let revoked = self.revoked.iter().map(|token| token.0).collect();
-        let secret = SecretChange { request: self.request, is_takeover: self.is_takeover, records, revoked };
+        let Self { request, is_takeover, settles_loss, .. } = *self;
+        let secret = SecretChange { request, is_takeover, records, revoked, settles_loss };
         Encoded { public: write(&public), secret: write(&secret) }
     }
 }
@@ -115,18 +119,23 @@ impl Publishers {
     /// Moves on to `version` by an encoded change. On an edge `secret` is empty. If `public` is empty
     /// too, only the version rises.
     pub fn apply(&mut self, version: u64, public: &[u8], secret: &[u8]) -> Result<()> {
+        let begins_era = !public.is_empty() && version % VERSIONS_IN_AN_ERA == 1;
+        let lost_after = self
+            .lost_after()
+            .or((version.saturating_sub(self.version) > 1 && !begins_era).then_some(self.version));
         if public.is_empty() {
-            self.version = version;
+            (self.version, self.history.lost_after) = (version, lost_after);
             return Ok(());
         }
         self.is_public |= secret.is_empty();
-        let SecretChange { request, is_takeover, records, revoked } = match secret {
+        let SecretChange { request, is_takeover, records, revoked, settles_loss } = match secret {
             [] => SecretChange::default(),
             secret => read(secret)?,
         };
         let updates = Joiner::default().updates(read(public)?, records)?;
         let revoked = revoked.into_iter().map(TokenHash).collect();
-        *self = self.after(version, &Change { request, is_takeover, updates, revoked })?;
+        *self = self.after(version, &Change { request, is_takeover, updates, revoked, settles_loss })?;
+        self.history.lost_after = lost_after.filter(|_| !settles_loss);
         Ok(())
     }
 
@@ -156,7 +165,7 @@ impl Publishers {
     }
 
     fn secret_snapshot<'a>(&'a self, entries: &[&'a Entry]) -> SecretSnapshot<'a> {
-        let History { ref steps, earliest, table_id, is_edited } = self.history;
+        let History { ref steps, earliest, table_id, is_edited, lost_after } = self.history;
         let stored = |step: &'a Arc<Step>| {
             let (Step { version, request, former_digest, .. }, (former, records)) =
                 (&**step, split(&step.former));
@@ -177,6 +186,7 @@ impl Publishers {
             earliest,
             table_id,
             is_edited,
+            lost_after,
         }
     }
 
@@ -189,7 +199,8 @@ impl Publishers {
         table.is_public = secret.is_empty();
         let (mut joiner, mut secrets) = (Joiner::default(), Vec::new().into_iter());
         if !table.is_public {
-            let SecretSnapshot { records, revoked, steps, earliest, table_id, is_edited } = read(secret)?;
+            let SecretSnapshot { records, revoked, steps, earliest, table_id, is_edited, lost_after } =
+                read(secret)?;
             let step = |StoredStep { version, request, former_digest, former, records }| {
                 Ok(Arc::new(Step {
                     version,
@@ -199,7 +210,7 @@ impl Publishers {
                 }))
             };
             let steps = steps.into_iter().map(step).collect::<Result<_>>()?;
-            table.history = History { steps, earliest, table_id, is_edited };
+            table.history = History { steps, earliest, table_id, is_edited, lost_after };
             revoked.into_iter().for_each(|token| table.revoked.insert(TokenHash(token)));
             secrets = records.into_iter();
         }

@@ -29,6 +29,8 @@ pub(crate) struct History {
     pub table_id: u64,
     /// Whether any change has been more than the takeover of an intake's file.
     pub is_edited: bool,
+    /// See [`crate::Publishers::lost_after`].
+    pub lost_after: Option<u64>,
 }
 
 impl History {

@@ -30,7 +30,7 @@ impl Publishers {
                 Arc::make_mut(publisher).tokens.retain(|token| !self.is_revoked(token));
             }
         }
-        self.plan_updates(request, updates)
+        Ok(Change { settles_loss: self.lost_after().is_some(), ..self.plan_updates(request, updates)? })
     }
 
     /// `updates` are normalised, and name each publisher once. A token that is taken from a publisher is

@@ -12,6 +12,12 @@ impl Publishers {
         self.history.table_id
     }
 
+    /// Set once changes that came after this version may have been lost with intakes' disks, until the table
+    /// is next replaced. The sign is a skipped version: intakes skip past any higher one that an edge shows.
+    pub fn lost_after(&self) -> Option<u64> {
+        self.history.lost_after
+    }
+
     /// The version that a recent request made, if it made one.
     pub fn version_made_by(&self, request: u64) -> Option<u64> {
         self.history.since(0).find(|step| step.request == request).map(|step| step.version)

@@ -18,6 +18,8 @@ use tokio::time::{sleep, timeout};
 pub(crate) use editor::Editor;
 pub(crate) use watcher::Watcher;
 
+pub const LOSS_ADVICE: &str = "the network may have had a newer table of publishers than the intakes now hold, so \
+    revoked tokens may work again. Repeat the missing changes, and then run `larkspur publisher pull` and `push`";
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The time as of which a majority has shown that this intake's table lacks no change.

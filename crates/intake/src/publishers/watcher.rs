@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::editor::{EditError, Editor};
-use super::wait_until;
+use super::{LOSS_ADVICE, wait_until};
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Intakes may all get one edit at once. Each waits for the seats before it, so that one proposes it.
@@ -62,7 +62,14 @@ impl Watcher {
     }
 
     pub async fn run(self: Arc<Self>) {
+        let mut logged_loss = None;
         loop {
+            let loss = self.editor.table().lost_after();
+            if std::mem::replace(&mut logged_loss, loss) != loss
+                && let Some(after_version) = loss
+            {
+                tracing::error!(after_version, "{LOSS_ADVICE}");
+            }
             // Without a majority, the task stays for the next round.
             _ = self.look(self.seat).await;
             sleep(INTERVAL).await;

@@ -130,6 +130,34 @@ fn a_revocation_that_reaches_only_the_file_is_no_success_unless_that_was_asked_f
 }
 
 #[test]
+fn intakes_that_lost_a_revocation_say_so_until_the_operator_has_checked() {
+    let mut machines = Machines::start(28);
+    let (old, revoke) = (machines.file(0), format!("token revoke {}", machines.tokens[0]));
+    machines.run(0, &revoke);
+    let shows_loss = |machines: &Machines| {
+        let admin = machines.site.admin(1);
+        let metrics = client().get(format!("http://{admin}/metrics")).send().unwrap().text().unwrap();
+        let status = String::from_utf8(machines.site.run(&format!("status {admin}")).stdout).unwrap();
+        [metrics.contains("\nlarkspur_publishers_changes_lost 1"), status.contains("CHANGES LOST")]
+    };
+    assert_eq!(shows_loss(&machines), [false; 2]);
+    for (machine, name) in NODES[..3].iter().enumerate() {
+        machines.daemons[machine] = None;
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+    }
+    machines.put_file(0, &old);
+    machines.restart(&[0, 1, 2]);
+    eventually("the loss is shown", || shows_loss(&machines) == [true; 2]);
+
+    machines.run(0, &revoke);
+    machines.restart(&[1]);
+    assert_eq!(shows_loss(&machines), [true; 2]);
+    machines.run(0, "publisher pull");
+    machines.run(0, "publisher push");
+    assert_eq!(shows_loss(&machines), [false; 2]);
+}
+
+#[test]
 fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
     let machines = Machines::start(19);
     machines.run(0, "publisher remove p0");

@@ -112,6 +112,23 @@ fn a_replacement_leaves_revoked_tokens_out() {
 }
 
 #[test]
+fn a_skipped_version_marks_a_loss_until_the_table_is_replaced() {
+    let mut network = Network::with(&["a"]);
+    assert_eq!(network.intake.lost_after(), None);
+    network.intake.apply(5, &[], &[]).unwrap();
+    network.run(&[set_bound("a", 2)]).unwrap();
+    let snapshot = network.intake.snapshot();
+    network.intake = Publishers::from_snapshot(6, &snapshot.public, &snapshot.secret).unwrap();
+    assert_eq!(network.intake.lost_after(), Some(1));
+    network.commit(&network.intake.plan_replacement(1, &network.intake).unwrap());
+    assert_eq!(network.intake.lost_after(), None);
+
+    let change = network.intake.plan(2, &[revoke("a")]).unwrap().encode();
+    network.intake.apply(larkspur_types::VERSIONS_IN_AN_ERA + 1, &change.public, &change.secret).unwrap();
+    assert_eq!(network.intake.lost_after(), None);
+}
+
+#[test]
 fn one_change_to_a_large_table_is_small_and_leaves_the_old_version_to_its_readers() {
     let ids: Vec<_> = (0..20_000).map(|number| format!("p{number}")).collect();
     let mut network = Network::with(&ids.iter().map(String::as_str).collect::<Vec<_>>());
@@ -129,11 +146,14 @@ fn the_stored_format_is_fixed() {
     let record = b"\x01\x09a.example\x16http://origin.example/\x00";
     let change = Publishers::default().plan(7, &[Operation::Add(publisher("a"))]).unwrap().encode();
     assert_eq!(change.public, [b"\x01\x01\x01a\x01", &record[..]].concat());
-    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}00000000"));
+    assert_eq!(hex::encode(&change.secret), format!("0107000101{hash}0000000000"));
     let mut table = Publishers::default();
     table.apply(3, &change.public, &change.secret).unwrap();
     assert_eq!(table.snapshot().public, [b"\x01\x01\x01a", &record[..], b"\x01\x03\x03\x00"].concat());
-    assert_eq!(hex::encode(table.snapshot().secret), format!("010101{hash}00000000010307000101610000000701"));
+    assert_eq!(
+        hex::encode(table.snapshot().secret),
+        format!("010101{hash}000000000103070001016100000007010100")
+    );
     assert!(table.apply(4, b"\x02", &[]).unwrap_err().to_string().contains("upgrade"));
 }
 

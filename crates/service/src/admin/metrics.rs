@@ -31,6 +31,11 @@ impl Collector for Status {
         out.gauge("publishers", "Publishers in force", self.publishers as f64)?;
         out.gauge("publishers_version", "The version of the publishers in force", node.table_version as f64)?;
         out.gauge(
+            "publishers_changes_lost",
+            "1 on an intake if changes to the publishers may have been lost, until `larkspur publisher push`",
+            flag(self.publishers_lost_after.is_some()),
+        )?;
+        out.gauge(
             "broken_files",
             "Edited files that could not be reloaded",
             self.reload_errors.len() as f64,

@@ -134,7 +134,8 @@ impl<M: Machine> Port<M> {
             return Err(unavailable("the protocol thread does not answer"));
         };
         let trouble = if self.shutdown.is_cancelled() { Some("shutting down") } else { report.trouble() };
-        let loaded = self.loaded.borrow().clone();
+        let (loaded, publishers) = (self.loaded.borrow().clone(), self.publishers.current());
+        let is_intake = matches!(report, larkspur_runtime::Report::Intake(_));
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
             city: self.city.clone(),
@@ -149,7 +150,8 @@ impl<M: Machine> Port<M> {
             protocol_cpu_ns,
             process_cpu_ns: process_cpu_ns(),
             resident_bytes: status::resident_bytes(),
-            publishers: self.publishers.current().len(),
+            publishers: publishers.len(),
+            publishers_lost_after: publishers.lost_after().filter(|_| is_intake),
             packet_keys: loaded.packet_keys,
             reload_errors: (self.role.file_error)().into_iter().chain(loaded.error).collect(),
             details: (self.role.details)(),

@@ -27,6 +27,9 @@ pub struct Status {
     pub process_cpu_ns: u64,
     pub resident_bytes: u64,
     pub publishers: usize,
+    /// On an intake: changes to the publishers that came after this version may have been lost.
+    #[serde(default)]
+    pub publishers_lost_after: Option<u64>,
     /// The same on nodes that are at the same step of a key rotation.
     pub packet_keys: String,
     /// Why an edit to the publishers or secrets file has not been taken up.

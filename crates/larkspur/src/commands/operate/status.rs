@@ -2,6 +2,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use larkspur_intake::publishers::LOSS_ADVICE;
 use larkspur_protocol::{CityStatus, ClockDisagreement, IntakeStatus};
 use larkspur_runtime::Report;
 use larkspur_service::Status;
@@ -111,6 +112,9 @@ fn print_node(status: &Status) {
             "CLOCKS DISAGREE: the clock of {peer} has {way} at least {} ms on this one",
             gained_ms.abs()
         );
+    }
+    if let Some(version) = status.publishers_lost_after {
+        println!("CHANGES LOST after version {version}: {LOSS_ADVICE}");
     }
     for error in &status.reload_errors {
         println!("NOT RELOADED: {error}");

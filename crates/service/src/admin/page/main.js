@@ -137,6 +137,8 @@ function show(status) {
   for (const panel of document.querySelectorAll(".panel")) panel.hidden = !status.intake;
   const verdict = status.intake ? showNetwork(status) : showEdge(status.edge);
   if (status.trouble) showVerdict("bad", `Not ready: ${status.trouble}`);
+  else if (status.publishers_lost_after !== null)
+    showVerdict("bad", "Changes to the publishers may be lost: see larkspur status");
   else if (status.reload_errors.length) showVerdict("warn", `Not reloaded: ${status.reload_errors[0]}`);
   else showVerdict(...verdict);
 }
