@@ -62,8 +62,12 @@ I had ruled out wall time from habit. Here a wrong wall clock is just one error 
 One more over-purge came in the next 700 seeds (201347). I first blamed the forgetting of old intervals, and changing that did nothing. The cause was a frame that only a failed disk
 held: read back from that log, it passed for a fresh reading. Intakes now work out how late such a frame is.
 
-The next 600 seeds had a stale page (202061). One intake ran slow, another ran three times too fast, and all restarted. The slow one took its new clock from the fast one's estimate. It now takes
-whichever estimate is nearest to its own disk's. Trusting the disk outright would make every reboot's wall clock a source of error.
+The next 600 seeds had a stale page (202061 at 0928d82, 100 purges a second). One intake ran at a third of its speed, another at three times, and all restarted. I guessed that the slow one had taken its new
+clock from the fast one. A script showed that this can happen, so a new epoch now starts from whichever estimate is nearest to the intake's own disk's (15670f2). But that commit is wrong to name the seed, **which still fails**.
+There the slow intake was still silent at the heal, and the fast one overstated the age of its last reading. That hid the rise in the offset, and the purge was dated a second early.
+
+It takes two wild clocks and a silent intake, and I left it. Without those ages, every intake that dies in a split costs the cut-off edges their refetched pages. Taking the least age that anyone reports would let one slow
+clock do the same. The checker does not excuse it.
 
 ## Leases
 
