@@ -260,7 +260,8 @@ fn explain(status: &IntakeStatus) {
             ?silent,
             ?recovering,
             "not accepting purges yet: too few intakes have answered to show that this disk is up to date. \
-             Start the silent ones. If they are lost for good, see --trust-disks"
+             Start the silent ones. Of five or more, one may stay away: then this intake goes on after 20 s, \
+             unless an edge has newer publishers. If more are lost for good, see --trust-disks"
         ),
         IntakeState::NoMajority => {
             tracing::warn!(?silent, ?recovering, "refusing purges: cannot reach a majority of intakes");

@@ -7,6 +7,7 @@ use larkspur_types::Time;
 use crate::config::Config;
 use crate::contact::{Source, Turn};
 use crate::datagram::Network;
+use crate::era::begins_era;
 use crate::event::{Event, Events};
 use crate::host::{EdgeHost, Skip};
 use crate::lease::Grantors;
@@ -78,8 +79,13 @@ impl Edge {
             }
             body => node.handle_transfer(now, Message { from, body, tail }, host),
         }
+        let mut has_new_era = false;
         for arrival in self.node.take_arrivals() {
+            has_new_era |= begins_era(arrival.frame.span());
             host.apply(arrival.frame.borrowed(), arrival.issued_by);
+        }
+        if has_new_era {
+            self.take_last_resort(now, Skip::NewEra, host);
         }
         self.adopt_confirmation(host);
     }
@@ -178,9 +184,10 @@ impl Edge {
         }
     }
 
-    fn skip_to(&mut self, positions: &Positions, cause: Skip, host: &mut impl EdgeHost) {
+    fn take_last_resort(&mut self, now: Time, cause: Skip, host: &mut impl EdgeHost) {
         host.invalidate_all(cause);
-        self.node.streams.skip_to(positions);
+        self.node.cx.counters.last_resorts += 1;
+        self.node.cx.events.emit(now, Event::LastResort { cause });
     }
 
     fn adopt_confirmation(&mut self, host: &mut impl EdgeHost) {
@@ -231,9 +238,8 @@ impl Edge {
         node.catch_up.review(now, &node.streams, &mut node.cx.events);
         let is_confirmed = node.leases.own().is_valid(now);
         if let Some((target, cause)) = node.catch_up.last_resort(now, &node.streams, is_confirmed) {
-            node.cx.counters.last_resorts += 1;
-            node.cx.events.emit(now, Event::LastResort { cause });
-            self.skip_to(&target, cause, host);
+            self.take_last_resort(now, cause, host);
+            self.node.streams.skip_to(&target);
             self.node.catch_up.review(now, &self.node.streams, &mut self.node.cx.events);
         }
     }

@@ -49,6 +49,8 @@ pub enum Event {
     EpochOpened {
         epoch: u32,
     },
+    /// The intake has recovered without one of its peers, and so every edge empties its cache.
+    EraBegan,
     IntakeStateChanged {
         state: IntakeState,
     },

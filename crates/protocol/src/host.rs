@@ -39,6 +39,8 @@ pub enum Skip {
     PastRetention,
     /// The last resort: catching up would take too long.
     TooSlow,
+    /// The last resort: an intake has recovered without a peer, which may hold purges that no other has.
+    NewEra,
 }
 
 pub trait IntakeHost: TableHost {

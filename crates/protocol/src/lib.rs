@@ -14,6 +14,7 @@ mod context;
 mod datagram;
 mod disk;
 mod edge;
+mod era;
 mod event;
 mod frame;
 mod host;

@@ -25,6 +25,8 @@ pub struct Counters {
     pub last_resorts: u64,
     #[serde(default)]
     pub late_starts: u64,
+    #[serde(default)]
+    pub fleet_refetches: u64,
     pub route_changes: u64,
     pub head_changes: u64,
     pub clock_disagreements: u64,

@@ -107,6 +107,9 @@ pub(crate) const FIRST_EPOCH_WAIT: Duration = ms(500);
 pub(crate) const OWN_CLOCK_SLACK: Duration = secs(1);
 /// Damaged logs that have copied nothing from each other for this long never will.
 pub(crate) const MENDING_ENDS_AFTER: Duration = secs(2);
+/// How long a starting intake waits for the last of its peers, before it goes on at the cost of every edge's cache.
+/// Every lease from before its start has run out by then.
+pub(crate) const LAST_PEER_WAIT: Duration = STALENESS_BOUND.saturating_mul(2);
 /// Frames that every peer's log has dropped are given up after this, since one may still be in a peer's memory.
 pub(crate) const DISCARDED_FRAMES_WAIT: Duration = secs(1);
 /// A log that has just caught up is a poor source for this long, while those around it are still reading.

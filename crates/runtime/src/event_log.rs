@@ -22,6 +22,7 @@ fn topic(event: &Event) -> &'static str {
         Event::LastResort { .. } => "last_resort",
         Event::StartedLate => "start",
         Event::EpochOpened { .. } => "epoch",
+        Event::EraBegan => "era",
         Event::IntakeStateChanged { .. } => "state",
         Event::FramesGivenUp { .. } => "frames",
         Event::ClocksDisagree { .. } => "clock",
@@ -122,6 +123,12 @@ fn write((event, skipped): (Event, u64)) {
             warn!(topic, skipped, "invalidated the copies that were fetched before any other node was heard");
         }
         Event::EpochOpened { epoch } => info!(topic, epoch, skipped, "recovered, and opened an epoch"),
+        Event::EraBegan => {
+            warn!(
+                topic,
+                skipped, "went on without a missing intake, so every edge must refetch all of its cache"
+            );
+        }
         // The intake's daemon explains each state itself, with the peers that are to blame.
         Event::IntakeStateChanged { state } => {
             debug!(topic, ?state, skipped, "the intake's state has changed")

@@ -1,5 +1,6 @@
 pub const MAX_SEATS: usize = 5;
 pub const MAX_MACHINES: usize = MAX_SEATS + 2;
+pub const MAX_ERAS: usize = 2;
 pub const MAX_DELAYED: usize = 4;
 
 /// A rule of the protocol that a test can remove.
@@ -25,6 +26,10 @@ pub enum Rule {
     OnlyRecoveredVouch,
     /// An answer is as old as the question that it echoes.
     Nonces,
+    /// An era needs all seats but one, of at least five. Without it any majority may begin one.
+    AllButOne,
+    /// An intake votes only once a majority has synced the beginning of its era.
+    EraSavedFirst,
     /// Not a rule but an assumption: bad disks are counted over a whole recovery, not at each instant.
     BadDisksAddUp,
 }
@@ -67,7 +72,10 @@ pub struct Bounds {
     /// Otherwise a rollback goes back to the beginning of the run.
     pub takes_backups: bool,
     pub gives_way: bool,
+    /// Within each era.
     pub max_epoch: u8,
+    /// How many eras each seat may claim.
+    pub eras: u8,
     pub without: Option<Rule>,
 }
 
@@ -87,6 +95,7 @@ impl Bounds {
             takes_backups: false,
             gives_way: false,
             max_epoch: 3,
+            eras: 0,
             without: None,
         }
     }
@@ -104,6 +113,11 @@ impl Bounds {
             max_epoch: 9,
             ..Self::new(seats)
         }
+    }
+
+    /// Wide as well, and recovering intakes may go on without one peer.
+    pub fn with_eras(seats: usize) -> Self {
+        Self { frames: 4, max_epoch: 3, eras: MAX_ERAS as u8, ..Self::wide(seats) }
     }
 
     pub(crate) fn majority(&self) -> usize {

@@ -1,6 +1,7 @@
 use stateright::Property;
 
 use crate::process::{Phase, Process};
+use crate::stream::{Frame, Frames, era_of};
 use crate::{Bounds, State};
 
 pub const NEVER_LOST: &str = "an acknowledged frame is on a disk that is in use";
@@ -30,14 +31,49 @@ pub fn has_recovered_from_every_restart(bounds: &Bounds, state: &State) -> bool 
     state.restarts == bounds.restarts && state.acknowledged != 0 && (0..bounds.seats).all(is_filled)
 }
 
+/// Guards likewise: an era has begun, and a recovered intake relies on it for an acknowledged frame.
+pub fn relies_on_an_era(_: &Bounds, state: &State) -> bool {
+    let mut recovered = state.processes().filter(|process| process.phase == Phase::Recovered);
+    recovered.any(|process| state.acknowledged & stood_in_for(state, process) & !process.disk.frames != 0)
+}
+
+fn stood_in_for(state: &State, process: &Process) -> Frames {
+    state.stood_in_for(process.disk.eras(&state.stream))
+}
+
+/// The frames that an edge can pass over by taking an opening which does not itself stand in for them.
+fn skipped(state: &State) -> Frames {
+    let skipped_by = |(_, opening): (Frames, Frame)| {
+        let covered =
+            state.stream.iter().filter(|(_, frame)| !frame.is_opening() && opening.covers(frame.position));
+        let own_eras = (era_of(opening.after)..era_of(opening.position))
+            .filter_map(|era| state.eras[0][usize::from(era)]);
+        covered.fold(0, |frames, (bit, _)| frames | bit) & !own_eras.fold(0, |all, frames| all | frames)
+    };
+    state
+        .stream
+        .iter()
+        .filter(|(_, frame)| frame.is_opening())
+        .map(skipped_by)
+        .fold(0, |all, frames| all | frames)
+}
+
 fn never_lost(_: &Bounds, state: &State) -> bool {
     let in_use = state.machines.iter().filter(|machine| !machine.is_stale);
-    state.acknowledged & !in_use.fold(0, |frames, machine| frames | machine.process.disk.frames) == 0
+    state.acknowledged
+        & !in_use.fold(0, |frames, machine| {
+            frames | machine.process.disk.frames | stood_in_for(state, &machine.process)
+        })
+        == 0
 }
 
 fn in_every_majority(bounds: &Bounds, state: &State) -> bool {
+    let skipped = skipped(state);
     state.stream.among(state.acknowledged).all(|(bit, _)| {
-        let lacks = |process: &&Process| process.phase == Phase::Recovered && process.disk.frames & bit == 0;
+        let lacks = |process: &&Process| {
+            process.phase == Phase::Recovered
+                && (process.disk.frames & !skipped | stood_in_for(state, process)) & bit == 0
+        };
         let lacking = state.processes().filter(lacks);
         let count = lacking.clone().count();
         let is_accepted_by = |one: &Process, other: &Process| other.disk.fences[one.seat].epoch <= one.epoch;
@@ -58,16 +94,13 @@ fn positions_unique(_: &Bounds, state: &State) -> bool {
 }
 
 fn never_skipped(_: &Bounds, state: &State) -> bool {
-    let mut openings = state.stream.iter().filter(|(_, frame)| frame.is_opening());
-    openings.all(|(_, opening)| {
-        state.stream.among(state.acknowledged).all(|(_, frame)| !opening.covers(frame.position))
-    })
+    state.acknowledged & skipped(state) & !state.stood_in_for([u8::MAX; _]) == 0
 }
 
 fn confirmations_true(bounds: &Bounds, state: &State) -> bool {
     state.processes().all(|process| {
-        let mut due = state.stream.among(process.confirmed_as_of(state.acknowledged, bounds));
-        due.all(|(bit, frame)| {
+        let due = process.confirmed_as_of(state.acknowledged, bounds) & !stood_in_for(state, process);
+        state.stream.among(due).all(|(bit, frame)| {
             process.disk.frames & bit != 0 && frame.position <= state.stream.prefix(process.disk.frames)
         })
     })

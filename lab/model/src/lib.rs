@@ -33,6 +33,11 @@ use {
     larkspur_protocol as status,
 };
 
+mod era {
+    /// Few, so that a position fits the model's small numbers.
+    pub const EPOCHS_IN_AN_ERA: u32 = 32;
+}
+
 mod streams {
     /// All that a lease asks of a node's streams: their prefixes.
     pub struct Streams(pub crate::Positions);

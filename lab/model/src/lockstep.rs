@@ -5,9 +5,13 @@ use larkspur_types::Time;
 use crate::bounds::MAX_DELAYED;
 use crate::process::{self, Process};
 use crate::quorum::{Phase, Quorum};
-use crate::stream::Frames;
+use crate::stream::{self, ERA, Frames, opening_of};
 use crate::wire::{Nonce, Report};
 use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, State};
+
+fn widen(position: stream::Position) -> Position {
+    Position::new((position / opening_of(1)).into(), (position % opening_of(1)).into())
+}
 
 pub struct Lockstep<'a> {
     bounds: &'a Bounds,
@@ -43,8 +47,9 @@ impl<'a> Lockstep<'a> {
     }
 
     fn synced(&self, process: &Process, state: &State) -> Positions {
-        let mut synced = Positions::zero(self.bounds.seats);
-        synced[0] = Position(state.stream.prefix(process.disk.frames).into());
+        let eras = &process.disk.other_eras[..self.bounds.seats];
+        let mut synced: Positions = eras.iter().map(|&era| widen(opening_of(era * ERA))).collect();
+        synced[0] = widen(state.stream.prefix(process.disk.frames));
         synced
     }
 
@@ -77,7 +82,10 @@ impl<'a> Lockstep<'a> {
     pub fn follow(&mut self, action: Action, state: &State) {
         let now = self.now();
         match action {
-            Action::Seal { .. } | Action::Receive { .. } | Action::BackUp { .. } => {}
+            Action::Seal { .. }
+            | Action::Receive { .. }
+            | Action::ReceiveEra { .. }
+            | Action::BackUp { .. } => {}
             Action::Sync { machine } => {
                 let (fences, synced) = (
                     self.quorums[machine].fences().clone(),
@@ -95,6 +103,7 @@ impl<'a> Lockstep<'a> {
             }
             // The model may claim at any time, where the real code waits for a rival to fall silent.
             Action::Claim { machine } => self.quorums[machine].claim_if_free(Time::NEVER),
+            Action::ClaimEra { machine } => self.quorums[machine].claim_era(),
             Action::GiveWay { machine } => self.quorums[machine].give_way(0),
             Action::Restart { disk: Disk::Replaced, .. } => {
                 self.quorums.push(self.start(&state.machines[self.quorums.len()].process, state));
@@ -113,6 +122,7 @@ impl<'a> Lockstep<'a> {
     fn compare(&self, quorum: &Quorum, process: &Process, state: &State) {
         let phase = match process.phase {
             process::Phase::Recovering => Phase::Recovering,
+            process::Phase::Opening => Phase::Opening,
             process::Phase::Recovered => Phase::Recovered,
             process::Phase::Outbid => Phase::Superseded,
         };
@@ -127,7 +137,7 @@ impl<'a> Lockstep<'a> {
             "the model's fences are out of date"
         );
         if process.seat == 0 {
-            let saved = Position(process.saved(&state.stream, self.bounds).into());
+            let saved = widen(process.saved(&state.stream, self.bounds));
             assert_eq!(quorum.saved()[0], saved, "the model's saving is out of date");
         }
         let confirmed =

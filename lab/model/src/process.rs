@@ -4,9 +4,16 @@
 //! it orders moments, and it is all that a confirmation has to cover.
 
 use crate::bounds::{Bounds, MAX_SEATS, Rule};
-use crate::stream::{Frames, Position, Stream};
+use crate::stream::{ERA, Frames, Position, Stream, era_of};
 
 type Moment = Frames;
+
+/// For each seat's stream, the last era whose beginning is held.
+pub type Eras = [u8; MAX_SEATS];
+
+fn covers(mine: Eras, theirs: Eras) -> bool {
+    mine.into_iter().zip(theirs).all(|(mine, theirs)| mine >= theirs)
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Fence {
@@ -18,11 +25,22 @@ pub struct Fence {
 pub struct Contents {
     pub fences: [Fence; MAX_SEATS],
     pub frames: Frames,
+    /// But for seat 0's, which follows from the frames.
+    pub other_eras: Eras,
+}
+
+impl Contents {
+    pub fn eras(&self, stream: &Stream) -> Eras {
+        let mut eras = self.other_eras;
+        eras[0] = era_of(stream.prefix(self.frames));
+        eras
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Phase {
     Recovering,
+    Opening,
     Recovered,
     Outbid,
 }
@@ -43,6 +61,7 @@ pub struct Report {
     echo: Option<Nonce>,
     fences: [Fence; MAX_SEATS],
     synced: Position,
+    eras: Eras,
     /// A bit for each delayed report of the same seat that is no newer than this one.
     pub overtakes: u8,
 }
@@ -51,6 +70,7 @@ pub struct Report {
 struct Latest {
     nonce: Nonce,
     vote: Position,
+    own_era: u8,
     overtakes: u8,
 }
 
@@ -59,6 +79,7 @@ struct Answer {
     asked: Moment,
     recovered: bool,
     synced: Position,
+    eras: Eras,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -91,13 +112,24 @@ impl Process {
         process
     }
 
+    pub fn is_recovering(&self) -> bool {
+        matches!(self.phase, Phase::Recovering | Phase::Opening)
+    }
+
     fn own_claim(&self) -> Fence {
         Fence { epoch: self.epoch, claimant: Some(self.incarnation) }
     }
 
     pub fn claim(&mut self) {
-        (self.phase, self.epoch, self.sealed) =
-            (Phase::Recovering, self.memory.fences[self.seat].epoch + 1, 0);
+        self.claim_epoch(self.memory.fences[self.seat].epoch + 1);
+    }
+
+    pub fn claim_era(&mut self) {
+        self.claim_epoch(self.epoch.next_multiple_of(ERA));
+    }
+
+    fn claim_epoch(&mut self, epoch: u8) {
+        (self.phase, self.epoch, self.sealed) = (Phase::Recovering, epoch, 0);
         self.memory.fences[self.seat] = self.own_claim();
         self.forget_answers();
     }
@@ -136,6 +168,7 @@ impl Process {
             echo: self.peers[to].latest.map(|latest| latest.nonce),
             fences: self.disk.fences,
             synced: self.synced(stream, bounds),
+            eras: self.disk.eras(stream),
             overtakes: 0,
         }
     }
@@ -171,7 +204,12 @@ impl Process {
         }
         // What can affect no checked decision is not remembered, which merges many states.
         let vote = if report.recovered && self.seat == 0 { report.synced } else { 0 };
-        peer.latest = Some(Latest { nonce: report.nonce, vote, overtakes: report.overtakes });
+        peer.latest = Some(Latest {
+            nonce: report.nonce,
+            vote,
+            own_era: report.eras[self.seat],
+            overtakes: report.overtakes,
+        });
         let wants_answers = self.phase == Phase::Recovering || is_confirmer;
         if let Some(echo) = report.echo
             && echo.incarnation == self.incarnation
@@ -179,9 +217,12 @@ impl Process {
             && wants_answers
         {
             let asked = if bounds.has(Rule::Nonces) { echo.sent } else { now };
-            let answer = Answer { asked, recovered: report.recovered, synced: report.synced };
-            if synced >= answer.synced || !bounds.has(Rule::CopyBeforeCounting) {
-                (peer.met, peer.unmet) = (Some(Answer { synced: 0, ..answer }), None);
+            let answer =
+                Answer { asked, recovered: report.recovered, synced: report.synced, eras: report.eras };
+            if synced >= answer.synced && covers(self.disk.eras(stream), answer.eras)
+                || !bounds.has(Rule::CopyBeforeCounting)
+            {
+                (peer.met, peer.unmet) = (Some(Answer { synced: 0, eras: Eras::default(), ..answer }), None);
             } else {
                 peer.unmet.get_or_insert(answer);
             }
@@ -209,7 +250,7 @@ impl Process {
         }
         let own = self.memory.fences[self.seat];
         let is_outbid = match self.phase {
-            Phase::Recovering => own != self.own_claim(),
+            Phase::Recovering | Phase::Opening => own != self.own_claim(),
             Phase::Recovered => own.epoch > self.epoch && bounds.has(Rule::Fencing),
             Phase::Outbid => false,
         };
@@ -221,22 +262,42 @@ impl Process {
 
     pub fn sync(&mut self, stream: &Stream) {
         self.disk = self.memory;
-        let synced = stream.prefix(self.disk.frames);
+        let (synced, eras) = (stream.prefix(self.disk.frames), self.disk.eras(stream));
         for peer in &mut self.peers {
-            if let Some(answer) = peer.unmet.take_if(|answer| synced >= answer.synced) {
-                peer.met = Some(Answer { synced: 0, ..answer });
+            if let Some(answer) =
+                peer.unmet.take_if(|answer| synced >= answer.synced && covers(eras, answer.eras))
+            {
+                peer.met = Some(Answer { synced: 0, eras: Eras::default(), ..answer });
             }
         }
     }
 
-    /// Returns whether recovery has just ended.
+    /// Returns whether the epoch has just opened.
     pub fn try_recover(&mut self, bounds: &Bounds) -> bool {
         let answers = || self.peers.iter().filter_map(|peer| peer.met);
-        let needed = if bounds.has(Rule::RecoveryQuorum) { bounds.seats } else { bounds.majority() };
+        let begins_era = self.epoch.is_multiple_of(ERA);
+        let needed = if !bounds.has(Rule::RecoveryQuorum) || begins_era && !bounds.has(Rule::AllButOne) {
+            bounds.majority()
+        } else {
+            bounds.seats - usize::from(begins_era && bounds.seats >= 5)
+        };
         let is_done = self.phase == Phase::Recovering
             && self.disk.fences == self.memory.fences
             && (answers().filter(|answer| answer.recovered).count() >= bounds.majority()
                 || answers().count() + 1 >= needed);
+        if is_done {
+            self.phase = Phase::Opening;
+        }
+        is_done
+    }
+
+    /// Returns whether recovery has just ended.
+    pub fn finish_opening(&mut self, stream: &Stream, bounds: &Bounds) -> bool {
+        let era = self.epoch / ERA;
+        let holders =
+            self.peers.iter().filter(|peer| peer.latest.is_some_and(|latest| latest.own_era >= era));
+        let is_saved = self.disk.eras(stream)[self.seat] >= era && holders.count() + 1 >= bounds.majority();
+        let is_done = self.phase == Phase::Opening && (is_saved || !bounds.has(Rule::EraSavedFirst));
         if is_done {
             self.phase = Phase::Recovered;
             if !self.is_confirmer(bounds) {

@@ -5,7 +5,7 @@ use stateright::{Model, Property};
 
 use crate::bounds::MAX_MACHINES;
 use crate::lockstep::Lockstep;
-use crate::process::Phase;
+use crate::process::Process;
 use crate::{Action, Bounds, State, invariants};
 
 const STEPS: usize = 1000;
@@ -91,6 +91,9 @@ pub fn sample(bounds: &Bounds, seed: u64) -> Result<State, Violation> {
             continue;
         };
         run.step(action)?;
+        if bounds.eras > 0 && matches!(action, Action::Restart { .. }) && random.bool() {
+            odds.hide_newest_frame(&run.state, &mut random);
+        }
         if let Action::Restart { machine, .. } = action
             && random.bool()
         {
@@ -146,18 +149,29 @@ impl Odds {
         (self.receives[machine], self.links[machine][0]) = (RARE, RARE);
     }
 
+    /// Silences one of the machines with the most frames, and keeps the newest from spreading.
+    fn hide_newest_frame(&mut self, state: &State, random: &mut fastrand::Rng) {
+        let holders =
+            state.processes().enumerate().max_by_key(|(_, it)| (it.disk.frames.count_ones(), random.u8(..)));
+        let (silent, _) = holders.expect("there are machines");
+        (self.links, self.receives, self.piles_up) = ([[1.0; _]; _], [RARE; _], true);
+        (0..MAX_MACHINES)
+            .for_each(|other| (self.links[silent][other], self.links[other][silent]) = (RARE, RARE));
+    }
+
     fn of(&self, action: Action, state: &State) -> f32 {
         let newest_frame =
             state.stream.iter().filter(|(_, frame)| !frame.is_opening()).last().map_or(0, |(bit, _)| bit);
         let is_contested = |machine: usize| {
             state.machines[machine].process.disk.frames & newest_frame & !state.acknowledged != 0
         };
-        let is_anyone_down = || state.processes().any(|process| process.phase == Phase::Recovering);
+        let is_anyone_down = || state.processes().any(Process::is_recovering);
         match action {
             Action::Seal { machine } if is_contested(machine) => self.seal / 10.0,
             Action::Seal { .. } => self.seal,
             Action::Receive { machine, frame } if frame == newest_frame => self.receives[machine],
-            Action::Receive { .. } => 1.0,
+            Action::Receive { .. } | Action::ReceiveEra { .. } => 1.0,
+            Action::ClaimEra { .. } => 0.3,
             Action::Sync { machine } => self.syncs[machine],
             Action::Report { from, to } => self.links[from][to],
             Action::Delay { .. } => self.delay,

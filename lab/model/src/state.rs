@@ -3,10 +3,10 @@
 use arrayvec::ArrayVec;
 use stateright::{Model, Property};
 
-use crate::bounds::{Bounds, Disk, MAX_DELAYED, MAX_MACHINES, Rule};
+use crate::bounds::{Bounds, Disk, MAX_DELAYED, MAX_ERAS, MAX_MACHINES, MAX_SEATS, Rule};
 use crate::invariants;
-use crate::process::{Contents, Fence, Phase, Process, Report};
-use crate::stream::{Frame, Frames, Stream, opening_of};
+use crate::process::{Contents, Eras, Fence, Phase, Process, Report};
+use crate::stream::{ERA, Frame, Frames, Stream, opening_of};
 
 /// Machines are numbered by seat, and replacements follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +41,15 @@ pub enum Action {
     Claim {
         machine: usize,
     },
+    /// A recovering process stops waiting for its last peer.
+    ClaimEra {
+        machine: usize,
+    },
+    /// The beginning of the next era in another stream than seat 0's.
+    ReceiveEra {
+        machine: usize,
+        seat: usize,
+    },
     /// A process takes a rumour of its own epoch for another process's work.
     GiveWay {
         machine: usize,
@@ -72,6 +81,8 @@ pub struct State {
     pub(crate) stream: Stream,
     pub(crate) acknowledged: Frames,
     pub(crate) restarts: u8,
+    /// For each seat and each era that it has begun, the frames that were sealed before that.
+    pub(crate) eras: [[Option<Frames>; MAX_ERAS]; MAX_SEATS],
     delayed: [Option<Report>; MAX_DELAYED],
 }
 
@@ -85,11 +96,24 @@ impl State {
     pub(crate) fn first_boot(bounds: &Bounds) -> Self {
         let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default()), false);
         let machines = (0..bounds.seats).map(machine).collect();
-        Self { machines, stream: Stream::default(), acknowledged: 0, restarts: 0, delayed: [None; _] }
+        Self {
+            machines,
+            stream: Stream::default(),
+            acknowledged: 0,
+            restarts: 0,
+            eras: Default::default(),
+            delayed: [None; _],
+        }
     }
 
     pub(crate) fn processes(&self) -> impl Iterator<Item = &Process> + Clone {
         self.machines.iter().map(|machine| &machine.process)
+    }
+
+    /// The frames whose purges are stood in for, at an edge that has crossed into these eras.
+    pub(crate) fn stood_in_for(&self, eras: Eras) -> Frames {
+        let crossed = self.eras.iter().zip(eras).flat_map(|(begun, era)| begun.iter().take(era.into()));
+        crossed.flatten().fold(0, |all, frames| all | frames)
     }
 
     pub(crate) fn apply(&mut self, action: Action, bounds: &Bounds) {
@@ -103,6 +127,9 @@ impl State {
         if self.machines[actor].process.try_recover(bounds) {
             self.open_epoch(actor);
             sync_if_instant(self);
+        }
+        if self.machines[actor].process.finish_opening(&self.stream, bounds) {
+            self.take_seat(actor);
         }
 
         let process = &self.machines[actor].process;
@@ -156,6 +183,14 @@ impl State {
                 *is_bad = *is_stale;
                 machine
             }
+            Action::ClaimEra { machine } => {
+                self.machines[machine].process.claim_era();
+                machine
+            }
+            Action::ReceiveEra { machine, seat } => {
+                self.machines[machine].process.memory.other_eras[seat] += 1;
+                machine
+            }
             Action::GiveWay { machine } => {
                 self.machines[machine].process.give_way();
                 machine
@@ -184,18 +219,25 @@ impl State {
         process.sealed |= bit;
     }
 
-    fn open_epoch(&mut self, actor: usize) {
-        let Process { seat, epoch, memory, .. } = self.machines[actor].process;
+    fn take_seat(&mut self, actor: usize) {
+        let seat = self.machines[actor].process.seat;
         for (index, machine) in
             self.machines.iter_mut().enumerate().filter(|(_, other)| other.process.seat == seat)
         {
             machine.is_stale = index != actor;
-            machine.is_bad =
-                machine.is_stale && (machine.is_bad || machine.process.phase == Phase::Recovering);
+            machine.is_bad = machine.is_stale && (machine.is_bad || machine.process.is_recovering());
         }
+    }
+
+    fn open_epoch(&mut self, actor: usize) {
+        let Process { seat, epoch, memory, .. } = self.machines[actor].process;
+        let sealed = self.stream.iter().fold(0, |frames, (bit, _)| frames | bit);
+        self.eras[seat].iter_mut().take((epoch / ERA).into()).for_each(|era| _ = era.get_or_insert(sealed));
         if seat == 0 {
             let position = opening_of(epoch);
             self.seal(actor, Frame { after: self.stream.prefix(memory.frames).min(position - 1), position });
+        } else {
+            self.machines[actor].process.memory.other_eras[seat] = memory.other_eras[seat].max(epoch / ERA);
         }
     }
 
@@ -209,7 +251,7 @@ impl State {
             Disk::Kept => old.process.disk,
             Disk::Wiped | Disk::Replaced => Contents::default(),
             Disk::RolledBack => old.backup,
-            Disk::Corrupted => Contents { frames: 0, ..old.process.disk },
+            Disk::Corrupted => Contents { fences: old.process.disk.fences, ..Contents::default() },
         };
         let new =
             Machine::new(Process::start(seat, incarnation, contents), old.is_stale || disk != Disk::Kept);
@@ -225,7 +267,7 @@ impl State {
         let bad = self.machines.iter().filter(|machine| machine.is_bad);
         let bad_seats = bad.fold(0, |seats, machine| seats | 1 << machine.process.seat);
         for machine in &mut self.machines {
-            let adds_up = machine.process.phase == Phase::Recovering && bounds.has(Rule::BadDisksAddUp);
+            let adds_up = machine.process.is_recovering() && bounds.has(Rule::BadDisksAddUp);
             machine.bad_seats_seen = bad_seats | if adds_up { machine.bad_seats_seen } else { 0 };
         }
     }
@@ -256,6 +298,17 @@ impl Model for Bounds {
             }
             if process.phase == Phase::Outbid {
                 actions.push(Action::Claim { machine });
+            }
+            if process.phase == Phase::Recovering
+                && process.epoch % ERA > 0
+                && process.epoch / ERA < self.eras
+            {
+                actions.push(Action::ClaimEra { machine });
+            }
+            for (seat, begun) in state.eras.iter().enumerate().skip(1) {
+                if begun.iter().flatten().count() > process.memory.other_eras[seat].into() {
+                    actions.push(Action::ReceiveEra { machine, seat });
+                }
             }
             let others = state.processes().enumerate().filter(|(_, other)| other.seat != process.seat);
             actions.extend(others.map(|(to, _)| Action::Report { from: machine, to }));
@@ -288,7 +341,7 @@ impl Model for Bounds {
 
     /// The protocol assumes that during any one recovery fewer than half of the seats have a bad disk.
     fn within_boundary(&self, state: &State) -> bool {
-        let is_early = |fence: &Fence| fence.epoch <= self.max_epoch;
+        let is_early = |fence: &Fence| fence.epoch % ERA <= self.max_epoch;
         state.machines.iter().all(|machine| {
             (machine.bad_seats_seen.count_ones() as usize) < self.majority()
                 && machine.process.memory.fences.iter().all(is_early)

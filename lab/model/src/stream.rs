@@ -1,15 +1,21 @@
-//! Seat 0's stream. The other streams obey the same rules independently, so they are left out.
+//! Seat 0's stream. The other streams obey the same rules independently, so all but their eras is left out.
 
 use arrayvec::ArrayVec;
 
-/// The epoch in the high half, and the sequence number in the low.
-pub type Position = u8;
+/// The epoch, and then four bits of sequence number.
+pub type Position = u16;
+
+pub const ERA: u8 = crate::era::EPOCHS_IN_AN_ERA as u8;
 
 /// A bit for each frame of a [`Stream`].
 pub type Frames = u16;
 
 pub fn opening_of(epoch: u8) -> Position {
-    epoch << 4
+    Position::from(epoch) << 4
+}
+
+pub fn era_of(position: Position) -> u8 {
+    (position / opening_of(ERA)) as u8
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]

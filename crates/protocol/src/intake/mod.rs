@@ -200,6 +200,10 @@ impl Intake {
         {
             self.receipts.recovered(now, epoch);
             self.node.cx.events.emit(now, Event::EpochOpened { epoch });
+            if self.replication.quorum().begins_era() {
+                self.node.cx.counters.fleet_refetches += 1;
+                self.node.cx.events.emit(now, Event::EraBegan);
+            }
         }
         if self.replication.has_failed() {
             self.table.give_up(host);
@@ -235,7 +239,7 @@ impl Intake {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl IntakeHost) {
-        self.replication.tick(now, &mut self.node.streams);
+        self.replication.tick(now, &mut self.node.streams, self.table.rumoured());
         self.replication.announce(now, &mut self.node.cx.events);
         self.renew_leases(now, host);
         let node = &mut self.node;

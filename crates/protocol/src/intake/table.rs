@@ -6,6 +6,7 @@ use larkspur_types::Time;
 
 use crate::contact::Source;
 use crate::datagram::Network;
+use crate::era::EPOCHS_IN_AN_ERA;
 use crate::host::IntakeHost;
 use crate::lease::TokenLease;
 use crate::multicast::{Overlay, send_to_intake};
@@ -69,6 +70,11 @@ impl TableDuties {
     /// Some node says that it holds this version.
     pub fn hear_rumour(&mut self, now: Time, version: u64) {
         self.voter.hear_rumour(now, version);
+    }
+
+    /// The highest version that any node has claimed.
+    pub fn rumoured(&self) -> u64 {
+        self.voter.rumoured()
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, node: &mut Node) {
@@ -138,6 +144,7 @@ impl TableDuties {
             let voting = Voting {
                 index: replication.index(),
                 epoch: quorum.epoch(),
+                eras: quorum.fences().iter().map(|fence| u64::from(fence.epoch / EPOCHS_IN_AN_ERA)).sum(),
                 votes: &quorum.table_votes(),
                 majority: quorum.majority(),
                 is_in_touch: replication.has_majority() && replication.is_recovered(),

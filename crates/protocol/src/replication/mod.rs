@@ -132,6 +132,7 @@ impl Replication {
             Phase::Recovered => IntakeState::NoMajority,
             Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
             Phase::Recovering => IntakeState::AwaitingPeers,
+            Phase::Opening => IntakeState::Copying,
             Phase::Superseded if self.superseded_for > REPLACED_AFTER => IntakeState::Replaced,
             // The process that holds the index may be this one's predecessor, which has only just died.
             Phase::Superseded => IntakeState::AwaitingPeers,
@@ -188,7 +189,7 @@ impl Replication {
         host: &mut impl IntakeHost,
     ) -> Option<u32> {
         let phase = self.quorum.phase();
-        if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
+        if let Some(framer) = self.framer.take_if(|_| !matches!(phase, Phase::Opening | Phase::Recovered)) {
             framer.close(if self.has_failed() { Refusal::DiskFailed } else { Refusal::Recovering }, host);
         }
         let opens = phase == Phase::Recovering
@@ -198,7 +199,7 @@ impl Replication {
             self.framer =
                 Some(Framer::open(now, (self.index, streams.get(self.index)), self.quorum.epoch(), tuning));
         }
-        debug_assert_eq!(self.framer.is_some(), self.is_recovered(), "only a recovered intake writes frames");
+        debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
         opens.then(|| self.quorum.epoch())
     }
 
@@ -284,9 +285,13 @@ impl Replication {
     }
 
     /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.
-    pub fn tick(&mut self, now: Time, streams: &mut Streams) {
+    /// `edges_version` is the highest version of the table that any edge has claimed.
+    pub fn tick(&mut self, now: Time, streams: &mut Streams, edges_version: u64) {
         avoid_forgotten_epoch(now, streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
         self.quorum.claim_if_free(now);
+        if self.guard.gives_up_on_last_peer(now, &self.quorum, edges_version) {
+            self.quorum.claim_era();
+        }
         self.superseded_for = if self.is_superseded() { self.superseded_for + TICK } else { Duration::ZERO };
         self.count_votes(now);
         if let Some(framer) = &mut self.framer {

@@ -10,16 +10,21 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::disk::Fence;
+use crate::era::EPOCHS_IN_AN_ERA;
 use crate::position::{PerIntake, Position, Positions};
 use crate::table::Registers;
 use crate::timing::{INDEX_TAKEN_FOR, INTAKE_DEAF_AFTER, INTAKE_UNHEARD_AFTER, RIVAL_CLAIM_WAIT};
 use crate::wire::Report;
 
 const MAX_EPOCH: u32 = (1 << 24) - 1;
+/// From this size on, any two sets of all intakes but one share a good disk. So no epoch is forgotten and used again.
+const LEAST_INTAKES_TO_SPARE_ONE: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     Recovering,
+    /// Its epoch is open. It votes once a majority has synced the beginning of its era, which is usually at once.
+    Opening,
     Recovered,
     /// Another process has claimed this epoch or a later one. This one claims again once that one is silent.
     Superseded,
@@ -140,15 +145,40 @@ impl Quorum {
             && self.index_taken_until <= now
             && self.fences[self.own].epoch < MAX_EPOCH
         {
-            (self.phase, self.epoch) = (Phase::Recovering, self.fences[self.own].epoch + 1);
-            self.fences[self.own] = self.claim();
-            self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
+            self.claim_epoch(self.fences[self.own].epoch + 1);
         }
+    }
+
+    /// Whether nothing but the silence of one peer keeps this intake from recovering.
+    pub fn lacks_only_one_peer(&self, now: Time) -> bool {
+        let answering = || self.in_touch(now).filter(|report| report.fences[self.own] == self.claim());
+        self.phase == Phase::Recovering
+            && self.peers.len() >= LEAST_INTAKES_TO_SPARE_ONE
+            && answering().count() + 2 == self.peers.len()
+            && answering().filter(|report| report.recovered).count() < self.majority()
+    }
+
+    /// Claims the first epoch of the next era, in which all intakes but one are enough to recover.
+    pub fn claim_era(&mut self) {
+        let epoch = self.epoch.next_multiple_of(EPOCHS_IN_AN_ERA);
+        if self.phase == Phase::Recovering && (self.epoch + 1..=MAX_EPOCH).contains(&epoch) {
+            self.claim_epoch(epoch);
+        }
+    }
+
+    fn claim_epoch(&mut self, epoch: u32) {
+        (self.phase, self.epoch) = (Phase::Recovering, epoch);
+        self.fences[self.own] = self.claim();
+        self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
+    }
+
+    pub fn begins_era(&self) -> bool {
+        self.epoch.is_multiple_of(EPOCHS_IN_AN_ERA)
     }
 
     /// Some other process has used `epoch` in this index, though no intake has it on record.
     pub fn give_way(&mut self, epoch: u32) {
-        if matches!(self.phase, Phase::Recovering | Phase::Recovered) {
+        if matches!(self.phase, Phase::Recovering | Phase::Opening | Phase::Recovered) {
             self.fences[self.own] = Fence { epoch: epoch.max(self.epoch), claimant: None };
             self.phase = Phase::Superseded;
         }
@@ -193,6 +223,7 @@ impl Quorum {
                 peer.unmet.get_or_insert(answer);
             }
         }
+        self.finish_opening();
         true
     }
 
@@ -212,7 +243,7 @@ impl Quorum {
             }
         }
         let is_superseded = match self.phase {
-            Phase::Recovering => self.fences[self.own] != self.claim(),
+            Phase::Recovering | Phase::Opening => self.fences[self.own] != self.claim(),
             Phase::Recovered => self.fences[self.own].epoch > self.epoch,
             Phase::Superseded | Phase::DiskFailed => false,
         };
@@ -235,6 +266,7 @@ impl Quorum {
     pub fn handle_synced(&mut self, fences: PerIntake<Fence>, synced: Positions) {
         (self.synced_fences, self.synced) = (fences, synced);
         self.meet_answers();
+        self.finish_opening();
     }
 
     pub fn handle_table_synced(&mut self, registers: Registers) {
@@ -253,11 +285,13 @@ impl Quorum {
     }
 
     /// Whether these answers must between them include every acknowledged frame. A recovering intake's
-    /// disk may be old or empty, so it takes a majority of recovered ones, or else everyone.
+    /// disk may be old or empty, so it takes a majority of recovered ones, or else everyone. One may be
+    /// missing at the beginning of an era, which stands in for whatever only that one holds.
     fn suffices<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> bool {
         let (others, recovered) = answers
             .fold((0, 0), |(all, recovered), answer| (all + 1, recovered + usize::from(answer.recovered)));
-        let needed = if self.trust_disks { self.majority() } else { self.peers.len() };
+        let may_be_missing = usize::from(self.begins_era() && self.peers.len() >= LEAST_INTAKES_TO_SPARE_ONE);
+        let needed = if self.trust_disks { self.majority() } else { self.peers.len() - may_be_missing };
         recovered >= self.majority() || others + 1 >= needed
     }
 
@@ -271,15 +305,28 @@ impl Quorum {
         self.peers.iter().filter(lacks).count() + usize::from(own_lacks_frames) >= self.majority()
     }
 
-    /// Returns whether recovery has just ended.
+    /// Returns whether the epoch has just opened.
     pub fn try_recover(&mut self) -> bool {
         let is_done = self.phase == Phase::Recovering
             && self.synced_fences == self.fences
             && self.suffices(self.peers.iter().filter_map(|peer| peer.met.as_ref()));
         if is_done {
-            self.phase = Phase::Recovered;
+            self.phase = Phase::Opening;
+            self.finish_opening();
         }
         is_done
+    }
+
+    /// Others will recover from this intake without an era of their own, so its era must be in every majority first.
+    fn finish_opening(&mut self) {
+        if self.phase == Phase::Opening {
+            let era = Position::new(self.epoch - self.epoch % EPOCHS_IN_AN_ERA, 0);
+            let reports = self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0));
+            let holders = reports.filter(|report| report.synced[self.own] >= era).count();
+            if self.synced[self.own] >= era && holders + 1 >= self.majority() {
+                self.phase = Phase::Recovered;
+            }
+        }
     }
 
     /// The highest value that a majority reaches, of this intake's `own` and the peers'.

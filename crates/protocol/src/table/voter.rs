@@ -10,10 +10,15 @@ use super::replica::{Replica, whole_piece};
 use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
 use crate::timing::PROPOSAL_ABANDONED_AFTER;
 
+/// A missing intake may hold changes that were lost. Those made in a later era get higher numbers than any of them.
+const VERSIONS_IN_AN_ERA: u64 = 1_000_000_000;
+
 /// What a recovered intake knows of the others.
 pub(crate) struct Voting<'a> {
     pub index: u8,
     pub epoch: u32,
+    /// How many eras the intakes have claimed between them.
+    pub eras: u64,
     /// Its own vote among them.
     pub votes: &'a [Registers],
     pub majority: usize,
@@ -72,6 +77,10 @@ impl Voter {
 
     pub fn give_up(&mut self) -> Option<Settled> {
         self.proposer.give_up()
+    }
+
+    pub fn rumoured(&self) -> u64 {
+        self.rumoured.0
     }
 
     pub fn hear_rumour(&mut self, now: Time, version: u64) {
@@ -143,7 +152,8 @@ impl Voter {
             return None;
         }
         if self.accepted.is_none() {
-            let version = base.version.max(self.rumoured.0).checked_add(1)?;
+            let version =
+                base.version.max(self.rumoured.0).max(voting.eras * VERSIONS_IN_AN_ERA).checked_add(1)?;
             let revision = Revision { version, id: self.rng.u64(..) };
             let content = self.proposer.take_change(base, revision).unwrap_or_default();
             self.accepted = Some((TableEntry { base: Base::Revision(base), revision, content }, now));

@@ -5,6 +5,7 @@ mod network;
 
 mod clocks;
 mod damaged_logs;
+mod eras;
 mod events;
 mod framing;
 mod heuristics;
