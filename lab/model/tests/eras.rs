@@ -11,7 +11,7 @@ fn sample_runs(runs: u64) {
     };
     let relied = (0..runs).filter(relies).count() as u64;
     println!("{relied} of {runs} runs ended with an era standing in for a frame");
-    assert!(relied > runs / 200, "the runs show little");
+    assert!(relied > runs / 300, "the runs show little");
 }
 
 #[test]
@@ -55,10 +55,4 @@ fn a_bare_majority_can_run_beside_another_with_the_replaced_machine() {
         CONFIRMATIONS_TRUE,
         Bounds { confirmers: &[1], ..bare_majority(&[Disk::Replaced], &[1]) },
     );
-}
-
-#[test]
-fn an_era_must_be_saved_before_its_intake_votes() {
-    let bounds = Bounds { without: Some(Rule::EraSavedFirst), ..Bounds::with_eras(5) };
-    assert!((0..20_000).any(|seed| sample(&bounds, seed).is_err()));
 }

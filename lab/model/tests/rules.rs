@@ -143,3 +143,22 @@ fn bad_disks_add_up_over_one_recovery() {
     ];
     assert_breaks(IN_EVERY_MAJORITY, Rule::BadDisksAddUp, Bounds::wide(5), actions.concat());
 }
+
+/// Seat 1 begins an era without seat 4, and seat 0 recovers from it with an opening that skips a frame.
+#[test]
+fn an_era_that_is_not_saved_stands_in_for_nothing() {
+    let wipe = |machine| {
+        [Action::Restart { machine, disk: Disk::Wiped }, Action::Receive { machine, frame: OPENING }]
+    };
+    let actions = [
+        save(SECOND_FRAME, &[1, 4]),
+        [wipe(0), wipe(1)].concat(),
+        talk(0, &[2, 3], true),
+        talk(1, &[2, 3], true),
+        vec![Action::ClaimEra { machine: 1 }],
+        talk(1, &[2, 3, 0], true),
+        vec![Action::ReceiveEra { machine: 0, seat: 1 }],
+        talk(0, &[1, 2, 3], true),
+    ];
+    assert_breaks(IN_EVERY_MAJORITY, Rule::EraSavedFirst, Bounds::with_eras(5), actions.concat());
+}

@@ -138,3 +138,21 @@ fn damage_in_different_places_on_every_disk_loses_nothing() {
         run.passes(&["never-lost", "bounded-staleness"]);
     }
 }
+
+#[test]
+fn six_of_seven_go_on_without_the_last_copy_of_some_purges() {
+    let (voters, wiped) = (&OTHER_FOUR, &OTHER_FOUR[1..]);
+    let trial = Trial::lasting(50).cut_off(2.0..5.5, voters);
+    let run = trial.intakes("kill", 5.0..40.0, &voters[..1]).intakes("wipe", 5.0..6.0, wiped).run();
+    run.is_safe()
+        .refuses(9.0..24.0, &THREE)
+        .acknowledges(31.0..50.0, &THREE)
+        .acknowledges(46.0..50.0, &["all"]);
+    assert!(run.report.last_resorts >= 32, "{}", run.report);
+}
+
+#[test]
+fn edges_that_start_in_a_split_keep_their_copies() {
+    let trial = Trial::lasting(35).cut_off(2.0..28.0, &["eu"]);
+    trial.fault("kill", 13.0..14.0, "where = 'eu', role = 'edge'").run().recovers().hits(30.0..35.0, &["eu"]);
+}

@@ -1,0 +1,45 @@
+//! On real processes: a majority of intakes crashes, and one of them stays down.
+
+mod common;
+
+use common::{LARKSPUR, client, eventually};
+use larkspur_harness::Testbed;
+use serde_json::json;
+
+#[test]
+fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
+    let intakes = "london,paris,frankfurt,amsterdam,washington";
+    let testbed = Testbed::start(LARKSPUR, &["--servers", "1", "--intakes", intakes]).unwrap();
+    let cluster = testbed.manifest().unwrap();
+    let edge = cluster.edges().next().unwrap();
+    let read = || {
+        let reply = client().get(format!("{}/page", edge.http)).header("host", "p0.example").send().unwrap();
+        let is_hit = reply.headers()["cache-status"].to_str().unwrap().contains("hit");
+        (reply.text().unwrap(), is_hit)
+    };
+    let change = |text| client().post(format!("{}/page", cluster.origin)).body(text).send().unwrap();
+    change("old");
+    eventually("the page is a hit", || read() == ("old".into(), true));
+
+    // All three are down together, or each would recover from the rest.
+    for (city, for_ms) in [("washington", 600_000), ("paris", 8000), ("london", 8000)] {
+        let fault = json!({"fault": "kill", "where": city, "role": "intake", "for_ms": for_ms});
+        testbed.fault(&fault.to_string()).unwrap();
+    }
+    eventually("an intake counts a refetch", || {
+        cluster.intakes().any(|intake| {
+            let metrics =
+                client().get(format!("{}/metrics", intake.admin)).send().and_then(|reply| reply.text());
+            metrics.is_ok_and(|metrics| metrics.contains("larkspur_fleet_refetches_total 1"))
+        })
+    });
+    eventually("the page is a hit again", || read() == ("old".into(), true));
+
+    change("new");
+    let intake = cluster.intakes().find(|intake| intake.name.starts_with("london")).unwrap();
+    eventually("a purge is saved", || {
+        let request = client().post(format!("{}/v1/purges", intake.http)).json(&json!({"all": true}));
+        request.bearer_auth(&cluster.publishers[0].token).send().is_ok_and(|reply| reply.status() == 200)
+    });
+    eventually("the new page is a hit", || read() == ("new".into(), true));
+}
