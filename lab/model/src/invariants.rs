@@ -68,7 +68,8 @@ fn never_lost(_: &Bounds, state: &State) -> bool {
 }
 
 fn in_every_majority(bounds: &Bounds, state: &State) -> bool {
-    let skipped = skipped(state);
+    // A skipped frame that no era stands in for breaks `never_skipped` instead.
+    let skipped = skipped(state) & state.stood_in_for([u8::MAX; _]);
     state.stream.among(state.acknowledged).all(|(bit, _)| {
         let lacks = |process: &&Process| {
             process.phase == Phase::Recovered

@@ -1,6 +1,6 @@
 //! An intake's part in the table: it applies the rules to its registers, and keeps their content beside them.
 
-use larkspur_types::Time;
+use larkspur_types::{Time, VERSIONS_IN_AN_ERA};
 
 use super::disk::{Recorder, StoredTable, TableBatch};
 use super::entry::{Base, TableContent, TableEntry};
@@ -9,9 +9,6 @@ use super::proposer::{Proposer, Settled, TableRefusal};
 use super::replica::{Replica, whole_piece};
 use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
 use crate::timing::PROPOSAL_ABANDONED_AFTER;
-
-/// A missing intake may hold changes that were lost. Those made in a later era get higher numbers than any of them.
-const VERSIONS_IN_AN_ERA: u64 = 1_000_000_000;
 
 /// What a recovered intake knows of the others.
 pub(crate) struct Voting<'a> {
