@@ -31,6 +31,10 @@ fn both_daemons_log_their_events() {
     await_line(0, json!({"topic": "epoch", "epoch": 1}));
     await_line(3, json!({"topic": "head", "cause": "Joined"}));
     await_line(3, json!({"topic": "lease", "level": "INFO"}));
+    let joined = format!(r#""edge":"{}:7410""#, site.ip(3));
+    eventually("an intake names the edge", || {
+        (0..3).any(|node| fs::read_to_string(log(node)).unwrap().contains(&joined))
+    });
     drop(intakes);
     await_line(3, json!({"topic": "route", "stream": 2, "parent": null}));
     await_line(3, json!({"topic": "lease", "level": "WARN"}));

@@ -21,6 +21,10 @@ pub enum Event {
         head: Option<SocketAddr>,
         cause: HeadCause,
     },
+    /// An edge that holds the key has asked this node to let it in, and has been told its head.
+    EdgeJoined {
+        edge: SocketAddr,
+    },
     /// A head or an intake takes a stream from another first parent, or from none.
     RouteChanged {
         stream: u8,

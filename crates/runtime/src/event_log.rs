@@ -15,6 +15,7 @@ const SECONDS_PER_LINE: u64 = 10;
 fn topic(event: &Event) -> &'static str {
     match event {
         Event::HeadChanged { .. } => "head",
+        Event::EdgeJoined { .. } => "join",
         Event::RouteChanged { .. } => "route",
         Event::GrantorChanged { .. } => "grantor",
         Event::LeaseGained | Event::LeaseLost => "lease",
@@ -87,6 +88,7 @@ fn write((event, skipped): (Event, u64)) {
         Event::HeadChanged { head, cause } => {
             info!(topic, head = head.map(field::display), ?cause, skipped, "the city's head has changed");
         }
+        Event::EdgeJoined { edge } => info!(topic, %edge, skipped, "an edge has joined through this node"),
         Event::RouteChanged { stream, parent, cause } => {
             info!(
                 topic,

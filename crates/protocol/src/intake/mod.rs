@@ -75,6 +75,7 @@ impl Intake {
                 node.read_digest(now, &answer.digest, overlay.source(now, from), host);
             }
             Body::Join(city) => {
+                node.cx.events.emit(now, crate::Event::EdgeJoined { edge: from });
                 node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, city, from)), host)
             }
             Body::Leave { incarnation, has_holders } => node.leases.handle_leave(incarnation, has_holders),

@@ -164,6 +164,7 @@ impl Membership {
             Place::Joining { .. } => None,
         };
         if let Some(head) = head {
+            cx.events.emit(now, Event::EdgeJoined { edge: joiner });
             cx.outbox.send(joiner, &Body::Welcome(head), network);
         }
     }
