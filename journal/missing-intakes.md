@@ -35,6 +35,14 @@ With no witness they go on, and number later versions far above any lost ones.
 
 ## Checking
 
-RESULTS
+| Check | Result |
+|---|---|
+| The model | 3,000 sampled runs on five intakes were safe, and 34 ended with an era standing in for a frame. Seven intakes are not modelled. |
+| 320 simulated outages aimed at it, on five and seven intakes with wiped, old, corrupt and replaced disks | No safety check failed. An era began in 283, and each of those misses `catch-up` and `not-hiding`, whose readers see the refetch. |
+| 300 fresh `chaos` seeds at 100 purges a second | No safety check failed. |
+| The scripted network | Service returns within 23 s of the restart. Four tests fail with the edge's rule, the witness and the table's numbering removed. |
+
+`no-over-purge` now allows a counted last resort where a restarted intake has gone unrecovered for 20 s. Each intake that goes on begins an era of its own,
+so an edge can empty its cache several times in quick succession.
 
 Sampling is shallow. With the rule removed that an era is saved before its intake votes, 20,000 sampled runs found nothing, though a written-out run breaks it.
