@@ -32,7 +32,7 @@ ORIGIN = """
     }"""
 PROXY = """
     proxy_cache_path cache levels=2 keys_zone=pages:256m inactive=1d use_temp_path=off;
-    upstream origin { server 127.0.0.1:ORIGIN; keepalive 256; keepalive_requests 1000000000; }
+    upstream origin { server 127.0.0.1:8000; keepalive 256; keepalive_requests 1000000000; }
     proxy_http_version 1.1;
     proxy_hide_header Surrogate-Key;
     server {
@@ -42,23 +42,8 @@ PROXY = """
             proxy_set_header Connection "";
             proxy_set_header Host $host;
             proxy_cache pages;
-            EXTRA
         }
     }"""
-# SIDECAR
-SIDECAR_VCL = """
-backend sidecar { .host = "127.0.0.1"; .port = "8091"; }
-sub vcl_recv { if (req.restarts == 0) { set req.http.ask = "1"; return (pass); } }
-sub vcl_hash { hash_data(req.http.generation); }
-sub vcl_deliver {
-    if (req.http.ask) { unset req.http.ask; set req.http.generation = resp.http.generation; return (restart); }
-}
-"""
-SIDECAR_NGINX = """auth_request /ask; auth_request_set $generation $upstream_http_generation;
-    proxy_cache_key $generation$request_uri; }
-    location = /ask { proxy_pass http://origin$request_uri; proxy_set_header Connection "";
-    proxy_set_header Host $host; proxy_set_header ask 1;"""
-# END
 
 
 def family(pid: int) -> list[int]:
@@ -82,15 +67,10 @@ class Rig:
         os.sched_setaffinity(0, self.others)
         self.nginx("origin", self.others, ORIGIN.replace("BODY", "x" * args.bytes))
         start(self.others, args.larkspur, "intake", "--config", self.work / "intake.toml")
-        self.agent = start(self.cores, args.larkspur, "agent", "--config", self.agent_config(7400))
-        wait_for(7401, "/readyz")
-
-    def agent_config(self, port: int) -> Path:
         edge = (self.work / "edge.toml").read_text().partition("[edge]")[0]
-        config = self.work / f"agent-{port}.toml"
-        edge = edge.replace(":7400", f":{port}").replace(":7401", f":{port + 1}")
-        config.write_text(f'{edge}[agent]\ngate = "gate"\n')
-        return config
+        (self.work / "agent.toml").write_text(f'{edge}[agent]\ngate = "gate"\n')
+        self.agent = start(self.cores, args.larkspur, "agent", "--config", self.work / "agent.toml")
+        wait_for(7401, "/readyz")
 
     def nginx(self, name: str, cores: list[int], http: str, module: bool = False) -> int:
         folder = self.work / name
@@ -124,8 +104,8 @@ class Rig:
         self.token = (self.work / "token").read_text()
         gate = self.work / "gate"
 
-        def proxy(port: int, extra: str = "", origin: int = 8000) -> str:
-            return PROXY.replace("PORT", str(port)).replace("ORIGIN", str(origin)).replace("EXTRA", extra)
+        def proxy(port: int) -> str:
+            return PROXY.replace("PORT", str(port))
 
         def to_xkey(tags: list[str]) -> str:
             return f"PURGE / HTTP/1.1\r\nHost: cache\r\nxkey: {' '.join(tags)}\r\n\r\n"
@@ -142,23 +122,6 @@ class Rig:
             "nginx": (8084, [self.nginx("alone", self.cores, proxy(8084))]),
             "nginx+agent": (8085, [self.nginx("guarded", self.cores, guarded, module=True), self.agent]),
         }
-        # SIDECAR
-        sidecars = []
-        for udp, port in (7410, 8091), (7420, 8092):
-            program = self.args.larkspur.parent / "examples/sidecar"
-            sidecars.append(
-                start(self.cores, program, self.agent_config(udp), str(port), "http://127.0.0.1:8000")
-            )
-            wait_for(udp + 1, "/readyz")
-        started["varnish+sidecar"] = (
-            8086,
-            [self.varnish(8086, f"vcl 4.1;{SIDECAR_VCL}{HIDE_TAGS}"), sidecars[0]],
-        )
-        started["nginx+sidecar"] = (
-            8087,
-            [self.nginx("asking", self.cores, proxy(8087, SIDECAR_NGINX, 8092)), sidecars[1]],
-        )
-        # END
         caches = {}
         for name, (port, pids) in started.items():
             wait_for(port, "/pages/0")

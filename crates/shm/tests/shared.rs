@@ -108,6 +108,8 @@ fn a_fetch_that_outlasts_the_recent_purges_counts_as_overtaken() {
 fn a_key_that_lost_its_slot_reads_as_purged_even_when_it_is_back_in_the_same_one() {
     let mut site = Site::new(TINY);
     let (mut stamps, mut others) = (Vec::new(), 0..);
+    // In a full index, the key takes the very slot that the others then take from it.
+    others.by_ref().take(1000).for_each(|other: u32| drop(site.cache.fill(&other.to_string())));
     for _ in 0..50 {
         stamps.push(site.cache.fill("a"));
         others.by_ref().take(300).for_each(|other| drop(site.cache.fill(&other.to_string())));
