@@ -48,6 +48,8 @@ pub struct Tuning {
     pub sparse_frames_per_s: u32,
     /// How many edges one edge feeds. Fewer spreads the sending, and adds hops.
     pub fan_out: u8,
+    /// How many cities one head or intake feeds with each stream, unless more have no other way to get it.
+    pub wide_fan_out: u8,
     /// The least time between an intake's frames.
     pub frame_spacing_us: u64,
     /// The least time between datagrams on a link between cities.
@@ -81,6 +83,7 @@ impl Default for Tuning {
             parents: 2,
             sparse_frames_per_s: 150,
             fan_out: 8,
+            wide_fan_out: 8,
             frame_spacing_us: 2000,
             wide_spacing_us: 2000,
             city_spacing_us: 2000,

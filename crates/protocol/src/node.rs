@@ -24,8 +24,8 @@ use crate::streams::{Arrival, Streams};
 use crate::table::{Replica, TableContent};
 use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::wire::{
-    Answer, Ask, Body, Digest, Lateness, Message, Placement, Profile, Undecodable, chunk_frames,
-    prefixed_frames,
+    Answer, Ask, Body, Digest, Lateness, Message, Placement, Profile, Subscription, Undecodable,
+    chunk_frames, prefixed_frames,
 };
 
 pub(crate) struct Node {
@@ -106,6 +106,13 @@ impl Node {
                 self.cx.counters.frames_pushed += self.accept_all(now, prefixed_frames(tail, intakes));
                 self.multicast.notice_push(now, &self.arrivals[first..], (stream, newest), &self.streams);
             }
+            Body::Parity(parity) => {
+                let late = parity.late;
+                let find = |stream, position| self.streams.get(stream).history.get(position);
+                if let Some(frame) = parity.rebuild(tail, find) {
+                    self.cx.counters.frames_pushed += u64::from(self.accept(now, frame.borrowed(), late));
+                }
+            }
             Body::Repair => {
                 let repaired = self.accept_all(now, prefixed_frames(tail, intakes));
                 self.cx.counters.frames_repaired += repaired;
@@ -174,7 +181,7 @@ impl Node {
             nonce: self.cx.nonce(now),
             digest: self.streams.digest(now),
             table: self.table.offered(),
-            subscribe: 0,
+            subscribe: Subscription::default(),
             profile: None,
             wants_peers: false,
             holder: None,
@@ -182,7 +189,8 @@ impl Node {
         }
     }
 
-    pub fn send_ask(&mut self, to: SocketAddr, ask: Ask, network: &mut impl Network) {
+    pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
+        ask.profile = ask.profile.map(|profile| self.multicast.priced(profile));
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }
 
@@ -209,7 +217,7 @@ impl Node {
             nonce: ask.nonce,
             digest: self.streams.digest(now),
             table: self.table.offered(),
-            profile: profile.filter(|_| ask.profile.is_some()),
+            profile: profile.filter(|_| ask.profile.is_some()).map(|profile| self.multicast.priced(profile)),
             goal: holder.and_then(|_| self.goal_for_holders(now)),
             clock: (holder.is_some() || is_only_intake).then(|| self.cx.nonce(now)),
             grant: holder.and_then(|report| self.leases.grant(now, (from, ask.nonce.incarnation), report)),

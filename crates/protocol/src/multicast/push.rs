@@ -9,19 +9,21 @@ use larkspur_types::Time;
 use crate::config::Tuning;
 use crate::datagram::Network;
 use crate::frame::Frame;
-use crate::position::Position;
+use crate::position::{PerIntake, Position};
 use crate::timing::{SUBSCRIPTION_LASTS_FOR, TREE_OUTLASTS_SPLIT_FOR};
-use crate::wire::{Ask, Body, CityId, Lateness, Outbox, StreamMask};
+use crate::wire::{Ask, Body, CityId, Lateness, MAX_PARITY_FRAMES, Outbox, Parity, Price, StreamMask};
 
 const MAX_SUBSCRIBERS: usize = 1024;
+/// A frame this large is worth a datagram of its own. It never waits, and parity protects it in place of copies.
+const LARGE_FRAME_BYTES: usize = 256;
 
 /// How a class of link is fed.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Pace {
     /// The least time between sends. A frame that finds the link idle leaves at once.
     spacing: Duration,
-    /// A frame this large leaves at once too. In a burst, waiting on every hop would save few datagrams.
-    unbatched_bytes: usize,
+    /// How many large frames share one parity. With none, a loss is left to a pull.
+    parity_frames: usize,
     /// How long the link may be idle before the newest frames go again. It doubles each time.
     repeat_after: Duration,
     /// Copies that get a datagram of their own if need be.
@@ -34,7 +36,10 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn between_cities(tuning: &Tuning) -> Self {
-        Self { unbatched_bytes: 256, ..Self::new(tuning.wide_spacing_us, tuning.wide_sure_copies, tuning) }
+        Self {
+            parity_frames: crate::knob("WP", 3) as usize,
+            ..Self::new(tuning.wide_spacing_us, tuning.wide_sure_copies, tuning)
+        }
     }
 
     pub fn from_head(tuning: &Tuning) -> Self {
@@ -49,7 +54,7 @@ impl Pace {
     fn new(spacing_us: u64, sure_copies: u8, tuning: &Tuning) -> Self {
         Self {
             spacing: Duration::from_micros(spacing_us),
-            unbatched_bytes: usize::MAX,
+            parity_frames: crate::knob("CP", 3) as usize,
             repeat_after: Duration::from_micros(tuning.repeat_after_us.max(spacing_us)),
             sure_copies: sure_copies.clamp(1, tuning.copies.max(1)),
             copies: tuning.copies,
@@ -58,13 +63,14 @@ impl Pace {
     }
 }
 
-struct Subscription {
+struct Subscriber {
     renewed: Time,
     /// For a head its city, and for an intake its city and index. It is cleared when another node takes that place.
     speaks_for: Option<(CityId, Option<u8>)>,
+    bids: PerIntake<(u8, Price)>,
 }
 
-impl Subscription {
+impl Subscriber {
     fn has_expired(&self, now: Time) -> bool {
         now - self.renewed
             >= if self.speaks_for.is_some() { TREE_OUTLASTS_SPLIT_FOR } else { SUBSCRIPTION_LASTS_FOR }
@@ -76,11 +82,13 @@ struct Group {
     streams: StreamMask,
     pace: Pace,
     addresses: Vec<SocketAddr>,
-    subscriptions: Vec<Subscription>,
+    subscribers: Vec<Subscriber>,
     /// Oldest first, each with the number of sends since it was queued.
     queue: VecDeque<(Frame, Lateness, u8)>,
     /// The newest frame queued of each stream, in the order that datagrams will name them.
     newest: VecDeque<(u8, Position)>,
+    /// Of the large frames sent since the last parity, with their payloads' XOR and the time of the first.
+    parity: Option<(Parity, Vec<u8>, Time)>,
     last_sent: Time,
     due: Time,
 }
@@ -105,17 +113,17 @@ impl Push {
 
     pub fn subscribe(&mut self, now: Time, address: SocketAddr, ask: &Ask, pace: Pace) {
         let (streams, speaks_for) =
-            (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
+            (ask.subscribe.streams, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
         if speaks_for.is_some() {
-            let all = self.groups.iter_mut().flat_map(|group| &mut group.subscriptions);
+            let all = self.groups.iter_mut().flat_map(|group| &mut group.subscribers);
             all.filter(|earlier| earlier.speaks_for == speaks_for)
                 .for_each(|earlier| earlier.speaks_for = None);
         }
-        let subscription = Subscription { renewed: now, speaks_for };
+        let subscriber = Subscriber { renewed: now, speaks_for, bids: ask.subscribe.bids.clone() };
         for group in &mut self.groups {
             if let Some(index) = group.addresses.iter().position(|&known| known == address) {
                 if (group.streams, group.pace) == (streams, pace) {
-                    group.subscriptions[index] = subscription;
+                    group.subscribers[index] = subscriber;
                     return;
                 }
                 group.remove(index);
@@ -130,12 +138,19 @@ impl Push {
             self.groups.len() - 1
         });
         self.groups[index].addresses.push(address);
-        self.groups[index].subscriptions.push(subscription);
+        self.groups[index].subscribers.push(subscriber);
+    }
+
+    /// What the cities that are still in touch bid for a stream.
+    pub fn bids(&self, now: Time, stream: u8) -> impl Iterator<Item = Price> {
+        let all = self.groups.iter().flat_map(|group| &group.subscribers);
+        let live = all.filter(move |it| it.speaks_for.is_some() && now - it.renewed < SUBSCRIPTION_LASTS_FOR);
+        live.flat_map(|it| &it.bids).filter(move |bid| bid.0 == stream).map(|&(_, price)| price)
     }
 
     pub fn expire(&mut self, now: Time) {
         self.groups.retain_mut(|group| {
-            while let Some(index) = group.subscriptions.iter().position(|it| it.has_expired(now)) {
+            while let Some(index) = group.subscribers.iter().position(|it| it.has_expired(now)) {
                 group.remove(index);
             }
             !group.addresses.is_empty()
@@ -149,9 +164,9 @@ impl Push {
                 Some((_, newest)) => *newest = frame.position.max(*newest),
                 None => group.newest.push_back((frame.stream, frame.position)),
             }
-            let is_large = frame.payload.len() >= group.pace.unbatched_bytes;
-            group.due =
-                group.due.min(group.last_sent + if is_large { Duration::ZERO } else { group.pace.spacing });
+            group.due = group
+                .due
+                .min(group.last_sent + if is_large(frame) { Duration::ZERO } else { group.pace.spacing });
             self.due = self.due.min(group.due);
         }
     }
@@ -176,16 +191,43 @@ impl Push {
     }
 }
 
+fn is_large(frame: &Frame) -> bool {
+    frame.payload.len() >= LARGE_FRAME_BYTES
+}
+
 impl Group {
+    /// Adds the new large frames to the parity, and sends it when it is full or they have stopped coming.
+    fn send_parity(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {
+        let (mut bytes, size) = (0, self.pace.parity_frames.min(MAX_PARITY_FRAMES));
+        let mut send = |parity: Option<(Parity, Vec<u8>, Time)>| {
+            if let Some((parity, payloads, _)) = parity {
+                let message = outbox.encode(&Body::Parity(parity), &payloads);
+                network.send(&self.addresses, message);
+                bytes += message.len();
+            }
+        };
+        for (frame, late, _) in
+            self.queue.iter().filter(|(frame, _, sends)| *sends == 0 && size > 0 && is_large(frame))
+        {
+            let (parity, payloads, _) =
+                self.parity.get_or_insert_with(|| (Parity::default(), Vec::new(), now));
+            parity.add(frame, *late, payloads);
+            send(self.parity.take_if(|(parity, ..)| parity.frames.len() == size));
+        }
+        send(self.parity.take_if(|(.., began)| now - *began >= Duration::from_millis(2) * size as u32));
+        bytes
+    }
+
     fn new(streams: StreamMask, pace: Pace) -> Self {
-        let (addresses, subscriptions, queue, newest) = Default::default();
+        let (addresses, subscribers, queue, newest) = Default::default();
         Self {
             streams,
             pace,
             addresses,
-            subscriptions,
+            subscribers,
             queue,
             newest,
+            parity: None,
             last_sent: Time::ZERO,
             due: Time::NEVER,
         }
@@ -193,7 +235,7 @@ impl Group {
 
     fn remove(&mut self, index: usize) {
         self.addresses.swap_remove(index);
-        self.subscriptions.swap_remove(index);
+        self.subscribers.swap_remove(index);
     }
 
     fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {
@@ -206,11 +248,14 @@ impl Group {
             self.newest.rotate_left(1);
             let mut packer = outbox.pack(&self.addresses, &Body::Push { stream, newest }, network);
             let sure = self.queue.partition_point(|&(_, _, sends)| sends >= self.pace.sure_copies);
-            self.queue.range(sure..).for_each(|(frame, late, _)| packer.add(frame, *late));
-            for (frame, late, _) in self.queue.range(..sure).rev() {
+            let is_lull = newest_sends > 0;
+            let goes =
+                |(frame, _, sends): &&(Frame, Lateness, u8)| *sends == 0 || is_lull || !is_large(frame);
+            self.queue.range(sure..).filter(goes).for_each(|(frame, late, _)| packer.add(frame, *late));
+            for (frame, late, _) in self.queue.range(..sure).rev().filter(goes) {
                 packer.offer(frame, *late);
             }
-            bytes = packer.finish() * self.addresses.len();
+            bytes = (packer.finish() + self.send_parity(now, outbox, network)) * self.addresses.len();
         }
         self.queue.iter_mut().for_each(|(_, _, sends)| *sends = sends.saturating_add(1));
         self.last_sent = now;

@@ -53,6 +53,13 @@ impl History {
         }
     }
 
+    pub fn get(&self, position: Position) -> Option<&Frame> {
+        self.frames
+            .binary_search_by_key(&position, |frame| frame.position)
+            .ok()
+            .map(|index| &self.frames[index])
+    }
+
     pub fn overlapping(&self, span: Span) -> impl Iterator<Item = &Frame> {
         let first = self.frames.partition_point(|frame| frame.position <= span.after);
         self.frames.range(first..).take_while(move |frame| frame.span().after < span.through)

@@ -42,7 +42,24 @@ impl CityId {
 
 /// One bit for each stream.
 pub(crate) type StreamMask = u16;
-pub(crate) const ALL_STREAMS: StreamMask = StreamMask::MAX;
+
+/// What a place among a parent's subscribers costs or is worth, in units of 20 µs of delay.
+pub(crate) type Price = u16;
+
+/// What the asker wants pushed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Subscription {
+    pub streams: StreamMask,
+    /// From heads and intakes, for each stream that they mean to keep taking from this parent.
+    pub bids: PerIntake<(u8, Price)>,
+}
+
+impl Subscription {
+    /// A member's, which takes every stream.
+    pub fn whole() -> Self {
+        Self { streams: StreamMask::MAX, ..Self::default() }
+    }
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ask {
@@ -51,7 +68,7 @@ pub(crate) struct Ask {
     /// The version of the table that can be fetched from the sender.
     pub table: u64,
     /// Renews the asker's subscription to the push, or with no streams ends it.
-    pub subscribe: StreamMask,
+    pub subscribe: Subscription,
     /// From heads and intakes.
     pub profile: Option<Profile>,
     pub wants_peers: bool,
@@ -105,6 +122,8 @@ pub(crate) struct Rank {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub cost_us: u32,
+    /// Above zero when more cities want the stream from the sender than it should feed.
+    pub price: Price,
     pub transit: ArrayVec<[u8; 2], MAX_TRANSIT_CITIES>,
     /// Present if the intake at its start has a fresh confirmation, and so a complete log.
     pub log: Option<LogStanding>,
@@ -175,6 +194,7 @@ pub(crate) struct CityView {
 impl Ask {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
+            && self.subscribe.bids.iter().all(|&(stream, _)| usize::from(stream) < intakes)
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
             && self.holder.as_ref().is_none_or(|holder| holder.progress.positions.len() == intakes)
     }

@@ -9,7 +9,7 @@ use crate::frame::{FrameRef, MAX_STORED_FRAME_PURGES};
 
 /// How late a frame already was at the node that pushes or repairs it, in tenths of a second. Without it, the
 /// first frame after a gap would pass for a prompt one, and remove copies that were fetched since its purges.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lateness(u16);
 
 impl Lateness {

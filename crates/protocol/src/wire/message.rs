@@ -8,6 +8,7 @@ use super::chunks::{ChunkPiece, ChunkRequest, ChunkWants, Offered};
 use super::digest::StreamTime;
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, CityId, Nonce};
+use super::parity::Parity;
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::disk::{ClockReading, Fence};
 use crate::position::{PerIntake, Position, Positions, Progress};
@@ -67,6 +68,8 @@ pub(crate) enum Body {
     TableRequest(Box<TableRequest>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),
+    /// The XOR of the frames' payloads follows.
+    Parity(Parity),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -164,6 +167,7 @@ impl Body {
             Self::Push { stream, .. }
             | Self::Forward { intake: stream, .. }
             | Self::ChunkGone { stream, .. } => exists(*stream),
+            Self::Parity(parity) => parity.frames.iter().all(|&(stream, _)| exists(stream)),
             Self::ChunkOffer(runs) => runs.iter().all(|run| exists(run.stream)),
             Self::ChunkRequest(request) => exists(request.key.stream),
             Self::ChunkPiece(piece) => exists(piece.chunk.key.stream),

@@ -9,6 +9,7 @@ mod exchange;
 mod frames;
 mod message;
 mod outbox;
+mod parity;
 
 pub(crate) use chunks::{
     CHUNK_PIECE_BYTES, ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, MAX_LISTED_SPANS, Offered,
@@ -17,10 +18,11 @@ pub(crate) use chunks::{
 pub(crate) use digest::{Digest, StreamDigest, StreamTime};
 pub(crate) use envelope::{Undecodable, append};
 pub(crate) use exchange::{
-    ALL_STREAMS, Answer, Ask, CityId, CityView, Grant, HolderReport, LogStanding, MAX_TRANSIT_CITIES,
-    MemberReport, NEIGHBOURS, Neighbours, Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS,
-    StreamMask, log_distance_us,
+    Answer, Ask, CityId, CityView, Grant, HolderReport, LogStanding, MAX_TRANSIT_CITIES, MemberReport,
+    NEIGHBOURS, Neighbours, Nonce, OverlayRole, Placement, Price, Profile, Rank, Route, STANDBYS, StreamMask,
+    Subscription, log_distance_us,
 };
 pub(crate) use frames::{Lateness, chunk_frames, prefixed_frames};
 pub(crate) use message::{Body, CityRow, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
+pub(crate) use parity::{MAX_PARITY_FRAMES, Parity};

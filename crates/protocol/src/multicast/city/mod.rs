@@ -19,9 +19,7 @@ use crate::event::{Event, HeadCause};
 use crate::position::Progress;
 use crate::status::Role;
 use crate::timing::{JOIN_INTERVAL, MEMBER_ROUND_TRIP};
-use crate::wire::{
-    ALL_STREAMS, Answer, Ask, Body, CityId, CityRow, Neighbours, Placement, Profile, StreamMask,
-};
+use crate::wire::{Answer, Ask, Body, CityId, CityRow, Neighbours, Placement, Profile, Subscription};
 use head::Head;
 use member::{Change, Member};
 use tail_loss_probe::TailLossProbe;
@@ -116,11 +114,11 @@ impl Membership {
     }
 
     /// The streams that this edge wants pushed from `parent`.
-    pub fn subscription(&self, parent: SocketAddr) -> StreamMask {
+    pub fn subscription(&self, parent: SocketAddr) -> Subscription {
         match &self.place {
             Place::Head(head) => head.overlay().subscription(parent),
-            Place::Member(member) if member.has_parent(parent) => ALL_STREAMS,
-            _ => 0,
+            Place::Member(member) if member.has_parent(parent) => Subscription::whole(),
+            _ => Subscription::default(),
         }
     }
 

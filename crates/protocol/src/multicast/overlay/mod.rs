@@ -20,7 +20,7 @@ use crate::timing::{
     PARENT_LINGERS_FOR, PEER_FORGOTTEN_AFTER, PEER_LIST_INTERVAL, WIDE_RETRY,
 };
 use crate::wire::{
-    CityId, LogStanding, NEIGHBOURS, Neighbours, OverlayRole, Profile, Rank, Route, StreamMask,
+    CityId, LogStanding, NEIGHBOURS, Neighbours, OverlayRole, Profile, Rank, Route, StreamMask, Subscription,
     log_distance_us,
 };
 use routes::{Candidate, Choice, usable_route};
@@ -199,8 +199,11 @@ impl Overlay {
         &self.choices[usize::from(stream)].parents
     }
 
-    pub fn subscription(&self, address: SocketAddr) -> StreamMask {
-        self.peers.get(&address).map_or(0, |peer| peer.subscribed)
+    pub fn subscription(&self, address: SocketAddr) -> Subscription {
+        let streams = self.peers.get(&address).map_or(0, |peer| peer.subscribed);
+        let bids =
+            (0..).zip(&self.choices).filter_map(|(stream, choice)| Some((stream, choice.bid(address)?)));
+        Subscription { streams, bids: bids.collect() }
     }
 
     pub fn all_parents(&self) -> Vec<SocketAddr> {
@@ -270,7 +273,7 @@ impl Overlay {
     pub fn profile(&self, role: OverlayRole, depth: Option<u8>, log: Option<LogStanding>) -> Profile {
         let routes = (0..).zip(&self.choices).map(|(stream, choice)| match self.own_stream {
             None => choice.route.clone(),
-            Some(own) if own == stream => Some(Route { cost_us: 0, transit: ArrayVec::new(), log }),
+            Some(own) if own == stream => Some(Route { cost_us: 0, price: 0, transit: ArrayVec::new(), log }),
             Some(_) => {
                 let route = choice.route.clone()?;
                 Some(Route { cost_us: route.cost_us.saturating_add(INTAKE_TRANSIT_US), ..route })
