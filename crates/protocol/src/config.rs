@@ -85,7 +85,7 @@ impl Default for Tuning {
             fan_out: 8,
             wide_fan_out: 8,
             frame_spacing_us: 2000,
-            wide_spacing_us: 2000,
+            wide_spacing_us: 0,
             city_spacing_us: 2000,
             copies: 3,
             wide_sure_copies: 2,

@@ -36,7 +36,7 @@ impl Edge {
     pub fn new(config: Config, now: Time) -> Self {
         let mut node = Node::new(config, None, now);
         Self {
-            city: Membership::new(now, node.cx.tuning()),
+            city: Membership::new(now),
             grantors: Grantors::default(),
             started: None,
             start: Start::Unheard { since: now },
@@ -50,8 +50,10 @@ impl Edge {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         let (node, city) = (&mut self.node, &mut self.city);
         // When traffic is sparse, silence is usual, and a second parent covers the first.
-        if matches!(body, Body::Push { .. }) && !node.multicast.is_sparse() {
-            city.hear_push(now);
+        if let Body::Push { next_ms, .. } = body
+            && !node.multicast.is_sparse()
+        {
+            city.hear_push(now, next_ms);
         }
         match body {
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
@@ -63,6 +65,7 @@ impl Edge {
                 city.handle_leave(from);
             }
             Body::Peers(peers) => city.handle_peers(now, peers),
+            Body::Advice(advice) => city.handle_advice(advice),
             Body::Cities { rows, hops_left } => {
                 if let Some(grantor) = self.grantors.present().filter(|_| city.is_head() && hops_left > 1) {
                     node.cx.outbox.send(grantor, &Body::Cities { rows, hops_left: hops_left - 1 }, host);

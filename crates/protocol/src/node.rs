@@ -101,7 +101,7 @@ impl Node {
     pub fn handle_transfer(&mut self, now: Time, message: Message, network: &mut impl Network) {
         let (from, tail, intakes) = (message.from, message.tail, self.streams.count());
         match message.body {
-            Body::Push { stream, newest } => {
+            Body::Push { stream, newest, .. } => {
                 let first = self.arrivals.len();
                 self.cx.counters.frames_pushed += self.accept_all(now, prefixed_frames(tail, intakes));
                 self.multicast.notice_push(now, &self.arrivals[first..], (stream, newest), &self.streams);
@@ -189,8 +189,7 @@ impl Node {
         }
     }
 
-    pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
-        ask.profile = ask.profile.map(|profile| self.multicast.priced(profile));
+    pub fn send_ask(&mut self, to: SocketAddr, ask: Ask, network: &mut impl Network) {
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }
 
@@ -217,7 +216,7 @@ impl Node {
             nonce: ask.nonce,
             digest: self.streams.digest(now),
             table: self.table.offered(),
-            profile: profile.filter(|_| ask.profile.is_some()).map(|profile| self.multicast.priced(profile)),
+            profile: profile.filter(|_| ask.profile.is_some()),
             goal: holder.and_then(|_| self.goal_for_holders(now)),
             clock: (holder.is_some() || is_only_intake).then(|| self.cx.nonce(now)),
             grant: holder.and_then(|report| self.leases.grant(now, (from, ask.nonce.incarnation), report)),

@@ -226,7 +226,13 @@ pub(crate) const PEER_FORGOTTEN_AFTER: Duration = secs(20);
 pub(crate) const PARENT_LINGERS_FOR: Duration = ms(400);
 /// As a split begins, cities try each other's stale routes in turn. None of those lasts this long.
 pub(crate) const PARENT_STICKS_AFTER: Duration = secs(1);
+/// How often each head and intake tells every intake some of its round trips, and is given advice in return.
+pub(crate) const LINKS_INTERVAL: Duration = ms(400);
+pub(crate) const PLAN_INTERVAL: Duration = secs(1);
+/// An intake leaves a site out of its plan.
+pub(crate) const SITE_SILENT_AFTER: Duration = secs(3);
 
+fits!(LINKS_INTERVAL.saturating_mul(6) => SITE_SILENT_AFTER);
 fits!(ASK_ANY_HEAD.interval.saturating_mul(5) => PEER_FORGOTTEN_AFTER);
 
 // ---- Multicast: the push and repair ----

@@ -80,6 +80,8 @@ impl Intake {
             }
             Body::Leave { incarnation, has_holders } => node.leases.handle_leave(incarnation, has_holders),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
+            Body::Links(links) => overlay.handle_links(now, (from, &links), &mut node.cx, host),
+            Body::Advice(advice) => overlay.handle_advice(advice),
             Body::Cities { rows, hops_left } => self.cities.hear(now, rows, hops_left > 0),
             Body::Forward { intake, hops_left } => {
                 forward(now, overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
@@ -246,6 +248,7 @@ impl Intake {
         let node = &mut self.node;
         self.replication.backfill(now, &self.overlay, &node.streams, &mut node.catch_up, &mut node.cx.events);
         self.overlay.revise(now, node.multicast.is_sparse(), &mut node.cx);
+        self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_city_rows(now, host);
         self.node.keep_house(now, LONG_HISTORY);

@@ -3,7 +3,6 @@
 //! The [`Overlay`] decides who feeds whom between cities, and the [`Membership`] inside one. [`Multicast`] pushes
 //! frames along those links, and pulls the ones that were lost.
 
-mod auction;
 mod city;
 mod forwarding;
 mod overlay;
@@ -23,12 +22,11 @@ use crate::config::Tuning;
 use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::position::{MAX_INTAKES, Position, Positions};
+use crate::position::{Position, Positions};
 use crate::span::Span;
 use crate::streams::{Arrival, Streams};
 use crate::timing::FRAME_FRESH_FOR;
-use crate::wire::{Ask, Body, Digest, Lateness, Profile, Pull};
-use auction::Auction;
+use crate::wire::{Ask, Body, Digest, Lateness, Pull};
 use push::{Pace, Push};
 use repair::{Puller, Responder};
 
@@ -40,7 +38,6 @@ const SMALL_FRAME_PURGES: usize = 16;
 
 pub(crate) struct Multicast {
     push: Push,
-    auction: Auction,
     puller: Puller,
     responder: Responder,
     is_sparse: bool,
@@ -52,7 +49,6 @@ impl Multicast {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             push: Push::new(),
-            auction: Auction::default(),
             puller: Puller::new(tuning),
             responder: Responder::new(tuning),
             is_sparse: false,
@@ -89,16 +85,10 @@ impl Multicast {
         self.push.subscribe(now, from, ask, pace);
     }
 
-    /// Adds to this node's profile what it asks for each stream.
-    pub fn priced(&self, mut profile: Profile) -> Profile {
-        self.auction.quote(&mut profile);
-        profile
-    }
-
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
         let late = now - arrival.issued_by;
         if late < FRAME_FRESH_FOR {
-            self.push.enqueue(&arrival.frame, Lateness::new(late));
+            self.push.enqueue(now, &arrival.frame, Lateness::new(late));
         }
     }
 
@@ -197,16 +187,8 @@ impl Multicast {
         let limit = f64::from(tuning.sparse_frames_per_s);
         self.is_sparse = frames_per_s < if self.is_sparse { limit } else { limit / 2.0 };
         self.push.expire(now);
-        for stream in 0..MAX_INTAKES as u8 {
-            self.auction.raise(stream, self.push.bids(now, stream).collect(), places(tuning));
-            self.auction.lower(stream, self.push.bids(now, stream).count(), places(tuning));
-        }
         self.responder.expire(now);
     }
-}
-
-fn places(tuning: &Tuning) -> usize {
-    tuning.wide_fan_out.max(2).into()
 }
 
 fn send_pull(

@@ -71,8 +71,7 @@ fn digest() -> Digest {
 }
 
 fn profile(role: OverlayRole, log: LogStanding) -> Option<Profile> {
-    let route =
-        Route { cost_us: 40_000, price: 9, transit: [[1, 2], [3, 4]].into_iter().collect(), log: Some(log) };
+    let route = Route { cost_us: 40_000, transit: [[1, 2], [3, 4]].into_iter().collect(), log: Some(log) };
     Some(Profile {
         city: CityId::of(&city()),
         role,
@@ -86,7 +85,7 @@ fn ask() -> Body {
         nonce: NONCE,
         digest: digest(),
         table: 21,
-        subscribe: super::Subscription::whole(),
+        subscribe: 3,
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
         wants_peers: true,
         holder: Some(HolderReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),

@@ -7,6 +7,7 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::digest::Digest;
+use super::plan::Site;
 use crate::config::City;
 use crate::position::{PerIntake, Positions, Progress};
 
@@ -43,22 +44,14 @@ impl CityId {
 /// One bit for each stream.
 pub(crate) type StreamMask = u16;
 
-/// What a place among a parent's subscribers costs or is worth, in units of 20 µs of delay.
-pub(crate) type Price = u16;
-
 /// What the asker wants pushed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Subscription {
     pub streams: StreamMask,
-    /// From heads and intakes, for each stream that they mean to keep taking from this parent.
-    pub bids: PerIntake<(u8, Price)>,
-}
-
-impl Subscription {
-    /// A member's, which takes every stream.
-    pub fn whole() -> Self {
-        Self { streams: StreamMask::MAX, ..Self::default() }
-    }
+    /// Those of them whose frames can wait to share a datagram.
+    pub slack: StreamMask,
+    /// Those that it takes here only because traffic is sparse. A parent leaves them out as soon as a burst begins.
+    pub spare: StreamMask,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,8 +115,6 @@ pub(crate) struct Rank {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub cost_us: u32,
-    /// Above zero when more cities want the stream from the sender than it should feed.
-    pub price: Price,
     pub transit: ArrayVec<[u8; 2], MAX_TRANSIT_CITIES>,
     /// Present if the intake at its start has a fresh confirmation, and so a complete log.
     pub log: Option<LogStanding>,
@@ -182,6 +173,8 @@ pub(crate) enum Placement {
 pub(crate) struct CityView {
     pub term: u32,
     pub parents: ArrayVec<SocketAddr, 2>,
+    /// The streams that reach this city with time to spare.
+    pub slack: StreamMask,
     pub catch_up_source: SocketAddr,
     /// Drawn afresh for each answer.
     pub gossip_peer: SocketAddr,
@@ -194,7 +187,6 @@ pub(crate) struct CityView {
 impl Ask {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
-            && self.subscribe.bids.iter().all(|&(stream, _)| usize::from(stream) < intakes)
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
             && self.holder.as_ref().is_none_or(|holder| holder.progress.positions.len() == intakes)
     }
@@ -212,6 +204,10 @@ impl Answer {
 impl Profile {
     fn fits(&self, intakes: usize) -> bool {
         self.routes.len() == intakes && self.intake().is_none_or(|index| usize::from(index) < intakes)
+    }
+
+    pub fn site(&self) -> Site {
+        Site { city: self.city, is_intake: self.intake().is_some() }
     }
 
     pub fn intake(&self) -> Option<u8> {

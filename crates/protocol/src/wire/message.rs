@@ -9,6 +9,7 @@ use super::digest::StreamTime;
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, CityId, Nonce};
 use super::parity::Parity;
+use super::plan::{Advice, Links};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::disk::{ClockReading, Fence};
 use crate::position::{PerIntake, Position, Positions, Progress};
@@ -22,6 +23,8 @@ pub(crate) enum Body {
     Push {
         stream: u8,
         newest: Position,
+        /// Another push follows within this time, unless it is zero.
+        next_ms: u8,
     },
     /// Frames follow.
     Repair,
@@ -70,6 +73,8 @@ pub(crate) enum Body {
     TablePiece(TablePiece),
     /// The XOR of the frames' payloads follows.
     Parity(Parity),
+    Links(Links),
+    Advice(Advice),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -165,6 +170,7 @@ impl Body {
                 exists(report.index) && lengths == [intakes; 6]
             }
             Self::Push { stream, .. }
+            | Self::Advice(Advice { stream, .. })
             | Self::Forward { intake: stream, .. }
             | Self::ChunkGone { stream, .. } => exists(*stream),
             Self::Parity(parity) => parity.frames.iter().all(|&(stream, _)| exists(stream)),

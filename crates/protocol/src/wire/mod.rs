@@ -10,6 +10,7 @@ mod frames;
 mod message;
 mod outbox;
 mod parity;
+mod plan;
 
 pub(crate) use chunks::{
     CHUNK_PIECE_BYTES, ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, MAX_LISTED_SPANS, Offered,
@@ -19,10 +20,11 @@ pub(crate) use digest::{Digest, StreamDigest, StreamTime};
 pub(crate) use envelope::{Undecodable, append};
 pub(crate) use exchange::{
     Answer, Ask, CityId, CityView, Grant, HolderReport, LogStanding, MAX_TRANSIT_CITIES, MemberReport,
-    NEIGHBOURS, Neighbours, Nonce, OverlayRole, Placement, Price, Profile, Rank, Route, STANDBYS, StreamMask,
+    NEIGHBOURS, Neighbours, Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS, StreamMask,
     Subscription, log_distance_us,
 };
 pub(crate) use frames::{Lateness, chunk_frames, prefixed_frames};
 pub(crate) use message::{Body, CityRow, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
 pub(crate) use parity::{MAX_PARITY_FRAMES, Parity};
+pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack};

@@ -10,7 +10,7 @@ use crate::event::HeadCause;
 use crate::multicast::overlay::Overlay;
 use crate::position::Progress;
 use crate::timing::{CITY_ROW_INTERVAL, HEAD_ISOLATED_AFTER};
-use crate::wire::{Ask, CityId, CityRow, CityView, Neighbours, OverlayRole, Placement, Profile, Rank};
+use crate::wire::{Ask, CityId, CityRow, CityView, Neighbours, OverlayRole, Placement, Profile, Rank, Slack};
 
 pub(super) struct Head {
     rank: Rank,
@@ -76,6 +76,7 @@ impl Head {
         Some(Placement::View(Box::new(CityView {
             term: self.rank.term,
             parents: self.roster.parents(place),
+            slack: self.overlay.streams_with(Slack::InCity),
             catch_up_source: self.roster.catch_up_source(place),
             gossip_peer: self.roster.gossip_peer(place, rng),
             standbys: self.roster.standbys(),

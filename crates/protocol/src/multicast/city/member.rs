@@ -14,7 +14,7 @@ use crate::timing::{
     ASK_HEAD, ASK_HEAD_AS_STANDBY, ASK_RELAY, HEAD_DEAD_AFTER, HEAD_SUSPECT_AFTER,
     MEMBER_GIVES_UP_ALONE_AFTER, NEW_HEAD_DEAD_AFTER, PROBE_STANDBYS_AFTER, TICK,
 };
-use crate::wire::{CityView, Placement};
+use crate::wire::{CityView, Placement, StreamMask, Subscription};
 
 pub(super) enum Change {
     /// Take over from this head, which gave this view last.
@@ -68,8 +68,16 @@ impl Member {
         self.parents.iter().map(|parent| parent.address).collect()
     }
 
-    pub fn has_parent(&self, address: SocketAddr) -> bool {
+    fn has_parent(&self, address: SocketAddr) -> bool {
         self.parents.iter().any(|parent| parent.address == address)
+    }
+
+    pub fn subscription(&self, parent: SocketAddr) -> Subscription {
+        let Some(view) = self.view.as_ref().filter(|_| self.has_parent(parent)) else {
+            return Subscription::default();
+        };
+        let spare = if view.parents.get(1) == Some(&parent) { StreamMask::MAX } else { 0 };
+        Subscription { streams: StreamMask::MAX, slack: view.slack, spare }
     }
 
     /// Any node in the city is about as near as the head.

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use larkspur_types::Time;
 
 use super::overlay::Overlay;
-use crate::config::{Config, Tuning};
+use crate::config::Config;
 use crate::contact::{Source, Turn};
 use crate::context::Context;
 use crate::datagram::Network;
@@ -19,7 +19,7 @@ use crate::event::{Event, HeadCause};
 use crate::position::Progress;
 use crate::status::Role;
 use crate::timing::{JOIN_INTERVAL, MEMBER_ROUND_TRIP};
-use crate::wire::{Answer, Ask, Body, CityId, CityRow, Neighbours, Placement, Profile, Subscription};
+use crate::wire::{Advice, Answer, Ask, Body, CityId, CityRow, Neighbours, Placement, Profile, Subscription};
 use head::Head;
 use member::{Change, Member};
 use tail_loss_probe::TailLossProbe;
@@ -44,11 +44,11 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(now: Time, tuning: &Tuning) -> Self {
+    pub fn new(now: Time) -> Self {
         Self {
             place: Place::Joining { next_try: now, acquaintances: Vec::new() },
             neighbours: Neighbours::new(),
-            tail_probe: TailLossProbe::new(tuning),
+            tail_probe: TailLossProbe::new(),
         }
     }
 
@@ -117,8 +117,8 @@ impl Membership {
     pub fn subscription(&self, parent: SocketAddr) -> Subscription {
         match &self.place {
             Place::Head(head) => head.overlay().subscription(parent),
-            Place::Member(member) if member.has_parent(parent) => Subscription::whole(),
-            _ => Subscription::default(),
+            Place::Member(member) => member.subscription(parent),
+            Place::Joining { .. } => Subscription::default(),
         }
     }
 
@@ -190,6 +190,12 @@ impl Membership {
         }
     }
 
+    pub fn handle_advice(&mut self, advice: Advice) {
+        if let Place::Head(head) = &mut self.place {
+            head.overlay_mut().handle_advice(advice);
+        }
+    }
+
     /// Returns what to tell an asker that takes this edge for its head, or is probing for one.
     pub fn hear_ask(
         &mut self,
@@ -222,9 +228,9 @@ impl Membership {
         }
     }
 
-    pub fn hear_push(&mut self, now: Time) {
+    pub fn hear_push(&mut self, now: Time, next_ms: u8) {
         if let Place::Member(member) = &self.place {
-            self.tail_probe.hear_push(now, member.jitter());
+            self.tail_probe.hear_push(now, next_ms, member.jitter());
         }
     }
 
@@ -259,6 +265,7 @@ impl Membership {
         match &mut self.place {
             Place::Head(head) => {
                 head.overlay_mut().revise(now, is_sparse, cx);
+                head.overlay_mut().send_links(now, cx, network);
                 self.neighbours.clone_from(head.overlay().neighbours());
             }
             Place::Joining { next_try, acquaintances } if *next_try <= now => {

@@ -2,7 +2,6 @@ use std::time::Duration;
 
 use larkspur_types::{Time, TokenBucket};
 
-use crate::config::Tuning;
 use crate::timing::TAIL_PROBE_BURST;
 
 /// After so many probes the silence is a lull or a death, which gossip and the head deal with.
@@ -20,9 +19,9 @@ pub(super) struct TailLossProbe {
 }
 
 impl TailLossProbe {
-    pub fn new(tuning: &Tuning) -> Self {
+    pub fn new() -> Self {
         Self {
-            patience: Duration::from_micros(tuning.repeat_after_us.max(2 * tuning.city_spacing_us) * 9 / 8),
+            patience: Duration::ZERO,
             last_push: Time::ZERO,
             probes: 0,
             due: Time::NEVER,
@@ -30,8 +29,10 @@ impl TailLossProbe {
         }
     }
 
-    pub fn hear_push(&mut self, now: Time, jitter: Duration) {
-        (self.last_push, self.probes, self.due) = (now, 0, now + self.patience + 2 * jitter);
+    pub fn hear_push(&mut self, now: Time, next_ms: u8, jitter: Duration) {
+        self.patience = Duration::from_millis(next_ms.into()) * 9 / 8;
+        (self.last_push, self.probes) = (now, 0);
+        self.due = if next_ms == 0 { Time::NEVER } else { now + self.patience + 2 * jitter };
     }
 
     pub fn due(&self) -> Time {

@@ -1,7 +1,9 @@
 //! The wide-area network of heads and intakes: who is there, how far away, and who feeds which stream.
 
+mod planner;
 mod routes;
 mod sticky_parent;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -13,24 +15,24 @@ use larkspur_types::Time;
 use crate::config::{Config, Tuning};
 use crate::contact::{Contact, Source, Turn};
 use crate::context::Context;
+use crate::datagram::Network;
 use crate::event::{Event, RouteCause};
 use crate::position::{MAX_INTAKES, PerIntake};
 use crate::timing::{
-    ASK_ANY_HEAD, ASK_GRANTOR, ASK_INTAKE, Cadence, GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR,
+    ASK_ANY_HEAD, ASK_GRANTOR, ASK_INTAKE, Cadence, GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR, LINKS_INTERVAL,
     PARENT_LINGERS_FOR, PEER_FORGOTTEN_AFTER, PEER_LIST_INTERVAL, WIDE_RETRY,
 };
 use crate::wire::{
-    CityId, LogStanding, NEIGHBOURS, Neighbours, OverlayRole, Profile, Rank, Route, StreamMask, Subscription,
-    log_distance_us,
+    Advice, Body, CityId, Distance, LINKS_IN_A_MESSAGE, Links, LogStanding, NEIGHBOURS, Neighbours,
+    OverlayRole, Profile, Rank, Route, Site, Slack, StreamMask, Subscription, log_distance_us,
 };
-use routes::{Candidate, Choice, usable_route};
+use planner::Planner;
+use routes::{Candidate, Choice, INTAKE_TRANSIT_US, usable_route};
 use sticky_parent::StickyParent;
 
 /// Further addresses are ignored until some are forgotten.
 const MAX_PEERS: usize = 4096;
 const PEERS_IN_A_LIST: usize = 64;
-/// Added to the cost of a route through an intake, whose link is needed for its own stream.
-const INTAKE_TRANSIT_US: u32 = 5000;
 
 struct Peer {
     contact: Contact,
@@ -40,6 +42,8 @@ struct Peer {
     cadence: Cadence,
     wanted_until: [Time; MAX_INTAKES],
     subscribed: StreamMask,
+    /// The streams for which it was last chosen only because traffic is sparse.
+    spare: StreamMask,
 }
 
 impl Peer {
@@ -60,6 +64,12 @@ pub(crate) struct Overlay {
     seeds: Vec<SocketAddr>,
     choices: PerIntake<Choice>,
     sticky_parents: PerIntake<StickyParent>,
+    /// Only an intake has one.
+    planner: Option<Planner>,
+    advice: PerIntake<Advice>,
+    next_links: Time,
+    /// How many peers the last message of links went past.
+    links_sent: usize,
     neighbours: Neighbours,
     /// Joiners that were told to be head, so that those who come just after are sent to them.
     designated: BTreeMap<CityId, (SocketAddr, Time)>,
@@ -71,15 +81,20 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     pub fn new(now: Time, config: &Config, own_stream: Option<u8>) -> Self {
+        let city = CityId::of(&config.city);
         let mut overlay = Self {
             address: config.address,
-            city: CityId::of(&config.city),
+            city,
             own_stream,
             peers: BTreeMap::new(),
             intakes: config.intakes.iter().map(|&address| (address, 0)).collect(),
             seeds: config.seeds.clone(),
             choices: config.intakes.iter().map(|_| Choice::default()).collect(),
             sticky_parents: config.intakes.iter().map(|_| StickyParent::default()).collect(),
+            planner: own_stream.map(|stream| Planner::new(now, stream, Site { city, is_intake: true })),
+            advice: config.intakes.iter().map(|_| Advice::default()).collect(),
+            next_links: now,
+            links_sent: 0,
             neighbours: ArrayVec::new(),
             designated: BTreeMap::new(),
             next_list: now,
@@ -100,6 +115,7 @@ impl Overlay {
                 cadence: ASK_ANY_HEAD,
                 wanted_until: [Time::ZERO; MAX_INTAKES],
                 subscribed: 0,
+                spare: 0,
             });
         }
     }
@@ -132,6 +148,47 @@ impl Overlay {
             peer.profile_heard = now;
         }
         peer.profile = profile;
+    }
+
+    pub fn handle_links(
+        &mut self,
+        now: Time,
+        (from, links): (SocketAddr, &Links),
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        if let Some(advice) = self.planner.as_mut().and_then(|planner| planner.hear(now, links)) {
+            cx.outbox.send(from, &Body::Advice(advice), network);
+        }
+    }
+
+    pub fn handle_advice(&mut self, advice: Advice) {
+        let stream = usize::from(advice.stream);
+        self.advice[stream] = advice;
+    }
+
+    /// Tells the intakes the next few round trips, if it is time.
+    pub fn send_links(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
+        if now < self.next_links {
+            return;
+        }
+        self.next_links = now + LINKS_INTERVAL;
+        let mut all = BTreeMap::new();
+        for peer in self.peers.values().filter(|peer| peer.contact.last_answered().is_some()) {
+            // A city's former head may linger here beside its successor.
+            if let Some(profile) = &peer.profile {
+                let distance = all.entry(profile.site()).or_insert(Distance::UNREACHABLE);
+                if peer.live_profile(now).is_some() {
+                    *distance = Distance::new(peer.contact.round_trip());
+                }
+            }
+        }
+        let (start, count) = (self.links_sent % all.len().max(1), all.len().min(LINKS_IN_A_MESSAGE));
+        self.links_sent = start + count;
+        let distances = all.iter().cycle().skip(start).take(count).map(|(&site, &far)| (site, far)).collect();
+        let links = Links { site: Site { city: self.city, is_intake: self.own_stream.is_some() }, distances };
+        let intakes: Vec<_> = self.other_intakes().map(|index| self.intake_address(index)).collect();
+        network.send(&intakes, cx.outbox.encode(&Body::Links(links), &[]));
     }
 
     pub fn place_intake(&mut self, now: Time, index: u8, address: SocketAddr, epoch: u32) {
@@ -200,10 +257,20 @@ impl Overlay {
     }
 
     pub fn subscription(&self, address: SocketAddr) -> Subscription {
-        let streams = self.peers.get(&address).map_or(0, |peer| peer.subscribed);
-        let bids =
-            (0..).zip(&self.choices).filter_map(|(stream, choice)| Some((stream, choice.bid(address)?)));
-        Subscription { streams, bids: bids.collect() }
+        let (streams, spare) = self.peers.get(&address).map_or((0, 0), |peer| (peer.subscribed, peer.spare));
+        Subscription {
+            streams,
+            slack: streams & self.streams_with(Slack::Everywhere),
+            spare: streams & spare,
+        }
+    }
+
+    /// The streams that have at least this much slack here.
+    pub fn streams_with(&self, slack: Slack) -> StreamMask {
+        (0..)
+            .zip(&self.advice)
+            .filter(|(_, advice)| advice.slack >= slack)
+            .fold(0, |mask, (stream, _)| mask | 1 << stream)
     }
 
     pub fn all_parents(&self) -> Vec<SocketAddr> {
@@ -273,7 +340,7 @@ impl Overlay {
     pub fn profile(&self, role: OverlayRole, depth: Option<u8>, log: Option<LogStanding>) -> Profile {
         let routes = (0..).zip(&self.choices).map(|(stream, choice)| match self.own_stream {
             None => choice.route.clone(),
-            Some(own) if own == stream => Some(Route { cost_us: 0, price: 0, transit: ArrayVec::new(), log }),
+            Some(own) if own == stream => Some(Route { cost_us: 0, transit: ArrayVec::new(), log }),
             Some(_) => {
                 let route = choice.route.clone()?;
                 Some(Route { cost_us: route.cost_us.saturating_add(INTAKE_TRANSIT_US), ..route })
@@ -284,6 +351,9 @@ impl Overlay {
 
     /// Chooses parents and neighbours afresh.
     pub fn revise(&mut self, now: Time, is_sparse: bool, cx: &mut Context) {
+        if let Some(planner) = &mut self.planner {
+            planner.revise(now, cx.tuning().wide_fan_out.max(2).into());
+        }
         let is_pinned = |address: &SocketAddr| {
             self.intakes.iter().any(|(intake, _)| intake == address)
                 || self.seeds.contains(address)
@@ -300,12 +370,19 @@ impl Overlay {
                 Candidate { address: contact.address, profile, one_way_us }
             })
             .collect();
-        let parents = usize::from(cx.tuning().parents.max(1)) + usize::from(is_sparse);
+        let usual_parents = usize::from(cx.tuning().parents.max(1));
+        let parents = usual_parents + usize::from(is_sparse);
         let choices: PerIntake<Choice> = (0..)
             .zip(&self.choices)
             .map(|(stream, choice)| match self.own_stream == Some(stream) {
                 true => Choice::default(),
-                false => choice.revise(stream, self.city, parents, &candidates),
+                false => choice.revise(
+                    stream,
+                    self.city,
+                    parents,
+                    &self.advice[usize::from(stream)].parents,
+                    &candidates,
+                ),
             })
             .collect();
 
@@ -332,9 +409,11 @@ impl Overlay {
         self.choices = choices;
         for (stream, choice) in self.choices.iter().enumerate().filter(|_| cx.tuning().push) {
             for parent in choice.parents.iter().chain(&self.sticky_parents[stream].revise(now, choice)) {
-                self.peers
-                    .entry(*parent)
-                    .and_modify(|peer| peer.wanted_until[stream] = now + PARENT_LINGERS_FOR);
+                let is_spare = choice.parents.get(usual_parents) == Some(parent);
+                self.peers.entry(*parent).and_modify(|peer| {
+                    peer.wanted_until[stream] = now + PARENT_LINGERS_FOR;
+                    peer.spare = peer.spare & !(1 << stream) | StreamMask::from(is_spare) << stream;
+                });
             }
         }
     }

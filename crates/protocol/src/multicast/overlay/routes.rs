@@ -4,19 +4,21 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 
-use crate::wire::{CityId, Price, Profile, Route};
+use crate::wire::{CityId, Profile, Route, Site};
 
 pub(super) const MAX_PARENTS: usize = 4;
 
 /// What a hop costs beyond the wire, in batching and risk.
-const HOP_US: u32 = 1000;
+pub(super) const HOP_US: u32 = 1000;
 /// A rival must be this much better than a present parent, or noise would keep swapping them.
 const HYSTERESIS_US: u32 = 700;
 /// A further parent may be this much slower if it shares no transit city with the first.
-const DISJOINT_US: u32 = 8000;
-
-/// What one unit of a [`Price`] is worth.
-const PRICE_US: u64 = 20;
+pub(super) const DISJOINT_US: u32 = 8000;
+/// Added to the cost of a route through an intake, whose link is needed for its own stream.
+pub(super) const INTAKE_TRANSIT_US: u32 = 5000;
+/// The parent that the stream's intake advises may be this much slower than another. So a plan that is out of
+/// date, or wrong, can cost no more than this on a hop.
+const ADVICE_US: u32 = 20_000;
 
 pub(super) struct Candidate<'a> {
     pub address: SocketAddr,
@@ -35,17 +37,18 @@ pub(super) fn usable_route(profile: &Profile, stream: u8, city: CityId) -> Optio
 pub(super) struct Choice {
     /// The fastest first.
     pub parents: ArrayVec<SocketAddr, MAX_PARENTS>,
-    /// What each parent is worth, over the next best.
-    bids: ArrayVec<Price, MAX_PARENTS>,
     pub route: Option<Route>,
 }
 
 impl Choice {
-    pub fn bid(&self, parent: SocketAddr) -> Option<Price> {
-        self.parents.iter().position(|&known| known == parent).map(|rank| self.bids[rank])
-    }
-
-    pub fn revise(&self, stream: u8, city: CityId, parents: usize, candidates: &[Candidate]) -> Self {
+    pub fn revise(
+        &self,
+        stream: u8,
+        city: CityId,
+        parents: usize,
+        advised: &[Site],
+        candidates: &[Candidate],
+    ) -> Self {
         let mut offers: Vec<(&Candidate, &Route, u32)> = candidates
             .iter()
             .filter_map(|candidate| {
@@ -57,27 +60,18 @@ impl Choice {
         let mut choice = Self::default();
         let mut first: Option<&Route> = None;
         while choice.parents.len() < parents.min(MAX_PARENTS) {
-            let alpha = if first.is_none() { crate::knob("A1", 0) } else { crate::knob("A2", 0) } as u64;
-            let weight = if first.is_none() { crate::knob("W", 4) as u64 } else { 1 };
+            let advised = advised.get(choice.parents.len());
             let score = |&(candidate, route, cost_us): &(&Candidate, &Route, u32)| {
                 let present =
                     if first.is_none() { self.parents.get(..1).unwrap_or(&[]) } else { &self.parents };
                 let overlaps =
                     first.is_some_and(|first| first.transit.iter().any(|tag| route.transit.contains(tag)));
-                let delay_us = u64::from(cost_us)
-                    + u64::from(candidate.one_way_us) * alpha / 100
+                u64::from(cost_us)
                     + u64::from(HYSTERESIS_US) * u64::from(!present.contains(&candidate.address))
-                    + u64::from(DISJOINT_US) * u64::from(overlaps);
-                delay_us * weight + u64::from(route.price) * PRICE_US
+                    + u64::from(ADVICE_US) * u64::from(advised != Some(&candidate.profile.site()))
+                    + u64::from(DISJOINT_US) * u64::from(overlaps)
             };
-            let Some(offer @ (best, route, cost_us)) = offers.iter().copied().min_by_key(score) else {
-                break;
-            };
-            // Loss comes in spells that a pair of cities share.
-            offers.retain(|(candidate, ..)| candidate.profile.city != best.profile.city);
-            let margin_us = offers.iter().map(score).min().map_or(u64::MAX, |next| next - score(&offer));
-            let margin = Price::try_from(margin_us / PRICE_US).unwrap_or(Price::MAX);
-            choice.bids.push(route.price.saturating_add(margin).min(crate::knob("MB", 5000) as u16));
+            let Some((best, route, cost_us)) = offers.iter().copied().min_by_key(score) else { break };
             if first.is_none() {
                 first = Some(route);
                 let mut own = Route { cost_us, ..route.clone() };
@@ -88,6 +82,8 @@ impl Choice {
                 choice.route = Some(own);
             }
             choice.parents.push(best.address);
+            // Loss comes in spells that a pair of cities share.
+            offers.retain(|(candidate, ..)| candidate.profile.city != best.profile.city);
         }
         choice
     }
@@ -105,8 +101,7 @@ mod tests {
 
     fn head(name: &str, cost_ms: u32, transit: &[&str]) -> Profile {
         let transit = transit.iter().chain([&name]).map(|name| city(name).tag()).collect();
-        let routes =
-            [Some(Route { cost_us: cost_ms * 1000, price: 0, transit, log: None })].into_iter().collect();
+        let routes = [Some(Route { cost_us: cost_ms * 1000, transit, log: None })].into_iter().collect();
         Profile {
             city: city(name),
             role: OverlayRole::Head(Rank { term: 0, incarnation: 0 }),
@@ -125,7 +120,7 @@ mod tests {
             })
             .collect();
         Choice::default()
-            .revise(0, city("here"), 2, &candidates)
+            .revise(0, city("here"), 2, &[], &candidates)
             .parents
             .iter()
             .map(SocketAddr::port)
