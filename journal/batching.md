@@ -30,3 +30,24 @@ The wider spacing cost most in bursts, where every link is always busy: through 
 | `burst-frankfurt` | 124.6 | 123.5 | 34,300 → 35,200 |
 | `burst-tokyo` | 134.8 | 132.8 | 32,700 → 33,200 |
 | `stretch`, 1,000 servers | 121.3 | 119.8 | 83,600 → 86,200 |
+
+## Spending slack
+
+Only far pairs of intake and city decide the p95, so the [plan](fan-out.md) tells each city which streams can wait. Those wait 4 ms between cities and 8 ms inside one. Simulated `lossy`,
+400 servers, 2 s, seed 0, free CPU, at @PLAN. Latencies are over the floor.
+
+| Option | p50 | p95 | p99.9 | Datagrams/s into a head / a leaf |
+|---|---|---|---|---|
+| Before: fastest parents, and 2 ms everywhere | 3.0 | 3.5 | 3.1 | 4,226 / 544 |
+| Planned trees, and 2 ms everywhere | 4.2 | 4.2 | 3.8 | 3,929 / 547 |
+| Slack, and 2 ms for far frames | 8.5 | 3.8 | 3.6 | 2,981 / 372 |
+| **Slack, and far frames never wait between cities** | 8.5 | 2.8 | 2.6 | 3,129 / 373 |
+| The same, with frames sealed every 1 ms | 7.9 | 2.2 | 2.0 | 3,321 / 374 |
+
+The last row would halve a burst's frames, and so double its datagrams. On 1,000 servers, 1 ms for far frames inside a city took 0.6 ms off the p95 for 20% more datagrams, and was not taken.
+
+With CPU time charged, the p95 went from 3.8 to 3.3, and on a second world from 2.8 to 2.5, where the p50 went from 2.2 to 9.9. On 4,000 servers with free CPU, a server receives 400 datagrams
+a second where it had 563, and the p95 is 3.7. **Both goals are missed**: they are 250 and 3. Gossip is unchanged.
+
+A member no longer knows how long its parent may be silent, so each push says when the next is due. One lost datagram now starts a tail-loss probe, and pulls have tripled.
+In spells of loss the p95 went from 5.2 to 5.5, the p99.9 from 35 to 29, and the worst server's p99.9 from 358 to 526 ms.

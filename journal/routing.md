@@ -24,4 +24,4 @@ subscriptions that the receiver renews: each head decides alone, from round trip
 
 ## What it costs
 
-Hubs pay. The busiest head sends three times the mean, and up to 340 Mbit/s in a burst. Routes do not look at load. At 200,000 purges a second the busiest sent 830 Mbit/s, so that is the next limit.
+Hubs pay. The busiest head sends three times the mean, and up to 340 Mbit/s in a burst. Routes do not look at load. At 200,000 purges a second the busiest sent 830 Mbit/s, so that was the next limit. [fan-out.md](fan-out.md) lifts it.

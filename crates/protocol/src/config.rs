@@ -48,15 +48,16 @@ pub struct Tuning {
     pub sparse_frames_per_s: u32,
     /// How many edges one edge feeds. Fewer spreads the sending, and adds hops.
     pub fan_out: u8,
-    /// How many cities one head or intake feeds with each stream, unless more have no other way to get it.
+    /// How many cities one node feeds with this intake's stream, unless more have no other way to get it.
     pub wide_fan_out: u8,
     /// The least time between an intake's frames.
     pub frame_spacing_us: u64,
-    /// The least time between datagrams on a link between cities.
+    /// The least time between datagrams on a link between cities. A frame bound for a far city never waits.
     pub wide_spacing_us: u64,
-    /// The least time between datagrams inside a city. It sets most of an edge's protocol CPU.
+    /// The least time between datagrams inside a city, or a quarter of that for a frame that has come far.
+    /// It sets most of an edge's protocol CPU.
     pub city_spacing_us: u64,
-    /// How many successive datagrams carry a frame, room permitting.
+    /// How many successive datagrams carry a small frame, room permitting.
     pub copies: u8,
     /// How many of those are sent between cities even if they need a datagram of their own.
     pub wide_sure_copies: u8,
@@ -85,8 +86,8 @@ impl Default for Tuning {
             fan_out: 8,
             wide_fan_out: 8,
             frame_spacing_us: 2000,
-            wide_spacing_us: 0,
-            city_spacing_us: 2000,
+            wide_spacing_us: 4000,
+            city_spacing_us: 8000,
             copies: 3,
             wide_sure_copies: 2,
             tail_copies: 5,

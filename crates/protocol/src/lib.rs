@@ -50,13 +50,3 @@ pub use status::{
 pub use table::{
     MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
 };
-
-pub(crate) fn knob(name: &str, default: u32) -> u32 {
-    static K: std::sync::OnceLock<Vec<(String, u32)>> = std::sync::OnceLock::new();
-    let all = K.get_or_init(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    all.iter().find(|(k, _)| k == name).map_or(default, |&(_, v)| v)
-}

@@ -241,6 +241,8 @@ pub(crate) const SUBSCRIPTION_LASTS_FOR: Duration = ms(1500);
 /// Another city that falls silent may only be cut off. Its subscription lasts this long, so that the first
 /// frames after a heal wait for no probe and no round trip.
 pub(crate) const TREE_OUTLASTS_SPLIT_FOR: Duration = secs(60);
+/// A parity that is still short of frames after this long goes as it is.
+pub(crate) const PARITY_WAIT: Duration = ms(6);
 /// A stream that was pushed this lately is flowing, so newer frames in a digest are merely on their way.
 pub(crate) const PUSH_FLOWING_FOR: Duration = ms(30);
 /// A pull for a few frames moves on to the next source after this, times the number of tries.

@@ -8,6 +8,7 @@ mod forwarding;
 mod overlay;
 mod push;
 mod repair;
+mod send_queue;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -27,8 +28,9 @@ use crate::span::Span;
 use crate::streams::{Arrival, Streams};
 use crate::timing::FRAME_FRESH_FOR;
 use crate::wire::{Ask, Body, Digest, Lateness, Pull};
-use push::{Pace, Push};
+use push::Push;
 use repair::{Puller, Responder};
+use send_queue::Pace;
 
 /// How many frames of each stream a tail-loss probe asks for.
 const PROBED_FRAMES: u64 = 32;

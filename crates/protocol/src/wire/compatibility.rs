@@ -11,11 +11,13 @@ use super::digest::{Digest, StreamDigest, StreamTime};
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{
     Answer, Ask, CityId, CityView, Grant, HolderReport, LogStanding, MemberReport, Nonce, OverlayRole,
-    Placement, Profile, Rank, Route,
+    Placement, Profile, Rank, Route, Subscription,
 };
 use super::frames::Lateness;
 use super::message::{Body, CityRow, Message, Pull, Report};
 use super::outbox::Outbox;
+use super::parity::Parity;
+use super::plan::{Advice, Distance, Links, Site, Slack};
 use crate::config::City;
 use crate::disk::{ClockReading, Fence};
 use crate::frame::{Frame, FrameRef, Payload};
@@ -85,7 +87,7 @@ fn ask() -> Body {
         nonce: NONCE,
         digest: digest(),
         table: 21,
-        subscribe: 3,
+        subscribe: Subscription { streams: 3, slack: 1, spare: 2 },
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
         wants_peers: true,
         holder: Some(HolderReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),
@@ -110,6 +112,7 @@ fn view() -> Placement {
     Placement::View(Box::new(CityView {
         term: 6,
         parents: [2, 3].map(address).into(),
+        slack: 2,
         catch_up_source: address(4),
         gossip_peer: address(5),
         standbys: [address(6)].into_iter().collect(),
@@ -172,6 +175,11 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let (ballot, timing) = (Some(BALLOT), Some((NONCE.sent, 55)));
     let table_piece = TablePiece { parcel: parcel(Base::Revision(REVISION)), index: 2, ballot, timing };
     let ipv6 = (std::net::Ipv6Addr::LOCALHOST, 7400).into();
+    let site = Site { city: CityId::of(&city()), is_intake: true };
+    let distances = vec![(site, Distance::new(Duration::from_millis(30))), (site, Distance::UNREACHABLE)];
+    let advice = |slack| Body::Advice(Advice { stream: 1, parents: [site].into_iter().collect(), slack });
+    let (mut parity, mut payloads) = (Parity::default(), Vec::new());
+    parity.add(&FRAME.owned(), Lateness::new(Duration::from_millis(700)), &mut payloads);
     let plain = [
         ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)], clock: READING })),
         ("ask", ask()),
@@ -201,9 +209,13 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("chunk_missing", Body::ChunkMissing { request: 4 }),
         ("chunk_gone", Body::ChunkGone { stream: 1, through: SPAN.through }),
         ("table_request", Body::TableRequest(Box::new(table_request))),
+        ("links", Body::Links(Links { site, distances })),
+        ("advice_for_a_far_site", advice(Slack::Nowhere)),
+        ("advice_for_a_transit_site", advice(Slack::InCity)),
+        ("advice_for_a_near_site", advice(Slack::Everywhere)),
     ];
     let with_tails = [
-        ("push", Body::Push { stream: 1, newest: SPAN.through }, late_frame.clone()),
+        ("push", Body::Push { stream: 1, newest: SPAN.through, next_ms: 5 }, late_frame.clone()),
         ("repair", Body::Repair, late_frame),
         ("forward", Body::Forward { intake: 1, hops_left: 6 }, b"a message".to_vec()),
         (
@@ -212,6 +224,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
             frame,
         ),
         ("table_piece", Body::TablePiece(table_piece), b"entries".to_vec()),
+        ("parity", Body::Parity(parity), payloads),
     ];
     plain.into_iter().map(|(name, body)| (name, body, Vec::new())).chain(with_tails).collect()
 }
@@ -269,14 +282,14 @@ fn fields_that_a_later_release_appends_leave_every_message_as_it_was() {
 fn a_later_release_reads_its_own_fields_and_does_without_them_from_this_one() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Newer {
-        Push { stream: u8, newest: Position },
+        Push { stream: u8, newest: Position, next_ms: u8 },
     }
     let read = |bytes: &[u8]| {
         let Envelope::<Newer> { body, appended, tail, .. } = Envelope::decode(bytes, |_| true).unwrap();
         (body, postcard::from_bytes::<u32>(appended).ok(), tail.to_vec())
     };
-    let push = || Newer::Push { stream: 1, newest: Position(9) };
-    let older = message(Body::Push { stream: 1, newest: Position(9) }, &[], b"frames");
+    let push = || Newer::Push { stream: 1, newest: Position(9), next_ms: 5 };
+    let older = message(Body::Push { stream: 1, newest: Position(9), next_ms: 5 }, &[], b"frames");
     assert_eq!(read(&older), (push(), None, b"frames".to_vec()));
     assert_eq!(read(&message(push(), &encoded(500u32), b"frames")), (push(), Some(500), b"frames".to_vec()));
 }

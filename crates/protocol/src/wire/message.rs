@@ -68,13 +68,13 @@ pub(crate) enum Body {
         stream: u8,
         through: Position,
     },
-    TableRequest(Box<TableRequest>),
-    /// The piece's bytes follow.
-    TablePiece(TablePiece),
     /// The XOR of the frames' payloads follows.
     Parity(Parity),
     Links(Links),
     Advice(Advice),
+    TableRequest(Box<TableRequest>),
+    /// The piece's bytes follow.
+    TablePiece(TablePiece),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,

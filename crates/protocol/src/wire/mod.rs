@@ -26,5 +26,5 @@ pub(crate) use exchange::{
 pub(crate) use frames::{Lateness, chunk_frames, prefixed_frames};
 pub(crate) use message::{Body, CityRow, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
-pub(crate) use parity::{MAX_PARITY_FRAMES, Parity};
+pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack};

@@ -119,7 +119,8 @@ mod tests {
     fn a_new_frame_always_fits_a_datagram_and_a_larger_one_is_sent_alone() {
         let (address, position) = ((Ipv6Addr::LOCALHOST, u16::MAX).into(), Position(u64::MAX));
         let (mut outbox, to, mut sizes) = (Outbox::new(address), [address], Vec::new());
-        let mut packer = outbox.pack(&to, &Body::Push { stream: 12, newest: position }, &mut sizes);
+        let mut packer =
+            outbox.pack(&to, &Body::Push { stream: 12, newest: position, next_ms: 9 }, &mut sizes);
         for purges in [MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, 1] {
             let payload = vec![0; 8 * purges].into();
             packer.add(

@@ -8,13 +8,13 @@ use super::frames::Lateness;
 use crate::frame::{Frame, MAX_STORED_FRAME_PURGES};
 use crate::position::Position;
 
-/// The names of more would not fit a datagram beside a full frame.
-pub(crate) const MAX_PARITY_FRAMES: usize = 4;
+/// More would save few bytes, and leave a lost frame waiting so long that it is pulled as well.
+const PARITY_FRAMES: usize = 3;
 
 /// Describes the XOR of the frames' payloads, which follows it. Shorter payloads are padded with zeros.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Parity {
-    pub frames: ArrayVec<(u8, Position), MAX_PARITY_FRAMES>,
+    pub frames: ArrayVec<(u8, Position), PARITY_FRAMES>,
     /// The least of the frames', since too little can only make a date later.
     pub late: Lateness,
     #[serde(with = "postcard::fixint::le")]
@@ -49,7 +49,7 @@ impl Parity {
     ) -> Option<Frame> {
         let names = self.frames.take();
         let missing = names.iter().filter(|&&(stream, position)| find(stream, position).is_none());
-        let [&(stream, position)] = missing.collect::<ArrayVec<_, MAX_PARITY_FRAMES>>()[..] else {
+        let [&(stream, position)] = missing.collect::<ArrayVec<_, PARITY_FRAMES>>()[..] else {
             return None;
         };
         let mut payloads = payloads.to_vec();
@@ -68,5 +68,66 @@ impl Parity {
             stamp_us: self.stamps_us,
             payload: payload.into(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::datagram::MAX_WHOLE_BYTES;
+    use crate::frame::MAX_FRAME_PURGES;
+    use crate::wire::{Body, Outbox};
+
+    fn frame(number: u8, purges: usize) -> Frame {
+        let mut payload = vec![0; purges * Purge::BYTES];
+        fastrand::Rng::with_seed(number.into()).fill(&mut payload);
+        let (position, stamp_us) = (Position(u64::MAX - u64::from(number)), 1000 * u64::from(number) + 7);
+        Frame { stream: number % 2, position, skipped: 0, stamp_us, payload: payload.into() }
+    }
+
+    fn sent() -> [Frame; PARITY_FRAMES] {
+        [frame(0, 40), frame(1, MAX_FRAME_PURGES), frame(2, 33)]
+    }
+
+    fn parity() -> (Parity, Vec<u8>) {
+        let (mut parity, mut payloads) = (Parity::default(), Vec::new());
+        for (frame, late_s) in sent().iter().zip([5000, 4000, 6000]) {
+            parity.add(frame, Lateness::new(Duration::from_secs(late_s)), &mut payloads);
+        }
+        (parity, payloads)
+    }
+
+    fn rebuild(held: &[Frame]) -> Option<Frame> {
+        let (parity, payloads) = parity();
+        parity.rebuild(&payloads, |stream, position| {
+            held.iter().find(|it| (it.stream, it.position) == (stream, position))
+        })
+    }
+
+    #[test]
+    fn any_one_frame_is_rebuilt_but_not_two() {
+        for lost in 0..PARITY_FRAMES {
+            let mut held = sent().to_vec();
+            let lost = held.remove(lost);
+            assert_eq!(rebuild(&held), Some(lost));
+            assert_eq!(rebuild(&held[1..]), None);
+        }
+        assert_eq!(rebuild(&sent()), None);
+    }
+
+    #[test]
+    fn nothing_is_rebuilt_from_a_frame_that_differs_from_the_senders() {
+        let [first, second, _] = sent();
+        assert_eq!(rebuild(&[Frame { payload: frame(9, 40).payload, ..first }, second]), None);
+    }
+
+    #[test]
+    fn it_fits_a_datagram_and_claims_the_least_lateness() {
+        let (parity, payloads) = parity();
+        assert_eq!(parity.late.millis(), 4_000_000);
+        let mut outbox = Outbox::new((std::net::Ipv6Addr::LOCALHOST, u16::MAX).into());
+        assert!(outbox.encode(&Body::Parity(parity), &payloads).len() <= MAX_WHOLE_BYTES);
     }
 }

@@ -24,8 +24,11 @@ pub mod kind {
     pub const CHUNK_PIECE: u8 = 15;
     pub const CHUNK_MISSING: u8 = 16;
     pub const CHUNK_GONE: u8 = 17;
-    pub const TABLE_REQUEST: u8 = 18;
-    pub const TABLE_PIECE: u8 = 19;
+    pub const PARITY: u8 = 18;
+    pub const LINKS: u8 = 19;
+    pub const ADVICE: u8 = 20;
+    pub const TABLE_REQUEST: u8 = 21;
+    pub const TABLE_PIECE: u8 = 22;
 }
 
 /// The version and the sender come before the kind.
@@ -50,7 +53,7 @@ impl Packet {
     }
 
     pub fn carries_frames(&self) -> bool {
-        matches!(self.kind(), kind::PUSH | kind::REPAIR | kind::CHUNK_PIECE)
+        matches!(self.kind(), kind::PUSH | kind::PARITY | kind::REPAIR | kind::CHUNK_PIECE)
     }
 
     pub fn involves(&self, node: NodeId) -> bool {

@@ -118,3 +118,11 @@ fn a_seed_replays_exactly_on_any_number_of_threads() {
     assert!(first == replay(1, 3));
     assert!(first != replay(2, 1));
 }
+
+/// Half the cities would take the stream straight from the intake, if they chose by speed alone.
+#[test]
+fn a_burst_fits_through_a_thin_link_at_its_intake() {
+    let run = small("thin-hub", 200, 1.0, 40_000.0);
+    let latency = &run.report.latency;
+    assert!(latency.latency_ms.p95.0 <= latency.floor_ms.p95.0 + 8.0, "{}", run.report);
+}

@@ -1,5 +1,6 @@
 //! The wide-area network of heads and intakes: who is there, how far away, and who feeds which stream.
 
+mod advice;
 mod planner;
 mod routes;
 mod sticky_parent;
@@ -15,16 +16,15 @@ use larkspur_types::Time;
 use crate::config::{Config, Tuning};
 use crate::contact::{Contact, Source, Turn};
 use crate::context::Context;
-use crate::datagram::Network;
 use crate::event::{Event, RouteCause};
 use crate::position::{MAX_INTAKES, PerIntake};
 use crate::timing::{
-    ASK_ANY_HEAD, ASK_GRANTOR, ASK_INTAKE, Cadence, GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR, LINKS_INTERVAL,
+    ASK_ANY_HEAD, ASK_GRANTOR, ASK_INTAKE, Cadence, GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR,
     PARENT_LINGERS_FOR, PEER_FORGOTTEN_AFTER, PEER_LIST_INTERVAL, WIDE_RETRY,
 };
 use crate::wire::{
-    Advice, Body, CityId, Distance, LINKS_IN_A_MESSAGE, Links, LogStanding, NEIGHBOURS, Neighbours,
-    OverlayRole, Profile, Rank, Route, Site, Slack, StreamMask, Subscription, log_distance_us,
+    Advice, CityId, LogStanding, NEIGHBOURS, Neighbours, OverlayRole, Profile, Rank, Route, Site, Slack,
+    StreamMask, Subscription, log_distance_us,
 };
 use planner::Planner;
 use routes::{Candidate, Choice, INTAKE_TRANSIT_US, usable_route};
@@ -150,47 +150,6 @@ impl Overlay {
         peer.profile = profile;
     }
 
-    pub fn handle_links(
-        &mut self,
-        now: Time,
-        (from, links): (SocketAddr, &Links),
-        cx: &mut Context,
-        network: &mut impl Network,
-    ) {
-        if let Some(advice) = self.planner.as_mut().and_then(|planner| planner.hear(now, links)) {
-            cx.outbox.send(from, &Body::Advice(advice), network);
-        }
-    }
-
-    pub fn handle_advice(&mut self, advice: Advice) {
-        let stream = usize::from(advice.stream);
-        self.advice[stream] = advice;
-    }
-
-    /// Tells the intakes the next few round trips, if it is time.
-    pub fn send_links(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
-        if now < self.next_links {
-            return;
-        }
-        self.next_links = now + LINKS_INTERVAL;
-        let mut all = BTreeMap::new();
-        for peer in self.peers.values().filter(|peer| peer.contact.last_answered().is_some()) {
-            // A city's former head may linger here beside its successor.
-            if let Some(profile) = &peer.profile {
-                let distance = all.entry(profile.site()).or_insert(Distance::UNREACHABLE);
-                if peer.live_profile(now).is_some() {
-                    *distance = Distance::new(peer.contact.round_trip());
-                }
-            }
-        }
-        let (start, count) = (self.links_sent % all.len().max(1), all.len().min(LINKS_IN_A_MESSAGE));
-        self.links_sent = start + count;
-        let distances = all.iter().cycle().skip(start).take(count).map(|(&site, &far)| (site, far)).collect();
-        let links = Links { site: Site { city: self.city, is_intake: self.own_stream.is_some() }, distances };
-        let intakes: Vec<_> = self.other_intakes().map(|index| self.intake_address(index)).collect();
-        network.send(&intakes, cx.outbox.encode(&Body::Links(links), &[]));
-    }
-
     pub fn place_intake(&mut self, now: Time, index: u8, address: SocketAddr, epoch: u32) {
         if epoch >= self.intakes[usize::from(index)].1 {
             self.intakes[usize::from(index)] = (address, epoch);
@@ -263,14 +222,6 @@ impl Overlay {
             slack: streams & self.streams_with(Slack::Everywhere),
             spare: streams & spare,
         }
-    }
-
-    /// The streams that have at least this much slack here.
-    pub fn streams_with(&self, slack: Slack) -> StreamMask {
-        (0..)
-            .zip(&self.advice)
-            .filter(|(_, advice)| advice.slack >= slack)
-            .fold(0, |mask, (stream, _)| mask | 1 << stream)
     }
 
     pub fn all_parents(&self) -> Vec<SocketAddr> {

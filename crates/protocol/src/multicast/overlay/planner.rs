@@ -10,8 +10,12 @@ use crate::wire::{Advice, Distance, Links, Site, Slack};
 
 /// Further sites get no advice, and choose by speed alone.
 const MAX_SITES: usize = 1024;
-/// A new tree must save this share of the delay, or noise would keep every route changing.
+/// A new tree must save one part in so many of the delay, or noise would keep every route changing.
 const LEAST_GAIN: u64 = 50;
+/// At most this share of the sites have slack.
+const NEAR_PERCENT: usize = 85;
+/// Two thirds of the 150 ms that are promised.
+const FAR_US: u32 = 100_000;
 
 pub(super) struct Planner {
     stream: u8,
@@ -82,8 +86,7 @@ fn slack(tree: &Tree, graph: &Graph) -> Vec<Slack> {
     let costs_us: Vec<_> = (0..graph.sites.len()).map(|site| tree.cost_us(graph, site)).collect();
     let mut sorted_us: Vec<_> = costs_us.iter().flatten().copied().collect();
     sorted_us.sort_unstable();
-    let far_us =
-        sorted_us[sorted_us.len() * crate::knob("Q", 85) as usize / 100].min(crate::knob("FAR", 100) * 1000);
+    let far_us = sorted_us[sorted_us.len() * NEAR_PERCENT / 100].min(FAR_US);
     let mut slack = vec![Slack::Everywhere; costs_us.len()];
     let far = || (0..costs_us.len()).filter(|&site| costs_us[site].is_none_or(|cost_us| cost_us >= far_us));
     far().flat_map(|site| tree.route(site)).for_each(|site| slack[site] = Slack::InCity);

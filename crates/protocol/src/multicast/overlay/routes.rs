@@ -1,4 +1,5 @@
-//! Path-vector routing. Each city picks its own parents for each stream, from round trips that it measured.
+//! Path-vector routing. Each city picks its own parents for each stream, from round trips that it measured
+//! and the advice of the stream's intake.
 
 use std::net::SocketAddr;
 
@@ -17,7 +18,7 @@ pub(super) const DISJOINT_US: u32 = 8000;
 /// Added to the cost of a route through an intake, whose link is needed for its own stream.
 pub(super) const INTAKE_TRANSIT_US: u32 = 5000;
 /// The parent that the stream's intake advises may be this much slower than another. So a plan that is out of
-/// date, or wrong, can cost no more than this on a hop.
+/// date, or wrong, can cost no more than this on a hop. A further parent may be thrice as slow.
 const ADVICE_US: u32 = 20_000;
 
 pub(super) struct Candidate<'a> {
@@ -61,6 +62,7 @@ impl Choice {
         let mut first: Option<&Route> = None;
         while choice.parents.len() < parents.min(MAX_PARENTS) {
             let advised = advised.get(choice.parents.len());
+            let advice_us = if first.is_none() { ADVICE_US } else { 3 * ADVICE_US };
             let score = |&(candidate, route, cost_us): &(&Candidate, &Route, u32)| {
                 let present =
                     if first.is_none() { self.parents.get(..1).unwrap_or(&[]) } else { &self.parents };
@@ -68,7 +70,7 @@ impl Choice {
                     first.is_some_and(|first| first.transit.iter().any(|tag| route.transit.contains(tag)));
                 u64::from(cost_us)
                     + u64::from(HYSTERESIS_US) * u64::from(!present.contains(&candidate.address))
-                    + u64::from(ADVICE_US) * u64::from(advised != Some(&candidate.profile.site()))
+                    + u64::from(advice_us) * u64::from(advised != Some(&candidate.profile.site()))
                     + u64::from(DISJOINT_US) * u64::from(overlaps)
             };
             let Some((best, route, cost_us)) = offers.iter().copied().min_by_key(score) else { break };

@@ -49,12 +49,6 @@ impl Tree {
         for bound in [fan_out, fan_out * 3 / 2] {
             order.iter().rev().for_each(|&site| builder.add_parent(site, bound));
         }
-        if crate::knob("D", 0) == 1 {
-            eprintln!(
-                "DBG {:?}",
-                builder.children.iter().map(Vec::len).filter(|&n| n > 6).collect::<Vec<_>>()
-            );
-        }
         builder.tree
     }
 
@@ -134,9 +128,9 @@ impl<'a> Builder<'a> {
         let count = graph.sites.len();
         let costs_us: Vec<_> = (0..count).map(|site| tree.cost_us(graph, site)).collect();
         let mean_us = costs_us.iter().flatten().map(|&us| u64::from(us)).sum::<u64>() / count as u64;
-        let weight = |cost_us: &Option<u32>| {
-            crate::knob("W0", 64) as u64 + (4 * u64::from(cost_us.unwrap_or(0)) / mean_us.max(1)).pow(3)
-        };
+        // It is twice the least at the mean distance, and nine times at double that.
+        let weight =
+            |cost_us: &Option<u32>| 64 + (4 * u64::from(cost_us.unwrap_or(0)) / mean_us.max(1)).pow(3);
         let mut children = vec![Vec::new(); count];
         for (child, parent) in tree.first.iter().enumerate() {
             parent.iter().for_each(|&parent| children[parent].push(child));
@@ -239,5 +233,49 @@ impl<'a> Builder<'a> {
             self.loads[parent] += 1;
             self.tree.further[child].push(parent);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::City;
+    use crate::wire::CityId;
+
+    fn sites(count: usize) -> Vec<Site> {
+        let city = |number: usize| CityId::of(&City { name: number.to_string(), location: None });
+        (0..count).map(|number| Site { city: city(number), is_intake: number == ROOT }).collect()
+    }
+
+    #[test]
+    fn nobody_feeds_more_than_the_bound_though_every_direct_path_is_the_fastest() {
+        for (seed, count) in [(1, 30), (2, 100), (3, 330)] {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let places: Vec<_> = (0..count).map(|_| (rng.f32() * 100_000.0, rng.f32() * 50_000.0)).collect();
+            let one_way_us = |a: usize, b: usize| {
+                (a != b).then(|| 1000 + (places[a].0 - places[b].0).hypot(places[a].1 - places[b].1) as u32)
+            };
+            let graph = Graph { sites: &sites(count), one_way_us: &one_way_us };
+            let tree = Tree::build(&graph, 8);
+
+            let mut loads = vec![0; count];
+            for site in 1..count {
+                loads[tree.first[site].unwrap()] += 1;
+                loads[tree.further[site][0]] += 1;
+                assert!(tree.route(site).count() <= MAX_TRANSIT_CITIES);
+            }
+            assert!(loads.iter().all(|&load| load <= 8), "{loads:?}");
+            let slowest_us = (1..count).map(|site| tree.cost_us(&graph, site).unwrap()).max().unwrap();
+            let farthest_us = (1..count).map(|site| graph.hop_us(ROOT, site).unwrap()).max().unwrap();
+            assert!(slowest_us < farthest_us + 12_000, "{slowest_us} against {farthest_us}");
+        }
+    }
+
+    #[test]
+    fn sites_that_reach_only_the_root_all_stay_with_it() {
+        let one_way_us = |a: usize, b: usize| ((a == ROOT) != (b == ROOT) && a.max(b) < 20).then_some(5000);
+        let tree = Tree::build(&Graph { sites: &sites(21), one_way_us: &one_way_us }, 8);
+        assert!(tree.first[1..20].iter().all(|&parent| parent == Some(ROOT)));
+        assert_eq!(tree.first[20], None);
     }
 }

@@ -1,0 +1,63 @@
+//! The exchange behind each stream's plan: round trips go to the intakes, and advice comes back.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use larkspur_types::Time;
+
+use super::Overlay;
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::timing::LINKS_INTERVAL;
+use crate::wire::{Advice, Body, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack, StreamMask};
+
+impl Overlay {
+    pub fn handle_links(
+        &mut self,
+        now: Time,
+        (from, links): (SocketAddr, &Links),
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        if let Some(advice) = self.planner.as_mut().and_then(|planner| planner.hear(now, links)) {
+            cx.outbox.send(from, &Body::Advice(advice), network);
+        }
+    }
+
+    pub fn handle_advice(&mut self, advice: Advice) {
+        let stream = usize::from(advice.stream);
+        self.advice[stream] = advice;
+    }
+
+    /// Tells the intakes the next few round trips, if it is time.
+    pub fn send_links(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
+        if now < self.next_links {
+            return;
+        }
+        self.next_links = now + LINKS_INTERVAL;
+        let mut all = BTreeMap::new();
+        for peer in self.peers.values().filter(|peer| peer.contact.last_answered().is_some()) {
+            // A city's former head may linger here beside its successor.
+            if let Some(profile) = &peer.profile {
+                let distance = all.entry(profile.site()).or_insert(Distance::UNREACHABLE);
+                if peer.live_profile(now).is_some() {
+                    *distance = Distance::new(peer.contact.round_trip());
+                }
+            }
+        }
+        let (start, count) = (self.links_sent % all.len().max(1), all.len().min(LINKS_IN_A_MESSAGE));
+        self.links_sent = start + count;
+        let distances = all.iter().cycle().skip(start).take(count).map(|(&site, &far)| (site, far)).collect();
+        let links = Links { site: Site { city: self.city, is_intake: self.own_stream.is_some() }, distances };
+        let intakes: Vec<_> = self.other_intakes().map(|index| self.intake_address(index)).collect();
+        network.send(&intakes, cx.outbox.encode(&Body::Links(links), &[]));
+    }
+
+    /// The streams that have at least this much slack here.
+    pub fn streams_with(&self, slack: Slack) -> StreamMask {
+        (0..)
+            .zip(&self.advice)
+            .filter(|(_, advice)| advice.slack >= slack)
+            .fold(0, |mask, (stream, _)| mask | 1 << stream)
+    }
+}
