@@ -45,7 +45,7 @@ On a second world, whose round trips come from distance alone, the intake sent 1
 
 ## Before and after
 
-With CPU time charged, except in the rows marked "free". `thin-hub` and `flood` were then hand-made variants of `burst`, and `flood` ran for 1 s.
+With CPU time charged, except in the rows marked "free". `flood` ran for 1 s.
 
 | Scenario | p95 | p99.9 | Worst server's p99.9, ms | Intake / head, Mbit/s |
 |---|---|---|---|---|
@@ -54,7 +54,9 @@ With CPU time charged, except in the rows marked "free". `thin-hub` and `flood` 
 | Through Frankfurt, free, before the last row above | 4.5 → 3.5 | 6.0 → 7.4 | 160 → 169 | 425 / 192 → 67 / 99 |
 | Through Tokyo, likewise | 2.5 → 1.1 | 6.2 → 6.4 | 190 → 191 | 316 / 245 → 73 / 97 |
 | `peak-failure`, likewise, 4 s | 3.4 → 2.4 | 98 → 95 | 352 → 359 | 380 / 309 → 82 / 100 |
-| `thin-hub`, free | 54 → 1.9 | 55 → 4.6 | | 416 / 325 → 57 / 85 |
+| `thin-hub` | 54 → 1.5 | 54 → 3.7 | 251 → 173 | 423 / 361 → 44 / 87 |
+| `regional-loss`, 200 servers, 3 s | 1.8 → 1.0 | 15 → 53 | 143 → 143 | 245 / 193 → 41 / 80 |
+| `sparse`, 10 s | 2.2 → 3.0 | 4.4 → 5.0 | 348 → 348 | |
 | `flood`, free | 1,013 → 1.8 | 1,312 → 6.8 | 1,933 → 161 | 4,660 / 2,452 offered → 513 / 756 |
 
 ## What is left
@@ -62,5 +64,7 @@ With CPU time charged, except in the rows marked "free". `thin-hub` and `flood` 
 - The busiest head misses the goal of 60 Mbit/s. It feeds eight cities and its own, and is a hub for other streams too. Each intake plans alone, and nothing follows measured load.
 - The worst server's tail is worse, and there are 80% more pulls. In 2 s its p99.9 is its slowest frame or two, so longer runs must say how much worse.
 - A bound of six was not kept: the intake sent 71 Mbit/s, against 56 with eight. I suspect the limit of six cities on a route, or the 20 ms above.
-- Deeper trees cost `sparse` 2.6 ms at p50 and 0.4 ms at p95, comparing a run of 10 s with one of 20.
+- With CPU time charged, `flood` still fails: its p95 is 362 ms over the floor on 360 servers, where it was 1,031. The busiest head sends 100,000 datagrams a second.
+- `sparse` is 3 ms slower at p50 and 0.8 ms at p95, and `regional-loss` has a longer tail. One parity in four is probably too little at 30% loss.
+- `slow-servers` is no better. In three seeds 8, 27 and 3 healthy servers missed the promise, against 3, 20 and 8 before, and the pooled p99.9 was worse in two. A slow server still stays head.
 - A plan is worked out on the intake's protocol thread, every second. Its cost there, and all of this on real processes, is unmeasured.
