@@ -34,7 +34,7 @@ The wider spacing cost most in bursts, where every link is always busy: through 
 ## Spending slack
 
 Only far pairs of intake and city decide the p95, so the [plan](fan-out.md) tells each city which streams can wait. Those wait 4 ms between cities and 8 ms inside one. Simulated `lossy`,
-400 servers, 2 s, seed 0, free CPU, at @PLAN. Latencies are over the floor.
+400 servers, 2 s, seed 0, free CPU, at 5442940. Latencies are over the floor.
 
 | Option | p50 | p95 | p99.9 | Datagrams/s into a head / a leaf |
 |---|---|---|---|---|

@@ -14,12 +14,12 @@ busiest intake and head in their busiest second. Unless it says so, CPU time is 
 |---|---|---|---|---|
 | Fastest parents, two copies | 2.4 | 4.0 | 380 / 309 | 1 |
 | Fastest parents | 1.3 | 3.6 | 267 / 230 | 1 |
-| An auction of each parent's eight places (@AUCTION) | 1.9 | 4.0 | 206 / 231 | 5,869 |
+| An auction of each parent's eight places (f57dfe4) | 1.9 | 4.0 | 206 / 231 | 5,869 |
 | The same, with prices that hardly fall | 9.0 | 21.1 | 35 / 77 | 0 |
 | The same, with prices that rise slowly and a penalty on long links (six settings, not kept) | 2.5 to 2.9 | 5.6 to 9.6 | 65 to 119 / 98 to 176 | 424 to 2,678 |
 | Only that penalty: 5% for a first parent and 30% for a second | 1.5 | 4.0 | 157 / 131 | 0 |
 | Only that penalty: 40% and 100% | 10.7 | 19.1 | 77 / 114 | 0 |
-| The intake plans its stream's tree (@PLAN) | 1.4 | 3.9 | 173 / 142 | 0 |
+| The intake plans its stream's tree (5442940) | 1.4 | 3.9 | 173 / 142 | 0 |
 | The same, with third parents planned too | 1.2 | 3.8 | 71 / 100 | 0 |
 | **The same, and third parents stop when a burst begins** | 1.1 | 3.0 | 57 / 85 | 0 |
 
