@@ -105,7 +105,7 @@ fn varnish(module: &Path, folder: &Path, listen: SocketAddr, origin: SocketAddr)
 backend origin {{ .host = "{host}"; .port = "{port}"; }}
 sub vcl_init {{ larkspur.use_gate("{gate}"); }}
 "#,
-        shipped = include_str!("../../../modules/varnish/larkspur.vcl"),
+        shipped = include_str!("larkspur.vcl"),
         host = origin.ip(),
         port = origin.port(),
         gate = folder.join(GATE_FILE).display(),

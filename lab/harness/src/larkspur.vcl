@@ -1,0 +1,1 @@
+../../../modules/varnish/larkspur.vcl
