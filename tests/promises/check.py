@@ -58,11 +58,12 @@ def report(findings: dict[Check, dict[str, Finding]], failure: str, shown: int) 
 def describe(lane: str, history: History) -> None:
     keys = sum(1 + purge.filler for purge in history.acknowledged)
     stalls_s = [stall.late_s for stall in history.all(record.Stall)]
+    skipped = [turn.skipped for turn in history.all(record.Turn)]
     print(
         f"{lane}: {len(history.reads)} reads, {len(history.purges)} purge requests, {keys} keys acknowledged, "
         f"{len(history.done_receipts())} receipts done, {len(history.all(record.Command))} commands, "
         f"{len(history.faults)} faults. The harness stalled {len(stalls_s)} times for over 50 ms, "
-        f"and {max(stalls_s, default=0):.2f} s at most"
+        f"and {max(stalls_s, default=0):.2f} s at most. It skipped {sum(skipped)} of {len(skipped)} stories"
     )
 
 

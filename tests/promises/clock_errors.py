@@ -1,7 +1,7 @@
 """The little that a bad clock excuses. A node's clock never excuses a wrong answer at another node."""
 
 from reach import SLEW_PPM, Reach
-from record import Fault, Purge, Read
+from record import Fault, Purge
 
 
 class ClockErrors:
@@ -16,29 +16,33 @@ class ClockErrors:
             if node in fault.nodes and fault.earliest <= end and start <= fault.latest
         ]
 
-    def error_s(self, node: str, start: float, end: float) -> float:
+    def error_s(self, node: str, start: float, end: float, only_lost: bool = False) -> float:
         return sum(
             abs(fault.ppm) / 1e6 * (min(end, fault.latest) - max(start, fault.earliest))
             for fault in self.during(node, start, end)
+            if fault.ppm < 0 or not only_lost
         )
 
     def ran_slow(self, node: str, start: float, end: float) -> bool:
         return any(fault.ppm < -SLEW_PPM for fault in self.during(node, start, end))
 
-    def hid_the_time(self, node: str, since: float, at: float, bound_s: float) -> bool:
-        """The node's own clock ran slower than any slew, so that on it the bound had not yet passed."""
-        return self.ran_slow(node, at - bound_s, at) and at - since - self.error_s(node, since, at) <= bound_s
+    def hid_the_time(self, node: str, due: float, at: float, bound_s: float) -> bool:
+        """The node's own clock ran slower than any slew, and lost at least as much as the node was overdue."""
+        lost_s = self.error_s(node, due - bound_s, at, only_lost=True)
+        return self.ran_slow(node, at - bound_s, at) and at - due <= lost_s
 
-    def error_while_late_s(self, purge: Purge, read: Read) -> float:
-        """What the edge's clock and the intake's gained or lost, if either node was out of touch as the purge came."""
-        ends = (read.edge, purge.intake)
+    def longest_lease_s(self, node: str, at: float, bound_s: float) -> float:
+        """How old a confirmation can be that the node still counts on."""
+        slow = [fault.earliest for fault in self.during(node, at - bound_s, at) if fault.ppm < -SLEW_PPM]
+        return bound_s + (self.error_s(node, min(slow), at, only_lost=True) if slow else 0)
+
+    def gap(self, purge: Purge, edge: str) -> tuple[float, float] | None:
+        """The time for which the edge or the intake was out of touch as the purge came, if any clock errs."""
         gaps = [
             (start, end)
-            for node in ends
+            for node in (edge, purge.intake)
             if self.faults
             for start, end in self.reach.connected.absences(node)
             if start <= purge.end + 1 and purge.sent <= end
         ]
-        if not gaps:
-            return 0
-        return sum(self.error_s(node, min(gaps)[0], read.end) for node in ends)
+        return (min(gaps)[0], max(end for _, end in gaps)) if gaps else None

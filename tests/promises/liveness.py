@@ -4,14 +4,18 @@ import math
 from collections import Counter
 
 from history import STALENESS_BOUND_S, Finding, Floors, History
-from record import Phase, Purge, Status
+from record import Phase, Purge, Status, Turn
 
 CATCH_UP_S = 30
 FAST_S = 0.15
 # Where light itself is too slow. Reads repeat every 25 ms, so a purge gets 10 to 35 ms over its floor.
 OVER_THE_FLOOR_S = 0.01
+# A first read that starts later than this after it was due shows nothing about the deadline.
+PUNCTUAL_S = 0.025
 DATAGRAM_BYTES = 1232
 PURGE_STATE_BYTES = 64 << 20
+# Of purges, by the edge and by whether they were late there.
+Counts = Counter[tuple[str, bool]]
 
 
 def allowing(share: float, finding: Finding) -> Finding:
@@ -20,6 +24,14 @@ def allowing(share: float, finding: Finding) -> Finding:
     if len(finding.violations) <= share * finding.examined:
         finding.violations = []
     return finding
+
+
+def open_loop(history: History) -> Finding:
+    """A starved harness skips stories just when answers would be late, so the other figures then flatter."""
+    finding = Finding()
+    for turn in history.all(Turn):
+        finding.judge(not turn.skipped, turn)
+    return allowing(0.05, finding)
 
 
 def accepts(history: History) -> Finding:
@@ -38,20 +50,21 @@ def accepts(history: History) -> Finding:
 class Timings(Finding):
     """How many purges were late at each edge, and how many were not. Lanes add up, since one gives an edge too few."""
 
-    def __init__(self, counts: Counter[tuple[str, bool]], share_late: float, slower_floors: int) -> None:
-        self.counts, self.share_late, self.slower_floors = counts, share_late, slower_floors
-        late = {edge: count for (edge, is_late), count in counts.items() if is_late}
-        totals = {edge: count + counts[edge, False] for edge, count in late.items()}
-        misses = [
-            f"{edge}: {late[edge]} of {total} late"
-            for edge, total in totals.items()
-            if late[edge] > share_late * total
-        ]
-        note = f"{sum(late.values())} late in all; {slower_floors} were judged by a slower floor"
-        super().__init__(counts.total(), misses, note)
+    def __init__(self, counts: Counts, share_late: float, lenient: Counts) -> None:
+        self.counts, self.share_late, self.lenient = counts, share_late, lenient
+        # Purges that were given more time may add to an edge's misses, but never to its allowance.
+        misses = {
+            edge: f"{edge}: {late} of {total} late"
+            for pool in (counts, counts - lenient)
+            for (edge, is_late), late in pool.items()
+            if is_late and late > share_late * (total := late + pool[edge, False])
+        }
+        late_in_all = sum(count for (_, is_late), count in counts.items() if is_late)
+        note = f"{late_in_all} late in all; {lenient.total()} got more time, by a slower floor or a late read"
+        super().__init__(counts.total(), list(misses.values()), note)
 
     def __add__(self, other: "Timings") -> "Timings":
-        return Timings(self.counts + other.counts, self.share_late, self.slower_floors + other.slower_floors)
+        return Timings(self.counts + other.counts, self.share_late, self.lenient + other.lenient)
 
 
 def applied_within(history: History, seconds: float, share_late: float) -> Timings:
@@ -59,23 +72,25 @@ def applied_within(history: History, seconds: float, share_late: float) -> Timin
     floors = Floors(history, ((purge.sent, purge) for purge in history.acknowledged))
     connected = history.reach.connected
     samples: dict[tuple[str, int], bool] = {}
-    beyond = set()
+    lenient = set()
     for read in history.answered:
         if read.purpose == f"after {seconds} s" and (step := floors.binding(read)):
             sent, version, purge = step
             assert isinstance(purge, Purge)
             if all(connected.throughout(node, sent, sent + 1) for node in (read.edge, purge.intake)):
                 sample, is_late = (read.edge, purge.number), read.version < version
+                if sample not in samples and read.start > sent + seconds + PUNCTUAL_S:
+                    lenient.add(sample)
                 if (
                     is_late
                     and (floor_s := history.reach.floor_s(purge.intake, read.edge, sent, sent + seconds))
                     > seconds
                 ):
-                    beyond.add(sample)
+                    lenient.add(sample)
                     is_late = read.start >= sent + floor_s + OVER_THE_FLOOR_S
                 samples[sample] = samples.get(sample, False) or is_late
     counts = Counter((edge, is_late) for (edge, _), is_late in samples.items())
-    return Timings(counts, share_late, len(beyond))
+    return Timings(counts, share_late, Counter((sample[0], samples[sample]) for sample in lenient))
 
 
 def fast_95_percent(history: History) -> Finding:
@@ -138,16 +153,32 @@ def not_hiding(history: History) -> Finding:
 
 def bounded_cost(history: History) -> Finding:
     finding, most_bytes = Finding(), -math.inf
-    for status in history.all(Status):
+    forced: Counter[str] = Counter()
+    last_at: dict[str, float] = {}
+    for status in sorted(history.all(Status), key=lambda status: status.at):
         small = status.digest_bytes <= DATAGRAM_BYTES and status.state_bytes <= PURGE_STATE_BYTES
-        forced = any(
-            fault.kind == "lost_frames" and fault.earliest <= status.at
+        # Lost frames force last resorts only until the edge gives hits again.
+        if any(
+            fault.kind == "lost_frames"
+            and fault.earliest <= status.at
+            and last_at.get(status.node, -math.inf) <= history.first_hit(status.node, fault.latest)
             for fault in history.reach.restarts[status.node]
-        )
-        finding.judge(small and (forced or not status.last_resorts), status)
+        ):
+            forced[status.node] = status.last_resorts
+        last_at[status.node] = status.at
+        finding.judge(small and status.last_resorts <= forced[status.node], status)
         most_bytes = max(most_bytes, status.state_bytes)
     finding.note = f"at most {most_bytes / 2**20:.1f} MiB of purge state"
     return finding
 
 
-CHECKS = [accepts, fast_95_percent, fast_99_9_percent, not_hiding, catch_up, recovers_unaided, bounded_cost]
+CHECKS = [
+    open_loop,
+    accepts,
+    fast_95_percent,
+    fast_99_9_percent,
+    not_hiding,
+    catch_up,
+    recovers_unaided,
+    bounded_cost,
+]

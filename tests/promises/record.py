@@ -205,6 +205,14 @@ class Status:
 
 
 @dataclass
+class Turn:
+    """A story was due to start."""
+
+    at: float
+    skipped: bool
+
+
+@dataclass
 class Stall:
     """The harness's own timer ran late, so the machine was busy."""
 
@@ -222,7 +230,7 @@ class Phase:
 
 
 Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Listing | Visit | Recall
-Event = Run | Page | Change | Traffic | Fault | Status | Stall | Phase
+Event = Run | Page | Change | Traffic | Fault | Status | Stall | Turn | Phase
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 
 

@@ -18,14 +18,17 @@ def bound_of(history: History, read: Read) -> int:
     return history.bound_s(read.url.partition("/")[0], read.start - STALENESS_BOUND_S, read.end)
 
 
+def hid_the_deadline(history: History, read: Read, deadline: float, acknowledged: float) -> bool:
+    bound_s = bound_of(history, read)
+    return history.clocks.hid_the_time(read.edge, min(deadline, acknowledged + bound_s), read.start, bound_s)
+
+
 def judge_floors(history: History, floors: Floors, reads: Iterable[Read]) -> Finding:
     finding, exposed = Finding(), 0
     for read in reads:
         if step := floors.binding(read):
             deadline, version, purge = step
-            if read.version < version and history.clocks.hid_the_time(
-                read.edge, purge.end, read.start, bound_of(history, read)
-            ):
+            if read.version < version and hid_the_deadline(history, read, deadline, purge.end):
                 finding.excused += 1
                 continue
             finding.judge(
@@ -74,9 +77,8 @@ def unsure_never_serves(history: History) -> Finding:
     """An edge that is unconfirmed, by the faults or by its own word, gives only what it fetched since the read came."""
     finding, refusals = Finding(), 0
     for read in history.reads:
-        bound_s = bound_of(history, read)
-        cut_off = history.reach.had_no_news(read.edge, read.start - bound_s, read.start)
-        cut_off &= not history.clocks.ran_slow(read.edge, read.start - bound_s, read.start)
+        lease_s = history.clocks.longest_lease_s(read.edge, read.start, bound_of(history, read))
+        cut_off = history.reach.had_no_news(read.edge, read.start - lease_s, read.start)
         if read.status == NO_REPLY or not (cut_off or "unconfirmed" in read.cache_status):
             continue
         fetch = history.fetches.get(read.fetch)
@@ -162,7 +164,7 @@ def hard_purge_drops_body(history: History) -> Finding:
             if purge.end + STALENESS_BOUND_S < read.start and purge.acknowledged and not purge.soft
         )
         if read.hit and (purge := next(due, None)):
-            if history.clocks.hid_the_time(read.edge, purge.end, read.start, STALENESS_BOUND_S):
+            if hid_the_deadline(history, read, purge.end + STALENESS_BOUND_S, purge.end):
                 continue
             body_fetch = history.fetches[read.body_fetch]
             finding.judge(body_fetch.arrived >= purge.sent, read, body_fetch, purge)
@@ -174,7 +176,10 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
     if purge.status == NO_REPLY:
         return math.inf
     doubt_s = DOUBT_S + DOUBT_PER_S_OF_LATENESS * (read.end - purge.sent)
-    doubt_s += 2 * history.clocks.error_while_late_s(purge, read)
+    if gap := history.clocks.gap(purge, read.edge):
+        # A hit past the bound shows that the edge has the purge, and has dated it.
+        dated = min(read.end, history.first_hit(read.edge, max(gap[1], purge.end + STALENESS_BOUND_S)))
+        doubt_s += 2 * sum(history.clocks.error_s(node, gap[0], dated) for node in (read.edge, purge.intake))
     outage_s, restarted = 0.0, set()
     for fault in history.faults:
         if fault.earliest <= read.end and fault.latest >= purge.sent:

@@ -17,7 +17,7 @@ def revocation(history: History) -> Finding:
         if not first or use.start <= settled_at(first):
             continue
         taken = use.status in (200, 202)
-        if taken and history.clocks.hid_the_time(use.intake, first.end, use.start, STALENESS_BOUND_S):
+        if taken and history.clocks.hid_the_time(use.intake, settled_at(first), use.start, STALENESS_BOUND_S):
             finding.excused += 1
         else:
             finding.judge(not taken, first, use)

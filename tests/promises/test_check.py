@@ -2,6 +2,7 @@
 
 import itertools
 import unittest
+from collections import Counter
 from dataclasses import replace
 from typing import Any
 
@@ -26,6 +27,7 @@ from record import (
     Run,
     Status,
     TokenUse,
+    Turn,
     Visit,
 )
 
@@ -56,6 +58,7 @@ class Story:
             "receipt": Receipt(1, "b", 10.5, 200, DONE),
             "phase": Phase("all", 0, 62, 1, []),
             "status": Status("near", 5, 1000, 200, 0),
+            "turn": Turn(1, False),
             "visit": Visit("private", "near", "mine", 200, ["mine"]),
             "recall": Recall(1, "b", 200, True, 0, True),
             "grant": Command(101, "a", "grant", "t", "", 70, 70.5, 0, True),
@@ -160,6 +163,7 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (safety.right_page, Story().doctor("sweep", cache_status="x; hit")),
     (safety.right_reply, Story().doctor("bad", status=200)),
     (safety.right_reply, Story().doctor("receipt", body={"done": True, "servers": {"pending": 1}})),
+    (liveness.open_loop, Story().doctor("turn", skipped=True)),
     (liveness.accepts, Story().doctor("purge", end=11.1)),
     (liveness.fast_95_percent, Story().serve_first_copy("witness")),
     (liveness.fast_99_9_percent, Story().serve_first_copy("after receipt")),
@@ -225,6 +229,41 @@ class CheckerTest(unittest.TestCase):
                     .with_fault("clock_rate", 11, 11 + seconds, nodes=[node], ppm=ppm)
                 )
                 self.assertEqual(len(safety.bounded_staleness(story.history()).violations), violations)
+
+    def test_a_brief_stop_excuses_no_more_after_a_receipt_or_in_a_split(self) -> None:
+        # The reads come 0.5 s after the receipt and 1 s past the bound.
+        for each, read, start, seconds, violations in [
+            (safety.receipt, "after receipt", 10.2, 0.6, 0),
+            (safety.receipt, "after receipt", 10.2, 0.4, 1),
+            (safety.unsure_never_serves, "cut off", 45, 1.1, 0),
+            (safety.unsure_never_serves, "cut off", 45, 0.9, 1),
+        ]:
+            with self.subTest(read=read, seconds=seconds):
+                story = Story().serve_first_copy(read)
+                story.with_fault("clock_rate", start, start + seconds, nodes=["far"], ppm=-1e6)
+                self.assertEqual(len(each(story.history()).violations), violations)
+
+    def test_an_error_after_the_edge_is_back_adds_no_doubt(self) -> None:
+        story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
+        story.with_fault("clock_rate", 27, 29, nodes=["far"], ppm=30e6)
+        story.read("again", "far", TWO, 30, "fwd=miss; detail=purged; stored")
+        self.assertEqual(len(safety.no_over_purge(story.history()).violations), 1)
+
+    def test_lost_frames_excuse_no_last_resort_once_the_edge_is_back(self) -> None:
+        for later, violations in [(1, 0), (2, 1)]:
+            story = Story().with_fault("lost_frames", 50, 60, nodes=["far"])
+            story.events += [Status("far", 62, 1000, 200, 1), Status("far", 70, 1000, 200, later)]
+            self.assertEqual(len(liveness.bounded_cost(story.history()).violations), violations)
+
+    def test_excused_purges_do_not_raise_an_edges_allowance(self) -> None:
+        counts = Counter({("far", True): 5, ("far", False): 95})
+        self.assertFalse(liveness.Timings(counts, 0.05, Counter()).violations)
+        self.assertTrue(liveness.Timings(counts, 0.05, Counter({("far", False): 1})).violations)
+
+    def test_nor_do_purges_that_were_read_too_late_to_tell(self) -> None:
+        for start, lenient in [(10.17, 0), (10.18, 1)]:
+            history = Story().doctor("witness", start=start).history()
+            self.assertEqual(liveness.applied_within(history, 0.15, 0.05).lenient.total(), lenient)
 
     def test_a_bad_clock_widens_the_doubt_of_a_late_purge_only(self) -> None:
         for node, split, violations in [("far", True, 0), ("far", False, 1), ("near", True, 1)]:

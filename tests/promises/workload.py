@@ -7,7 +7,7 @@ from typing import Any
 
 from clients import Clients
 from origin import Origin
-from record import Page, Purge
+from record import Page, Purge, Turn
 
 MAIN, NEIGHBOUR, BULK, GREEDY = (f"p{index}.example" for index in range(4))
 # The rest take turns at being purged whole.
@@ -76,6 +76,7 @@ class Workload:
         while True:
             await asyncio.sleep(self.random.expovariate(per_s))
             # A harness that is short of processor time would pile up stories faster than it ends them.
+            self.clients.recorder.add(Turn(self.now(), self.clients.starved))
             if not self.clients.starved:
                 self.clients.spawn(story())
 
