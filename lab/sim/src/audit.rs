@@ -100,7 +100,9 @@ impl CacheAudit {
         let misdating_us = || plan.schedule.misdating_us(server, frame.stream.into(), arrived_us);
         let overrun_us = || {
             plan.schedule.lease_overrun_us(server, timebase.harness_us(served_until_ns.min(now_ns)), BOUND_US)
-                + plan.schedule.haste_us(arrived_us - BOUND_US..timebase.harness_us(entry.done_ns))
+                + plan
+                    .schedule
+                    .haste_us(arrived_us - BOUND_US..timebase.harness_us(entry.done_ns), Some(server))
         };
         let rules: [(Duration, &dyn Fn() -> Micros, &str); 3] = [
             (misdated, &misdating_us, "it dated the frame before a request in it arrived"),

@@ -66,6 +66,7 @@ fn a_receipt_may_be_early_only_with_two_wildly_fast_clocks_at_once() {
         (vec![fast(INTAKE, 21)], 1),
         (vec![fast(INTAKE, 21), fast(NEAR, 22)], 1),
         (vec![fast(INTAKE, 21), rate(NEAR, SLEW, 0, 30)], 1),
+        (vec![fast(INTAKE, 21), fast(FAR, 21)], 1),
         (vec![fast(INTAKE, 21), fast(NEAR, 21)], 0),
     ] {
         let mut story = split_with(&clocks);
@@ -73,6 +74,8 @@ fn a_receipt_may_be_early_only_with_two_wildly_fast_clocks_at_once() {
         story.record.receipts.push(Receipt { request, done_us: Some(us(24.0)) });
         story.read(FAR, PAGE, 25.0, Hit, 1.0);
         assert_eq!(story.verdict("receipt").1, violations, "{clocks:?}");
+        story.apply(FAR, 24.5);
+        assert_eq!(story.verdict("receipt"), (1, 1), "nothing excuses a purge that was applied");
     }
 }
 
@@ -96,6 +99,18 @@ fn a_late_purge_may_be_misdated_only_if_the_clocks_part_and_meet_again_around_it
         for check in ["never-lost", "no-going-back", "bounded-staleness"] {
             assert_eq!(story.verdict(check).1, violations, "{check} {clocks:?} {server} {stamp_s}");
         }
+    }
+}
+
+#[test]
+fn two_clocks_that_err_alike_cancel_unless_the_intake_restarts_in_the_gap() {
+    for (killed, at_ms, violations) in [(INTAKE, 25_000, 0), (INTAKE, 70_000, 1), (NEAR, 25_000, 1)] {
+        let kill = format!("fault='kill', where='{killed}', at_ms={at_ms}, for_ms=1000");
+        let mut story = split_with(&[rate(FAR, SLEW, 14, 40), rate(INTAKE, SLEW, 14, 40), kill]);
+        story.purge(INTAKE, 20.0);
+        story.apply(FAR, 51.0);
+        story.read(FAR, PAGE, 90.0, Hit, 19.6);
+        assert_eq!(story.verdict("no-going-back").1, violations, "{killed} {at_ms}");
     }
 }
 

@@ -56,12 +56,13 @@ impl<'a> Evidence<'a> {
         purges.filter(|(_, it)| self.tenures.has_one_owner(it.publisher, it.sent_us, it.ended_us))
     }
 
-    /// When a server had applied all of a watched request. After a move it needs the new table too.
-    pub(super) fn applied_us(&self, server: usize, attempt: &Attempt) -> Option<Micros> {
+    /// When the server of a read had applied all of a watched request. A purge names its publisher's copies,
+    /// so after a move no read sees it until the server has the new table too.
+    pub(super) fn applied_us(&self, read: &Read, attempt: &Attempt) -> Option<Micros> {
         let frames = frames_of(attempt.saved()?.0, attempt.purges);
         frames
-            .map(|(frame, _)| self.applied.get(&(server, frame)))
-            .try_fold(self.tenures.moved_by_us(attempt.publisher, attempt.sent_us), |last, at_us| {
+            .map(|(frame, _)| self.applied.get(&(read.server, frame)))
+            .try_fold(self.tenures.moved_by_us(attempt.publisher, attempt.sent_us, read), |last, at_us| {
                 Some(last.max(*at_us?))
             })
     }
@@ -77,12 +78,23 @@ impl<'a> Evidence<'a> {
 
     /// Holds every read to each acknowledged purge whose deadline had passed when the read started.
     pub(super) fn demand_fresh_after(&self, deadline_us: impl Fn(&Attempt) -> Option<Micros>) -> Verdict {
+        self.demand_fresh_or_hasty(deadline_us, |_, _, _| 0)
+    }
+
+    /// The same, for deadlines that fast clocks can bring forward. `haste_us` says by how much, for a server,
+    /// a purge and its deadline.
+    pub(super) fn demand_fresh_or_hasty(
+        &self,
+        deadline_us: impl Fn(&Attempt) -> Option<Micros>,
+        haste_us: impl Fn(usize, &Attempt, Micros) -> Micros,
+    ) -> Verdict {
         let error_us = self.record.clock_error_us;
         let excuses = |read: &Read, attempt: &Attempt| {
             deadline_us(attempt).is_none_or(|deadline_us| {
                 let bound_us = self.tenures.bound_us(attempt.publisher, 0, read.started_us);
-                let overrun_us = self.plan.schedule.lease_overrun_us(read.server, read.started_us, bound_us);
-                let applied_us = self.applied_us(read.server, attempt).unwrap_or(Micros::MAX);
+                let overrun_us = self.plan.schedule.lease_overrun_us(read.server, read.started_us, bound_us)
+                    + haste_us(read.server, attempt, deadline_us);
+                let applied_us = self.applied_us(read, attempt).unwrap_or(Micros::MAX);
                 read.started_us <= (deadline_us + overrun_us).min(applied_us.max(deadline_us)) + error_us
                     || self.may_be_misdated(read, attempt)
             })

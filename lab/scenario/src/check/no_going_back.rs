@@ -2,13 +2,13 @@
 //! that purge reached an intake. This also shows that "applied" means what the latency measure takes it to.
 
 use super::{Evidence, Verdict};
-use crate::{Attempt, Micros, seconds};
+use crate::{Attempt, Micros, Read, seconds};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let (readers, error_us) = (&evidence.plan.readers, evidence.record.clock_error_us);
     // When a server had applied all of a request, and when the request reached its intake.
-    let times = |server: usize, attempt: &Attempt| -> Option<(Micros, Micros)> {
-        Some((evidence.applied_us(server, attempt)?, attempt.saved()?.1))
+    let times = |read: &Read, attempt: &Attempt| -> Option<(Micros, Micros)> {
+        Some((evidence.applied_us(read, attempt)?, attempt.saved()?.1))
     };
     let watched = |object| {
         evidence.acknowledged_purges(object).filter(|(_, it)| readers.is_watched(it.request)).collect()
@@ -19,7 +19,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for read in &evidence.reads {
         let Some(reply) = read.reply else { continue };
         let purges = watched[read.object].iter();
-        let purges = purges.filter_map(|&(version, it)| Some((version, times(read.server, it)?, it)));
+        let purges = purges.filter_map(|&(version, it)| Some((version, times(read, it)?, it)));
         let earlier = purges.filter(|(_, (applied_us, _), _)| applied_us + error_us < read.started_us);
         // The origin stamps a copy after its fetch began, so an early stamp is proof.
         let follows =

@@ -13,8 +13,10 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             done_us.entry(receipt.request).and_modify(|first| *first = at_us.min(*first)).or_insert(at_us);
         }
     }
-    evidence.demand_fresh_after(|attempt| {
-        let done_us = *done_us.get(&attempt.request)?;
-        Some(done_us + evidence.plan.schedule.haste_us(attempt.sent_us - BOUND_US..done_us).min(BOUND_US))
-    })
+    evidence.demand_fresh_or_hasty(
+        |attempt| done_us.get(&attempt.request).copied(),
+        |server, attempt, done_us| {
+            evidence.plan.schedule.haste_us(attempt.sent_us - BOUND_US..done_us, Some(server)).min(BOUND_US)
+        },
+    )
 }

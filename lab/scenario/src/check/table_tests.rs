@@ -118,6 +118,31 @@ fn the_new_owners_receipt_binds_a_server_that_missed_the_move() {
 }
 
 #[test]
+fn a_new_owners_purge_is_applied_once_the_server_has_the_move_or_must_have_it() {
+    let stop = |node, for_s: u32| {
+        format!("fault='clock_rate', where='{node}', ppm=-1000000, at_ms=19000, for_ms={}", for_s * 1000)
+    };
+    // The move is confirmed at 30 s.
+    for (stopped, installed_s, read_s, violations) in [
+        (stop(FAR, 30), 41.0, 40.0, [0, 0]),
+        (stop(FAR, 30), 39.0, 40.0, [1, 1]),
+        (stop(FAR, 3), 41.0, 40.0, [1, 1]),
+        (stop(NEAR, 30), 41.0, 40.0, [1, 1]),
+        (stop(NEAR, 30), 27.0, 26.0, [0, 0]),
+        (stop(NEAR, 30), 25.5, 26.0, [1, 0]),
+    ] {
+        let mut story = changing(10, &[(MOVE, 20.0, 30.0)], &[&stopped]);
+        story.install(FAR, 1.0, 1, None);
+        story.purge(INTAKE, 25.0);
+        story.apply(FAR, 25.1);
+        story.install(FAR, installed_s, 2, None);
+        story.read(FAR, PAGE, read_s, Hit, 1.0);
+        let found = ["no-going-back", "bounded-staleness"].map(|check| story.violations(check));
+        assert_eq!(found, violations, "{stopped} {installed_s} {read_s}");
+    }
+}
+
+#[test]
 fn a_revoked_token_works_nowhere_once_that_is_confirmed_or_10_s_old() {
     for (done_s, taken_s, violations) in [(21.0, 20.9, 0), (21.0, 21.1, 1), (50.0, 30.0, 0), (50.0, 30.2, 1)]
     {

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::bounded_staleness::BOUND_US;
-use crate::{ChangeRecord, Edit, Micros, Plan, Record, SECOND};
+use crate::{ChangeRecord, Edit, Micros, Plan, Read, Record, SECOND, Sighting};
 
 /// One tenure that an operator asked for.
 #[derive(Clone, Copy)]
@@ -12,6 +12,8 @@ struct Term {
     bound_us: Micros,
     sent_us: Micros,
     saved_us: Micros,
+    /// The version of the table that began it.
+    version: u64,
     /// From here on, no server may serve unchecked under an earlier tenure.
     settled_us: Micros,
 }
@@ -20,17 +22,19 @@ pub(super) struct Tenures<'a> {
     plan: &'a Plan,
     /// For each site with changes or a bound of its own, starting with its first tenure.
     sites: FxHashMap<u32, Vec<Term>>,
+    /// For each node.
+    sightings: Vec<Vec<&'a Sighting>>,
 }
 
 /// When a change was promised to be in force everywhere: at its confirmation, or 10 s after its save.
 pub(super) fn settled_us(plan: &Plan, change: &ChangeRecord) -> Micros {
     let Some(saved) = change.saved else { return Micros::MAX };
-    let haste_us = |done_us| plan.schedule.haste_us(change.sent_us - BOUND_US..done_us);
+    let haste_us = |done_us| plan.schedule.haste_us(change.sent_us - BOUND_US..done_us, None);
     change.done_us.map_or(Micros::MAX, |done_us| done_us + haste_us(done_us)).min(saved.at_us + BOUND_US)
 }
 
 impl<'a> Tenures<'a> {
-    pub fn new(plan: &'a Plan, record: &Record) -> Self {
+    pub fn new(plan: &'a Plan, record: &'a Record) -> Self {
         let (table, in_us) = (&plan.table, |bound_s: u32| Micros::from(bound_s) * SECOND);
         let terms = |site| {
             let (bound_us, early_us) = (in_us(table.first_tenure(site).bound_s), Micros::MIN / 2);
@@ -39,6 +43,7 @@ impl<'a> Tenures<'a> {
                 bound_us,
                 sent_us: early_us,
                 saved_us: early_us,
+                version: 0,
                 settled_us: early_us,
             };
             let later = table.tenures(site).filter_map(|(number, tenure)| {
@@ -50,13 +55,16 @@ impl<'a> Tenures<'a> {
                     saved_us: change
                         .saved
                         .map_or(Micros::MAX / 2, |saved| saved.at_us + record.clock_error_us),
+                    version: change.saved.map_or(u64::MAX, |saved| saved.version),
                     settled_us: settled_us(plan, change).min(Micros::MAX / 2),
                 })
             });
             let terms: Vec<Term> = [first].into_iter().chain(later).collect();
             (terms.len() > 1 || bound_us < BOUND_US).then_some((site, terms))
         };
-        Self { plan, sites: table.members().filter_map(terms).collect() }
+        let mut sightings = vec![Vec::new(); plan.world.nodes().len()];
+        record.sightings.iter().for_each(|sighting| sightings[sighting.node].push(sighting));
+        Self { plan, sites: table.members().filter_map(terms).collect(), sightings }
     }
 
     fn terms(&self, site: u32) -> &[Term] {
@@ -96,10 +104,16 @@ impl<'a> Tenures<'a> {
         self.moves(site).all(|term| to_us < term.sent_us || term.saved_us < from_us)
     }
 
-    /// When every move that was sent before this time had settled.
-    pub fn moved_by_us(&self, site: u32, at_us: Micros) -> Micros {
+    /// From when the server of a read is bound by every move that was sent before `at_us`: once it has their
+    /// version of the table, or else once they have settled. Only its own slow clock can put that off.
+    pub fn moved_by_us(&self, site: u32, at_us: Micros, read: &Read) -> Micros {
         let earlier = self.moves(site).filter(|term| term.sent_us <= at_us);
-        earlier.map(|term| term.settled_us).fold(Micros::MIN / 2, Micros::max)
+        let latest =
+            earlier.map(|term| (term.version, term.settled_us)).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
+        let Some((version, settled_us)) = latest else { return Micros::MIN / 2 };
+        let due_us = settled_us + self.plan.schedule.lease_overrun_us(read.server, read.started_us, BOUND_US);
+        let held = self.sightings[read.server].iter().filter(|sighting| sighting.version >= version);
+        held.map(|sighting| sighting.at_us).fold(due_us, Micros::min)
     }
 
     /// Whether a move can have reached the server in this span, and so ended the copies that it held.

@@ -57,12 +57,17 @@ impl Schedule {
     }
 
     /// How early a wait for confirmations to run out, within this span, can have ended. That takes two
-    /// clocks that are more than 10% fast at once, and the slower of the two decides.
-    pub fn haste_us(&self, mut span: Range<Micros>) -> Micros {
+    /// clocks that are more than 10% fast at once, and the slower of the two decides. Any server may be a
+    /// head, so any two may be a grantor and its witness. But the server that holds the confirmation is not
+    /// one of them: once its own clock shows the wait, its confirmation has lapsed.
+    pub fn haste_us(&self, mut span: Range<Micros>, holder: Option<usize>) -> Micros {
+        // Its former process may have been the grantor.
+        let holder = holder.filter(|&node| !self.restarts_within(node, &span));
         let mut haste_us = 0.0;
         while !span.is_empty() {
             let (mut fastest, mut second, mut until_us) = (1.0_f64, 1.0_f64, span.end);
-            for (rate, change_us) in self.rates.iter().map(|rates| rates.at(span.start)) {
+            let others = self.rates.iter().enumerate().filter(|&(node, _)| Some(node) != holder);
+            for (rate, change_us) in others.map(|(_, rates)| rates.at(span.start)) {
                 (fastest, second) = (fastest.max(rate), second.max(rate.min(fastest)));
                 until_us = until_us.min(change_us);
             }
@@ -70,6 +75,10 @@ impl Schedule {
             span.start = until_us;
         }
         haste_us as Micros
+    }
+
+    fn restarts_within(&self, node: usize, span: &Range<Micros>) -> bool {
+        self.outages(node).any(|outage| outage.overlaps(span.start, span.end))
     }
 
     /// The time around a purge's arrival in which the server may have heard nothing of that intake.
@@ -94,6 +103,16 @@ impl Schedule {
     pub fn misdating_us(&self, server: usize, intake: usize, arrived_us: Micros) -> Micros {
         let Some(gap) = self.gap(server, intake, arrived_us) else { return 0 };
         let (own, theirs) = (&self.rates[server], &self.rates[intake]);
+        if !self.restarts_within(intake, &gap) {
+            let gain_us = |span: Range<Micros>| own.elapsed(span.clone()) - theirs.elapsed(span);
+            let stretches = own.stretches(gap.clone()).chain(theirs.stretches(gap));
+            let turns_us = stretches.flat_map(|(span, _)| [span.start, span.end]);
+            let (before, after): (Vec<_>, Vec<_>) = turns_us.partition(|&at_us| at_us < arrived_us);
+            let gained_us = before.iter().map(|&from_us| gain_us(from_us..arrived_us)).fold(0, Micros::max);
+            return gained_us
+                .min(after.iter().map(|&to_us| -gain_us(arrived_us..to_us)).fold(0, Micros::max));
+        }
+        // A restart parts the stream's clock from its machine's, so errors in the same sense need not cancel.
         let (gain, loss) = (|rate: f64| (rate - 1.0).max(0.0), |rate: f64| (1.0 - rate).max(0.0));
         let (before, after) = (gap.start..arrived_us, arrived_us..gap.end);
         let gained_us = own.integrate(before.clone(), gain) + theirs.integrate(before, loss);
