@@ -5,6 +5,7 @@ mod common;
 mod machines;
 mod publishers;
 mod site;
+mod tokens;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -96,6 +96,21 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
 }
 
 #[test]
+fn a_file_with_no_bytes_is_refused_and_changes_nothing() {
+    let mut machines = Machines::start(29);
+    let table = machines.run(1, "publisher list");
+    machines.put_file(0, "");
+    machines.await_file_error(0, "has no bytes");
+    assert!(machines.site.refused(&machines.on(0, "publisher push --force")).contains("has no bytes"));
+    machines.restart(&[0]);
+    machines.await_file_error(0, "has no bytes");
+    assert_eq!(machines.site.purge(0, &machines.tokens[0]), 200);
+    assert_eq!(machines.run(1, "publisher list"), table);
+    assert!(machines.read("p19.example").is_ok());
+    assert_eq!(machines.file(0), "");
+}
+
+#[test]
 fn a_token_outlives_its_lines_absence_from_the_file_unless_it_is_revoked_meanwhile() {
     let machines = Machines::start(20);
     let whole = machines.file(0);

@@ -1,0 +1,46 @@
+//! A token is shown once, and kept nowhere.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use crate::site::{Daemon, NODES, Site};
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_token_is_stored_only_as_its_hash() {
+    let site = Site::init(30);
+    let start = |node: &str| {
+        let mut command = site.command(&format!("{} --config {node}.toml", node.split('-').next().unwrap()));
+        let log = File::create(site.path().join(format!("{node}.log"))).unwrap();
+        Daemon(command.env("LARKSPUR_LOG", "trace").stderr(log).spawn().unwrap())
+    };
+    // One token reaches the table through the file, and one through a running intake.
+    let first = site.add_publisher();
+    let daemons = NODES.map(start);
+    (0..4).for_each(|machine| site.await_status(machine, |status| status["ready"] == true));
+    let tokens = [first, site.ok("token add news")];
+    for token in &tokens {
+        assert_eq!([site.purge(0, token), site.purge(0, &format!("{token}x"))], [200, 401]);
+    }
+    site.ok(&format!("token revoke {}", tokens[0]));
+    assert_eq!(site.purge(1, &tokens[0]), 401);
+    drop(daemons);
+
+    let files = files_under(site.path());
+    let holders = |text: &str| -> Vec<_> {
+        let holds = |path: &&PathBuf| String::from_utf8_lossy(&fs::read(path).unwrap()).contains(text);
+        files.iter().filter(holds).map(|path| path.strip_prefix(site.path()).unwrap()).collect()
+    };
+    // The search does reach the file, the table's store and the logs.
+    let with_host = holders("news.example");
+    assert!(with_host.contains(&Path::new("publishers.jsonl")));
+    assert!(with_host.iter().any(|path| path.starts_with("data/intake-london")), "{with_host:?}");
+    assert!(holders("epoch").contains(&Path::new("intake-london.log")));
+    for token in &tokens {
+        assert_eq!(holders(&token[token.len() - 16..]), [""; 0].map(Path::new));
+    }
+}
