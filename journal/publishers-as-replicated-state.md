@@ -58,6 +58,23 @@ The first row is quicker only because these links are unlimited: 61 copies take 
 first intake made no change at all. When it leaves its rival 400 to 800 ms, they made 13, 40, 32, 48 and 46. So turns are not equal,
 but nobody starves.
 
+That wait was wasted whenever the rival had only one change, and the independent check saw saves of up to 3.6 s. I compared ways to end it
+when a change is chosen, in the scripted network's virtual time. Seven intakes, 15 to 110 ms apart, got changes at random or three at once
+(three runs of 40 s). Each cell is p90 and the worst in seconds, and how many took over 1 s. The last column is the fewest changes that any of
+five intakes made when all proposed without pause (four runs of 40 s, two with 10% loss).
+
+| After a change is chosen, an outbid intake | 1 a second (124) | 2.5 a second (305) | Three at once (90) | Fewest |
+|---|---|---|---|---|
+| Waits on | 0.85, 2.4, 12 | 2.9, 6.1, 85 | 1.5, 1.9, 24 | 10 |
+| Bids at once | 0.42, 0.85, 0 | 0.86, 4.5, 21 | 0.79, 0.89, 0 | 0 |
+| Bids within 400 ms, at random | 0.62, 1.5, 4 | 1.2, 4.9, 44 | 1.1, 1.3, 9 | 8 |
+| Bids at once unless it made a change in the last 1 s | 0.42, 0.98, 0 | 1.1, 4.1, 35 | 0.79, 0.89, 0 | 0 |
+| The same with 2 s (chosen) | 0.52, 1.5, 1 | 1.4, 3.4, 47 | 0.79, 0.89, 0 | 26 |
+| The same with 5 s | 0.61, 1.6, 6 | 2.2, 6.6, 86 | 0.87, 1.3, 5 | 22 |
+
+Without pause the five now make 154 to 182 changes between them, against 162 to 197, since the lead moves more often. About three a second
+is all that changing leader allows. Going beyond that would take forwarding changes to one leader.
+
 ## Do the tests bite?
 
 Sixteen rules were broken one at a time. The tests caught fifteen. The other was "in force only once a majority has synced it as chosen",

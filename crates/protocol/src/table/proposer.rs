@@ -10,6 +10,8 @@ use super::rules::Revision;
 use crate::timing::{LEADER_TURN, PROPOSAL_TIMEOUT};
 
 const MAX_DOUBLINGS: u32 = 3;
+/// After its own change, an intake gives way for long enough that each rival can make one.
+const TURNS_YIELDED: u32 = 5;
 
 /// Why a change to the table was not acknowledged. Only after `Unknown` can it still take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,6 +46,7 @@ struct Request {
 pub(super) struct Proposer {
     request: Option<Request>,
     quiet_until: Time,
+    yields_until: Time,
     /// Rivals' bids since the last change was chosen.
     rival_bids: u32,
 }
@@ -90,10 +93,11 @@ impl Proposer {
         self.rival_bids = self.rival_bids.saturating_add(1);
     }
 
-    /// An intake that has been competing sits out the leader's turn. One that has not may bid at once.
-    pub fn notice_commit(&mut self) {
+    /// A competing intake that has lately made a change sits out the leader's turn. Any other may bid at once.
+    /// Ties go to the highest index, so if all could, the lowest would starve.
+    pub fn notice_commit(&mut self, now: Time) {
         self.rival_bids = 0;
-        if self.request.is_none() {
+        if self.request.is_none() || self.yields_until <= now {
             self.quiet_until = Time::ZERO;
         }
     }
@@ -109,6 +113,9 @@ impl Proposer {
                     _ => Err(TableRefusal::Unknown),
                 }
             });
+            if outcome.is_ok() {
+                self.yields_until = now + LEADER_TURN * TURNS_YIELDED;
+            }
             Some((self.request.take()?.ticket, outcome))
         } else if request.deadline <= now {
             self.give_up()

@@ -111,7 +111,7 @@ impl Voter {
         if self.registers.committed != before.committed {
             let chosen = self.accepted.take().filter(|(entry, _)| entry.revision == self.registers.committed);
             replica.history.extend(chosen.into_iter().map(|(entry, _)| entry).collect());
-            self.proposer.notice_commit();
+            self.proposer.notice_commit(now);
         }
         if self.registers.promised != before.promised {
             self.proposer.notice_rival(now, &mut self.rng);

@@ -271,6 +271,15 @@ fn far_apart(intakes: usize) -> Net {
 }
 
 #[test]
+fn an_outbid_intake_does_not_sit_out_a_turn_that_has_ended() {
+    let mut net = Net::new(3);
+    let [outbid, _] = [net.propose(0, b"a"), net.propose(2, b"b")];
+    assert_eq!(outcome(&mut net, outbid), Err(TableRefusal::Conflict));
+    let again = net.propose(0, b"a");
+    net.run_until(ms(150), |net| net.table_outcome(again) == Some(Ok(2)));
+}
+
+#[test]
 fn duelling_proposers_all_get_turns_and_lose_nothing() {
     let (mut net, mut editors) = (far_apart(5), Editors::default());
     add_loss(&mut net, 10, 1);
