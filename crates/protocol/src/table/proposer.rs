@@ -10,8 +10,8 @@ use super::rules::Revision;
 use crate::timing::{LEADER_TURN, PROPOSAL_TIMEOUT};
 
 const MAX_DOUBLINGS: u32 = 3;
-/// After its own change, an intake gives way for long enough that each rival can make one.
-const TURNS_YIELDED: u32 = 5;
+/// After its own change, an intake gives way for long enough that each of six rivals can make one.
+const YIELD_TIME: Duration = Duration::from_secs(3);
 
 /// Why a change to the table was not acknowledged. Only after `Unknown` can it still take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -114,7 +114,7 @@ impl Proposer {
                 }
             });
             if outcome.is_ok() {
-                self.yields_until = now + LEADER_TURN * TURNS_YIELDED;
+                self.yields_until = now + YIELD_TIME;
             }
             Some((self.request.take()?.ticket, outcome))
         } else if request.deadline <= now {
