@@ -69,10 +69,12 @@ five intakes made when all proposed without pause (four runs of 40 s, two with 1
 | Bids at once | 0.42, 0.85, 0 | 0.86, 4.5, 21 | 0.79, 0.89, 0 | 0 |
 | Bids within 400 ms, at random | 0.62, 1.5, 4 | 1.2, 4.9, 44 | 1.1, 1.3, 9 | 8 |
 | Bids at once unless it made a change in the last 1 s | 0.42, 0.98, 0 | 1.1, 4.1, 35 | 0.79, 0.89, 0 | 0 |
-| The same with 2 s (chosen) | 0.52, 1.5, 1 | 1.4, 3.4, 47 | 0.79, 0.89, 0 | 26 |
+| The same with 2 s | 0.52, 1.5, 1 | 1.4, 3.4, 47 | 0.79, 0.89, 0 | 26 |
+| The same with 3 s (chosen) | 0.52, 1.5, 1 | 1.6, 4.2, 63 | 0.79, 0.89, 0 | 24 |
 | The same with 5 s | 0.61, 1.6, 6 | 2.2, 6.6, 86 | 0.87, 1.3, 5 | 22 |
 
-Without pause the five now make 154 to 182 changes between them, against 162 to 197, since the lead moves more often. About three a second
+I first chose 2 s, but then the first of seven intakes made no change in one run. With 3 s the fewest of seven is 15, against 3 when they
+wait on. Between them they make 122 to 158 changes in 40 s, against 145 to 181, since the lead moves more often. About three a second
 is all that changing leader allows. Going beyond that would take forwarding changes to one leader.
 
 ## Do the tests bite?
