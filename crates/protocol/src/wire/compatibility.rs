@@ -7,11 +7,12 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Offered, Pieces};
+use super::city::CityId;
 use super::digest::{Digest, StreamDigest, StreamTime};
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{
-    Answer, Ask, CityId, CityView, Grant, HolderReport, LogStanding, MemberReport, Nonce, OverlayRole,
-    Placement, Profile, Rank, Route, Subscription,
+    Answer, Ask, CityView, Grant, HolderReport, LogStanding, MemberReport, Nonce, OverlayRole, Placement,
+    Profile, Rank, Route, Subscription,
 };
 use super::frames::Lateness;
 use super::message::{Body, CityRow, Message, Pull, Report};

@@ -6,9 +6,9 @@ use arrayvec::ArrayVec;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
+use super::city::CityId;
 use super::digest::Digest;
 use super::plan::Site;
-use crate::config::City;
 use crate::position::{PerIntake, Positions, Progress};
 
 pub(crate) const MAX_TRANSIT_CITIES: usize = 6;
@@ -25,20 +25,6 @@ pub(crate) struct Nonce {
     pub incarnation: u64,
     /// On the asker's clock. Others use it only to order events, and to check their own waits.
     pub sent: Time,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct CityId(u32);
-
-impl CityId {
-    pub fn of(city: &City) -> Self {
-        Self(crc32fast::hash(city.name.as_bytes()))
-    }
-
-    /// A short form for routes, where a collision only costs a candidate.
-    pub fn tag(self) -> [u8; 2] {
-        (self.0 as u16).to_le_bytes()
-    }
 }
 
 /// One bit for each stream.

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{ChunkPiece, ChunkRequest, ChunkWants, Offered};
+use super::city::CityId;
 use super::digest::StreamTime;
 use super::envelope::{Envelope, Undecodable};
-use super::exchange::{Answer, Ask, CityId, Nonce};
+use super::exchange::{Answer, Ask, Nonce};
 use super::parity::Parity;
 use super::plan::{Advice, Links};
 use crate::config::{City, MAX_CITY_NAME_BYTES};

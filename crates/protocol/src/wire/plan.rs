@@ -5,7 +5,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use super::exchange::CityId;
+use super::city::CityId;
 
 /// So many fit a message that is small enough for any path.
 pub(crate) const LINKS_IN_A_MESSAGE: usize = 50;
