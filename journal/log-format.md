@@ -97,3 +97,9 @@ A segment deleted under three *running* intakes showed another fault. The first 
 and was not ready after 90 s. Now they give such frames up, and it was ready in 23 s.
 
 A whole folder that is put back from a backup on a majority still cannot be seen. Neither the disks nor a sleeping edge hold any trace of the purge.
+
+## New edges emptied their caches after a loss
+
+The outside check deleted segments on every intake and restarted the edges beside them. Eight of nine took the last resort, though they had missed nothing. There were two causes, and the
+script that reproduces it fails with either mend alone. Three logs had once held one more frame than the others, and gave it up after those had opened their epochs. And a new edge took its
+starting point from an intake that was still recovering. Intakes that give frames up now agree on the loss before they open, and a recovering intake's digest starts nobody.

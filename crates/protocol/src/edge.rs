@@ -19,7 +19,7 @@ use crate::status::NodeStatus;
 use crate::table::TableContent;
 use crate::timing::{FROZEN_AFTER, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
 use crate::wire::{
-    Answer, Ask, Body, Digest, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Message, Profile,
+    Answer, Ask, Body, Digest, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Message, OverlayRole, Profile,
 };
 
 pub struct Edge {
@@ -110,6 +110,7 @@ impl Edge {
         let overlay = self.city.overlay().zip(self.profile(now));
         self.node.answer(now, (from, ask), overlay, placement, host);
         let source = self.city.source(now, from, ask.profile.is_some());
+        self.hear_first_word(now, &ask.digest, ask.profile.as_ref(), host);
         self.read_offers(now, (&ask.digest, ask.table), source, host);
     }
 
@@ -125,6 +126,7 @@ impl Edge {
         if self.node.leases.clocks().has_stopped(now, from) {
             return;
         }
+        self.hear_first_word(now, &answer.digest, answer.profile.as_ref(), host);
         self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
         if let Some(goal) = answer.goal.filter(|_| self.grantors.present() == Some(from)) {
             self.node.catch_up.set_goal(now, asked, goal);
@@ -139,6 +141,23 @@ impl Edge {
         self.read_offers(now, (&answer.digest, answer.table), source, host);
     }
 
+    /// An edge that has yet to start itself says nothing, and a recovering intake's log may have lost its frames.
+    fn hear_first_word(
+        &mut self,
+        now: Time,
+        digest: &Digest,
+        profile: Option<&Profile>,
+        host: &mut impl EdgeHost,
+    ) {
+        let is_recovering = profile.is_some_and(|it| matches!(it.role, OverlayRole::Intake { epoch: 0, .. }));
+        if matches!(self.start, Start::Unheard { .. })
+            && !is_recovering
+            && digest.iter().any(|stream| stream.prefix.0 > 0)
+        {
+            self.start_afresh(now, digest.iter().map(|stream| stream.prefix).collect(), host);
+        }
+    }
+
     /// The table is fetched even before the first confirmation, since no request can be served without it.
     fn read_offers(
         &mut self,
@@ -147,10 +166,6 @@ impl Edge {
         source: Option<Source>,
         host: &mut impl EdgeHost,
     ) {
-        // The digest of an edge that has yet to start itself says nothing.
-        if matches!(self.start, Start::Unheard { .. }) && digest.iter().any(|stream| stream.prefix.0 > 0) {
-            self.start_afresh(now, digest.iter().map(|stream| stream.prefix).collect(), host);
-        }
         if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
             self.node.table.follow(now, source, table);
         }

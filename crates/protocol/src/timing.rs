@@ -110,6 +110,8 @@ pub(crate) const MENDING_ENDS_AFTER: Duration = secs(2);
 /// How long a starting intake waits for the last of its peers, before it goes on at the cost of every edge's cache.
 /// Every lease from before its start has run out by then.
 pub(crate) const LAST_PEER_WAIT: Duration = STALENESS_BOUND.saturating_mul(2);
+/// Logs that give frames up together have heard each other's losses after this.
+pub(crate) const LOSS_AGREED_AFTER: Duration = ms(500);
 /// Frames that every peer's log has dropped are given up after this, since one may still be in a peer's memory.
 pub(crate) const DISCARDED_FRAMES_WAIT: Duration = secs(1);
 /// A log that has just caught up is a poor source for this long, while those around it are still reading.

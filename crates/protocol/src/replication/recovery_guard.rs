@@ -7,7 +7,9 @@ use super::quorum::{Phase, Quorum};
 use crate::disk::Stored;
 use crate::position::{Position, Positions};
 use crate::streams::Stream;
-use crate::timing::{FIRST_EPOCH_WAIT, LAST_PEER_WAIT, MENDING_ENDS_AFTER, OWN_CLOCK_SLACK};
+use crate::timing::{
+    FIRST_EPOCH_WAIT, LAST_PEER_WAIT, LOSS_AGREED_AFTER, MENDING_ENDS_AFTER, OWN_CLOCK_SLACK,
+};
 
 /// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
 /// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
@@ -21,6 +23,8 @@ pub(super) struct RecoveryGuard {
     /// A sum of everyone's prefixes, and until when it may yet rise.
     mended: u64,
     mending_until: Time,
+    /// When this process last gave frames up.
+    gave_up: Option<Time>,
     awaits_last_peer_until: Time,
 }
 
@@ -33,6 +37,7 @@ impl RecoveryGuard {
             once_held: stored.once_held.clone(),
             mended: u64::MAX,
             mending_until: now,
+            gave_up: None,
             awaits_last_peer_until: now + LAST_PEER_WAIT,
         }
     }
@@ -53,6 +58,16 @@ impl RecoveryGuard {
     pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
         !quorum.majority_lacks_frames(self.lacks_frames(quorum))
             && (quorum.epoch() > 1 || now >= self.first_epoch_from)
+            && self.agrees_on_loss(now, quorum)
+    }
+
+    /// Each log gives up what it once held, and some held more. An edge that started from the lesser loss would
+    /// have to empty its cache for the greater.
+    fn agrees_on_loss(&self, now: Time, quorum: &Quorum) -> bool {
+        self.gave_up.is_none_or(|at| {
+            now - at >= LOSS_AGREED_AFTER
+                && quorum.in_touch(now).all(|report| quorum.synced().covers(&report.discarded))
+        })
     }
 
     /// Whether to stop waiting for the one peer that is missing. An era stands in for a lost purge, but nothing stands
@@ -75,6 +90,7 @@ impl RecoveryGuard {
             self.mending_until = now + MENDING_ENDS_AFTER;
         }
         let lost = |(&once, &held): (&Position, &Position)| if once > held { once } else { Position(0) };
+        self.gave_up = (now >= self.mending_until).then_some(now).or(self.gave_up);
         (now >= self.mending_until)
             .then(|| self.once_held(quorum).iter().zip(quorum.synced().iter()).map(lost).collect())
     }

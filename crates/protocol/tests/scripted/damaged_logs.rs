@@ -38,3 +38,31 @@ fn a_frame_that_the_nearest_logs_cannot_read_comes_from_a_further_one() {
         assert!(took.is_some_and(|took| took < limit), "{damaged_logs} damaged: {took:?}");
     }
 }
+
+#[test]
+fn logs_that_lost_different_frames_agree_on_the_loss_before_a_new_edge_is_confirmed() {
+    let mut net = Net::new(INTAKES);
+    for a in net.ids() {
+        (0..a).for_each(|b| net.set_delay(a, b, ms(40)));
+    }
+    net.acknowledged_purge(0);
+    net.run(secs(1));
+    // Only a minority ever holds the next frame.
+    net.isolate(&[0, 4]);
+    net.submit(0, 1);
+    net.run(ms(200));
+    for intake in 0..INTAKES {
+        net.crash(intake);
+        net[intake].host.disk.frames.clear();
+    }
+    net.heal();
+    (0..INTAKES).for_each(|intake| net.restart(intake));
+    let edge = net.add_edge("north");
+    [0, 4].into_iter().for_each(|intake| net.set_delay(edge, intake, ms(100)));
+    [(0, 1), (0, 2), (0, 3), (4, 1), (4, 2), (4, 3)]
+        .into_iter()
+        .for_each(|(a, b)| net.set_delay(a, b, ms(80)));
+    net.run(secs(10));
+    assert!(net.is_serving(edge));
+    assert_eq!(net[edge].host.last_resorts(), []);
+}
