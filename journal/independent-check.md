@@ -193,3 +193,10 @@ All on one 32-core machine that other work kept busy, with debug builds.
 | Full | 13f2592 | 197 to 286 | 468,536 | The same | **Late:** `accepts` 63 of 3,077, all in `long_split`'s lane, whose harness stalled for up to 2 s; `receipt-time` 3 of 148. `fast-95-percent` passed with 56 of 7,437 late. Catch-up in 14.9 s. |
 | Quick, with three upgrades, and nothing judged apart | 58d28ca | 152 to 182 | 212,635 | Passed | Not judged |
 | Full, the same | 58d28ca | 96 to 186 | 558,112 | Passed | **Late:** `accepts` 2 of 3,387, both 503s; `receipt-time` 1 of 228; `bounded-cost`, because Tokyo's edges also took the last resort in the lane that loses segments. `fast-95-percent` passed with 61 of 8,944 late. |
+| Quick, with three upgrades, seed 19217 | 4dddb74 | 66 to 110 | 132,307 | **Wrong:** `no-over-purge` on 6 reads, because new edges took the last resort after segments were lost on every intake. The other 19 checks and the three upgrades passed. | Not judged |
+| Full, seed 3000 | 4dddb74 | | 788,327 | All 18 passed | **Late:** `open-loop`; `accepts` 2 of 4,662; `receipt-time` 4 of 292 |
+| Quick, with three upgrades, seed 19217 | 3a47eab | 21 to 229 | 146,142 | All 20 checks passed, `no-over-purge` on 96,521 reads | Not judged |
+| Full, seed 15573 | 3a47eab | 21 to 229 | 447,158 | All 18 passed | **Late:** `open-loop` 8,471 of 15,915; `accepts` 6 of 2,818; `fast-95-percent` at two edges, with 141 of 6,646 late in all; `fast-99-9-percent` 13 of 6,631; `receipt-time` 1 of 181. Catch-up in 17.1 s. |
+
+3a47eab is the fix for the failure at 4dddb74. Its two runs were made once each, side by side and beside builds. Their harnesses stalled for up to 0.9 s and 3 s,
+and skipped 41% and 53% of the load. A seed repeats only the order of the phases, so one pass does not prove that the failure is gone.
