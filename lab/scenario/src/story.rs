@@ -34,9 +34,14 @@ impl Story {
 
     /// `settings` include the scenario's length and load.
     pub fn with_load(settings: &str, faults: &[&str]) -> Self {
+        Self::with_intakes(&["washington", "chicago", "frankfurt"], settings, faults)
+    }
+
+    /// As `with_load`, with intakes in these cities.
+    pub fn with_intakes(cities: &[&str], settings: &str, faults: &[&str]) -> Self {
         let faults: Vec<String> = faults.iter().map(|fault| format!("{{{fault}}}")).collect();
         let text = format!("{settings}\nregion = 'eu'\nfault = [{}]", faults.join(","));
-        let intakes = ["washington", "chicago", "frankfurt"].map(String::from).into();
+        let intakes = cities.iter().map(|&city| city.to_owned()).collect();
         let args = Args { servers: Some(12), intakes, ..Args::default() };
         let mut plan = Plan::of_scenario(Scenario::parse("story", &text).unwrap(), &args).unwrap();
         let objects = [("/page", false), ("/bystander", true)]

@@ -5,13 +5,11 @@ use rustc_hash::FxHashMap;
 use super::copies::Reread;
 use super::{Evidence, Verdict};
 use crate::schedule::Standing;
-use crate::{ATTEMPT_TIMEOUT_US, Attempt, MAX_ATTEMPTS, Micros, Outcome, SECOND, Served, seconds};
+use crate::{ATTEMPT_TIMEOUT_US, Attempt, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
 
 /// A request that its publisher gave up on may sit this much longer in an overloaded intake's queues.
 const ABANDONED_US: Micros = 2 * ATTEMPT_TIMEOUT_US;
 const LONGEST_REQUEST_US: Micros = MAX_ATTEMPTS as Micros * ATTEMPT_TIMEOUT_US + ABANDONED_US;
-/// How long a restarted intake waits for a missing peer, before it goes on at the cost of every cache.
-const LAST_PEER_WAIT_US: Micros = 20 * SECOND;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let latest: Vec<_> =
@@ -130,18 +128,10 @@ fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
 }
 
-/// Whether some intake had restarted and then gone unrecovered for the whole wait, and the server has not been
-/// settled ever since it fetched the copy.
+/// Whether an era can have begun before the read, and the server has not been settled ever since it fetched
+/// the copy.
 fn may_span_new_era(evidence: &Evidence, reread: &Reread) -> bool {
     let (schedule, read) = (&evidence.plan.schedule, reread.read);
-    let has_waited = |intake| {
-        schedule.outages(intake).map(|outage| (outage.end_us, outage.end_us + LAST_PEER_WAIT_US)).any(
-            |(from, to)| {
-                to <= read.ended_us
-                    && schedule.standing(intake).absences().any(|it| it.start <= from && to <= it.end)
-            },
-        )
-    };
-    (0..evidence.plan.world.intakes().len()).any(has_waited)
+    schedule.first_era_us.is_some_and(|era_us| era_us <= read.ended_us)
         && !schedule.standing(read.server).is_settled(reread.body_fetched_us, read.ended_us)
 }

@@ -155,6 +155,35 @@ fn a_bystander_must_be_kept() {
 }
 
 #[test]
+fn only_an_era_that_could_begin_excuses_a_last_resort() {
+    let fault =
+        |kind: &str, at_s: u32, for_s: u32| format!("{kind}, at_ms={}, for_ms={}", at_s * 1000, for_s * 1000);
+    let stop =
+        |kind, city, at_s, for_s| fault(&format!("fault='{kind}', where='{city}-intake'"), at_s, for_s);
+    let restart_all = || fault("fault='kill', where='all', role='intake'", 10, 1);
+    let cut_off = || fault("fault='partition', sides=[['frankfurt'], ['rest']]", 5, 45);
+    let away = |for_s| stop("kill", "chicago", 10, for_s);
+    let cities = ["washington", "chicago", "frankfurt", "london", "tokyo"];
+    for (case, intakes, faults, is_excused) in [
+        ("one is dead", 5, vec![restart_all(), away(40)], true),
+        ("one is cut off", 5, vec![restart_all(), cut_off()], true),
+        ("it returns in time", 5, vec![restart_all(), away(20)], false),
+        ("there are only four", 4, vec![restart_all(), away(40)], false),
+        ("one is dead and one cut off", 5, vec![restart_all(), away(40), cut_off()], false),
+        ("a pause breaks the wait", 5, vec![restart_all(), away(40), stop("pause", "tokyo", 25, 10)], false),
+        ("an isolated one restarts", 5, vec![cut_off(), stop("kill", "frankfurt", 10, 1)], false),
+    ] {
+        let faults: Vec<&str> = faults.iter().map(String::as_str).collect();
+        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+        let mut story = Story::with_intakes(&cities[..intakes], settings, &faults);
+        story.fetch(FAR, BYSTANDER, 1.0);
+        story.fetch(FAR, BYSTANDER, 55.0);
+        story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
+        assert_eq!(story.verdict("no-over-purge"), if is_excused { (0, 0) } else { (1, 1) }, "{case}");
+    }
+}
+
+#[test]
 fn a_late_purge_spares_a_copy_fetched_after_it_but_not_one_in_doubt() {
     for (fetched_s, expected) in [(19.0, (0, 0)), (21.0, (0, 0)), (23.0, (1, 1))] {
         let mut story = Story::new(&[SPLIT]);

@@ -14,6 +14,9 @@ use crate::{Micros, SECOND};
 const JOIN_US: Micros = 2 * SECOND;
 /// A restarted intake counts as recovered once it has been able to reach enough others for this long.
 const RECOVERY_US: Micros = 3 * SECOND;
+/// How long a restarted intake waits for its one missing peer, before it begins an era.
+const LAST_PEER_WAIT_US: Micros = 20 * SECOND;
+const LEAST_INTAKES_FOR_AN_ERA: usize = 5;
 
 /// The speed promise covers this much loss.
 pub(super) const FAIR_LOSS: f64 = 0.1001;
@@ -29,6 +32,7 @@ pub(super) struct Connectivity {
     pub standing: Vec<Timeline>,
     /// For each intake: absent while partitions leave it no route at all to a majority of intakes.
     pub isolation: Vec<Timeline>,
+    pub first_era_us: Option<Micros>,
 }
 
 /// What the faults in force do to one node.
@@ -87,15 +91,19 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let mut result = Connectivity {
         standing: vec![Timeline::default(); nodes],
         isolation: vec![Timeline::default(); intakes],
+        first_era_us: None,
     };
+    let mut era_due_us: Vec<Option<Micros>> = vec![None; intakes];
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
     let mut changes: BTreeSet<Micros> =
         faults.iter().flat_map(|fault| [fault.start_us, fault.end_us, fault.end_us + JOIN_US]).collect();
 
     while let Some(now) = changes.pop_first() {
         let mut conditions = vec![Condition::default(); nodes];
+        let mut halted = vec![false; nodes];
         for fault in faults.iter().filter(|fault| (fault.start_us..fault.end_us + JOIN_US).contains(&now)) {
             for &node in &fault.affected {
+                halted[node] |= now < fault.end_us && fault.halts();
                 if now < fault.end_us || (fault.restarts() && node >= intakes) {
                     conditions[node].suffer(&fault.fault.kind);
                 }
@@ -126,6 +134,19 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         }
 
         let Some(&until) = changes.first() else { break };
+        // Links too poor to count on may still carry enough for an era.
+        let in_touch = groups.sides(intakes, &links, now_ns, |node| !halted[node]);
+        for (intake, due_us) in era_due_us.iter_mut().enumerate() {
+            let side = (0..intakes).filter(|&peer| !halted[peer] && in_touch[peer] == in_touch[intake]);
+            let awaits_last_peer = intakes >= LEAST_INTAKES_FOR_AN_ERA
+                && recovery[intake] == Recovery::Waiting
+                && side.clone().count() + 1 >= intakes
+                && side.filter(|&peer| recovered[peer]).count() < majority;
+            *due_us = awaits_last_peer.then(|| due_us.unwrap_or(now + LAST_PEER_WAIT_US));
+        }
+        let era_us = era_due_us.iter().flatten().copied().filter(|&due_us| due_us <= until).min();
+        result.first_era_us = result.first_era_us.or(era_us);
+
         let leading = sides[..intakes].iter().copied().find(|&side| has_majority(side)).flatten();
         for (node, timeline) in result.standing.iter_mut().enumerate() {
             let connected = leading.is_some() && sides[groups.of[node]] == leading;

@@ -66,6 +66,10 @@ impl ScheduledFault {
         })
     }
 
+    fn halts(&self) -> bool {
+        self.restarts() || matches!(self.action(), Some(NodeFault::Pause))
+    }
+
     pub(crate) fn spoils_disk(&self) -> bool {
         use NodeFault::*;
         matches!(self.action(), Some(Wipe | Rollback | Corrupt | Replace))
@@ -91,6 +95,8 @@ pub struct Schedule {
     pub faults: Vec<ScheduledFault>,
     /// With every fault of links added, and zero at the start of the load.
     pub links: Links,
+    /// The earliest that the faults let an intake begin an era, which empties every cache.
+    pub(crate) first_era_us: Option<Micros>,
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
     bad_disks: Vec<(usize, Range<Micros>)>,
@@ -109,7 +115,7 @@ impl Schedule {
             );
         }
         scheduled.sort_by_key(|fault| fault.start_us);
-        let connectivity::Connectivity { standing, isolation } =
+        let connectivity::Connectivity { standing, isolation, first_era_us } =
             connectivity::derive(world, &scheduled, &links)?;
         let mut bad_disks = Vec::new();
         for fault in scheduled.iter().filter(|fault| fault.spoils_disk()) {
@@ -122,7 +128,7 @@ impl Schedule {
             }
         }
         let rates = clocks::rates(world.nodes().len(), &scheduled);
-        Ok(Self { faults: scheduled, links, standing, isolation, bad_disks, rates })
+        Ok(Self { faults: scheduled, links, first_era_us, standing, isolation, bad_disks, rates })
     }
 
     /// In a split a publisher reaches only its own side.
