@@ -9,7 +9,9 @@ use larkspur_types::Time;
 use super::parcel::{PIECES_IN_A_REQUEST, Parcel, TablePiece, TableRequest};
 use super::rules::Revision;
 use crate::contact::Source;
-use crate::timing::{TABLE_LEAST_RETRY, TABLE_REQUEST_SPACING, TABLE_SOURCE_STALLED_AFTER};
+use crate::timing::{
+    LONGEST_BACKED_OFF_ROUND_TRIP, TABLE_LEAST_RETRY, TABLE_REQUEST_SPACING, TABLE_SOURCE_STALLED_AFTER,
+};
 use crate::window::{Sample, Window, stamp_us};
 
 const MAX_SILENCES: u8 = 4;
@@ -38,7 +40,8 @@ impl Session {
     }
 
     fn retry(&self) -> Duration {
-        self.window.round_trip() * 5 / 4 + TABLE_LEAST_RETRY
+        // An answer that lay in a frozen process's queue shows a round trip as long as the freeze.
+        self.window.round_trip().min(LONGEST_BACKED_OFF_ROUND_TRIP) * 5 / 4 + TABLE_LEAST_RETRY
     }
 
     fn gives_up_at(&self) -> Time {
@@ -220,5 +223,19 @@ impl Assembly {
                 self.wanted.push_back(index);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_request_is_soon_repeated_although_a_freeze_made_the_round_trip_look_long() {
+        let (mut fetcher, held) = (Fetcher::new(false), Revision::default());
+        let source = Source { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(40) };
+        fetcher.follow(Time::ZERO, source, 1);
+        assert!(fetcher.poll(Time::ZERO, held).0.is_some());
+        assert!(fetcher.poll(Time::ZERO + Duration::from_secs(3), held).0.is_some());
     }
 }
