@@ -137,11 +137,11 @@ impl StreamClock {
         })
     }
 
-    /// Frames whose readings were heard before `time` are from now on dated at about then.
+    /// Frames whose readings were heard before `time` share one interval from now on. They keep an offset,
+    /// because a refused purge can turn up long after a confirmation.
     pub fn forget_before(&mut self, time: Time) {
-        while self.intervals.get(1).is_some_and(|second| second.heard < time) {
-            self.intervals.pop_front();
-            self.intervals[0].offset_us = UNKNOWN_OFFSET_US;
+        while self.intervals.get(2).is_some_and(|third| third.heard < time) {
+            self.merge_into(1);
         }
     }
 }
@@ -209,7 +209,10 @@ mod tests {
         // The stream's clock jumps ahead by 50 s.
         (1..9).for_each(|s| clock.observe(at((500 + s) * SECOND_US), stamp((150 + s) * SECOND_US).into()));
         clock.forget_before(at(505 * SECOND_US));
-        assert_eq!(clock.date(at(509 * SECOND_US), stamp(100 * SECOND_US)), at(504 * SECOND_US));
+        assert_eq!(
+            clock.date(at(509 * SECOND_US), stamp(100 * SECOND_US)),
+            at(500 * SECOND_US) + DATING_MARGIN
+        );
     }
 
     #[test]
