@@ -69,6 +69,10 @@ There the slow intake was still silent at the heal, and the fast one overstated 
 It takes two wild clocks and a silent intake, and I left it. Without those ages, every intake that dies in a split costs the cut-off edges their refetched pages. Taking the least age that anyone reports would let one slow
 clock do the same. The checker does not excuse it.
 
+A last 1,000 seeds at the full rate had two over-purges. In 310254, under 90% loss, the cause really was the forgetting of old intervals, which now keep their offset. **310748 still fails.** An edge woke from a
+pause of 20 s, and read a dead intake's last readings from its receive queue, so that stream's offset was 20 s too great. It was cut off before any newer reading could correct that, and dated the intake's later purges 20 s late.
+Other nodes knew the true age, but hearsay may not lower an offset. The kernel's receive timestamps would mend it.
+
 ## Leases
 
 A grant used to carry its age, as measured by each node on the way. A head with a slow clock could so keep healthy members confirmed, and one with a fast clock could stop waiting for a
