@@ -200,3 +200,7 @@ All on one 32-core machine that other work kept busy, with debug builds.
 
 3a47eab is the fix for the failure at 4dddb74. Its two runs were made once each, side by side and beside builds. Their harnesses stalled for up to 0.9 s and 3 s,
 and skipped 41% and 53% of the load. A seed repeats only the order of the phases, so one pass does not prove that the failure is gone.
+
+## After the last two fixes
+
+At 8dd40f8, `--full` with seed 32612 and `--released` with seed 16076 each ran once, and failed no safety check. `docs/performance.md` has the counts, and the two liveness checks that were late.
