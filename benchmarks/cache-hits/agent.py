@@ -68,7 +68,7 @@ class Rig:
         self.nginx("origin", self.others, ORIGIN.replace("BODY", "x" * args.bytes))
         start(self.others, args.larkspur, "intake", "--config", self.work / "intake.toml")
         edge = (self.work / "edge.toml").read_text().partition("[edge]")[0]
-        (self.work / "agent.toml").write_text(f'{edge}[agent]\ngate = "gate"\n')
+        (self.work / "agent.toml").write_text(f'{edge}[agent]\ngate = "gate"\ncheckpoint = "checkpoint"\n')
         self.agent = start(self.cores, args.larkspur, "agent", "--config", self.work / "agent.toml")
         wait_for(7401, "/readyz")
 

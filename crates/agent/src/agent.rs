@@ -69,8 +69,8 @@ impl Agent {
     pub(crate) fn join(&mut self, gate: Arc<dyn Sink>, admin: Admin) -> Result<Running> {
         let protocol = Protocol::new();
         let installer = self.start_installer(Arc::clone(&gate), protocol.clone())?;
-        let effects = Effects { gate, installer, observer: self.node.observer.clone() };
         let core = Edge::new(self.node.protocol.clone(), self.node.clock.now());
+        let effects = Effects { gate, installer, observer: self.node.observer.clone() };
         let protocol = self.node.run_with(protocol, EdgeMachine { core, effects }, admin)?;
         Ok(Running(protocol))
     }

@@ -4,13 +4,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
-use larkspur_service::{Admin, Config, RoleSettings};
-use larkspur_shm::Writer;
+use larkspur_service::{Config, RoleSettings};
+use larkspur_shm::{Inheritance, Layout, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
-use crate::shared::Shared;
+use crate::checkpoints::Keeper;
+use crate::figures::Figures;
+use crate::shared::{Shared, digest};
 
 /// The `[agent]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,11 +23,23 @@ pub struct Settings {
     pub gate: PathBuf,
     /// For the keys that copies carry, at 32 bytes each. It also makes room for 2,000 hosts a MiB.
     pub index_mib: usize,
+    /// Where the gate is saved for after a reboot. Empty for nowhere.
+    pub checkpoint: PathBuf,
+}
+
+impl Settings {
+    fn checkpoint(&self) -> Option<&Path> {
+        Some(self.checkpoint.as_path()).filter(|path| !path.as_os_str().is_empty())
+    }
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { gate: "/run/larkspur/gate".into(), index_mib: 128 }
+        Self {
+            gate: "/run/larkspur/gate".into(),
+            index_mib: 128,
+            checkpoint: "/var/lib/larkspur/checkpoint".into(),
+        }
     }
 }
 
@@ -34,6 +49,8 @@ impl RoleSettings for Settings {
     fn resolve(&mut self, folder: &Path) -> Result<()> {
         ensure!((1..=65_536).contains(&self.index_mib), "`index_mib` must be from 1 to 65536");
         self.gate = folder.join(&self.gate);
+        self.checkpoint = self.checkpoint().map(|path| folder.join(path)).unwrap_or_default();
+        ensure!(self.checkpoint != self.gate, "`checkpoint` and `gate` must be different files");
         Ok(())
     }
 }
@@ -46,29 +63,39 @@ pub fn run(config: &Config<Settings>, seams: Seams) -> Result<()> {
 }
 
 async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
-    let Settings { gate: path, index_mib } = &config.role;
     let mut agent = Agent::open(config, seams)?;
-    let writer =
-        Writer::create(path, index_mib << 20).with_context(|| format!("cannot create {}", path.display()))?;
-    let gate = Arc::new(Shared { writer: writer.into(), overflow: Default::default() });
-    let reported = Arc::clone(&gate);
-    let details = move || {
-        let usage = reported.writer.lock().usage();
-        serde_json::json!({
-            "gate_slots": usage.slots,
-            "gate_keys": usage.keys,
-            "gate_evictions": usage.evictions,
-            "gate_serving": usage.is_confirmed,
-        })
-    };
-    let running = agent.join(gate.clone(), Admin { details: Box::new(details), ..Admin::default() })?;
+    let fingerprinter = agent.guard().fingerprinter;
+    let gate = Arc::new(Shared::new(open_gate(config, &fingerprinter)?, fingerprinter));
+    let figures = Figures::new(Arc::clone(&gate));
+    agent.registry().register_collector(Box::new(figures.clone()));
+    let keeper =
+        config.role.checkpoint().map(|path| Keeper::start(&gate, path, figures.saving())).transpose()?;
+    let running = agent.join(gate.clone(), figures.admin())?;
     agent.shutdown().run_until_cancelled(gate.overflow.cancelled()).await;
     // The cache runs on, so it must stop serving unchecked before receipts stop waiting for it.
     gate.writer.lock().retire();
     running.leave().await;
+    keeper.into_iter().for_each(Keeper::finish);
     ensure!(
         !gate.overflow.is_cancelled(),
         "the hosts do not fit: raise `index_mib` to 1 for every 2,000 hosts"
     );
     Ok(())
+}
+
+fn open_gate(config: &Config<Settings>, fingerprinter: &Fingerprinter) -> Result<Writer> {
+    let Settings { gate: path, index_mib, .. } = &config.role;
+    // Fingerprints go by the key, and positions by the order of the intakes.
+    let cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.as_str()).collect();
+    let layout = Layout { index_bytes: index_mib << 20, network: digest(fingerprinter, &cities) };
+    let (writer, inheritance) = Writer::open(path, layout, config.role.checkpoint())
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    match inheritance {
+        Inheritance::Gate => tracing::info!("took over the last agent's gate"),
+        Inheritance::Checkpoint => tracing::info!("rebuilt the gate from its checkpoint"),
+        Inheritance::Nothing(reason) => {
+            tracing::info!(%reason, "no checkpoint to start from, so any earlier copies will be fetched again")
+        }
+    }
+    Ok(writer)
 }

@@ -21,7 +21,9 @@
 //! For a cache in another process, [`run`] is the whole daemon, and keeps the gate in shared memory.
 
 mod agent;
+mod checkpoints;
 mod daemon;
+mod figures;
 mod machine;
 mod publishers;
 mod shared;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::FrameRef;
 use larkspur_publishers::Publishers;
+use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
 use larkspur_shm::Writer;
 use larkspur_types::Time;
@@ -17,23 +18,35 @@ pub struct Shared {
     pub writer: Mutex<Writer>,
     /// Fires if a host does not fit.
     pub overflow: CancellationToken,
+    fingerprinter: Fingerprinter,
+    /// The newest table, for as long as the gate's hosts are the last agent's. A new agent may pass through older
+    /// versions than that one had, and following them would cost the copies of every host that has changed since.
+    deferred: Mutex<Option<Publishers>>,
 }
 
-impl Sink for Shared {
-    fn apply(&self, frame: &FrameRef<'_>, issued_by: Time) {
-        self.writer.lock().apply(frame.purges(), issued_by);
+/// A keyed hash that is the same in every release.
+pub fn digest(fingerprinter: &Fingerprinter, parts: &[&str]) -> u64 {
+    fingerprinter.publisher(&format!("\n{}", parts.join("\n"))).everything().to_bits()
+}
+
+fn parse(name: &str) -> Host {
+    Host::parse_pattern(name).expect("the table holds only valid hosts")
+}
+
+impl Shared {
+    pub fn new(writer: Writer, fingerprinter: Fingerprinter) -> Self {
+        let deferred = Some(Publishers::default()).into();
+        Self { writer: writer.into(), overflow: CancellationToken::new(), fingerprinter, deferred }
     }
 
-    fn invalidate_all(&self) {
-        self.writer.lock().invalidate_all();
+    /// Kills the copies of each host that is not as the last agent left it.
+    fn follow_first(&self, table: &Publishers, now: Time) {
+        let hosts: Vec<_> = table.iter().flat_map(|publisher| &publisher.hosts).map(|it| parse(it)).collect();
+        self.writer.lock().retain_hosts(hosts);
+        self.follow(&Publishers::default(), table, now);
     }
 
-    fn confirm(&self, as_of: Time) {
-        self.writer.lock().confirm(as_of);
-    }
-
-    fn prepare(&self, fingerprinter: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time) {
-        let parse = |name: &str| Host::parse_pattern(name).expect("the table holds only valid hosts");
+    fn follow(&self, old: &Publishers, new: &Publishers, now: Time) {
         for name in old.iter().flat_map(|publisher| &publisher.hosts) {
             if new.listed(name).is_none() {
                 self.writer.lock().remove_host(&parse(name));
@@ -47,17 +60,52 @@ impl Sink for Shared {
                 let tenure = |table: &Publishers| {
                     table.listed(name).map(|site| (site.generation, Arc::clone(site.publisher)))
                 };
-                let has_moved =
-                    tenure(old).zip(tenure(new)).is_none_or(|(was, is)| was.0 != is.0 || was.1.id != is.1.id);
-                if has_moved
-                    && !self.writer.lock().set_owner(&parse(name), fingerprinter.publisher(&publisher.id))
-                {
-                    return self.overflow.cancel();
+                let (generation, _) = tenure(new).expect("the table lists each publisher's hosts");
+                let has_moved = tenure(old).is_none_or(|was| was.0 != generation || was.1.id != publisher.id);
+                if has_moved {
+                    let owner = self.fingerprinter.publisher(&publisher.id);
+                    let source =
+                        digest(&self.fingerprinter, &[publisher.origin.as_str(), &generation.to_string()]);
+                    if !self.writer.lock().set_owner(&parse(name), owner, source) {
+                        return self.overflow.cancel();
+                    }
                 }
                 if has_new_bound || has_moved && bound_since(new) > 0 {
                     self.writer.lock().set_bound(&parse(name), publisher.staleness_bound(), now);
                 }
             }
+        }
+        self.writer.lock().set_table_version(new.version());
+    }
+}
+
+impl Sink for Shared {
+    fn apply(&self, frame: &FrameRef<'_>, issued_by: Time) {
+        self.writer.lock().apply(frame.purges(), issued_by);
+    }
+
+    fn invalidate_all(&self) {
+        self.writer.lock().invalidate_all();
+    }
+
+    fn confirm(&self, as_of: Time) {
+        // The network's table is older than the last agent's, as when every intake was restored from a backup.
+        let mut deferred = self.deferred.lock();
+        deferred.take().inspect(|table| self.follow_first(table, boot_time()));
+        self.writer.lock().confirm(as_of);
+    }
+
+    fn prepare(&self, _: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time) {
+        let mut deferred = self.deferred.lock();
+        if deferred.is_none() {
+            drop(deferred);
+            self.follow(old, new, now);
+        } else if new.version() < self.writer.lock().table_version() {
+            *deferred = Some(new.clone());
+        } else {
+            // With the lock held, so that no confirmation covers hosts that are half followed.
+            *deferred = None;
+            self.follow_first(new, now);
         }
     }
 }

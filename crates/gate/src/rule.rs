@@ -51,6 +51,11 @@ impl Purged {
         before.fetch_max(issued_by.as_nanos().saturating_add(1), Ordering::Release);
     }
 
+    /// For a checkpoint.
+    pub fn words(&self) -> [&AtomicU64; 2] {
+        [&self.hard_before, &self.soft_before]
+    }
+
     #[inline]
     pub(crate) fn hard_before(&self) -> Time {
         Time::from_nanos(self.hard_before.load(Ordering::Acquire))

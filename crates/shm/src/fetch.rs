@@ -34,7 +34,7 @@ pub struct Renewal<'a> {
 impl Fetch {
     pub(crate) fn new(region: Option<Arc<Region>>) -> Self {
         Self {
-            epoch: region.as_ref().map(|region| region.epoch()),
+            epoch: region.as_ref().map(|region| region.lineage().epoch()),
             first_purge: region.as_ref().map_or(0, |region| region.recent().end()),
             began: boot_time(),
             region,
@@ -74,11 +74,13 @@ impl Fetch {
 
     /// The stamp for the reply. It already shows any purge that overtook the fetch.
     pub fn stamp(&mut self, renewal: Option<Renewal<'_>>) -> String {
+        let began = self.region.as_ref().map_or(Time::ZERO, |region| region.lineage().time(self.began));
         let mut stamp = Stamp {
             epoch: None,
             began: self.began,
-            body_began: self.began,
-            validated: self.began,
+            indexed: Time::NEVER,
+            body_began: began,
+            validated: began,
             hosts: self.hosts.iter().map(|host| host.0).collect(),
             claims: SmallVec::new(),
         };
@@ -102,16 +104,19 @@ impl Fetch {
             let old =
                 Stamp::parse(renewal.stamp).filter(|old| old.purges(region, now) != Verdict::Refetch)?;
             stamp.body_began = old.body_began;
-            stamp.validated = if renewal.by_etag { self.began } else { old.body_began };
+            if !renewal.by_etag {
+                stamp.validated = old.body_began;
+            }
             // A 304 may drop the very tag that a late purge names.
             stamp.claims = old.claims;
         }
-        let index = region.index();
+        let (index, adopted) = (region.index(), region.lineage().adopted());
         let mut claims: Vec<(Fingerprint, Claim)> =
-            self.keys.iter().chain(&self.tags).map(|&key| (key, index.claim(key, now))).collect();
+            self.keys.iter().chain(&self.tags).map(|&key| (key, index.claim(key, now, adopted))).collect();
         claims.sort_unstable();
         // The agent pushes a purge and then looks in the index, and this does the reverse. So one sees the other.
         replay(region, self.first_purge, &claims)?;
+        stamp.indexed = region.lineage().time(boot_time());
         stamp.claims.extend(claims.iter().map(|&(_, claim)| claim));
         stamp.claims.sort_unstable();
         stamp.claims.dedup();

@@ -1,7 +1,8 @@
 //! Each host's publisher, as far as a cache needs it. Only the agent writes this table.
 //!
 //! A fetch may read an entry that is half written. The agent purges the host's tenure key after each
-//! change, so the stamp of such a fetch is dead.
+//! change, so the stamp of such a fetch is dead. Only then does it mark the change as finished, so that its
+//! successor repeats any that a crash or a checkpoint caught half done.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,27 +15,53 @@ use crate::index::places;
 
 #[repr(C)]
 pub struct HostEntry {
-    /// The host's tenure key with the lowest bit set, or zero if the entry is free.
+    /// The host's tenure key with the lowest bit set, or without it while the host is leaving. Zero if free.
     name: AtomicU64,
+    /// Stands for the host's publisher, origin and generation. Zero while they are changing.
+    source: AtomicU64,
     owner: [AtomicU64; 2],
     /// For this host's copies, a confirmation lapses this many nanoseconds early.
     shortening: AtomicU64,
 }
 
 impl HostEntry {
+    /// All that a checkpoint keeps. A new agent sets every bound again.
+    pub fn words(&self) -> [&AtomicU64; 4] {
+        [&self.name, &self.source, &self.owner[0], &self.owner[1]]
+    }
+
+    /// The tenure key, and whether the host is leaving.
+    pub fn tenant(&self) -> Option<(Fingerprint, bool)> {
+        let name = self.name.load(SeqCst);
+        (name != 0).then(|| (Fingerprint::from_hash(name), name & 1 == 0))
+    }
+
     pub fn owner(&self) -> PublisherKeys {
         let [low, high] = self.owner.each_ref().map(|word| u128::from(word.load(SeqCst)));
         PublisherKeys::from_bits(high << 64 | low)
     }
 
-    pub fn assign(&self, host: Fingerprint, owner: PublisherKeys) {
+    /// Calls `purge` if this is a change.
+    pub fn assign(&self, host: Fingerprint, owner: PublisherKeys, source: u64, purge: impl FnOnce()) {
+        self.shorten(Duration::ZERO);
+        let (name, source) = (host.to_bits() | 1, source.max(1));
+        if (self.name.load(SeqCst), self.source.load(SeqCst)) == (name, source)
+            && self.owner().to_bits() == owner.to_bits()
+        {
+            return;
+        }
+        self.source.store(0, SeqCst);
         self.owner[0].store(owner.to_bits() as u64, SeqCst);
         self.owner[1].store((owner.to_bits() >> 64) as u64, SeqCst);
-        self.shorten(Duration::ZERO);
-        self.name.store(host.to_bits() | 1, SeqCst);
+        self.name.store(name, SeqCst);
+        purge();
+        self.source.store(source, SeqCst);
     }
 
-    pub fn free(&self) {
+    pub fn free(&self, purge: impl FnOnce()) {
+        self.name.fetch_and(!1, SeqCst);
+        self.source.store(0, SeqCst);
+        purge();
         self.name.store(0, SeqCst);
     }
 

@@ -51,6 +51,16 @@ fn holds(tenant: u64, key: Fingerprint) -> bool {
 }
 
 impl Slot {
+    /// All that a checkpoint keeps.
+    pub fn words(&self) -> [&AtomicU64; 3] {
+        let [hard, soft] = self.purged.words();
+        [&self.tenant, hard, soft]
+    }
+
+    pub fn is_used(&self) -> bool {
+        self.tenant.load(Relaxed) != 0
+    }
+
     /// Counts in steps of 17 s, so that hits on a hot key almost never write.
     pub fn touch(&self, now: Time) {
         let step = (now.as_nanos() >> 34) + 1;
@@ -70,7 +80,9 @@ impl<'a> Index<'a> {
         }
     }
 
-    pub fn claim(self, key: Fingerprint, now: Time) -> Claim {
+    /// No copy from before `adopted` can match a slot that is taken now, even if someone has put back an old
+    /// copy of the file, in which generations come round again.
+    pub fn claim(self, key: Fingerprint, now: Time, adopted: Option<Time>) -> Claim {
         let claim = |place: usize, tenant: u64| {
             self.slots[place].touch(now);
             Claim((place as u64) << 32 | u64::from(tenant as u32))
@@ -86,8 +98,13 @@ impl<'a> Index<'a> {
                 .min_by_key(|&(place, tenant)| (tenant != 0, self.slots[place].last_read.load(Relaxed)))
                 .expect("a set has slots");
             let new = key.to_bits() & !GENERATION_MASK | ((old & GENERATION_MASK) % GENERATION_MASK + 1);
-            if !holds(old, key) && self.slots[place].tenant.compare_exchange(old, new, SeqCst, SeqCst).is_ok()
-            {
+            if holds(old, key) {
+                continue;
+            }
+            if let Some(adopted) = adopted {
+                self.slots[place].purged.record(Purge::new(key, false), adopted);
+            }
+            if self.slots[place].tenant.compare_exchange(old, new, SeqCst, SeqCst).is_ok() {
                 if old == 0 { &self.counts.keys } else { &self.counts.evictions }.fetch_add(1, Relaxed);
                 return claim(place, new);
             }

@@ -4,17 +4,19 @@
 //! each copy. Nobody takes a lock, and every change is one atomic write after which the state is sound. So any
 //! process can be killed or frozen at any instruction. The file holds no pointers.
 //!
+//! A new agent adopts the file. After a reboot it rebuilds it from [`Checkpoints`] on disk.
+//!
 //! ```
 //! use larkspur_gate::Verdict;
 //! use larkspur_keys::{Fingerprinter, Host};
-//! use larkspur_shm::{Gate, Writer};
+//! use larkspur_shm::{Gate, Layout, Writer};
 //! # use larkspur_clock::boot_time;
 //! # let folder = tempfile::tempdir()?;
 //! # let path = folder.path().join("gate");
 //!
 //! let (host, keys) = (Host::parse("news.example")?, Fingerprinter::new([7; 32]).publisher("news"));
-//! let mut agent = Writer::create(&path, 1 << 20)?;
-//! assert!(agent.set_owner(&host, keys));
+//! let (mut agent, _) = Writer::open(&path, Layout { index_bytes: 1 << 20, network: 1 }, None)?;
+//! assert!(agent.set_owner(&host, keys, 1));
 //! agent.confirm(boot_time());
 //!
 //! let cache = Gate::new(path);
@@ -28,15 +30,20 @@
 //! # Ok::<_, Box<dyn std::error::Error>>(())
 //! ```
 
+mod checkpoint;
+mod chunks;
 mod fetch;
 mod gate;
 mod hosts;
 mod index;
+mod lineage;
 mod recent;
 mod region;
 mod stamp;
 mod writer;
 
+pub use checkpoint::{Checkpoints, Commit};
 pub use fetch::{Fetch, Renewal};
 pub use gate::{Finding, Gate};
-pub use writer::{Usage, Writer};
+pub use region::Layout;
+pub use writer::{Inheritance, Usage, Writer};

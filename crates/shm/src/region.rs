@@ -17,10 +17,11 @@ use rustc_hash::FxBuildHasher;
 
 use crate::hosts::{HostEntry, Hosts};
 use crate::index::{Counts, Index, Slot, WAYS};
+use crate::lineage::{Lineage, random};
 use crate::recent::{Recent, RecentEntry};
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
-const MAGIC: u64 = u64::from_le_bytes(*b"larkspr1");
+const MAGIC: u64 = u64::from_le_bytes(*b"larkspr2");
 const HEADER_BYTES: usize = 4096;
 
 /// Tells this machine's clock from that of another boot or time namespace, whose times mean nothing here.
@@ -41,14 +42,56 @@ pub struct Header {
     magic: AtomicU64,
     clock_id: AtomicU64,
     slots: AtomicU64,
+    network: AtomicU64,
     /// The fingerprint key of hosts that have no publisher.
-    nobody: [AtomicU64; 2],
-    /// Stamps of any other epoch are dead. It starts at random.
-    pub epoch: AtomicU64,
+    pub nobody: [AtomicU64; 2],
     pub confirmed_until: AtomicU64,
+    lineage: Lineage,
     /// Every hit reads the fields above, so those that change often lie apart.
     recent_count: CacheLine<AtomicU64>,
     counts: CacheLine<Counts>,
+    pub bookmark: Bookmark,
+}
+
+/// How far the agent has come. No word is ever ahead of the index, so any mix of old and new words is true.
+#[repr(C, align(64))]
+pub struct Bookmark {
+    /// Zero if the positions are not known.
+    pub streams: AtomicU64,
+    pub positions: [AtomicU64; 16],
+    /// The version of the table that the hosts follow.
+    pub table: AtomicU64,
+}
+
+impl Bookmark {
+    pub fn positions(&self) -> Vec<u64> {
+        let positions = self.positions.iter().take(self.streams.load(Acquire) as usize);
+        positions.map(|word| word.load(Acquire)).collect()
+    }
+
+    pub fn set_positions(&self, positions: impl IntoIterator<Item = u64>) {
+        let stored =
+            self.positions.iter().zip(positions).map(|(word, position)| word.store(position, Release));
+        self.streams.store(stored.count() as u64, Release);
+    }
+}
+
+/// An agent takes over only a gate or a checkpoint for which these are its own.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    pub index_bytes: usize,
+    /// Differs between any two networks whose positions or fingerprints mean different things.
+    pub network: u64,
+}
+
+impl Layout {
+    fn slots(self) -> usize {
+        (self.index_bytes / size_of::<Slot>()).max(1).next_multiple_of(8 * WAYS)
+    }
+
+    pub(crate) fn identity(self) -> [u64; 2] {
+        [self.slots() as u64, self.network]
+    }
 }
 
 pub struct Region {
@@ -80,17 +123,15 @@ fn file_bytes(slots: usize) -> usize {
 
 impl Region {
     /// Lays out a new, empty file.
-    pub fn create(file: &File, index_bytes: usize) -> io::Result<Self> {
-        let slots = (index_bytes / size_of::<Slot>()).max(1).next_multiple_of(8 * WAYS);
+    pub fn create(file: &File, layout: Layout) -> io::Result<Self> {
+        let slots = layout.slots();
         // With holes, a full file system would kill the cache with SIGBUS.
         rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, file_bytes(slots) as u64)?;
         let region = Self { map: MmapRaw::map_raw(file)?, slots, inode: file.metadata()?.ino() };
         let header = region.header();
-        // The standard library seeds this hasher from the kernel.
-        let random = std::hash::RandomState::new();
-        for (number, word) in header.nobody.iter().chain([&header.epoch]).enumerate() {
-            word.store(random.hash_one(number), Relaxed);
-        }
+        header.nobody.iter().for_each(|word| word.store(random(), Relaxed));
+        header.lineage.begin_epoch();
+        header.network.store(layout.network, Relaxed);
         header.clock_id.store(*CLOCK_ID, Relaxed);
         header.slots.store(slots as u64, Relaxed);
         header.magic.store(MAGIC, Release);
@@ -146,8 +187,12 @@ impl Region {
         [self.tenure_key(host)].into_iter().chain(host.wildcards().map(|wildcard| self.tenure_key(&wildcard)))
     }
 
-    pub fn epoch(&self) -> u64 {
-        self.header().epoch.load(SeqCst)
+    pub fn lineage(&self) -> &Lineage {
+        &self.header().lineage
+    }
+
+    pub fn identity(&self) -> [u64; 2] {
+        [self.slots as u64, self.header().network.load(Relaxed)]
     }
 
     /// What is left of the latest confirmation, under everyone's bound.

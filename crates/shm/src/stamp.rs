@@ -14,7 +14,10 @@ const DIGITS: usize = 16;
 pub struct Stamp {
     /// `None` if the copy was dead from the start.
     pub epoch: Option<u64>,
+    /// On the machine's clock, or zero if that was another boot's. The other times are the gate's.
     pub began: Time,
+    /// When the index had all that it needs to know of this copy.
+    pub indexed: Time,
     /// When the request that brought the body began, which a 304 does not change.
     pub body_began: Time,
     /// When the last request that could answer a soft purge began.
@@ -33,7 +36,7 @@ fn word(digits: &[u8; DIGITS]) -> Option<u64> {
 
 impl Stamp {
     pub fn to_text(&self) -> String {
-        let times = [self.began, self.body_began, self.validated].map(Time::as_nanos);
+        let times = [self.began, self.indexed, self.body_began, self.validated].map(Time::as_nanos);
         let counts = (self.hosts.len() as u64) << 32 | self.claims.len() as u64;
         let words = [*CLOCK_ID, self.epoch.unwrap_or(0), counts].into_iter().chain(times);
         let words = words.chain(self.hosts.iter().map(|host| host.to_bits()));
@@ -43,18 +46,19 @@ impl Stamp {
         })
     }
 
-    /// `None` if the text is cut short, is no stamp, or has the times of another clock.
+    /// `None` if the text is cut short, or is no stamp.
     pub fn parse(text: &[u8]) -> Option<Self> {
         let (words, []) = text.as_chunks() else { return None };
-        let (fixed, rest) = words.split_first_chunk::<6>()?;
-        let [clock_id, epoch, counts, began, body_began, validated] = fixed.each_ref().map(word);
+        let (fixed, rest) = words.split_first_chunk::<7>()?;
+        let [clock_id, epoch, counts, began, indexed, body_began, validated] = fixed.each_ref().map(word);
         let (hosts, claims) = rest.split_at_checked((counts? >> 32) as usize)?;
-        if clock_id? != *CLOCK_ID || claims.len() != counts? as u32 as usize {
+        if claims.len() != counts? as u32 as usize {
             return None;
         }
         Some(Self {
             epoch: epoch.filter(|&epoch| epoch != 0),
-            began: Time::from_nanos(began?),
+            began: Time::from_nanos(if clock_id? == *CLOCK_ID { began? } else { 0 }),
+            indexed: Time::from_nanos(indexed?),
             body_began: Time::from_nanos(body_began?),
             validated: Time::from_nanos(validated?),
             hosts: hosts
@@ -67,7 +71,7 @@ impl Stamp {
 
     /// What the purges say of the copy. It also keeps the copy's keys in the index.
     pub fn purges(&self, region: &Region, now: Time) -> Verdict {
-        if self.epoch != Some(region.epoch()) {
+        if !self.epoch.is_some_and(|epoch| region.lineage().knows(epoch, self.indexed)) {
             return Verdict::Refetch;
         }
         let (index, mut is_indexed) = (region.index(), true);

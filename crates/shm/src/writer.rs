@@ -3,7 +3,8 @@
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::time::Duration;
 
@@ -11,13 +12,14 @@ use larkspur_clock::boot_time;
 use larkspur_gate::rule;
 use larkspur_keys::{Host, PublisherKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::region::Region;
+use crate::checkpoint::{Checkpoints, Commit, Saved};
+use crate::region::{Layout, Region};
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
-    region: Region,
+    region: Arc<Region>,
     /// Bounds that wait for a confirmation, each with the time at which it was set.
     waiting: FxHashMap<Fingerprint, (Time, Duration)>,
     is_retired: bool,
@@ -33,39 +35,85 @@ pub struct Usage {
     pub is_confirmed: bool,
 }
 
+/// What a new agent found of its predecessor's work.
+#[derive(Debug)]
+pub enum Inheritance {
+    Gate,
+    Checkpoint,
+    /// With the reason why the checkpoint would not do.
+    Nothing(io::Error),
+}
+
 impl Writer {
-    /// Puts a new, unconfirmed gate at `path`. Every stamp from an earlier one is dead in it.
-    pub fn create(path: &Path, index_bytes: usize) -> io::Result<Self> {
+    /// Takes over the gate at `path`, or else rebuilds it from the checkpoint, or else makes an empty one in
+    /// which every earlier stamp is dead. It is unconfirmed. Apply every purge after [`Self::bookmark`] before
+    /// confirming it, each dated no earlier than now, or else call [`Self::invalidate_all`].
+    pub fn open(path: &Path, layout: Layout, checkpoint: Option<&Path>) -> io::Result<(Self, Inheritance)> {
         let open = |path: &Path| {
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
         };
         let lock = open(&path.with_added_extension("lock"))?;
         lock.try_lock().map_err(|_| io::Error::other("another agent is using it"))?;
         // Caches look for a new file once the old one is unconfirmed.
-        if let Ok(old) = Region::open(path) {
-            old.withdraw_confirmation();
-        }
-        let draft = path.with_added_extension("new");
-        let file = open(&draft)?;
-        file.set_len(0)?;
-        file.set_permissions(Permissions::from_mode(0o660))?;
-        let region = Region::create(&file, index_bytes)?;
-        fs::rename(draft, path)?;
-        Ok(Self { region, waiting: FxHashMap::default(), is_retired: false, _lock: lock })
+        let old = Region::open(path).ok().inspect(Region::withdraw_confirmation);
+        let (region, inheritance) = if let Some(old) = old.filter(|old| old.identity() == layout.identity()) {
+            old.lineage().adopt();
+            (old, Inheritance::Gate)
+        } else {
+            let draft = path.with_added_extension("new");
+            let file = open(&draft)?;
+            file.set_len(0)?;
+            file.set_permissions(Permissions::from_mode(0o660))?;
+            let region = Region::create(&file, layout)?;
+            let checkpoint = checkpoint.ok_or_else(|| io::Error::other("none is configured"));
+            let inheritance = match checkpoint.and_then(Saved::open).and_then(|saved| saved.fitting(&region))
+            {
+                Ok(saved) => saved.restore(&region).map(|()| Inheritance::Checkpoint)?,
+                Err(error) => Inheritance::Nothing(error),
+            };
+            fs::rename(draft, path)?;
+            (region, inheritance)
+        };
+        let (region, waiting) = (Arc::new(region), FxHashMap::default());
+        Ok((Self { region, waiting, is_retired: false, _lock: lock }, inheritance))
     }
 
     /// As `larkspur_gate::Gate::apply`.
     pub fn apply(&mut self, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
-        let (recent, index) = (self.region.recent(), self.region.index());
-        for purge in purges {
-            recent.push(purge, issued_by);
-            index.record(purge, issued_by);
-        }
+        apply(&self.region, purges, issued_by);
     }
 
-    /// Kills every copy and every fetch in flight.
+    /// Kills every copy and every fetch in flight, and drops the bookmark.
     pub fn invalidate_all(&mut self) {
-        self.region.header().epoch.fetch_add(1, SeqCst);
+        self.region.header().bookmark.streams.store(0, SeqCst);
+        self.region.lineage().begin_epoch();
+    }
+
+    /// For each stream, a position up to which every purge has been applied.
+    pub fn bookmark(&self) -> Option<Vec<u64>> {
+        Some(self.region.header().bookmark.positions()).filter(|positions| !positions.is_empty())
+    }
+
+    pub fn set_bookmark(&mut self, positions: impl IntoIterator<Item = u64>) {
+        self.region.header().bookmark.set_positions(positions);
+    }
+
+    /// The version of the table that the hosts were last said to follow.
+    pub fn table_version(&self) -> u64 {
+        self.region.header().bookmark.table.load(Relaxed)
+    }
+
+    pub fn set_table_version(&mut self, version: u64) {
+        self.region.header().bookmark.table.store(version, Relaxed);
+    }
+
+    pub fn checkpoints(&self, path: PathBuf) -> Checkpoints {
+        Checkpoints::new(Arc::clone(&self.region), path)
+    }
+
+    /// Begins a checkpoint. The rest of the work needs no writer.
+    pub fn commit(&self) -> Commit {
+        Commit::of(&self.region)
     }
 
     /// Says that every purge acknowledged before `as_of` has been applied.
@@ -87,31 +135,39 @@ impl Writer {
         self.region.withdraw_confirmation();
     }
 
-    /// Gives a host or a wildcard to a publisher, under everyone's bound, and kills its copies and fetches. If there is no
-    /// room for the host, its purges could not match, so this retires the gate and returns false.
+    /// Gives a host or a wildcard to a publisher, under everyone's bound. Unless the owner and `source` are as
+    /// before, that kills its copies and fetches. If there is no room for the host, its purges could not match, so
+    /// this retires the gate and returns false.
     #[must_use]
-    pub fn set_owner(&mut self, host: &Host, owner: PublisherKeys) -> bool {
+    pub fn set_owner(&mut self, host: &Host, owner: PublisherKeys, source: u64) -> bool {
         let tenure = self.region.tenure_key(host);
         let Some(entry) = self.region.hosts().find_or_free(tenure) else {
             self.retire();
             return false;
         };
-        entry.assign(tenure, owner);
-        self.end_tenure(tenure);
+        self.waiting.remove(&tenure);
+        entry.assign(tenure, owner, source, || end_tenure(&self.region, tenure));
         true
     }
 
     pub fn remove_host(&mut self, host: &Host) {
         let tenure = self.region.tenure_key(host);
+        self.waiting.remove(&tenure);
         if let Some(entry) = self.region.hosts().find(tenure) {
-            entry.free();
+            entry.free(|| end_tenure(&self.region, tenure));
         }
-        self.end_tenure(tenure);
     }
 
-    fn end_tenure(&mut self, tenure: Fingerprint) {
-        self.waiting.remove(&tenure);
-        self.apply([Purge::new(tenure, false)], boot_time());
+    /// Removes every other host that an earlier agent left.
+    pub fn retain_hosts(&mut self, hosts: impl IntoIterator<Item = Host>) {
+        let kept: FxHashSet<_> = hosts.into_iter().map(|host| self.region.tenure_key(&host)).collect();
+        for entry in self.region.hosts().0 {
+            if let Some((tenure, is_leaving)) = entry.tenant()
+                && (is_leaving || !kept.contains(&tenure))
+            {
+                entry.free(|| end_tenure(&self.region, tenure));
+            }
+        }
     }
 
     /// As `larkspur_gate::Gate::set_bound`, for a host that has an owner.
@@ -132,4 +188,16 @@ impl Writer {
             is_confirmed: !self.region.confirmed_for(boot_time()).is_zero(),
         }
     }
+}
+
+fn apply(region: &Region, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
+    let (recent, index, issued_by) = (region.recent(), region.index(), region.lineage().time(issued_by));
+    for purge in purges {
+        recent.push(purge, issued_by);
+        index.record(purge, issued_by);
+    }
+}
+
+fn end_tenure(region: &Region, tenure: Fingerprint) {
+    apply(region, [Purge::new(tenure, false)], boot_time());
 }

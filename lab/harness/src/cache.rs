@@ -27,7 +27,11 @@ pub enum Cache {
 
 /// Small, since a machine holds many.
 pub fn agent_settings(publishers: usize) -> larkspur_agent::Settings {
-    larkspur_agent::Settings { gate: GATE_FILE.into(), index_mib: 2 + publishers / 2000 }
+    larkspur_agent::Settings {
+        gate: GATE_FILE.into(),
+        index_mib: 2 + publishers / 2000,
+        checkpoint: "checkpoint".into(),
+    }
 }
 
 impl Cache {

@@ -1,5 +1,7 @@
+mod restarts;
+
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Tag};
-use larkspur_shm::{Fetch, Gate, Renewal, Writer};
+use larkspur_shm::{Fetch, Gate, Inheritance, Layout, Renewal, Writer};
 use larkspur_types::{Purge, Time};
 use tempfile::TempDir;
 
@@ -35,6 +37,14 @@ fn far_ahead() -> Time {
     boot_time() + Duration::from_secs(3600)
 }
 
+fn open(
+    path: &Path,
+    index_bytes: usize,
+    checkpoint: Option<&Path>,
+) -> std::io::Result<(Writer, Inheritance)> {
+    Writer::open(path, Layout { index_bytes, network: 1 }, checkpoint)
+}
+
 struct Site {
     agent: Writer,
     cache: Cache,
@@ -48,8 +58,8 @@ impl Site {
     fn unconfirmed(index_bytes: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("gate");
-        let mut agent = Writer::create(&path, index_bytes).unwrap();
-        assert!(agent.set_owner(&host(), keys("news")));
+        let mut agent = open(&path, index_bytes, None).unwrap().0;
+        assert!(agent.set_owner(&host(), keys("news"), 1));
         Self { agent, cache: Cache(Gate::new(path.clone())), path, _folder: folder }
     }
 
@@ -143,7 +153,7 @@ fn a_304_answers_a_soft_purge_only_by_etag_and_a_hard_one_never() {
 #[test]
 fn a_change_of_owner_or_a_skip_kills_copies_and_fetches_in_flight() {
     let changes: [fn(&mut Writer); 3] = [
-        |agent| assert!(agent.set_owner(&host(), keys("other"))),
+        |agent| assert!(agent.set_owner(&host(), keys("other"), 1)),
         |agent| agent.remove_host(&host()),
         Writer::invalidate_all,
     ];
@@ -162,15 +172,15 @@ fn a_host_follows_the_narrowest_name_that_covers_it() {
     let mut site = Site::new(ROOMY);
     let wildcard = Host::parse_pattern("*.example").unwrap();
     let copy = site.cache.fill("a");
-    assert!(site.agent.set_owner(&wildcard, keys("other")));
+    assert!(site.agent.set_owner(&wildcard, keys("other"), 1));
     assert_eq!(site.cache.verdict(&copy), Verdict::Serve);
     site.agent.remove_host(&host());
     let changes: [&dyn Fn(&mut Site); 5] = [
-        &|site| assert!(site.agent.set_owner(&wildcard, keys("news"))),
+        &|site| assert!(site.agent.set_owner(&wildcard, keys("news"), 1)),
         &|site| site.purge("a", false),
         &|site| site.agent.remove_host(&wildcard),
-        &|site| assert!(site.agent.set_owner(&wildcard, keys("news"))),
-        &|site| assert!(site.agent.set_owner(&host(), keys("other"))),
+        &|site| assert!(site.agent.set_owner(&wildcard, keys("news"), 1)),
+        &|site| assert!(site.agent.set_owner(&host(), keys("other"), 1)),
     ];
     for change in changes {
         let copy = site.cache.fill("a");
@@ -195,19 +205,19 @@ fn a_bound_rises_only_with_a_confirmation_from_after_the_change() {
 fn hosts_that_do_not_fit_leave_the_cache_unconfirmed() {
     let mut site = Site::new(TINY);
     let copy = site.cache.fill("a");
-    assert!(!(0..100).all(|n| site.agent.set_owner(&Host::parse(format!("h{n}")).unwrap(), keys("news"))));
+    assert!(!(0..100).all(|n| site.agent.set_owner(&Host::parse(format!("h{n}")).unwrap(), keys("news"), 1)));
     site.agent.confirm(far_ahead());
     assert_eq!(site.cache.verdict(&copy), UNCONFIRMED);
 }
 
 #[test]
-fn a_new_agent_takes_over_from_a_dead_one_and_never_from_a_live_one() {
+fn a_new_agent_with_another_size_of_index_takes_over_from_a_dead_one_and_never_from_a_live_one() {
     let Site { agent, cache, path, _folder } = Site::new(ROOMY);
     let (copy, fetch) = (cache.fill("a"), cache.begin());
-    assert_eq!(Writer::create(&path, TINY).err().unwrap().to_string(), "another agent is using it");
+    assert_eq!(open(&path, TINY, None).err().unwrap().to_string(), "another agent is using it");
     assert_eq!(cache.verdict(&copy), Verdict::Serve);
     drop(agent);
-    let mut agent = Writer::create(&path, TINY).unwrap();
+    let mut agent = open(&path, TINY, None).unwrap().0;
     assert_ne!(cache.verdict(&copy), Verdict::Serve);
     agent.confirm(far_ahead());
     sleep(Duration::from_millis(50));
@@ -235,12 +245,12 @@ fn a_file_that_is_foreign_short_or_from_another_boot_vouches_for_nothing() {
 }
 
 #[test]
-fn a_stamp_that_is_cut_short_or_from_another_boot_reads_as_purged_and_as_old() {
+fn a_stamp_that_is_cut_short_reads_as_purged_and_one_from_another_boot_as_old() {
     let site = Site::new(ROOMY);
     let copy = site.cache.fill("a b");
     let other_boot = format!("{}{}", "0".repeat(16), &copy[16..]);
-    for stamp in (0..copy.len()).map(|length| &copy[..length]).chain([&*other_boot, &copy.replace('0', "x")])
-    {
+    assert!(!site.cache.0.check(HOST, other_boot.as_bytes()).is_newer_than(Time::ZERO));
+    for stamp in (0..copy.len()).map(|length| &copy[..length]).chain([&*copy.replace('0', "x")]) {
         let finding = site.cache.0.check(HOST, stamp.as_bytes());
         assert_eq!((finding.verdict, finding.is_newer_than(Time::ZERO)), (Verdict::Refetch, false));
     }

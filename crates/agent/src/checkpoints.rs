@@ -1,0 +1,104 @@
+//! The thread that saves the gate, within a budget of disk writes and of CPU.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use larkspur_runtime::{boot_time, thread_cpu_ns};
+use larkspur_types::Time;
+use parking_lot::Mutex;
+
+use crate::shared::Shared;
+
+/// A power cut costs the copies of this long. nginx does not sync its own files, so it can lose more.
+const INTERVAL: Duration = Duration::from_secs(5);
+const BYTES_PER_S: f64 = (1 << 20) as f64;
+/// Unused writes are saved up for this long, so that filling a cache or rewriting the file delays no checkpoint.
+const CREDIT: Duration = Duration::from_secs(300);
+/// Reading a large index takes at most a hundredth of a core.
+const REST_PER_WORK: u32 = 100;
+
+/// How the checkpoints are going.
+#[derive(Clone, Default)]
+pub struct Saving {
+    pub bytes_written: u64,
+    pub last_saved: Option<Time>,
+    pub error: Option<String>,
+}
+
+pub struct Keeper {
+    stop: Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Keeper {
+    pub fn start(gate: &Arc<Shared>, path: &Path, saving: Arc<Mutex<Saving>>) -> std::io::Result<Self> {
+        let (gate, path, (stop, stopped)) = (Arc::clone(gate), path.to_owned(), mpsc::channel());
+        let mut checkpoints = gate.writer.lock().checkpoints(path.clone());
+        let run = move || {
+            let (mut budget, mut pause, mut is_last) = (Budget::new(boot_time()), INTERVAL, false);
+            while !is_last {
+                is_last = stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout);
+                let (commit, cpu_ns) = (gate.writer.lock().commit(), thread_cpu_ns());
+                let outcome = checkpoints.save(commit);
+                let (mut saving, now) = (saving.lock(), boot_time());
+                match outcome {
+                    Ok(bytes) => {
+                        pause = budget.spend(now, bytes, Duration::from_nanos(thread_cpu_ns() - cpu_ns));
+                        let bytes_written = saving.bytes_written + bytes;
+                        *saving = Saving { bytes_written, last_saved: Some(now), error: None };
+                    }
+                    Err(error) => {
+                        // A full disk would otherwise be filled again every few seconds.
+                        pause = (2 * pause).min(CREDIT);
+                        let error = format!("cannot write {}: {error}", path.display());
+                        tracing::warn!(error, "a reboot would cost the copies since the last checkpoint");
+                        saving.error = Some(error);
+                    }
+                }
+            }
+        };
+        Ok(Self { stop, thread: thread::Builder::new().name("checkpoints".into()).spawn(run)? })
+    }
+
+    /// Saves once more.
+    pub fn finish(self) {
+        drop(self.stop);
+        _ = self.thread.join();
+    }
+}
+
+struct Budget {
+    /// When all writes so far will have been earned, plus [`CREDIT`].
+    earned_at: Time,
+}
+
+impl Budget {
+    fn new(now: Time) -> Self {
+        Self { earned_at: now }
+    }
+
+    /// Returns how long to wait for the next checkpoint.
+    fn spend(&mut self, now: Time, bytes: u64, cpu: Duration) -> Duration {
+        self.earned_at = self.earned_at.max(now) + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S);
+        (self.earned_at - (now + CREDIT)).max(cpu * REST_PER_WORK).max(INTERVAL)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_delays_nothing_and_a_flood_is_held_to_the_budget() {
+        let (mut now, mut budget) = (Time::ZERO, Budget::new(Time::ZERO));
+        assert_eq!(budget.spend(now, 100 << 20, Duration::ZERO), INTERVAL);
+        for _ in 0..99 {
+            now = now + budget.spend(now, 100 << 20, Duration::ZERO);
+        }
+        assert_eq!(now - Time::ZERO + CREDIT, Duration::from_secs(100 * 100));
+        assert_eq!(Budget::new(now).spend(now, 0, Duration::from_secs(1)), Duration::from_secs(100));
+    }
+}

@@ -1,0 +1,78 @@
+//! What the admin port shows of the shared gate.
+
+use std::fmt;
+use std::sync::Arc;
+
+use larkspur_runtime::boot_time;
+use larkspur_service::Admin;
+use parking_lot::Mutex;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+
+use crate::checkpoints::Saving;
+use crate::shared::Shared;
+
+#[derive(Clone)]
+pub struct Figures {
+    gate: Arc<Shared>,
+    saving: Arc<Mutex<Saving>>,
+}
+
+impl Figures {
+    pub fn new(gate: Arc<Shared>) -> Self {
+        Self { gate, saving: Arc::default() }
+    }
+
+    pub fn saving(&self) -> Arc<Mutex<Saving>> {
+        Arc::clone(&self.saving)
+    }
+
+    pub fn admin(self) -> Admin {
+        let details = move || {
+            let (usage, saving) = (self.gate.writer.lock().usage(), self.saving.lock().clone());
+            serde_json::json!({
+                "gate_slots": usage.slots,
+                "gate_keys": usage.keys,
+                "gate_evictions": usage.evictions,
+                "gate_serving": usage.is_confirmed,
+                "checkpoint_age_ms": saving.last_saved.map(|saved| (boot_time() - saved).as_millis() as u64),
+                "checkpoint_error": saving.error,
+            })
+        };
+        Admin { details: Box::new(details), ..Admin::default() }
+    }
+}
+
+impl Collector for Figures {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (usage, saving) = (self.gate.writer.lock().usage(), self.saving.lock().clone());
+        let mut put = |name, help, metric: &dyn EncodeMetric| {
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        put("gate_slots", "Keys that the index has room for", &ConstGauge::new(usage.slots as u64))?;
+        put("gate_keys", "Keys in the index", &ConstGauge::new(usage.keys))?;
+        put(
+            "gate_evictions",
+            "Keys that left a full index, with their copies",
+            &ConstCounter::new(usage.evictions),
+        )?;
+        put(
+            "checkpoint_written_bytes",
+            "Written to the checkpoint",
+            &ConstCounter::new(saving.bytes_written),
+        )?;
+        put(
+            "checkpoint_failing",
+            "1 if the last checkpoint failed",
+            &ConstGauge::new(u64::from(saving.error.is_some())),
+        )
+    }
+}
+
+impl fmt::Debug for Figures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Figures")
+    }
+}

@@ -1,0 +1,53 @@
+//! A file of checksummed chunks, of which any intact prefix can be read.
+//!
+//! A chunk is its length and a CRC-32 of all chunks so far, each in four bytes, and then Postcard.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::iter;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A longer length is damage.
+const MAX_CHUNK_BYTES: u32 = 16 << 20;
+
+pub struct Appender {
+    file: File,
+    crc: crc32fast::Hasher,
+    pub bytes: u64,
+}
+
+impl Appender {
+    /// `file` is empty.
+    pub fn new(file: File) -> Self {
+        Self { file, crc: crc32fast::Hasher::new(), bytes: 0 }
+    }
+
+    pub fn append(&mut self, value: &impl Serialize) -> io::Result<()> {
+        let body = postcard::to_stdvec(value).map_err(io::Error::other)?;
+        self.crc.update(&body);
+        let head = [body.len() as u32, self.crc.clone().finalize()].map(u32::to_le_bytes);
+        let chunk = [head.as_flattened(), &body].concat();
+        self.bytes += chunk.len() as u64;
+        self.file.write_all(&chunk)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+/// Ends at the first chunk that is torn, damaged or out of place.
+pub fn read<T: DeserializeOwned>(file: &File) -> impl Iterator<Item = T> {
+    let (mut file, mut crc) = (BufReader::new(file), crc32fast::Hasher::new());
+    iter::from_fn(move || {
+        let mut head = [[0; 4]; 2];
+        file.read_exact(head.as_flattened_mut()).ok()?;
+        let [length, sum] = head.map(u32::from_le_bytes);
+        let mut body = vec![0; (length <= MAX_CHUNK_BYTES).then_some(length as usize)?];
+        file.read_exact(&mut body).ok()?;
+        crc.update(&body);
+        (crc.clone().finalize() == sum).then(|| postcard::from_bytes(&body).ok())?
+    })
+}
