@@ -7,8 +7,10 @@ use larkspur_keys::Fingerprinter;
 use larkspur_protocol::Edge;
 use larkspur_runtime::{Clock, Protocol, Seams};
 use larkspur_service::{Admin, CancellationToken, Config, Installer, LivePublishers, Node, RoleSettings};
+use larkspur_tier::{Holdings, Source};
 use prometheus_client::registry::Registry;
 
+use crate::holdings::Holder;
 use crate::machine::{EdgeMachine, Effects, TableInstalled};
 use crate::publishers;
 use crate::sink::Sink;
@@ -24,12 +26,15 @@ pub struct Guard {
     pub publishers: LivePublishers,
     /// Turns a publisher's URLs and tags into the gate's keys.
     pub fingerprinter: Fingerprinter,
+    /// Which purges the gate has applied, for a cache that has a shield or is one.
+    pub holdings: Arc<Holdings>,
 }
 
 /// An agent whose files are read and whose ports are bound, but which has yet to join the network.
 pub struct Agent {
     node: Node,
     gate: Gate,
+    holdings: Arc<Holdings>,
     publishers_file: PathBuf,
 }
 
@@ -37,7 +42,12 @@ impl Agent {
     /// Call it inside a Tokio runtime. `S` is the cache's own section of the config.
     pub fn open<S: RoleSettings>(config: &Config<S>, seams: Seams) -> Result<Self> {
         let node = Node::start(config, seams)?;
-        Ok(Self { node, gate: Gate::new(), publishers_file: config.publishers.clone() })
+        Ok(Self {
+            node,
+            gate: Gate::new(),
+            holdings: Arc::default(),
+            publishers_file: config.publishers.clone(),
+        })
     }
 
     pub fn guard(&self) -> Guard {
@@ -46,6 +56,7 @@ impl Agent {
             clock: self.node.clock.clone(),
             publishers: self.node.publishers.clone(),
             fingerprinter: Fingerprinter::new(self.node.fingerprint_key),
+            holdings: Arc::clone(&self.holdings),
         }
     }
 
@@ -61,16 +72,21 @@ impl Agent {
 
     /// Joins the network, and returns when the cache may take its first readers.
     pub async fn run(mut self, admin: Admin) -> Result<Running> {
-        let running = self.join(Arc::new(self.gate.clone()), admin)?;
+        let running = self.join(Arc::new(self.gate.clone()), self.holdings.clone(), admin)?;
         publishers::await_first(&self.node, &self.gate, &self.publishers_file).await?;
         Ok(running)
     }
 
-    pub(crate) fn join(&mut self, gate: Arc<dyn Sink>, admin: Admin) -> Result<Running> {
+    pub(crate) fn join(
+        &mut self,
+        gate: Arc<dyn Sink>,
+        holder: Arc<dyn Holder>,
+        admin: Admin,
+    ) -> Result<Running> {
         let protocol = Protocol::new();
-        let installer = self.start_installer(Arc::clone(&gate), protocol.clone())?;
+        let installer = self.start_installer(Arc::clone(&gate), Arc::clone(&holder), protocol.clone())?;
         let core = Edge::new(self.node.protocol.clone(), self.node.clock.now());
-        let effects = Effects { gate, installer, observer: self.node.observer.clone() };
+        let effects = Effects { gate, holder, installer, observer: self.node.observer.clone() };
         let protocol = self.node.run_with(protocol, EdgeMachine { core, effects }, admin)?;
         Ok(Running(protocol))
     }
@@ -78,13 +94,15 @@ impl Agent {
     fn start_installer(
         &self,
         gate: Arc<dyn Sink>,
+        holder: Arc<dyn Holder>,
         protocol: Protocol<EdgeMachine>,
     ) -> std::io::Result<Installer> {
         let Guard { clock, publishers: live, fingerprinter, .. } = self.guard();
-        let observer = self.node.observer.clone();
+        let (observer, expecting) = (self.node.observer.clone(), Arc::clone(&holder));
         Installer::start(
             live.clone(),
             move |old, new| {
+                expecting.update(&mut |holdings| _ = holdings.expect(Source::Table, new.version()));
                 gate.prepare(&fingerprinter, old, new, clock.now());
                 if new.rewinds(old) {
                     gate.invalidate_all();
@@ -94,7 +112,9 @@ impl Agent {
                 }
             },
             move |snapshot| {
-                observer.iter().for_each(|observer| observer.installed(live.current().version()));
+                let version = live.current().version();
+                holder.installed(version);
+                observer.iter().for_each(|observer| observer.installed(version));
                 protocol.send(TableInstalled(snapshot));
             },
         )

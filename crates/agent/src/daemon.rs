@@ -8,6 +8,7 @@ use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
 use larkspur_service::{Config, RoleSettings};
 use larkspur_shm::{Inheritance, Layout, Writer};
+use larkspur_tier::TierKey;
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
@@ -65,12 +66,14 @@ pub fn run(config: &Config<Settings>, seams: Seams) -> Result<()> {
 async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     let mut agent = Agent::open(config, seams)?;
     let fingerprinter = agent.guard().fingerprinter;
-    let gate = Arc::new(Shared::new(open_gate(config, &fingerprinter)?, fingerprinter));
+    let writer = open_gate(config, &fingerprinter)?;
+    writer.set_tier_key(TierKey::of(&fingerprinter));
+    let gate = Arc::new(Shared::new(writer, fingerprinter));
     let figures = Figures::new(Arc::clone(&gate));
     agent.registry().register_collector(Box::new(figures.clone()));
     let keeper =
         config.role.checkpoint().map(|path| Keeper::start(&gate, path, figures.saving())).transpose()?;
-    let running = agent.join(gate.clone(), figures.admin())?;
+    let running = agent.join(gate.clone(), gate.clone(), figures.admin())?;
     agent.shutdown().run_until_cancelled(gate.overflow.cancelled()).await;
     // The cache runs on, so it must stop serving unchecked before receipts stop waiting for it.
     gate.writer.lock().retire();

@@ -24,6 +24,7 @@ mod agent;
 mod checkpoints;
 mod daemon;
 mod figures;
+mod holdings;
 mod machine;
 mod publishers;
 mod shared;

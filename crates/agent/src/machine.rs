@@ -8,8 +8,10 @@ use larkspur_protocol::{
 };
 use larkspur_runtime::{Machine, Observer, Outbox, Report};
 use larkspur_service::Installer;
+use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
+use crate::holdings::Holder;
 use crate::sink::Sink;
 
 pub struct EdgeMachine {
@@ -19,6 +21,7 @@ pub struct EdgeMachine {
 
 pub struct Effects {
     pub gate: Arc<dyn Sink>,
+    pub holder: Arc<dyn Holder>,
     pub installer: Installer,
     pub observer: Option<Arc<dyn Observer>>,
 }
@@ -31,6 +34,7 @@ impl Machine for EdgeMachine {
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
         self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
+        self.effects.holder.follow(&self.core);
     }
 
     fn handle_command(&mut self, now: Time, TableInstalled(snapshot): TableInstalled, outbox: &mut Outbox) {
@@ -38,7 +42,9 @@ impl Machine for EdgeMachine {
     }
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
-        self.core.poll(now, &mut Host(&self.effects, outbox))
+        let due = self.core.poll(now, &mut Host(&self.effects, outbox));
+        self.effects.holder.follow(&self.core);
+        due
     }
 
     fn events(&self) -> Option<&Events> {
@@ -70,13 +76,14 @@ impl TableHost for Host<'_> {
 
 impl EdgeHost for Host<'_> {
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
-        self.0.gate.apply(&frame, issued_by);
+        self.0.gate.apply(&frame, self.0.holder.expect(&frame, issued_by));
         if let Some(observer) = &self.0.observer {
             observer.applied(frame.stream, frame.position);
         }
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
+        self.0.holder.update(&mut Holdings::unsettle);
         self.0.gate.invalidate_all();
         if let Some(observer) = &self.0.observer {
             observer.skipped(cause);

@@ -8,9 +8,11 @@ use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
 use larkspur_shm::Writer;
+use larkspur_tier::Holdings;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
+use crate::holdings::Holder;
 use crate::sink::Sink;
 
 pub struct Shared {
@@ -77,6 +79,15 @@ impl Shared {
         }
         self.writer.lock().set_table_version(new.version());
     }
+}
+
+impl Holder for Shared {
+    fn update(&self, change: &mut dyn FnMut(&Holdings)) {
+        change(self.writer.lock().holdings());
+    }
+
+    /// The writer knows which version the gate's hosts follow, and that may be another.
+    fn installed(&self, _: u64) {}
 }
 
 impl Sink for Shared {

@@ -13,6 +13,7 @@
 
 typedef struct larkspur_gate larkspur_gate;
 typedef struct larkspur_fetch larkspur_fetch;
+typedef struct larkspur_child larkspur_child;
 
 /* Bytes, with no terminator. `data` may be NULL if `length` is 0. */
 typedef struct {
@@ -61,11 +62,47 @@ void larkspur_fetch_url(larkspur_fetch *fetch, larkspur_text host, larkspur_text
 void larkspur_fetch_header(larkspur_fetch *fetch, larkspur_text name, larkspur_text value);
 
 /*
- * The stamp to store with the reply: hexadecimal digits, valid until the next call on `fetch`.
+ * The stamp to store with the reply: printable ASCII with no full stop, valid until the next call on `fetch`.
  * For a 304, `renewed` points to the old copy's stamp, and `by_etag` says whether the request had an ETag.
  */
 larkspur_text larkspur_fetch_stamp(larkspur_fetch *fetch, const larkspur_text *renewed, bool by_etag);
 
 void larkspur_fetch_free(larkspur_fetch *fetch);
+
+/* For the header Larkspur-Sender, on a PURGE that is passed to an intake. Writes a C string. */
+void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_text ip_address, char buffer[64]);
+
+/* Fetching through a shield. docs/shields.md has the rules. */
+
+/* For the header Larkspur-Demand, which only a shield may get. Give every URL first. It is valid as long as `fetch`. */
+larkspur_text larkspur_fetch_demand(const larkspur_gate *gate, larkspur_fetch *fetch);
+
+/* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
+bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
+
+/* Being a shield. */
+
+/* Call it for a request that has Larkspur-Demand, and remove that header. */
+larkspur_child *larkspur_child_admit(const larkspur_gate *gate, larkspur_text demand);
+
+/*
+ * Call it before any lookup. Zero means to serve the child like any reader. A negative number means to call again
+ * after that many milliseconds. Any other is the status with which to refuse, and that reply has no label.
+ */
+int larkspur_child_standing(const larkspur_gate *gate, const larkspur_child *child);
+
+/* If it is false, check the copy for a child as if it had no stamp. */
+bool larkspur_child_may_have(larkspur_text stamp);
+
+/* Call it on a fetch that a child's request has begun. No shield will serve that fetch. */
+void larkspur_fetch_for_child(larkspur_fetch *fetch, const larkspur_child *child);
+
+/*
+ * For the header Larkspur-Label, valid until the next call on `child`. Give no stamp if the reply is not one copy,
+ * such as a page assembled from fragments.
+ */
+larkspur_text larkspur_child_label(larkspur_child *child, larkspur_text stamp);
+
+void larkspur_child_free(larkspur_child *child);
 
 #endif

@@ -1,6 +1,9 @@
 //! The C interface to `larkspur-shm`. `include/larkspur.h` describes each function.
 #![expect(clippy::missing_safety_doc, reason = "the header states what a caller must do")]
 
+mod handles;
+mod tier;
+
 use std::ffi::{OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 
@@ -8,19 +11,7 @@ use larkspur_gate::{Doubt, Verdict};
 use larkspur_shm::{Gate, Renewal};
 use larkspur_types::Time;
 
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub struct Text {
-    data: *const u8,
-    length: usize,
-}
-
-impl Text {
-    unsafe fn bytes<'a>(self) -> &'a [u8] {
-        // SAFETY: the caller's bytes outlive the call that it passed them to.
-        if self.length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(self.data, self.length) } }
-    }
-}
+use crate::handles::{Fetch, Text};
 
 #[repr(C)]
 pub enum CVerdict {
@@ -35,11 +26,6 @@ pub struct Finding {
     verdict: CVerdict,
     is_newer: bool,
     is_confirmed: bool,
-}
-
-pub struct Fetch {
-    fetch: larkspur_shm::Fetch,
-    stamp: String,
 }
 
 #[unsafe(no_mangle)]
@@ -94,7 +80,7 @@ pub extern "C" fn larkspur_forward_status(finding: Finding) -> *const c_char {
 
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_begin(gate: &Gate) -> Box<Fetch> {
-    Box::new(Fetch { fetch: gate.begin_fetch(), stamp: String::new() })
+    Box::new(Fetch { fetch: gate.begin_fetch(), stamp: String::new(), demand: None, is_for_child: false })
 }
 
 #[unsafe(no_mangle)]
@@ -115,7 +101,7 @@ pub unsafe extern "C" fn larkspur_fetch_stamp(
 ) -> Text {
     fetch.stamp =
         fetch.fetch.stamp(renewed.map(|stamp| Renewal { stamp: unsafe { stamp.bytes() }, by_etag }));
-    Text { data: fetch.stamp.as_ptr(), length: fetch.stamp.len() }
+    Text::of(&fetch.stamp)
 }
 
 #[unsafe(no_mangle)]

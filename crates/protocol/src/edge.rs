@@ -14,6 +14,7 @@ use crate::lease::Grantors;
 use crate::multicast::{Membership, forward};
 use crate::node::Node;
 use crate::position::{Positions, Progress};
+use crate::span::SpanSet;
 use crate::start::Start;
 use crate::status::NodeStatus;
 use crate::table::TableContent;
@@ -336,6 +337,11 @@ impl Edge {
     /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.
     pub fn leave(mut self, network: &mut impl Network) {
         self.grantors.say_goodbye(self.node.leases.has_holders(), &mut self.node.cx, network);
+    }
+
+    /// What it has applied or skipped of each stream, once it knows where to start.
+    pub fn held(&self) -> Option<impl Iterator<Item = (u8, &SpanSet)>> {
+        self.started.map(|_| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
     }
 
     pub fn status(&self, now: Time) -> NodeStatus {

@@ -39,7 +39,7 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
-        let Guard { gate, clock, publishers, fingerprinter } = guard;
+        let Guard { gate, clock, publishers, fingerprinter, .. } = guard;
         let shares = Shares::of(settings.memory_mib);
         // The other half of the descriptors is for origins.
         let max_readers = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);

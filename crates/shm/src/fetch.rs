@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
@@ -7,20 +8,24 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
 use crate::index::Claim;
+use crate::listing;
 use crate::region::Region;
 use crate::stamp::Stamp;
 
 /// An origin request in flight. It holds nothing in shared memory, so a worker may die with it.
 pub struct Fetch {
     /// `None` if there is no agent.
-    region: Option<Arc<Region>>,
+    pub(crate) region: Option<Arc<Region>>,
     epoch: Option<u64>,
     first_purge: u64,
-    began: Time,
+    pub(crate) began: Time,
     /// The tenure key of each name that was looked up, and its publisher if it has one.
     hosts: Vec<(Fingerprint, Option<PublisherKeys>)>,
     keys: Vec<Fingerprint>,
     tags: Vec<Fingerprint>,
+    /// The reply came through another cache, which has not named all that purges it.
+    pub(crate) lacks_keys: bool,
+    pub(crate) is_labelled: bool,
 }
 
 /// The copy that a 304 refers to.
@@ -41,6 +46,8 @@ impl Fetch {
             hosts: Vec::new(),
             keys: Vec::new(),
             tags: Vec::new(),
+            lacks_keys: false,
+            is_labelled: false,
         }
     }
 
@@ -64,9 +71,26 @@ impl Fetch {
         }
     }
 
+    /// Adds keys that a child or a shield has named.
+    pub fn add_keys(&mut self, keys: &[Fingerprint]) {
+        self.tags.extend(keys);
+    }
+
+    /// The keys so far that mean something to other servers.
+    pub(crate) fn publishers_keys(&self) -> Vec<Fingerprint> {
+        let is_local = |key: &Fingerprint| self.hosts.iter().any(|host| host.0 == *key);
+        let mut keys: Vec<_> =
+            self.keys.iter().chain(&self.tags).copied().filter(|key| !is_local(key)).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
     /// Takes one line of the reply's headers, and keeps any tags in it.
     pub fn add_header(&mut self, name: &[u8], line: &[u8]) {
         let name = String::from_utf8_lossy(name).to_ascii_lowercase();
+        self.lacks_keys |=
+            name == "cache-status" && !self.is_labelled && larkspur_tier::is_from_larkspur(line);
         for owner in self.hosts.iter().filter_map(|host| host.1) {
             owner.tags_in_header(&name, line, &mut self.tags);
         }
@@ -89,7 +113,21 @@ impl Fetch {
         } else {
             stamp.claims.clear();
         }
-        stamp.to_text()
+        match self.keys_for_children(renewal) {
+            Some(keys) => listing::prepend(&keys, &stamp.to_text()),
+            None => stamp.to_text(),
+        }
+    }
+
+    fn keys_for_children(&self, renewal: Option<Renewal<'_>>) -> Option<Vec<Fingerprint>> {
+        if self.region.as_ref()?.header().is_shield.load(Relaxed) == 0 || self.lacks_keys {
+            return None;
+        }
+        let mut keys = renewal.map_or(Some(Vec::new()), |renewal| listing::keys(renewal.stamp))?;
+        keys.extend(self.publishers_keys());
+        keys.sort_unstable();
+        keys.dedup();
+        (keys.len() <= MAX_TAGS).then_some(keys)
     }
 
     /// `None` if the copy cannot be vouched for.
@@ -97,7 +135,7 @@ impl Fetch {
         let (region, now) = (self.region.as_deref()?, boot_time());
         self.tags.sort_unstable();
         self.tags.dedup();
-        if self.tags.len() > MAX_TAGS {
+        if self.lacks_keys || self.tags.len() > MAX_TAGS {
             return None;
         }
         if let Some(renewal) = renewal {

@@ -26,6 +26,8 @@ pub struct Gate {
     path: PathBuf,
     region: ArcSwapOption<Region>,
     next_look: AtomicU64,
+    /// Tells this cache from others, even beside the same agent.
+    pub(crate) id: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +48,7 @@ impl Finding {
 
 impl Gate {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, region: ArcSwapOption::empty(), next_look: AtomicU64::new(0) }
+        Self { path, region: ArcSwapOption::empty(), next_look: AtomicU64::new(0), id: fastrand::u64(..) }
     }
 
     /// Why the file cannot be used, for the cache's log.
@@ -65,7 +67,7 @@ impl Gate {
         Ok(())
     }
 
-    fn region(&self, now: Time) -> Guard<Option<Arc<Region>>> {
+    pub(crate) fn region(&self, now: Time) -> Guard<Option<Arc<Region>>> {
         let region = self.region.load();
         // A confirmation that is new enough for any bound shows that this file's agent is alive.
         let least = [rule::shortening(Duration::ZERO)];

@@ -37,13 +37,16 @@ mod gate;
 mod hosts;
 mod index;
 mod lineage;
+mod listing;
 mod recent;
 mod region;
 mod stamp;
+mod tier;
 mod writer;
 
 pub use checkpoint::{Checkpoints, Commit};
 pub use fetch::{Fetch, Renewal};
 pub use gate::{Finding, Gate};
 pub use region::Layout;
+pub use tier::Child;
 pub use writer::{Inheritance, Usage, Writer};

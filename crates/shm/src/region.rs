@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 use larkspur_keys::{Host, PublisherKeys};
+use larkspur_tier::Holdings;
 use larkspur_types::{Fingerprint, Time};
 use memmap2::MmapRaw;
 use rustc_hash::FxBuildHasher;
@@ -51,6 +52,11 @@ pub struct Header {
     recent_count: CacheLine<AtomicU64>,
     counts: CacheLine<Counts>,
     pub bookmark: Bookmark,
+    pub holdings: Holdings,
+    /// Zero until the agent has set it.
+    pub tier_key: [AtomicU64; 2],
+    /// Not zero once a child has come. From then on stamps list their keys.
+    pub is_shield: AtomicU64,
 }
 
 /// How far the agent has come. No word is ever ahead of the index, so any mix of old and new words is true.

@@ -7,6 +7,7 @@ use larkspur_types::{Fingerprint, Time};
 use smallvec::SmallVec;
 
 use crate::index::Claim;
+use crate::listing;
 use crate::region::{CLOCK_ID, Region};
 
 const DIGITS: usize = 16;
@@ -48,7 +49,7 @@ impl Stamp {
 
     /// `None` if the text is cut short, or is no stamp.
     pub fn parse(text: &[u8]) -> Option<Self> {
-        let (words, []) = text.as_chunks() else { return None };
+        let (words, []) = listing::split(text).1.as_chunks() else { return None };
         let (fixed, rest) = words.split_first_chunk::<7>()?;
         let [clock_id, epoch, counts, began, indexed, body_began, validated] = fixed.each_ref().map(word);
         let (hosts, claims) = rest.split_at_checked((counts? >> 32) as usize)?;

@@ -11,11 +11,12 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::rule;
 use larkspur_keys::{Host, PublisherKeys};
+use larkspur_tier::{Holdings, Source, TierKey};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::checkpoint::{Checkpoints, Commit, Saved};
-use crate::region::{Layout, Region};
+use crate::region::{Header, Layout, Region};
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
@@ -74,6 +75,8 @@ impl Writer {
             fs::rename(draft, path)?;
             (region, inheritance)
         };
+        let Header { holdings, bookmark, .. } = region.header();
+        holdings.expect(Source::Table, bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
         Ok((Self { region, waiting, is_retired: false, _lock: lock }, inheritance))
     }
@@ -105,6 +108,7 @@ impl Writer {
 
     pub fn set_table_version(&mut self, version: u64) {
         self.region.header().bookmark.table.store(version, Relaxed);
+        self.holdings().hold(Source::Table, version, []);
     }
 
     pub fn checkpoints(&self, path: PathBuf) -> Checkpoints {
@@ -177,6 +181,16 @@ impl Writer {
             entry.shorten(rule::shortening(LEAST_STALENESS_BOUND));
             self.waiting.insert(tenure, (now, bound));
         }
+    }
+
+    pub fn holdings(&self) -> &Holdings {
+        &self.region.header().holdings
+    }
+
+    /// Until then the cache neither uses a shield nor is one.
+    pub fn set_tier_key(&self, TierKey(key): TierKey) {
+        self.region.header().tier_key[0].store(key as u64, SeqCst);
+        self.region.header().tier_key[1].store((key >> 64) as u64, SeqCst);
     }
 
     pub fn usage(&self) -> Usage {

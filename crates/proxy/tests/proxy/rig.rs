@@ -77,6 +77,7 @@ impl Rig {
             clock: Clock::default(),
             publishers: publishers.clone(),
             fingerprinter: FINGERPRINTER,
+            holdings: Arc::default(),
         };
         let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());

@@ -1,0 +1,72 @@
+//! The calls for shields and their children.
+
+use larkspur_shm::Gate;
+use larkspur_tier::{Demand, POLL_INTERVAL, Standing};
+
+use crate::handles::{Fetch, Text};
+
+const MET: i32 = 0;
+
+pub struct Child {
+    child: larkspur_shm::Child,
+    label: String,
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_demand(gate: &Gate, fetch: &mut Fetch) -> Text {
+    let make = || {
+        let demand = if fetch.is_for_child { Demand::unmeetable() } else { gate.demand(&fetch.fetch) };
+        (demand.to_text(), demand)
+    };
+    Text::of(&fetch.demand.get_or_insert_with(make).0)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_fetch_label(fetch: &mut Fetch, label: Text) -> bool {
+    let Fetch { fetch, demand, .. } = fetch;
+    demand.as_ref().is_some_and(|(_, demand)| fetch.accept_label(demand, unsafe { label.bytes() }))
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_child_admit(gate: &Gate, demand: Text) -> Box<Child> {
+    Box::new(Child { child: gate.admit(unsafe { demand.bytes() }), label: String::new() })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_standing(gate: &Gate, child: &Child) -> i32 {
+    match gate.standing(&child.child) {
+        Standing::Met => MET,
+        Standing::Waiting => -(POLL_INTERVAL.as_millis() as i32),
+        Standing::Refused(refusal) => refusal.status().into(),
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_child_may_have(stamp: Text) -> bool {
+    larkspur_shm::Child::may_have(unsafe { stamp.bytes() })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_for_child(fetch: &mut Fetch, child: &Child) {
+    fetch.is_for_child = true;
+    fetch.fetch.add_keys(child.child.demand().map_or(&[], Demand::keys));
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_child_label(child: &mut Child, stamp: Text) -> Text {
+    child.label = child.child.label(unsafe { stamp.bytes() }).unwrap_or_default();
+    Text::of(&child.label)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_free(_: Option<Box<Child>>) {}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_sender(gate: &Gate, host: Text, address: Text, buffer: &mut [u8; 64]) {
+    let address = str::from_utf8(unsafe { address.bytes() }).ok().and_then(|text| text.parse().ok());
+    let vouch = |address: std::net::IpAddr| gate.vouch(unsafe { host.bytes() }, address.to_canonical());
+    // Without any text, the intake would take the cache itself for the sender.
+    let text = address.and_then(vouch).unwrap_or_else(|| "unknown".into());
+    buffer.fill(0);
+    buffer[..text.len()].copy_from_slice(text.as_bytes());
+}

@@ -1,0 +1,98 @@
+//! A cache as the child of a shield, and as a shield.
+
+use std::net::IpAddr;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use larkspur_clock::boot_time;
+use larkspur_keys::Host;
+use larkspur_tier::{Demand, Label, Member, Refusal, Standing, TierKey};
+use larkspur_types::Time;
+
+use crate::fetch::Fetch;
+use crate::gate::Gate;
+use crate::listing;
+use crate::region::Region;
+
+/// A child's request, at its shield.
+pub struct Child {
+    demand: Result<Demand, Refusal>,
+    arrived: Time,
+}
+
+impl Gate {
+    fn member(&self, region: &Region) -> Option<Member> {
+        let [low, high] = region.header().tier_key.each_ref().map(|word| u128::from(word.load(SeqCst)));
+        (low != 0 && high != 0).then_some(Member { key: TierKey(high << 64 | low), id: self.id })
+    }
+
+    /// For the request of a fetch that goes to a shield. Give the fetch its URLs first.
+    pub fn demand(&self, fetch: &Fetch) -> Demand {
+        let demand = |region: &Region| {
+            Some(self.member(region)?.demand(&region.header().holdings, fetch.began, fetch.publishers_keys()))
+        };
+        fetch.region.as_deref().and_then(demand).unwrap_or_else(Demand::unmeetable)
+    }
+
+    /// Takes the demand in a request. Look nothing up until [`Self::standing`] says that it is met.
+    pub fn admit(&self, demand: &[u8]) -> Child {
+        let arrived = boot_time();
+        let admit = |region: &Region| {
+            let demand = self.member(region).ok_or(Refusal::Behind)?.admit(demand)?;
+            if region.header().is_shield.load(Relaxed) == 0 {
+                region.header().is_shield.store(1, Relaxed);
+            }
+            Ok(demand)
+        };
+        Child { demand: self.region(arrived).as_deref().map_or(Err(Refusal::Behind), admit), arrived }
+    }
+
+    pub fn standing(&self, child: &Child) -> Standing {
+        let now = boot_time();
+        match (&child.demand, self.region(now).as_deref()) {
+            (Err(refusal), _) => Standing::Refused(*refusal),
+            (_, None) => Standing::Refused(Refusal::Behind),
+            (Ok(demand), Some(region)) => {
+                let is_confirmed = !region.confirmed_for(now).is_zero();
+                demand.standing(&region.header().holdings, is_confirmed, now - child.arrived)
+            }
+        }
+    }
+
+    /// Tells an intake who sent a purge to `host`. `None` if no publisher has the host.
+    pub fn vouch(&self, host: &[u8], sender: IpAddr) -> Option<String> {
+        let (region, host) = (self.region(boot_time()), Host::parse(host).ok()?);
+        let region = region.as_deref()?;
+        let entry = region.tenure_keys(&host).find_map(|tenure| region.hosts().find(tenure))?;
+        Some(entry.owner().vouch(sender))
+    }
+}
+
+impl Child {
+    pub fn demand(&self) -> Option<&Demand> {
+        self.demand.as_ref().ok()
+    }
+
+    /// A copy from before this cache was first a shield has no list of keys, so a child may not have it.
+    pub fn may_have(stamp: &[u8]) -> bool {
+        listing::split(stamp).0.is_some()
+    }
+
+    /// For a reply that is the copy with this stamp and nothing else. Any other reply has no stamp.
+    pub fn label(&self, stamp: &[u8]) -> Option<String> {
+        Some(self.demand()?.label_text(&listing::keys(stamp).map_or(Label::Unknown, Label::Keys)))
+    }
+}
+
+impl Fetch {
+    /// Takes the label of a shield's reply. If it returns false, the reply must not be used.
+    #[must_use]
+    pub fn accept_label(&mut self, demand: &Demand, label: &[u8]) -> bool {
+        match demand.read_label(label) {
+            Some(Label::Keys(keys)) => self.add_keys(&keys),
+            Some(Label::Unknown) => self.lacks_keys = true,
+            None => return false,
+        }
+        self.is_labelled = true;
+        true
+    }
+}

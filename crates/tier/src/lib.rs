@@ -1,0 +1,34 @@
+//! What an edge, the *child*, and its shield say to each other, whichever caches they are. `docs/shields.md` argues
+//! why it is safe. This crate has no clock or IO.
+//!
+//! ```
+//! use larkspur_keys::Fingerprinter;
+//! use larkspur_tier::{Holdings, Label, Member, Source, TierKey};
+//! use larkspur_types::{Fingerprint, Time};
+//!
+//! let key = TierKey::of(&Fingerprinter::new([7; 32]));
+//! let (child, shield) = (Member { key, id: 1 }, Member { key, id: 2 });
+//! let (at_child, at_shield) = (Holdings::default(), Holdings::default());
+//! at_child.hold(Source::Stream(0), 5, []);
+//! at_child.settle();
+//!
+//! let sent = child.demand(&at_child, Time::ZERO, []);
+//! let received = shield.admit(sent.to_text().as_bytes()).unwrap();
+//! assert!(!received.is_met_by(&at_shield));
+//! at_shield.hold(Source::Stream(0), 5, []);
+//! assert!(received.is_met_by(&at_shield));
+//!
+//! let label = Label::Keys(vec![Fingerprint::from_hash(2)]);
+//! assert_eq!(sent.read_label(received.label_text(&label).as_bytes()), Some(label));
+//! ```
+
+mod demand;
+mod holdings;
+pub mod key_list;
+mod words;
+
+pub use demand::{
+    DEMAND_HEADER, Demand, LABEL_HEADER, Label, Member, POLL_INTERVAL, Refusal, Standing, TierKey,
+    is_from_larkspur,
+};
+pub use holdings::{Holdings, MAX_STREAMS, Source};

@@ -1,0 +1,99 @@
+use std::time::Duration;
+
+use larkspur_keys::Fingerprinter;
+use larkspur_tier::{Demand, Holdings, Label, Member, Refusal, Source, Standing, TierKey};
+use larkspur_types::{Fingerprint, Time};
+
+const STREAM: Source = Source::Stream(2);
+
+fn member(id: u64) -> Member {
+    Member { key: TierKey::of(&Fingerprinter::new([7; 32])), id }
+}
+
+fn holding(prefix: u64, above: &[(u64, u64)]) -> Holdings {
+    let holdings = Holdings::default();
+    holdings.hold(STREAM, prefix, above.iter().copied());
+    holdings.settle();
+    holdings
+}
+
+fn demand(child: &Holdings) -> Demand {
+    member(2).admit(member(1).demand(child, Time::from_nanos(50), []).to_text().as_bytes()).unwrap()
+}
+
+#[test]
+fn a_purge_applied_above_a_gap_is_demanded() {
+    let asked = demand(&holding(5, &[(7, 8)]));
+    assert!(!asked.is_met_by(&holding(7, &[])));
+    assert!(!asked.is_met_by(&holding(5, &[(8, 9)])));
+    assert!(asked.is_met_by(&holding(8, &[])));
+}
+
+#[test]
+fn a_gap_that_both_have_does_not_shut_the_shield_until_the_child_begins_to_fill_it() {
+    let (child, shield) = (holding(5, &[(7, 8)]), holding(5, &[(7, 8)]));
+    assert!(demand(&child).is_met_by(&shield));
+    child.expect(STREAM, 6);
+    assert!(!demand(&child).is_met_by(&shield));
+}
+
+#[test]
+fn what_is_being_applied_counts_for_the_child_and_not_for_the_shield() {
+    for source in [STREAM, Source::Table] {
+        let (child, shield) = (holding(5, &[]), holding(5, &[]));
+        child.expect(source, 6);
+        shield.expect(source, 6);
+        assert!(!demand(&child).is_met_by(&shield));
+        shield.hold(source, 6, []);
+        assert!(demand(&child).is_met_by(&shield));
+    }
+}
+
+#[test]
+fn a_purge_that_a_demand_left_out_is_dated_no_earlier_than_that_fetch() {
+    let child = holding(5, &[]);
+    assert_eq!(child.expect(STREAM, 6), Time::ZERO);
+    demand(&child);
+    assert_eq!(child.expect(STREAM, 7), Time::from_nanos(50));
+}
+
+#[test]
+fn no_shield_serves_a_child_that_is_skipping_positions() {
+    let child = holding(5, &[]);
+    child.unsettle();
+    let refused = Standing::Refused(Refusal::Behind);
+    assert_eq!(demand(&child).standing(&holding(9, &[]), true, Duration::ZERO), refused);
+}
+
+#[test]
+fn a_shield_waits_only_a_moment_and_only_while_it_is_confirmed() {
+    let (asked, shield) = (demand(&holding(6, &[])), holding(5, &[]));
+    let refused = Standing::Refused(Refusal::Behind);
+    assert_eq!(asked.standing(&shield, true, Duration::ZERO), Standing::Waiting);
+    assert_eq!(asked.standing(&shield, true, Duration::from_secs(1)), refused);
+    assert_eq!(asked.standing(&shield, false, Duration::ZERO), refused);
+}
+
+#[test]
+fn only_another_cache_of_the_same_network_is_admitted() {
+    let text = member(1).demand(&holding(5, &[]), Time::ZERO, [Fingerprint::from_hash(2)]).to_text();
+    let refusal = |shield: Member, text: &[u8]| shield.admit(text).err();
+    assert_eq!(refusal(member(1), text.as_bytes()), Some(Refusal::Loop));
+    let stranger = Member { key: TierKey::of(&Fingerprinter::new([8; 32])), id: 2 };
+    assert_eq!(refusal(stranger, text.as_bytes()), Some(Refusal::Unsigned));
+    for place in 0..text.len() {
+        let mut changed = text.clone().into_bytes();
+        changed[place] = if changed[place] == b'A' { b'Q' } else { b'A' };
+        assert_eq!(refusal(member(2), &changed), Some(Refusal::Unsigned));
+        assert_eq!(refusal(member(2), &text.as_bytes()[..place]), Some(Refusal::Unsigned));
+    }
+}
+
+#[test]
+fn a_label_answers_only_its_own_demand() {
+    let (earlier, later) = (demand(&holding(5, &[])), demand(&holding(6, &[])));
+    let label = earlier.label_text(&Label::Unknown);
+    assert_eq!(earlier.read_label(label.as_bytes()), Some(Label::Unknown));
+    assert_eq!(later.read_label(label.as_bytes()), None);
+    assert_eq!(later.read_label(b""), None);
+}
