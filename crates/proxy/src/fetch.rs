@@ -14,7 +14,6 @@ use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::Proxy;
 use crate::body::{Body, Chunks};
 use crate::cache::{Content, Fill, Filled, Object, Partial, Unshared};
 use crate::flight::{Flight, FlightKey, Outcome};
@@ -25,9 +24,14 @@ use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, credentials, fields, tags};
+use crate::shields::PassedOver;
+use crate::{Proxy, children};
 
 /// How long readers of a URL that could not be shared go straight to the origin, without waiting for each other.
 const UNSHARED_FOR: Duration = Duration::from_secs(30);
+
+/// A copy keeps its keys through each 304, and a shield may name new ones every time.
+const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
 
 pub struct Job {
     pub proxy: Arc<Proxy>,
@@ -157,8 +161,12 @@ impl Job {
     }
 
     async fn get(&self, headers: HeaderMap) -> Result<Reply, Failure> {
-        self.proxy.metrics.fetches.inc();
-        let reply = self.proxy.origins.send(&self.read, Method::GET, headers, Body::EMPTY).await?;
+        let reply = if let Some(outcome) = self.ask_shield(&headers).await {
+            outcome?
+        } else {
+            self.proxy.metrics.fetches.inc();
+            self.proxy.origins.send(&self.read, Method::GET, headers, Body::EMPTY).await?
+        };
         let has_fallback =
             || self.held.as_ref().is_some_and(|held| held.serves_on_error(self.proxy.clock.now()));
         if freshness::is_failure(reply.status) && has_fallback() {
@@ -169,7 +177,35 @@ impl Job {
         }
     }
 
-    fn judge(&self, Answer { reply, renewed_body, .. }: &Answer) -> Result<Accepted, Unstored> {
+    /// `None` if the origin must be asked instead.
+    async fn ask_shield(&self, headers: &HeaderMap) -> Option<Result<Reply, Failure>> {
+        let Self { proxy, read, flight, .. } = self;
+        if !proxy.asks_a_shield(read) {
+            return None;
+        }
+        let asking = async {
+            let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
+            let demand = proxy.member.demand(&proxy.holdings, flight.fetch.began(), []);
+            proxy.metrics.shield_requests.inc();
+            shield.get(read, &demand, headers.clone()).await
+        };
+        Box::pin(asking).await.inspect_err(|&cause| _ = proxy.metrics.passed_over[cause as usize].inc()).ok()
+    }
+
+    /// Besides its tags, a copy answers to what purges it at the shield, and at the child that it is fetched for.
+    fn keys(&self, Answer { reply, renewed_body, .. }: &Answer) -> Option<Vec<Fingerprint>> {
+        let mut keys = tags::fingerprints(&reply.headers, &self.read.publisher)?;
+        keys.extend(reply.shields_keys.as_ref()?);
+        match self.held.as_ref().filter(|_| renewed_body.is_some()) {
+            Some(held) => keys.extend(held.stamp.keys()),
+            None => keys.extend(self.read.child.iter().flat_map(|child| child.keys())),
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        (keys.len() <= MAX_KEYS).then_some(keys)
+    }
+
+    fn judge(&self, answer @ Answer { reply, renewed_body, .. }: &Answer) -> Result<Accepted, Unstored> {
         let storable =
             freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
         let (storable, variant) =
@@ -177,7 +213,7 @@ impl Job {
         // Another edge has taken the tags off its reply.
         let lacks_tags = reply.has_late_headers.load(Ordering::Relaxed)
             || fields::names_larkspur(&reply.headers, &CACHE_STATUS);
-        let tags = tags::fingerprints(&reply.headers, &self.read.publisher).filter(|_| !lacks_tags);
+        let tags = self.keys(answer).filter(|_| !lacks_tags);
         let variant = if storable.is_for_guests { variant.for_guests() } else { variant };
         let tags = tags.ok_or(Unstored::Tags)?;
         let admit =
@@ -224,6 +260,7 @@ impl Job {
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let own = object.open().map(|body| self.for_leader(reply.status, reply.headers, body));
+        let own = own.map(|response| children::label(read.child.as_deref(), &object, response));
         let arriving = fill.clone().map(|fill| Arriving {
             object: Arc::clone(&object),
             fill,

@@ -13,6 +13,7 @@ use serde_json::{Map, Value};
 use crate::Proxy;
 use crate::metrics::UNSTORED_NAMES;
 use crate::reply::Reason;
+use crate::shields::PASSED_OVER_NAMES;
 
 struct Figure {
     name: &'static str,
@@ -32,6 +33,7 @@ impl Proxy {
         let (counts, gate) = (&self.metrics, self.gate.usage());
         let forwarded = Reason::ALL.map(|reason| (reason.names().0, counts.forwarded(reason).get()));
         let unstored = UNSTORED_NAMES.into_iter().zip(counts.unstored.iter().map(Counter::get));
+        let passed_over = PASSED_OVER_NAMES.into_iter().zip(counts.passed_over.iter().map(Counter::get));
         let figure = |name, help, value| Figure { name, help, value };
         vec![
             figure("cache_hits", "Reads served from a fresh copy", Count(counts.hits.get())),
@@ -49,6 +51,12 @@ impl Proxy {
             ),
             figure("origin_requests", "Requests to origins", Count(counts.fetches.get())),
             figure("origin_failures", "Requests that origins failed", Count(counts.fetch_failures.get())),
+            figure("shield_requests", "Requests to shields", Count(counts.shield_requests.get())),
+            figure(
+                "shield_passed_over",
+                "Fetches that no shield served",
+                CountByReason(passed_over.collect()),
+            ),
             figure("gate_keys", "Keys that copies carry", Level(gate.indexed_keys as u64)),
             figure("gate_fetches", "Fetches waiting for headers", Level(gate.fetches_in_flight as u64)),
             figure("gate_recent_bytes", "Purges kept for those fetches", Level(gate.recent_bytes as u64)),

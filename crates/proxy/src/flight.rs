@@ -14,7 +14,9 @@ use crate::origin::Failure;
 use crate::rules::freshness;
 use crate::rules::vary::Variant;
 
-pub type FlightKey = (Key, Variant);
+/// The last says whether it goes through a shield. A child joins no such fetch, or shields that name each
+/// other could each wait for the other.
+pub type FlightKey = (Key, Variant, bool);
 
 /// The newest fetch for each variant. The limit on origin requests bounds it.
 #[derive(Default)]

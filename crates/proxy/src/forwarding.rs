@@ -1,11 +1,13 @@
 //! The request headers that an origin gets. Only the edge tells it about the reader and the URL.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use http::header::{CONNECTION, EXPECT, HOST, VIA};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Version};
 use ipnet::IpNet;
+use larkspur_tier::Demand;
 
 use crate::rules::credentials;
 use crate::rules::fields::{self, CDN_LOOP, SURROGATE_CAPABILITY, X_FORWARDED_FOR, X_FORWARDED_PROTO};
@@ -44,11 +46,19 @@ pub struct Peer<'a> {
     trusted_proxies: &'a [IpNet],
     /// The scheme that the reader used.
     pub is_https: bool,
+    /// What it has demanded, if it is an edge for which this one is a shield.
+    pub child: Option<&'a Arc<Demand>>,
 }
 
 impl<'a> Peer<'a> {
-    pub fn new(address: IpAddr, is_tls: bool, trusted_proxies: &'a [IpNet], request: &HeaderMap) -> Self {
-        let mut peer = Self { address, trusted_proxies, is_https: is_tls };
+    pub fn new(
+        address: IpAddr,
+        is_tls: bool,
+        trusted_proxies: &'a [IpNet],
+        child: Option<&'a Arc<Demand>>,
+        request: &HeaderMap,
+    ) -> Self {
+        let mut peer = Self { address, trusted_proxies, is_https: is_tls, child };
         if peer.trusts(address)
             && let Some(scheme) = fields::list(request, &X_FORWARDED_PROTO).next()
         {
@@ -57,8 +67,9 @@ impl<'a> Peer<'a> {
         peer
     }
 
+    /// A child says of the reader just what it would have told the origin.
     fn trusts(&self, address: IpAddr) -> bool {
-        self.trusted_proxies.iter().any(|network| network.contains(&address))
+        self.child.is_some() || self.trusted_proxies.iter().any(|network| network.contains(&address))
     }
 
     /// The reader's address and then each trusted proxy's. A proxy vouches only for the hop before it.

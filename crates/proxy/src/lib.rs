@@ -4,6 +4,7 @@
 
 mod body;
 mod cache;
+mod children;
 mod daemon;
 mod fetch;
 mod figures;
@@ -21,6 +22,7 @@ mod reply;
 mod rules;
 mod settings;
 mod shares;
+mod shields;
 mod state;
 mod workers;
 

@@ -3,6 +3,7 @@
 use prometheus_client::metrics::counter::Counter;
 
 use crate::reply::Reason;
+use crate::shields::PASSED_OVER_NAMES;
 
 /// Why a reply was not stored.
 #[derive(Clone, Copy)]
@@ -23,6 +24,8 @@ pub struct Metrics {
     pub refused: Counter,
     pub fetches: Counter,
     pub fetch_failures: Counter,
+    pub shield_requests: Counter,
+    pub passed_over: [Counter; PASSED_OVER_NAMES.len()],
     forwarded: [Counter; Reason::ALL.len()],
     pub unstored: [Counter; UNSTORED_NAMES.len()],
 }

@@ -11,7 +11,6 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::Proxy;
 use crate::cache::{Object, Resource};
 use crate::fetch::Job;
 use crate::flight::{Flight, FlightKey, Outcome};
@@ -20,6 +19,7 @@ use crate::read::Read;
 use crate::reply::{self, Forward, Reason, Refusal, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
+use crate::{Proxy, children};
 
 enum Step {
     Answer(Response),
@@ -76,7 +76,8 @@ impl Miss {
             return Step::Answer(response);
         }
         let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
-        let key = (Arc::clone(&read.key), self.variant.clone().or_else(expected).unwrap_or_default());
+        let variant = self.variant.clone().or_else(expected).unwrap_or_default();
+        let key = (Arc::clone(&read.key), variant, proxy.asks_a_shield(&read));
 
         let (cache_status, count) = (reply::HIT_WHILE_REVALIDATING, &proxy.metrics.stale);
         if let Some(response) = self.unchecked(Object::serves_while_revalidating, now, cache_status, count) {
@@ -167,7 +168,13 @@ impl Miss {
         cache_status: Option<&'static str>,
     ) -> Option<Response> {
         let object = self.held.as_deref().filter(|object| allowed(object, now))?;
-        reply::from_object(object, &self.read.method, &self.read.headers, now, cache_status)
+        self.reply_from(object, now, cache_status)
+    }
+
+    fn reply_from(&self, object: &Object, now: Time, cache_status: Option<&'static str>) -> Option<Response> {
+        let Read { method, headers, child, .. } = &*self.read;
+        let response = reply::from_object(object, method, headers, now, cache_status)?;
+        Some(children::label(child.as_deref(), object, response))
     }
 
     fn forward(&self, origin_status: Option<StatusCode>) -> Forward {
@@ -196,8 +203,7 @@ impl Miss {
             }
             Outcome::Shared { ref object, origin_status, .. } if !object.freshness.is_single_use() => {
                 if self.accepts(object) {
-                    let Read { method, headers, .. } = &*self.read;
-                    let response = reply::from_object(object, method, headers, self.proxy.clock.now(), None)?;
+                    let response = self.reply_from(object, self.proxy.clock.now(), None)?;
                     return Some(self.collapsed(response, Some(origin_status)));
                 }
             }

@@ -15,8 +15,8 @@ use crate::body::Body;
 use crate::forwarding::Peer;
 use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
-use crate::rules::fields::{self, CDN_LOOP};
-use crate::{Proxy, miss, pass, relay};
+use crate::rules::fields::{self, CDN_LOOP, DEMAND};
+use crate::{Proxy, children, miss, pass, relay};
 
 enum Route {
     Answered(Response),
@@ -40,20 +40,33 @@ impl Proxy {
     }
 
     async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {
-        let (request, body) = request.into_parts();
-        let peer = Peer::new(address, is_tls, &self.trusted_proxies, &request.headers);
+        let (mut request, body) = request.into_parts();
         // The slow paths are boxed, so that a hit does not move their large futures about.
-        match self.route(&request, body.is_end_stream(), peer) {
+        let child = match request.headers.remove(&DEMAND) {
+            None => None,
+            Some(demand) => match Box::pin(children::admit(&self, &demand)).await {
+                Ok(demand) => Some(Arc::new(demand)),
+                Err(refusal) => return self.refuse(refusal),
+            },
+        };
+        let peer = Peer::new(address, is_tls, &self.trusted_proxies, child.as_ref(), &request.headers);
+        let response = match self.route(&request, body.is_end_stream(), peer) {
             Ok(Route::Answered(response)) => response,
             Ok(Route::Miss(read)) => Box::pin(miss::answer(self, read)).await,
             Ok(Route::Pass(read)) => Box::pin(pass::answer(self, read, body)).await,
             Ok(Route::Relay(read)) => Box::pin(relay::answer(self, *read, body)).await,
-            Err(refusal) if is_probe(&request, refusal) => self.readiness(),
-            Err(refusal) => {
-                self.metrics.refused.inc();
-                refusal.response()
-            }
+            Err(refusal) if is_probe(&request, refusal) => return self.readiness(),
+            Err(refusal) => return self.refuse(refusal),
+        };
+        match child {
+            Some(child) => children::ensure_label(&child, response),
+            None => response,
         }
+    }
+
+    fn refuse(&self, refusal: Refusal) -> Response {
+        self.metrics.refused.inc();
+        refusal.response()
     }
 
     fn route(&self, request: &Parts, is_empty: bool, peer: Peer<'_>) -> Result<Route, Refusal> {
@@ -70,8 +83,8 @@ impl Proxy {
         if !is_empty && fields::has_transfer_coding(headers) {
             return Err(Refusal(StatusCode::NOT_IMPLEMENTED, "the only transfer coding allowed is chunked"));
         }
-        // An edge in front of another would never see tags, and could refill from a copy not yet purged.
-        if fields::names_larkspur(headers, &CDN_LOOP) {
+        // An edge that takes this one for its origin sees no tags, and could refill from a copy not yet purged.
+        if peer.child.is_none() && fields::names_larkspur(headers, &CDN_LOOP) {
             return Err(Refusal(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
@@ -93,7 +106,7 @@ impl Proxy {
             && let Some(response) = reply::from_object(object, method, headers, now, Some(reply::HIT))
         {
             self.metrics.hits.inc();
-            return Ok(Route::Answered(response));
+            return Ok(Route::Answered(children::label(peer.child.map(Arc::as_ref), object, response)));
         }
         let mut read = Read::new(request, aim, site, peer, &self.fingerprinter)?;
         if is_purge {

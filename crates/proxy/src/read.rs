@@ -1,11 +1,14 @@
 //! A reader's request: where it is aimed, and how an origin is to see it.
 
+use std::sync::Arc;
+
 use http::header::HOST;
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use larkspur_keys::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
 use larkspur_publishers::Site;
+use larkspur_tier::Demand;
 use smallvec::SmallVec;
 
 use crate::cache::Key;
@@ -59,6 +62,7 @@ pub struct Read {
     /// As the origin is to see them.
     pub headers: HeaderMap,
     pub publisher: PublisherKeys,
+    pub child: Option<Arc<Demand>>,
 }
 
 impl Read {
@@ -77,6 +81,7 @@ impl Read {
             origin_uri: origin_uri(&site.publisher.origin, aim.target).ok_or(invalid)?,
             headers: forwarding::headers(request, authority, peer),
             publisher: fingerprinter.publisher(&site.publisher.id),
+            child: peer.child.cloned(),
             url: Url::from_request(aim.host, aim.target),
         })
     }

@@ -22,6 +22,9 @@ pub struct Settings {
     /// The intakes' APIs, to try in order with a `PURGE` or `BAN` that is sent to a site. With none, those get 405.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub purge_intakes: Vec<Url>,
+    /// Edges to fetch through. Each page has one of them, and the origin is asked if that is dead or behind.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shields: Vec<Url>,
     /// For the whole process. Copies take three quarters at most, and one object a sixteenth.
     pub memory_mib: usize,
     /// The least lifetime of a reply that states none.
@@ -59,6 +62,7 @@ impl Default for Settings {
             plain_listen: None,
             trusted_proxies: Vec::new(),
             purge_intakes: Vec::new(),
+            shields: Vec::new(),
             memory_mib: 1024,
             default_ttl_s: 0,
             origin_timeout_ms: 30_000,
@@ -82,6 +86,10 @@ impl RoleSettings for Settings {
         ensure!(
             self.purge_intakes.iter().all(Publisher::is_origin),
             "each of `purge_intakes` must be like https://intake.example:7402, with no path, query or user"
+        );
+        ensure!(
+            self.shields.iter().all(Publisher::is_origin),
+            "each of `shields` must be like https://shield.example:8443, with no path, query or user"
         );
         self.origin_ca = self.origin_ca.take().map(|path| folder.join(path));
         if let Some(tls) = &mut self.tls {

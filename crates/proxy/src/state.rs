@@ -10,6 +10,7 @@ use larkspur_keys::Fingerprinter;
 use larkspur_runtime::Clock;
 use larkspur_service::LivePublishers;
 use larkspur_service::http::Capacity;
+use larkspur_tier::{Holdings, Member, TierKey};
 use rustix::process::{Resource, getrlimit};
 
 use crate::Settings;
@@ -17,7 +18,9 @@ use crate::cache::{Budget, Store};
 use crate::flight::Flights;
 use crate::metrics::Metrics;
 use crate::origin::Origins;
+use crate::read::Read;
 use crate::shares::Shares;
+use crate::shields::Shields;
 
 /// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
 pub struct Proxy {
@@ -28,7 +31,10 @@ pub struct Proxy {
     pub(crate) shares: Shares,
     pub(crate) readers: Arc<Capacity>,
     pub(crate) flights: Flights,
-    pub(crate) origins: Origins,
+    pub(crate) origins: Arc<Origins>,
+    pub(crate) shields: Shields,
+    pub(crate) member: Member,
+    pub(crate) holdings: Arc<Holdings>,
     pub(crate) metrics: Metrics,
     pub(crate) default_ttl_s: u64,
     pub(crate) trusted_proxies: Vec<IpNet>,
@@ -39,10 +45,11 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
-        let Guard { gate, clock, publishers, fingerprinter, .. } = guard;
+        let Guard { gate, clock, publishers, fingerprinter, holdings } = guard;
         let shares = Shares::of(settings.memory_mib);
         // The other half of the descriptors is for origins.
         let max_readers = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
+        let origins = Arc::new(Origins::new(settings, shares, clock.clone())?);
         Ok(Arc::new(Self {
             // A quarter more than the largest body leaves room for its headers and keys.
             store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
@@ -50,7 +57,10 @@ impl Proxy {
             shares,
             readers: Capacity::new(max_readers, shares.readers),
             flights: Flights::default(),
-            origins: Origins::new(settings, shares, clock.clone())?,
+            shields: Shields::new(&settings.shields, &origins),
+            member: Member { key: TierKey::of(&fingerprinter), id: fastrand::u64(..) },
+            origins,
+            holdings,
             metrics: Metrics::default(),
             default_ttl_s: settings.default_ttl_s,
             trusted_proxies: settings.trusted_proxies.clone(),
@@ -60,5 +70,10 @@ impl Proxy {
             publishers,
             fingerprinter,
         }))
+    }
+
+    /// A child's request goes no further than the origin, so no request can go round a circle of shields.
+    pub(crate) fn asks_a_shield(&self, read: &Read) -> bool {
+        read.child.is_none() && !self.shields.is_empty()
     }
 }

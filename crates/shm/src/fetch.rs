@@ -89,8 +89,7 @@ impl Fetch {
     /// Takes one line of the reply's headers, and keeps any tags in it.
     pub fn add_header(&mut self, name: &[u8], line: &[u8]) {
         let name = String::from_utf8_lossy(name).to_ascii_lowercase();
-        self.lacks_keys |=
-            name == "cache-status" && !self.is_labelled && larkspur_tier::is_from_larkspur(line);
+        self.lacks_keys |= name == "cache-status" && !self.is_labelled && larkspur_tier::names_larkspur(line);
         for owner in self.hosts.iter().filter_map(|host| host.1) {
             owner.tags_in_header(&name, line, &mut self.tags);
         }

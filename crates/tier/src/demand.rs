@@ -83,11 +83,11 @@ pub enum Label {
     Unknown,
 }
 
-/// Whether a line of `Cache-Status` shows that a reply came through a Larkspur cache. Without a label, such a
-/// reply may be from before any purge, and must not be reused.
-pub fn is_from_larkspur(cache_status: &[u8]) -> bool {
+/// Whether a Larkspur cache is in a line of `Cache-Status` or `CDN-Loop`. A reply that came through one without
+/// a label may be from before any purge, and must not be reused.
+pub fn names_larkspur(line: &[u8]) -> bool {
     let name = |member| <[u8]>::split(member, |&byte| byte == b';').next().map(<[u8]>::trim_ascii);
-    cache_status.split(|&byte| byte == b',').any(|member| name(member) == Some(b"larkspur"))
+    line.split(|&byte| byte == b',').any(|member| name(member) == Some(b"larkspur"))
 }
 
 impl Member {

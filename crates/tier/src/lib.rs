@@ -29,6 +29,6 @@ mod words;
 
 pub use demand::{
     DEMAND_HEADER, Demand, LABEL_HEADER, Label, Member, POLL_INTERVAL, Refusal, Standing, TierKey,
-    is_from_larkspur,
+    names_larkspur,
 };
 pub use holdings::{Holdings, MAX_STREAMS, Source};

@@ -46,6 +46,8 @@ pub struct Reply {
     /// Tags or caching headers follow the body, too late to be checked. It turns true as the body ends
     /// if the origin did not announce them.
     pub has_late_headers: Arc<AtomicBool>,
+    /// What purges a shield's copy, or `None` if the shield cannot say. An origin's reply has none.
+    pub shields_keys: Option<Vec<Fingerprint>>,
 }
 
 impl Reply {
@@ -90,15 +92,27 @@ impl Origins {
         headers: HeaderMap,
         body: Body,
     ) -> Result<Reply, Failure> {
-        let (publisher, uri) = (read.publisher.everything(), &read.origin_uri);
+        self.send_to(read.publisher.everything(), &read.origin_uri, method, headers, body).await
+    }
+
+    pub async fn send_to(
+        &self,
+        publisher: Fingerprint,
+        uri: &Uri,
+        method: Method,
+        headers: HeaderMap,
+        body: Body,
+    ) -> Result<Reply, Failure> {
+        let target = uri.path_and_query().cloned();
         let route = Route::new(uri, method.is_safe() && body.is_end_stream());
         // The head is held by the fetch, for a second attempt, and in the connection's buffer.
-        let bytes = route.connection_bytes() + 3 * (fields::bytes(&headers) + read.key.len());
+        let head_bytes = fields::bytes(&headers) + target.as_ref().map_or(0, |target| target.as_str().len());
+        let bytes = route.connection_bytes() + 3 * head_bytes;
         let leases = self.slots.lease(publisher, 1).zip(self.connections.memory.lease(publisher, bytes));
         let leases = leases.ok_or(Failure::Overloaded)?;
         let (body, upload) = watch_upload(body);
         let mut request = Request::new(body);
-        let target = uri.path_and_query().cloned().map_or_else(Uri::default, Uri::from);
+        let target = target.map_or_else(Uri::default, Uri::from);
         (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, target, headers);
         let reply = tokio::select! {
             reply = self.connections.send(route, publisher, request) => reply?,
@@ -132,7 +146,7 @@ impl Origins {
         });
         let body =
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
-        Ok(Reply { status, headers, body, length, has_late_headers })
+        Ok(Reply { status, headers, body, length, has_late_headers, shields_keys: Some(Vec::new()) })
     }
 }
 

@@ -8,8 +8,10 @@ use http::header::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_keys::Tag;
+use larkspur_tier::{DEMAND_HEADER, LABEL_HEADER};
 
 pub static CDN_LOOP: HeaderName = HeaderName::from_static("cdn-loop");
+pub static DEMAND: HeaderName = HeaderName::from_static(DEMAND_HEADER);
 pub static SURROGATE_CAPABILITY: HeaderName = HeaderName::from_static("surrogate-capability");
 pub static SURROGATE_CONTROL: HeaderName = HeaderName::from_static("surrogate-control");
 pub static X_FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
@@ -24,7 +26,7 @@ pub fn bytes(headers: &HeaderMap) -> usize {
 
 /// What an origin says to the edge alone.
 pub fn is_hidden(name: &HeaderName) -> bool {
-    Tag::is_header(name.as_str()) || name == SURROGATE_CONTROL
+    Tag::is_header(name.as_str()) || name == SURROGATE_CONTROL || name == LABEL_HEADER
 }
 
 /// The members of a comma-separated list, over all its lines. A comma inside quotes separates nothing.
@@ -83,7 +85,7 @@ pub fn words(name: &HeaderName) -> impl Iterator<Item = &str> {
 
 /// Whether a Larkspur edge is in a list of caches, such as `CDN-Loop` or `Cache-Status`.
 pub fn names_larkspur(headers: &HeaderMap, name: &HeaderName) -> bool {
-    list(headers, name).any(|member| member.split(|&byte| byte == b';').next() == Some(b"larkspur"))
+    headers.get_all(name).iter().any(|line| larkspur_tier::names_larkspur(line.as_bytes()))
 }
 
 /// Whether the body is still encoded after hyper has undone one `chunked`.

@@ -1,0 +1,145 @@
+//! This edge as a child: it asks a shield before the origin, and passes over one that is dead or behind.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use http::header::{CACHE_STATUS, HOST};
+use http::{HeaderMap, HeaderValue, Method};
+use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, Label};
+use larkspur_types::Fingerprint;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use url::Url;
+
+use crate::body::Body;
+use crate::origin::{Failure, Origins, Reply};
+use crate::read::{Read, origin_uri};
+
+/// A shield that keeps a request this long may be waiting for the origin, or may be frozen. A probe tells which.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub struct Shields(Vec<Arc<Shield>>);
+
+pub struct Shield {
+    url: Url,
+    origins: Arc<Origins>,
+    is_up: watch::Sender<bool>,
+    is_probing: AtomicBool,
+}
+
+/// Why a fetch went to the origin although the edge has shields.
+#[derive(Clone, Copy)]
+pub enum PassedOver {
+    Down,
+    Refused,
+}
+
+pub const PASSED_OVER_NAMES: [&str; 2] = ["down", "refused"];
+
+impl Shields {
+    pub fn new(urls: &[Url], origins: &Arc<Origins>) -> Self {
+        let shield = |url: &Url| Shield {
+            url: url.clone(),
+            origins: Arc::clone(origins),
+            is_up: watch::Sender::new(true),
+            is_probing: AtomicBool::new(false),
+        };
+        Self(urls.iter().map(shield).map(Arc::new).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// By rendezvous hashing, so that all children choose the same one for a page, and a dead one's pages spread.
+    pub fn choose(&self, read: &Read) -> Option<&Arc<Shield>> {
+        let (hasher, page) = (BuildHasherDefault::<DefaultHasher>::new(), read.publisher.url(&read.url));
+        let live = self.0.iter().filter(|shield| *shield.is_up.borrow());
+        live.max_by_key(|shield| hasher.hash_one((page, shield.url.as_str())))
+    }
+}
+
+impl Shield {
+    /// The inner failure is one that the origin would give too.
+    pub async fn get(
+        self: &Arc<Self>,
+        read: &Read,
+        demand: &Demand,
+        mut headers: HeaderMap,
+    ) -> Result<Result<Reply, Failure>, PassedOver> {
+        headers.insert(DEMAND_HEADER, demand.to_text().try_into().expect("a demand is ASCII"));
+        let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
+        let outcome = tokio::select! {
+            outcome = self.send(read.publisher.everything(), target, headers) => outcome,
+            () = self.found_dead() => return Err(PassedOver::Down),
+        };
+        let mut reply = match outcome {
+            Ok(reply) => reply,
+            Err(failure @ (Failure::Timeout | Failure::Overloaded)) => return Ok(Err(failure)),
+            Err(Failure::Unreachable | Failure::BadReply) => {
+                self.doubt();
+                return Err(PassedOver::Down);
+            }
+        };
+        let Some(label) =
+            reply.headers.remove(LABEL_HEADER).and_then(|text| demand.read_label(text.as_bytes()))
+        else {
+            tracing::debug!(shield = %self.url, status = reply.status.as_u16(), "a shield has refused");
+            reply.discard();
+            return Err(PassedOver::Refused);
+        };
+        // It would be stored, and repeated to readers long after it was true.
+        reply.headers.remove(CACHE_STATUS);
+        reply.shields_keys = match label {
+            Label::Keys(keys) => Some(keys),
+            Label::Unknown => None,
+        };
+        Ok(Ok(reply))
+    }
+
+    async fn send(&self, publisher: Fingerprint, target: &str, headers: HeaderMap) -> Result<Reply, Failure> {
+        let uri = origin_uri(&self.url, target).ok_or(Failure::Unreachable)?;
+        self.origins.send_to(publisher, &uri, Method::GET, headers, Body::EMPTY).await
+    }
+
+    async fn found_dead(self: &Arc<Self>) {
+        let mut is_up = self.is_up.subscribe();
+        while timeout(PROBE_INTERVAL, is_up.wait_for(|is_up| !is_up)).await.is_err() {
+            self.doubt();
+        }
+    }
+
+    /// Probes until the shield answers.
+    fn doubt(self: &Arc<Self>) {
+        if self.is_probing.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let shield = Arc::clone(self);
+        tokio::spawn(async move {
+            loop {
+                let is_up = shield.probe().await;
+                match (shield.is_up.send_replace(is_up), is_up) {
+                    (true, false) => tracing::warn!(shield = %shield.url, "passing over a silent shield"),
+                    (false, true) => tracing::info!(shield = %shield.url, "a shield answers again"),
+                    _ => {}
+                }
+                sleep(PROBE_INTERVAL).await;
+                if is_up {
+                    return shield.is_probing.store(false, Ordering::Release);
+                }
+            }
+        });
+    }
+
+    /// Every kind of shield refuses an unsigned demand at once, without asking an origin.
+    async fn probe(&self) -> bool {
+        let mut headers = HeaderMap::new();
+        headers.extend(HeaderValue::try_from(self.url.authority()).map(|host| (HOST, host)));
+        headers.insert(DEMAND_HEADER, HeaderValue::from_static("probe"));
+        let reply = timeout(PROBE_TIMEOUT, self.send(Fingerprint::from_hash(0), "/", headers)).await;
+        reply.is_ok_and(|reply| reply.map(Reply::discard).is_ok())
+    }
+}
