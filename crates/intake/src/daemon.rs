@@ -112,7 +112,7 @@ impl Daemon {
         let admin = Admin { details, ..take_changes(config, intake_config, &node, &service, started_empty) };
         node.run_with(
             protocol.clone(),
-            IntakeMachine::new(intake, disk, table, waiters, node.clock.now()),
+            IntakeMachine::new(intake, disk, table, waiters, Arc::clone(&service.admission.allowance), node.clock.now()),
             admin,
         )?;
 
@@ -203,6 +203,6 @@ fn open_log(
 
 async fn sample_metrics(service: Arc<Service>, log: Reader) {
     while service.shutdown.run_until_cancelled(tokio::time::sleep(Duration::from_secs(1))).await.is_some() {
-        service.metrics.sample(service.waiters.count(), service.admission.fair_share_per_s(), &log.stats());
+        service.metrics.sample(service.waiters.count(), &service.admission, &log.stats());
     }
 }

@@ -14,6 +14,7 @@ use larkspur_types::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use crate::admission::Allowance;
 use crate::publishers::Confirmation;
 use crate::waiters::Waiters;
 
@@ -76,6 +77,7 @@ pub struct IntakeMachine {
     proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
     waiters: Arc<Waiters>,
+    allowance: Arc<Allowance>,
     announced_done: Positions,
     next_own_bounds_check: Time,
     logged_state: Option<(IntakeState, Time)>,
@@ -91,7 +93,7 @@ struct Host<'a> {
 }
 
 impl IntakeMachine {
-    pub fn new(intake: Intake, disk: Disk, table: Table, waiters: Arc<Waiters>, now: Time) -> Self {
+    pub fn new(intake: Intake, disk: Disk, table: Table, waiters: Arc<Waiters>, allowance: Arc<Allowance>, now: Time) -> Self {
         Self {
             intake,
             disk,
@@ -100,6 +102,7 @@ impl IntakeMachine {
             proposals: FxHashMap::default(),
             last_ticket: 0,
             waiters,
+            allowance,
             announced_done: Positions::default(),
             next_own_bounds_check: now,
             logged_state: None,
@@ -188,6 +191,7 @@ impl Machine for IntakeMachine {
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
         self.free_waiters(now);
+        self.allowance.follow(&self.intake);
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
             self.log_state(now);

@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::admission::Admission;
 use crate::failure::Failure;
 
 pub struct Metrics {
@@ -19,6 +20,7 @@ pub struct Metrics {
     save_seconds: Histogram,
     waiters: Gauge,
     fair_share: Gauge,
+    allowance: Gauge,
     log_bytes: Gauge,
     log_damage: Gauge,
     log_dropped_early: Gauge,
@@ -57,6 +59,11 @@ impl Metrics {
                 "The most purges a second that any publisher gets now",
                 Gauge::default()
             ),
+            allowance: add!(
+                "allowance",
+                "The most purges a second that this intake takes now, by the network's limit and what the push carries",
+                Gauge::default()
+            ),
             log_bytes: add!("log_bytes", "The size of the log on disk", Gauge::default()),
             log_damage: add!(
                 "log_damage",
@@ -85,9 +92,10 @@ impl Metrics {
         self.save_seconds.observe(took.as_secs_f64());
     }
 
-    pub fn sample(&self, waiters: usize, fair_share_per_s: u32, log: &Stats) {
+    pub fn sample(&self, waiters: usize, admission: &Admission, log: &Stats) {
         self.waiters.set(waiters as i64);
-        self.fair_share.set(fair_share_per_s.into());
+        self.fair_share.set(admission.fair_share_per_s().into());
+        self.allowance.set(admission.allowance.per_s().into());
         self.log_bytes.set(log.disk_bytes as i64);
         self.log_damage.set((log.damage.places() + log.damaged_reads) as i64);
         self.log_dropped_early.set(log.segments_dropped_early as i64);

@@ -98,12 +98,18 @@ impl Service {
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<(PurgeId, String), Failure> {
+        // A body over the limit is refused at once, without waiting for a turn.
+        body.length()?;
+        let _place = self.admission.screen(publisher).await?;
         let (mut purges, verdict) = self.admit(publisher, body, translate).await?;
+        let admitted = self.clock.now();
         if purges.len() > MAX_REQUEST_PURGES {
             // Aliases can double a request. A stream is applied in order, so the last ID speaks for both parts.
             Box::pin(self.save(publisher, purges.split_off(MAX_REQUEST_PURGES), &verdict)).await?;
         }
         let id = self.save(publisher, purges, &verdict).await?;
+        // Slowing the reply paces a client just as well, and the purge itself is not late.
+        self.hold_back(admitted, &verdict).await;
         Ok((id, self.ids.issue(&publisher.id, id)))
     }
 
@@ -136,22 +142,13 @@ impl Service {
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<(Vec<Purge>, Verdict), Failure> {
-        // A body over the limit is refused at once, without waiting for a turn.
-        body.length()?;
-        let _place = self.admission.screen(publisher).await?;
-        let (purges, verdict) = {
-            let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
-            let order = translate(&bytes);
-            let cost = order
-                .as_ref()
-                .map_or(1, |order| order.cost(publisher))
-                .max(bytes.len() / BODY_BYTES_PER_PURGE);
-            let verdict = self.admission.charge(publisher, cost)?;
-            let keys = self.fingerprinter.publisher(&publisher.id);
-            (order?.purges(publisher, &self.publishers.current(), keys).await?, verdict)
-        };
-        self.hold_back(verdict.delay).await?;
-        Ok((purges, verdict))
+        let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
+        let order = translate(&bytes);
+        let cost =
+            order.as_ref().map_or(1, |order| order.cost(publisher)).max(bytes.len() / BODY_BYTES_PER_PURGE);
+        let verdict = self.admission.charge(publisher, cost)?;
+        let keys = self.fingerprinter.publisher(&publisher.id);
+        Ok((order?.purges(publisher, &self.publishers.current(), keys).await?, verdict))
     }
 
     /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
@@ -166,7 +163,8 @@ impl Service {
     /// Counts a request that purges nothing as one purge.
     pub async fn admit_question(&self, publisher: &Publisher) -> Result<(), Failure> {
         let _place = self.admission.screen(publisher).await?;
-        self.hold_back(self.admission.charge(publisher, 1)?.delay).await
+        self.hold_back(self.clock.now(), &self.admission.charge(publisher, 1)?).await;
+        Ok(())
     }
 
     /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.
@@ -204,11 +202,10 @@ impl Service {
         self.protocol.call(move |machine, now| machine.receipt(now, &publisher, id)).await
     }
 
-    async fn hold_back(&self, delay: Duration) -> Result<(), Failure> {
-        if !delay.is_zero() {
+    async fn hold_back(&self, admitted: Time, verdict: &Verdict) {
+        if !verdict.delay.is_zero() {
             self.metrics.requests_slowed.inc();
-            self.shutdown.run_until_cancelled(sleep(delay)).await.ok_or(Failure::ShuttingDown)?;
+            self.shutdown.run_until_cancelled(sleep(admitted + verdict.delay - self.clock.now())).await;
         }
-        Ok(())
     }
 }

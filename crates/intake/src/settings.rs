@@ -37,9 +37,9 @@ pub struct Settings {
 pub struct Limits {
     /// For a publisher with no limit of its own.
     pub publisher_purges_per_s: u32,
-    /// Shared fairly when publishers together want more.
+    /// For all intakes together, unless the push can carry less. Shared fairly when publishers want more.
     pub total_purges_per_s: u32,
-    /// A request over its publisher's rate is held back for up to this long, and refused beyond that.
+    /// The reply to a request over its publisher's rate is held back for up to this long. Beyond that it is refused.
     pub longest_delay_ms: u32,
     /// Further connections wait in the kernel's backlog.
     pub connections: usize,
@@ -80,7 +80,8 @@ impl Default for Limits {
         Self {
             // A quarter above the 40,000 that one site may sustain, so that it can catch up after a stall.
             publisher_purges_per_s: 50_000,
-            total_purges_per_s: 250_000,
+            // Leaves room for bursts when half a million a second come.
+            total_purges_per_s: 600_000,
             longest_delay_ms: 1_000,
             connections: 32_768,
             body_memory_mib: 256,

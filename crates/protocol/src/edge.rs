@@ -247,6 +247,7 @@ impl Edge {
             self.choose_sources(now);
             self.send_asks(now, host);
             self.send_city_row(now, host);
+            self.report_queueing(now, host);
         }
         let keeps_long = self.city.keeps_long_history(self.node.cx.address());
         self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
@@ -331,6 +332,15 @@ impl Edge {
         {
             let body = Body::Cities { rows: vec![row], hops_left: MAX_TRANSIT_CITIES as u8 };
             node.cx.outbox.send(grantor, &body, network);
+        }
+    }
+
+    fn report_queueing(&mut self, now: Time, network: &mut impl Network) {
+        if let Some((load, overlay)) = self.node.meter.take_load(now).zip(self.city.overlay()) {
+            for (stream, delay) in load.heavy_streams() {
+                let delay_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
+                self.node.cx.outbox.send(overlay.intake_address(stream), &Body::Queueing { delay_us }, network);
+            }
         }
     }
 

@@ -7,6 +7,7 @@
 //! purge, `lease` bounds staleness and makes receipts true, `multicast` is fast, `catch_up` spares caches after a
 //! split, and `table` agrees on the publishers. docs/protocol.md argues each, and docs/glossary.md has the words.
 
+mod backpressure;
 mod catch_up;
 mod config;
 mod contact;

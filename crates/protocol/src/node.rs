@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
+use crate::backpressure::Meter;
 use crate::catch_up::CatchUp;
 use crate::config::Config;
 use crate::contact::Source;
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     pub catch_up: CatchUp,
     pub leases: Leases,
     pub table: Replica,
+    pub meter: Meter,
     /// New frames, which the edge applies or the intake saves.
     arrivals: Vec<Arrival>,
     largest_digest_bytes: usize,
@@ -51,6 +53,7 @@ impl Node {
             catch_up: CatchUp::new(intakes, is_intake, &config.tuning),
             leases: Leases::new(config.incarnation, intakes, is_intake),
             table: Replica::new(is_intake),
+            meter: Meter::new(now, intakes),
             arrivals: Vec::new(),
             largest_digest_bytes: 0,
             last_housekeeping: now,
@@ -170,6 +173,7 @@ impl Node {
             return false;
         };
         self.cx.counters.purges_received += frame.purges().len() as u64;
+        self.meter.count(now, &arrival, &self.streams);
         self.multicast.pass_on(now, &arrival);
         self.arrivals.push(arrival);
         true

@@ -45,6 +45,19 @@ pub(crate) const LONGEST_ROUND_TRIP_ALLOWANCE: Duration = ms(500);
 
 fits!(TICK, TICK => FROZEN_AFTER);
 
+// ---- Back-pressure ----
+
+/// How often the streams' rates and delays are measured, and an intake's allowance follows them.
+pub(crate) const LOAD_INTERVAL: Duration = ms(100);
+/// A stream that queues for longer than this on its way to a city is too fast for it.
+pub(crate) const QUEUEING_TARGET: Duration = ms(4);
+/// A path's own delay is the least in one or two of these.
+pub(crate) const BASE_DELAY_WINDOW: Duration = secs(5);
+/// Until this long after an intake has slowed down, heads still report the old queue.
+pub(crate) const BACKPRESSURE_LAG: Duration = ms(300);
+
+fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
+
 // ---- Streams ----
 
 /// A frame that arrives later than this is not pushed on. Only nodes that are catching up still need it.

@@ -1,9 +1,11 @@
 //! An intake's HTTP side: the production rate limits at their defaults, and the time that a request takes there.
 
 use larkspur_intake::{Limits, REFUSAL_PAUSE, Rates};
+use larkspur_protocol::{Intake, PurgeId};
 use larkspur_types::Time;
+use rustc_hash::FxHashMap;
 
-use crate::environment::Host;
+use crate::environment::{Host, Notice};
 use crate::event::{Input, Submission};
 
 /// Reading, authenticating and fingerprinting. HTTP has threads enough, so requests do not queue for them.
@@ -11,25 +13,35 @@ const REQUEST_NS: u64 = 27_000;
 const PURGE_NS: u64 = 3_000;
 
 pub struct Admission {
+    limits: Limits,
     rates: Rates,
-    publisher_purges_per_s: u32,
+    /// Until when the replies to slowed requests are held back, by ticket.
+    held: FxHashMap<u64, Time>,
 }
 
 impl Admission {
     pub fn new() -> Self {
         let limits = Limits::default();
-        Self { rates: Rates::within(&limits), publisher_purges_per_s: limits.publisher_purges_per_s }
+        Self { rates: Rates::within(&limits), limits, held: FxHashMap::default() }
     }
 
-    /// Passes the request on once it has been held back for long enough, or refuses it.
-    pub fn admit(&mut self, now: Time, submission: Box<Submission>, host: &mut Host) {
-        let (publisher, purges) = (submission.sender.id(), submission.purges.len());
-        let verdict = self.rates.charge(now, &publisher, self.publisher_purges_per_s, purges);
-        if verdict.admitted {
-            let work_ns = REQUEST_NS + purges as u64 * PURGE_NS;
-            host.complete(work_ns + verdict.delay.as_nanos() as u64, Input::Admitted(submission));
-        } else {
-            host.complete(REFUSAL_PAUSE.as_nanos() as u64, Input::Refuse { ticket: submission.ticket });
+    pub fn admit(&mut self, now: Time, submission: Box<Submission>, intake: &Intake, host: &mut Host) {
+        let (ticket, publisher, purges) = (submission.ticket, submission.sender.id(), submission.purges.len());
+        self.rates.set_capacity(intake.allowance(self.limits.total_purges_per_s));
+        let verdict = self.rates.charge(now, &publisher, self.limits.publisher_purges_per_s, purges);
+        if !verdict.admitted {
+            return host.complete(REFUSAL_PAUSE.as_nanos() as u64, Input::Reply { ticket, id: None });
+        }
+        if !verdict.delay.is_zero() {
+            self.held.insert(ticket, now + verdict.delay);
+        }
+        host.complete(REQUEST_NS + purges as u64 * PURGE_NS, Input::Admitted(submission));
+    }
+
+    pub fn reply(&mut self, now: Time, ticket: u64, id: Option<PurgeId>, host: &mut Host) {
+        match self.held.remove(&ticket).filter(|&until| until > now) {
+            Some(until) => host.complete((until - now).as_nanos() as u64, Input::Reply { ticket, id }),
+            None => host.notify(Notice::Settled { ticket, id }),
         }
     }
 }

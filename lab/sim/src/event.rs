@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use larkspur_protocol::{Read, TableBatch, TableUpdate};
+use larkspur_protocol::{PurgeId, Read, TableBatch, TableUpdate};
 use larkspur_scenario::{Micros, Owner};
 use larkspur_types::Purge;
 use larkspur_world::NodeFault;
@@ -85,8 +85,10 @@ pub enum Input {
     /// A request reaches the intake's HTTP side, which ends with one of the next two.
     Submit(Box<Submission>),
     Admitted(Box<Submission>),
-    Refuse {
+    Reply {
         ticket: u64,
+        /// `None` for a refusal.
+        id: Option<PurgeId>,
     },
     Synced,
     DiskRead(Read),
@@ -106,7 +108,7 @@ impl Input {
         use Input::*;
         matches!(
             self,
-            Read(_) | OriginReply { .. } | Gathered { .. } | Submit(_) | Refuse { .. } | TryTokens { .. }
+            Read(_) | OriginReply { .. } | Gathered { .. } | Submit(_) | Reply { .. } | TryTokens { .. }
         )
     }
 }

@@ -27,7 +27,6 @@ const TOKEN_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct IntakeProcess {
     pub core: Intake,
-    admission: Admission,
     daemon: Daemon,
     store: TableStore,
     table: Publishers,
@@ -37,6 +36,7 @@ pub struct IntakeProcess {
 
 /// What the protocol's calls act on.
 struct Daemon {
+    admission: Admission,
     log: Log,
     /// The batch that awaits its sync, unless appending it failed.
     appended: Option<Batch>,
@@ -64,6 +64,7 @@ impl IntakeProcess {
         Ok(Self {
             core: Intake::new(config, IntakeConfig { index, trust_disks: false }, stored, stored_table, now),
             daemon: Daemon {
+                admission: Admission::new(),
                 log,
                 appended: None,
                 waits_for_room: None,
@@ -72,7 +73,6 @@ impl IntakeProcess {
                 edits: VecDeque::new(),
                 is_proposing: false,
             },
-            admission: Admission::new(),
             store,
             table: Publishers::default(),
             unauthorised: VecDeque::new(),
@@ -85,8 +85,8 @@ impl IntakeProcess {
             Input::Message(message) => {
                 core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon })
             }
-            Input::Submit(submission) => self.admission.admit(now, submission, host),
-            Input::Refuse { ticket } => host.notify(Notice::Settled { ticket, id: None }),
+            Input::Submit(submission) => daemon.admission.admit(now, submission, core, host),
+            Input::Reply { ticket, id } => host.notify(Notice::Settled { ticket, id }),
             Input::Admitted(submission) => self.unauthorised.push_back((now + TOKEN_PATIENCE, *submission)),
             Input::Synced if host.has_bug(Bug::AcknowledgeBeforeSync) => {
                 daemon.unsynced = daemon.appended.take();
@@ -152,7 +152,7 @@ impl IntakeProcess {
             if takes_tokens && (!claims_host || owns(sender)) {
                 core.submit(now, ticket, &purges, host);
             } else {
-                host.host.notify(Notice::Settled { ticket, id: None });
+                host.daemon.admission.reply(now, ticket, None, host.host);
             }
         }
         while let Some(&edit) = host.daemon.edits.front().filter(|_| !host.daemon.is_proposing) {
@@ -236,7 +236,7 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
     }
 
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
-        self.host.notify(Notice::Settled { ticket, id: outcome.ok() });
+        self.daemon.admission.reply(self.now, ticket, outcome.ok(), self.host);
     }
 
     /// The store appends and syncs in one call, which is made near the end of the time that it takes.

@@ -3,8 +3,11 @@
 mod rates;
 mod turnstile;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use larkspur_protocol::Intake;
 use larkspur_publishers::Publisher;
 use larkspur_runtime::Clock;
 use larkspur_service::pool::{self, Pool};
@@ -24,7 +27,24 @@ const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// A share of a pool, by the id of its publisher.
 pub type Lease = pool::Lease<String>;
 
+/// How many purges a second this intake may take now. The protocol's thread keeps it current.
+pub struct Allowance {
+    limit_per_s: u32,
+    per_s: AtomicU32,
+}
+
+impl Allowance {
+    pub fn follow(&self, intake: &Intake) {
+        self.per_s.store(intake.allowance(self.limit_per_s), Ordering::Relaxed);
+    }
+
+    pub fn per_s(&self) -> u32 {
+        self.per_s.load(Ordering::Relaxed)
+    }
+}
+
 pub struct Admission {
+    pub allowance: Arc<Allowance>,
     clock: Clock,
     default_purges_per_s: u32,
     rates: Mutex<Rates>,
@@ -35,7 +55,9 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(limits: &Limits, clock: Clock) -> Self {
+        let limit_per_s = limits.total_purges_per_s;
         Self {
+            allowance: Arc::new(Allowance { limit_per_s, per_s: limit_per_s.into() }),
             clock,
             default_purges_per_s: limits.publisher_purges_per_s,
             rates: Mutex::new(Rates::within(limits)),
@@ -78,7 +100,9 @@ impl Admission {
     fn verdict(&self, publisher: &Publisher, purges: usize) -> Verdict {
         let (now, limit_per_s) =
             (self.clock.now(), publisher.purges_per_s.unwrap_or(self.default_purges_per_s));
-        self.rates.lock().charge(now, &publisher.id, limit_per_s, purges)
+        let mut rates = self.rates.lock();
+        rates.set_capacity(self.allowance.per_s());
+        rates.charge(now, &publisher.id, limit_per_s, purges)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_types::{Time, TokenBucket};
+use larkspur_types::{Time, TokenBucket, water_level};
 use rustc_hash::FxHashMap;
 
 use super::Turnstile;
@@ -13,6 +13,10 @@ use crate::Limits;
 const MAX_BURST_PURGES: u32 = 20_000;
 /// How often the fair share follows demand.
 const WINDOW: Duration = Duration::from_millis(100);
+/// The intake as a whole may run ahead of its allowance by this much. It becomes a queue in the push.
+const TOTAL_BURST: Duration = Duration::from_millis(50);
+/// A publisher this far ahead of its rate is heavy. Only those are refused while the whole allowance is overdrawn.
+const HEAVY_LEAD: Duration = Duration::from_millis(100);
 
 /// A publisher that sends more requests than this in a window counts as busy.
 const QUIET_REQUESTS: u32 = 32;
@@ -20,7 +24,7 @@ const QUIET_REQUESTS: u32 = 32;
 pub struct Verdict {
     /// A request that is not admitted is not charged.
     pub admitted: bool,
-    /// How long to hold it back. A request sent this much later, with none in between, would pass at once.
+    /// How long to hold its reply back. A request sent this much later, with none in between, would pass at once.
     pub delay: Duration,
     pub purges_per_s: u32,
     /// Present while the publisher is busy.
@@ -46,6 +50,7 @@ impl Account {
 /// Holds an account only for publishers that have sent lately.
 pub struct Rates {
     capacity_per_s: u32,
+    total: TokenBucket,
     longest_delay: Duration,
     fair_share_per_s: u32,
     window_began: Time,
@@ -61,12 +66,19 @@ impl Rates {
     fn new(capacity_per_s: u32, longest_delay: Duration) -> Self {
         Self {
             capacity_per_s,
+            total: TokenBucket::new(capacity_per_s.into(), TOTAL_BURST),
             longest_delay,
             fair_share_per_s: capacity_per_s,
             window_began: Time::ZERO,
             purges_in_window: 0,
             accounts: FxHashMap::default(),
         }
+    }
+
+    /// Follows what the push can carry.
+    pub fn set_capacity(&mut self, capacity_per_s: u32) {
+        self.capacity_per_s = capacity_per_s;
+        self.total.set_rate(capacity_per_s.into(), TOTAL_BURST);
     }
 
     pub fn fair_share_per_s(&self) -> u32 {
@@ -77,7 +89,7 @@ impl Rates {
     /// charging nothing asks for the verdict before a body has been read.
     pub fn charge(&mut self, now: Time, publisher: &str, limit_per_s: u32, purges: usize) -> Verdict {
         // A crowd that starts all at once must not get a whole window at full rate.
-        if now - self.window_began >= WINDOW || self.purges_in_window > u64::from(self.capacity_per_s) / 4 {
+        if now - self.window_began >= WINDOW || self.purges_in_window > u64::from(self.capacity_per_s) / 8 {
             self.reshare(now);
         }
         let account = match self.accounts.get_mut(publisher) {
@@ -91,10 +103,13 @@ impl Rates {
         account.bucket.set_rate(purges_per_s.into(), burst);
         let delay = account.delay(now);
         account.slowed_in_window |= !delay.is_zero();
-        if delay > self.longest_delay {
+        let is_heavy = !account.bucket.is_unused(now + HEAVY_LEAD);
+        if delay > self.longest_delay || is_heavy && !self.total.is_ready(now) {
+            let delay = delay.max(self.total.ready_at() - now);
             return Verdict { admitted: false, delay, purges_per_s, turnstile: None };
         }
         account.bucket.spend(now, purges);
+        self.total.spend(now, purges);
         account.purges_in_window += purges as u64;
         self.purges_in_window += purges as u64;
         account.requests_in_window += u32::from(purges > 0);
@@ -121,20 +136,6 @@ impl Rates {
         self.fair_share_per_s = water_level(self.capacity_per_s, &mut demands);
         (self.window_began, self.purges_in_window) = (now, 0);
     }
-}
-
-/// The highest cap on each demand under which they all fit the capacity.
-fn water_level(capacity: u32, demands: &mut [u32]) -> u32 {
-    demands.sort_unstable();
-    let mut left = capacity;
-    for (served, &demand) in demands.iter().enumerate() {
-        let even_share = left / (demands.len() - served) as u32;
-        if demand > even_share {
-            return even_share;
-        }
-        left -= demand;
-    }
-    capacity
 }
 
 #[cfg(test)]

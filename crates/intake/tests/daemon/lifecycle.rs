@@ -95,11 +95,11 @@ fn a_shutdown_answers_the_requests_in_progress() {
     intake.purge(2, json!({"tags": tags(6_000)})).expect(200, "id");
     let idle = intake.wire();
     let mut slowed = intake.wire().send(request("POST /v1/purges", &[&intake.bearer(2)], r#"{"all": true}"#));
-    eventually("the request is held back", || intake.metric("requests_slowed_total") == 1);
+    eventually("the reply is held back", || intake.metric("requests_slowed_total") == 1);
     intake.stop();
-    slowed.reply().expect(503, "shutting down");
+    slowed.reply().expect(200, "id");
     idle.expect_closed();
-    assert_eq!(intake.saved().len(), 6_000);
+    assert_eq!(intake.saved().len(), 6_001);
 }
 
 #[test]

@@ -3,9 +3,11 @@
 mod table;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::{Purge, Time};
 
+use crate::backpressure::Capacity;
 use crate::config::{Config, IntakeConfig};
 use crate::contact::Turn;
 use crate::datagram::Network;
@@ -33,6 +35,7 @@ pub struct Intake {
     table: TableDuties,
     receipts: Receipts,
     cities: CityCounts,
+    capacity: Capacity,
     next_tick: Time,
 }
 
@@ -47,6 +50,7 @@ impl Intake {
         receipts.recall_done(table.done());
         let table = TableDuties::new(now, table, &mut node);
         Self {
+            capacity: Capacity::new(own.index, intakes),
             replication: Replication::new(now, own, incarnation, stored, table.synced()),
             receipts,
             cities: CityCounts::default(),
@@ -82,6 +86,7 @@ impl Intake {
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links(now, (from, &links), &mut node.cx, host),
             Body::Advice(advice) => overlay.handle_advice(advice),
+            Body::Queueing { delay_us } => self.capacity.hear(Duration::from_micros(delay_us.into())),
             Body::Cities { rows, hops_left } => self.cities.hear(now, rows, hops_left > 0),
             Body::Forward { intake, hops_left } => {
                 forward(now, overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
@@ -251,6 +256,9 @@ impl Intake {
         self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_city_rows(now, host);
+        if let Some(load) = self.node.meter.take_load(now) {
+            self.capacity.review(now, &load);
+        }
         self.node.keep_house(now, LONG_HISTORY);
     }
 
@@ -287,6 +295,11 @@ impl Intake {
                 send_to_intake(now, &self.overlay, index, (&body, &[]), &mut self.node.cx.outbox, network);
             }
         }
+    }
+
+    /// How many purges a second to submit at most, if all intakes together may take `limit`.
+    pub fn allowance(&self, limit: u32) -> u32 {
+        self.capacity.allowance(limit)
     }
 
     /// Every acknowledged purge up to these positions has a receipt that says done. It only rises.

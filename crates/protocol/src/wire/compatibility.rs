@@ -210,6 +210,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("chunk_missing", Body::ChunkMissing { request: 4 }),
         ("chunk_gone", Body::ChunkGone { stream: 1, through: SPAN.through }),
         ("table_request", Body::TableRequest(Box::new(table_request))),
+        ("queueing", Body::Queueing { delay_us: 4_500 }),
         ("links", Body::Links(Links { site, distances })),
         ("advice_for_a_far_site", advice(Slack::Nowhere)),
         ("advice_for_a_transit_site", advice(Slack::InCity)),

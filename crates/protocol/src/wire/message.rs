@@ -76,6 +76,10 @@ pub(crate) enum Body {
     TableRequest(Box<TableRequest>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),
+    /// Under heavy load, a head tells an intake how long its stream queues on the way.
+    Queueing {
+        delay_us: u32,
+    },
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
