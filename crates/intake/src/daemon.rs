@@ -112,7 +112,14 @@ impl Daemon {
         let admin = Admin { details, ..take_changes(config, intake_config, &node, &service, started_empty) };
         node.run_with(
             protocol.clone(),
-            IntakeMachine::new(intake, disk, table, waiters, Arc::clone(&service.admission.allowance), node.clock.now()),
+            IntakeMachine::new(
+                intake,
+                disk,
+                table,
+                waiters,
+                Arc::clone(&service.admission.allowance),
+                node.clock.now(),
+            ),
             admin,
         )?;
 

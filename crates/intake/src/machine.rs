@@ -93,7 +93,14 @@ struct Host<'a> {
 }
 
 impl IntakeMachine {
-    pub fn new(intake: Intake, disk: Disk, table: Table, waiters: Arc<Waiters>, allowance: Arc<Allowance>, now: Time) -> Self {
+    pub fn new(
+        intake: Intake,
+        disk: Disk,
+        table: Table,
+        waiters: Arc<Waiters>,
+        allowance: Arc<Allowance>,
+        now: Time,
+    ) -> Self {
         Self {
             intake,
             disk,

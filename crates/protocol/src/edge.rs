@@ -336,11 +336,12 @@ impl Edge {
     }
 
     fn report_queueing(&mut self, now: Time, network: &mut impl Network) {
-        if let Some((load, overlay)) = self.node.meter.take_load(now).zip(self.city.overlay()) {
-            for (stream, delay) in load.heavy_streams() {
-                let delay_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
-                self.node.cx.outbox.send(overlay.intake_address(stream), &Body::Queueing { delay_us }, network);
-            }
+        let delay = self.node.meter.take_load(now).and_then(|load| load.delay);
+        if let Some((delay, overlay)) = delay.zip(self.city.overlay()) {
+            let intakes =
+                Vec::from_iter(self.node.streams.iter().map(|(index, _)| overlay.intake_address(index)));
+            let body = Body::Queueing { delay_us: delay.as_micros() as u32 };
+            network.send(&intakes, self.node.cx.outbox.encode(&body, &[]));
         }
     }
 

@@ -51,11 +51,14 @@ fits!(TICK, TICK => FROZEN_AFTER);
 pub(crate) const LOAD_INTERVAL: Duration = ms(100);
 /// A stream that queues for longer than this on its way to a city is too fast for it.
 pub(crate) const QUEUEING_TARGET: Duration = ms(4);
+/// With this much queueing an intake halves its rate, which is the deepest cut.
+pub(crate) const QUEUEING_SEVERE: Duration = ms(50);
 /// A path's own delay is the least in one or two of these.
 pub(crate) const BASE_DELAY_WINDOW: Duration = secs(5);
 /// Until this long after an intake has slowed down, heads still report the old queue.
 pub(crate) const BACKPRESSURE_LAG: Duration = ms(300);
 
+fits!(QUEUEING_TARGET => QUEUEING_SEVERE);
 fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
 
 // ---- Streams ----

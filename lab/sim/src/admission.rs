@@ -26,7 +26,8 @@ impl Admission {
     }
 
     pub fn admit(&mut self, now: Time, submission: Box<Submission>, intake: &Intake, host: &mut Host) {
-        let (ticket, publisher, purges) = (submission.ticket, submission.sender.id(), submission.purges.len());
+        let (ticket, publisher, purges) =
+            (submission.ticket, submission.sender.id(), submission.purges.len());
         self.rates.set_capacity(intake.allowance(self.limits.total_purges_per_s));
         let verdict = self.rates.charge(now, &publisher, self.limits.publisher_purges_per_s, purges);
         if !verdict.admitted {

@@ -102,9 +102,9 @@ impl Rates {
             Duration::from_secs(1).min(Duration::from_secs(MAX_BURST_PURGES.into()) / limit_per_s.max(1));
         account.bucket.set_rate(purges_per_s.into(), burst);
         let delay = account.delay(now);
-        account.slowed_in_window |= !delay.is_zero();
-        let is_heavy = !account.bucket.is_unused(now + HEAVY_LEAD);
-        if delay > self.longest_delay || is_heavy && !self.total.is_ready(now) {
+        let must_give_way = !self.total.is_ready(now) && !account.bucket.is_unused(now + HEAVY_LEAD);
+        account.slowed_in_window |= must_give_way || !delay.is_zero();
+        if must_give_way || delay > self.longest_delay {
             let delay = delay.max(self.total.ready_at() - now);
             return Verdict { admitted: false, delay, purges_per_s, turnstile: None };
         }
@@ -197,6 +197,30 @@ mod tests {
         for admitted in admitted_late {
             assert!((admitted / 10).abs_diff(fair_per_s) < fair_per_s / 20, "{admitted_late:?}");
         }
+    }
+
+    #[test]
+    fn while_the_allowance_is_overdrawn_only_heavy_publishers_are_refused() {
+        let mut rates = rates();
+        let mut admits = |ms, publisher, purges| rates.charge(at_ms(ms), publisher, 50_000, purges).admitted;
+        assert!(admits(0, "heavy", 10_000) && admits(0, "heavy", 10_000));
+        assert!(!admits(0, "heavy", 1));
+        assert!(admits(0, "light", 100) && admits(0, "light", 100));
+        assert!(admits(51, "heavy", 1));
+    }
+
+    #[test]
+    fn a_lower_capacity_holds_at_once() {
+        let mut rates = rates();
+        let mut admitted = |seconds: std::ops::Range<u64>, capacity| {
+            rates.set_capacity(capacity);
+            let offers = (seconds.start * 1_000..seconds.end * 1_000)
+                .flat_map(|ms| ["a", "b", "c"].map(|it| (ms, it)));
+            offers.filter(|&(ms, flood)| rates.charge(at_ms(ms), flood, 50_000, 250).admitted).count() * 250
+        };
+        admitted(0..6, 200_000);
+        assert!((140_000..160_000).contains(&admitted(6..7, 200_000)));
+        assert!((27_000..36_000).contains(&admitted(7..8, 30_000)));
     }
 
     #[test]

@@ -5,19 +5,25 @@ use larkspur_types::{Time, water_level};
 use super::LEAST_CAPACITY;
 use super::meter::Load;
 use crate::position::PerIntake;
-use crate::timing::{BACKPRESSURE_LAG, QUEUEING_TARGET};
+use crate::timing::{BACKPRESSURE_LAG, QUEUEING_SEVERE, QUEUEING_TARGET};
 
-fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
+/// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
+/// later, so this sets how long a queue gets.
+const PROBING_GAIN: f64 = 1.015;
+/// What is left of the rate after the shortest queue, and after a severe one.
+const CUTS: [f64; 2] = [0.85, 0.5];
+/// A sample of this many heads is plenty.
+const MAX_REPORTS: usize = 1024;
 
-/// An intake's estimate of how many purges a second the push can carry, for all streams together.
+/// An intake's estimate of how many purges a second the push can carry, for all streams together. All intakes
+/// hear the same reports, so they come to much the same estimate.
 pub(crate) struct Capacity {
     own_stream: usize,
     purges_per_s: u32,
     /// What each stream has brought lately. It falls slowly, or all intakes would fill the same lull at once.
     rates: PerIntake<u32>,
-    /// Heads that have reported in this interval, and those of them with a queue.
-    reports: u32,
-    complaints: u32,
+    /// What heads have reported in this interval.
+    delays: Vec<Duration>,
     last_cut: Time,
 }
 
@@ -27,37 +33,37 @@ impl Capacity {
             own_stream: own_stream.into(),
             purges_per_s: u32::MAX,
             rates: (0..intakes).map(|_| 0).collect(),
-            reports: 0,
-            complaints: 0,
+            delays: Vec::new(),
             last_cut: Time::ZERO,
         }
     }
 
     pub fn hear(&mut self, delay: Duration) {
-        self.reports = self.reports.saturating_add(1);
-        self.complaints = self.complaints.saturating_add((delay.as_secs_f64() > QUEUEING_TARGET.as_secs_f64() * knob("K_T", 1.0)).into());
+        if self.delays.len() < MAX_REPORTS {
+            self.delays.push(delay);
+        }
     }
 
-    /// Ends an interval. It takes many cities to slow the world, so a thin one falls behind alone.
+    /// Ends an interval. It goes by the median city, so a thin city or a bad region falls behind alone.
     pub fn review(&mut self, now: Time, load: &Load) {
-        for (rate, stream) in self.rates.iter_mut().zip(&load.0) {
-            *rate = stream.purges_per_s.max(*rate - rate.div_ceil(knob("K_D", 8.0) as u32));
+        for (rate, &newest) in self.rates.iter_mut().zip(&load.purges_per_s) {
+            *rate = newest.max(*rate - rate.div_ceil(8));
         }
-        let (reports, complaints) = (std::mem::take(&mut self.reports), std::mem::take(&mut self.complaints));
+        self.delays.sort_unstable();
         let estimate = f64::from(self.purges_per_s);
-        let estimate = if complaints as f64 <= reports as f64 * knob("K_Q", 0.33) {
-            // Silence means that the load is light, and the old estimate says little about the next flood.
-            estimate * if reports == 0 { 1.1 } else { knob("K_UP", 1.01) }
-        } else if now - self.last_cut >= BACKPRESSURE_LAG {
-            self.last_cut = now;
-            estimate.min(load.purges_per_s().into()) * knob("K_CUT", 0.8)
-        } else {
-            estimate
+        let median = self.delays.get(self.delays.len().saturating_sub(1) / 2);
+        let estimate = match median.filter(|&&delay| delay > QUEUEING_TARGET) {
+            None => estimate * PROBING_GAIN,
+            Some(_) if now - self.last_cut < BACKPRESSURE_LAG => estimate,
+            Some(&delay) => {
+                self.last_cut = now;
+                let (severity, [mild, severe]) = (delay.div_duration_f64(QUEUEING_SEVERE).min(1.0), CUTS);
+                estimate.min(self.rates.iter().copied().map(f64::from).sum())
+                    * (mild + (severe - mild) * severity)
+            }
         };
-        if knob("K_LOG", 0.0) > 0.0 && reports > 0 { eprintln!("{:.1} s{} {complaints}/{reports} own {} total {} est {estimate:.0}", now.as_nanos() as f64 / 1e9 % 1000.0, self.own_stream, self.rates[self.own_stream], load.purges_per_s()); }
-        if knob("K_OFF", 0.0) == 0.0 {
         self.purges_per_s = (estimate as u32).max(LEAST_CAPACITY);
-        }
+        self.delays.clear();
     }
 
     /// This intake's max-min fair share of the estimate, or of `limit` if that is lower.

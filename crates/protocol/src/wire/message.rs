@@ -76,7 +76,7 @@ pub(crate) enum Body {
     TableRequest(Box<TableRequest>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),
-    /// Under heavy load, a head tells an intake how long its stream queues on the way.
+    /// Under heavy load, a head tells the intakes how long frames queue on their way to it.
     Queueing {
         delay_us: u32,
     },

@@ -28,13 +28,14 @@ macro_rules! built_in {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../scenarios/", $name, ".toml")))),*] };
 }
 
-const BUILT_IN: [(&str, &str); 15] = built_in![
+const BUILT_IN: &[(&str, &str)] = &built_in![
     "steady",
     "lossy",
     "burst",
     "flood",
     "overload",
     "thin-hub",
+    "thin-fleet",
     "slow-servers",
     "sparse",
     "regional-loss",
@@ -150,7 +151,7 @@ impl Scenario {
                 }
             }
         }
-        let known = BUILT_IN.map(|(known, _)| known).join(", ");
+        let known = Vec::from_iter(BUILT_IN.iter().map(|&(known, _)| known)).join(", ");
         bail!("`{name}` is neither a file nor one of the scenarios: {known}")
     }
 

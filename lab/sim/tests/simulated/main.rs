@@ -1,5 +1,6 @@
 //! Whole clusters in the simulator. Every run is seeded, so a failure here happens every time.
 
+mod backpressure;
 mod bugs;
 mod catch_up;
 mod chaos;

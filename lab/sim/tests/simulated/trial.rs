@@ -62,6 +62,12 @@ impl Trial {
         self
     }
 
+    /// `fields` are TOML.
+    pub fn and_load(mut self, fields: &str) -> Self {
+        self.load += &format!("}}, {{{fields}");
+        self
+    }
+
     /// `fields` are TOML, and times are in seconds.
     pub fn fault(mut self, kind: &str, during: Range<f64>, fields: &str) -> Self {
         let (at_ms, for_ms) = (during.start * 1e3, (during.end - during.start) * 1e3);

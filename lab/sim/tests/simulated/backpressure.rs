@@ -1,0 +1,35 @@
+//! What the push can carry reaches admission.
+
+use larkspur_scenario::{Attempt, PUBLISHERS, SECOND};
+
+use crate::trial::{Run, Trial};
+
+/// Eight publishers that are each within their own limit, and together within the intakes'.
+fn flood(seconds: u32) -> Trial {
+    let trial = Trial::lasting(seconds).args(|args| (args.servers, args.settle) = (Some(16), Some(2.0)));
+    trial.and_load("purges_per_s = 320000, batch = 250, from = 'washington', publishers = 8, from_s = 1")
+}
+
+fn refusals(run: &Run) -> Vec<&Attempt> {
+    run.outcome.record.attempts.iter().filter(|attempt| attempt.saved().is_none()).collect()
+}
+
+#[test]
+fn a_fleet_with_thin_links_slows_only_its_heavy_publishers() {
+    let run = flood(7).fault("bandwidth", 0.0..7.0, "where = 'all', mbit_s = 150").run();
+    let refusals = refusals(&run);
+    assert!(refusals.len() > 100 && refusals.iter().all(|attempt| attempt.publisher >= PUBLISHERS));
+    let is_late = |attempt: &&Attempt| attempt.ended_us - attempt.sent_us > SECOND * 2 / 5;
+    let light = |attempt: &&Attempt| attempt.publisher < PUBLISHERS && attempt.sent_us > 3 * SECOND;
+    assert_eq!(run.outcome.record.attempts.iter().filter(light).filter(is_late).count(), 0, "{}", run.report);
+    // The first second fills the queues, before any report is back, and that decides the p95.
+    let latency = &run.report.latency;
+    assert!(latency.latency_ms.p50.0 < latency.floor_ms.p50.0 + 20.0, "{}", run.report);
+}
+
+#[test]
+fn one_bad_region_slows_nobody() {
+    let trial = flood(4).fault("bandwidth", 0.0..4.0, "where = 'sa', mbit_s = 5");
+    let run = trial.fault("delay", 2.0..4.0, "where = 'as', ms = 20, jitter_ms = 30").lossy(0.0..4.0).run();
+    assert_eq!(refusals(run.passes(&["accepts"])).len(), 0);
+}
