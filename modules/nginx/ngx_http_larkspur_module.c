@@ -11,6 +11,7 @@
 #include <ngx_core.h>
 #include <ngx_http.h>
 
+#include "children.h"
 #include "larkspur.h"
 
 #define DEFAULT_GATE "/run/larkspur/gate"
@@ -46,6 +47,12 @@ typedef struct {
     larkspur_text host, path;
     larkspur_finding finding;
     larkspur_fetch *fetch;
+    /* Of the fetch's reply, once it has been made. */
+    larkspur_text stamp;
+    /* If this nginx is the reader's shield. */
+    larkspur_child *child;
+    /* The request has $larkspur_demand. */
+    bool asks_shield;
     /* The connection's log level while it is muted, and otherwise 0. */
     ngx_uint_t log_level;
 } reader_t;
@@ -70,7 +77,10 @@ static larkspur_text stored_stamp(const ngx_http_cache_t *c) {
 }
 
 static void judge_copy(ngx_http_request_t *r, reader_t *reader) {
-    reader->finding = larkspur_check(reader->gate, reader->host, stored_stamp(r->cache), reader->arrived);
+    larkspur_text stamp = stored_stamp(r->cache);
+    if (reader->child && !larkspur_child_may_have(stamp))
+        stamp.length = 0;
+    reader->finding = larkspur_check(reader->gate, reader->host, stamp, reader->arrived);
 }
 
 static void unmute(ngx_http_request_t *r, reader_t *reader) {
@@ -88,6 +98,15 @@ static bool is_intercepted(ngx_http_request_t *r) {
     for (ngx_uint_t page = 0; page < core->error_pages->nelts; page++)
         if (pages[page].status == (ngx_int_t)r->upstream->headers_in.status_n)
             return true;
+    return false;
+}
+
+static bool is_shields_reply(ngx_http_request_t *r, const reader_t *reader) {
+    ngx_table_elt_t *label = ngx_larkspur_header(&r->upstream->headers_in.headers, "Larkspur-Label");
+    if (larkspur_fetch_label(reader->fetch, label ? text(label->value) : (larkspur_text){NULL, 0}))
+        return true;
+    ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield has refused with status %ui",
+                  r->upstream->headers_in.status_n);
     return false;
 }
 
@@ -109,6 +128,8 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     ngx_int_t outcome = u->process_header(r);
     reader->process_header = u->process_header;
     u->process_header = process_header;
+    if (outcome == NGX_OK && !r->cached && reader->asks_shield && !is_shields_reply(r, reader))
+        return NGX_HTTP_UPSTREAM_INVALID_HEADER;
     if (outcome == NGX_OK && !r->cached && (is_intercepted(r) || r->http_version == NGX_HTTP_VERSION_9))
         u->cacheable = 0;
     return outcome;
@@ -214,11 +235,34 @@ static ngx_int_t create_request(ngx_http_request_t *r) {
         return NGX_ERROR;
     cleanup->handler = free_fetch;
     cleanup->data = reader->fetch = larkspur_fetch_begin(reader->gate);
+    if (reader->child)
+        larkspur_fetch_for_child(reader->fetch, reader->child);
     if (r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED)
         judge_copy(r, reader);
     if (reader->finding.verdict != LARKSPUR_SERVE && disown_copy(r, reader) != NGX_OK)
         return NGX_ERROR;
     return name_urls(r, reader) == NGX_OK ? reader->create_request(r) : NGX_ERROR;
+}
+
+static larkspur_text stamp_reply(ngx_http_request_t *r, reader_t *reader) {
+    if (reader->stamp.length)
+        return reader->stamp;
+    for (ngx_list_part_t *part = &r->upstream->headers_in.headers.part; part; part = part->next) {
+        ngx_table_elt_t *lines = part->elts;
+        for (ngx_uint_t line = 0; line < part->nelts; line++)
+            larkspur_fetch_header(reader->fetch, text(lines[line].key), text(lines[line].value));
+    }
+    return reader->stamp = larkspur_fetch_stamp(reader->fetch, NULL, false);
+}
+
+/* nginx ignores Age, so a page would live once at the shield and then again here. Expires is a date, and needs none. */
+static time_t age_at_shield(ngx_http_request_t *r) {
+    ngx_table_elt_t *age = ngx_larkspur_header(&r->upstream->headers_in.headers, "Age");
+    ngx_table_elt_t *expires = r->upstream->headers_in.expires;
+    if (!age || (expires && ngx_parse_http_time(expires->value.data, expires->value.len) == r->cache->valid_sec))
+        return 0;
+    time_t seconds = ngx_atotm(age->value.data, age->value.len);
+    return ngx_min(ngx_max(seconds, 0), r->cache->valid_sec - 1);
 }
 
 /* nginx calls this when it has prepared the head of the cache file, and before it writes any of it. */
@@ -228,12 +272,7 @@ static ngx_int_t input_filter_init(void *request) {
     ngx_http_upstream_t *u = r->upstream;
     if (!u->buffering || !u->cacheable || !u->pipe->buf_to_file)
         return reader->input_filter_init(r);
-    for (ngx_list_part_t *part = &u->headers_in.headers.part; part; part = part->next) {
-        ngx_table_elt_t *lines = part->elts;
-        for (ngx_uint_t line = 0; line < part->nelts; line++)
-            larkspur_fetch_header(reader->fetch, text(lines[line].key), text(lines[line].value));
-    }
-    larkspur_text stamp = larkspur_fetch_stamp(reader->fetch, NULL, false);
+    larkspur_text stamp = stamp_reply(r, reader);
     ngx_buf_t *head = u->pipe->buf_to_file;
     size_t head_length = head->last - head->pos, body_start = head_length + stamp.length + 1;
     if (body_start > MAX_BODY_START) {
@@ -246,6 +285,8 @@ static ngx_int_t input_filter_init(void *request) {
     stamped->last = ngx_cpymem(ngx_cpymem(stamped->pos, head->pos, head_length), stamp.data, stamp.length);
     *stamped->last++ = STAMP_END;
     ((ngx_http_file_cache_header_t *)stamped->pos)->body_start = r->cache->body_start = body_start;
+    if (reader->asks_shield)
+        ((ngx_http_file_cache_header_t *)stamped->pos)->valid_sec = r->cache->valid_sec -= age_at_shield(r);
     u->pipe->buf_to_file = stamped;
     return reader->input_filter_init(r);
 }
@@ -257,6 +298,43 @@ static void finalize_request(ngx_http_request_t *r, ngx_int_t outcome) {
         unmute(r, reader);
         reader->finalize_request(r, outcome);
     }
+}
+
+/* Shields ----------------------------------------------------------------- */
+
+static ngx_http_output_header_filter_pt next_header_filter;
+
+static ngx_int_t admit(ngx_http_request_t *r) {
+    main_conf_t *conf = ngx_http_get_module_main_conf(r, ngx_http_larkspur_module);
+    return ngx_larkspur_admit(r, conf->gate);
+}
+
+/* SSI and the like set preserve_body, and their page has keys that are not known yet. */
+static larkspur_text stamp_of_whole_reply(ngx_http_request_t *r) {
+    reader_t *reader = reader_of(r);
+    if (!reader || reader->upstream != r->upstream || r->preserve_body || !r->upstream->headers_in.status_n)
+        return (larkspur_text){NULL, 0};
+    return r->cached ? stored_stamp(r->cache) : reader->fetch ? stamp_reply(r, reader) : (larkspur_text){NULL, 0};
+}
+
+static ngx_int_t filter_header(ngx_http_request_t *r) {
+    for (ngx_table_elt_t *label; (label = ngx_larkspur_header(&r->headers_out.headers, "Larkspur-Label"));)
+        label->hash = 0;
+    larkspur_child *child = r == r->main ? ngx_larkspur_child(r) : NULL;
+    if (child && ngx_larkspur_label(r, child, stamp_of_whole_reply(r)) != NGX_OK)
+        return NGX_ERROR;
+    return next_header_filter(r);
+}
+
+static ngx_int_t add_hooks(ngx_conf_t *cf) {
+    ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
+    ngx_http_handler_pt *handler = ngx_array_push(&core->phases[NGX_HTTP_POST_READ_PHASE].handlers);
+    if (!handler)
+        return NGX_ERROR;
+    *handler = admit;
+    next_header_filter = ngx_http_top_header_filter;
+    ngx_http_top_header_filter = filter_header;
+    return NGX_OK;
 }
 
 /* Variables --------------------------------------------------------------- */
@@ -289,6 +367,7 @@ static ngx_int_t guard_variable(ngx_http_request_t *r, ngx_http_variable_value_t
         .input_filter_init = u->input_filter_init,
         .finalize_request = u->finalize_request,
         .arrived = larkspur_now(),
+        .child = ngx_larkspur_child(r),
         .host = {(const char *)url.data, host_length},
         .path = {(const char *)slash, url.len - host_length},
     };
@@ -309,11 +388,36 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
         status = is_hit ? "larkspur; hit" : larkspur_forward_status(reader->finding);
         ending = is_hit ? "" : !reader->fetch ? "; collapsed" : r->upstream->cacheable && !r->cached ? "; stored" : "";
     }
+    if (ngx_larkspur_child(r))
+        status = ending = "";
     size_t length = ngx_strlen(status) + ngx_strlen(ending);
     *value = (ngx_http_variable_value_t){.valid = 1, .no_cacheable = 1, .len = length};
     if (!(value->data = ngx_pnalloc(r->pool, length)))
         return NGX_ERROR;
     ngx_sprintf(value->data, "%s%s", status, ending);
+    return NGX_OK;
+}
+
+/* A request that is not cached, such as a POST, has none. The shield then takes it for a reader's. */
+static ngx_int_t demand_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
+    reader_t *reader = reader_of(r);
+    *value = (ngx_http_variable_value_t){.valid = 1, .no_cacheable = 1, .data = (u_char *)""};
+    if (reader && reader->upstream == r->upstream && reader->fetch) {
+        larkspur_text demand = larkspur_fetch_demand(reader->gate, reader->fetch);
+        value->data = (u_char *)demand.data;
+        value->len = demand.length;
+        reader->asks_shield = true;
+    }
+    return NGX_OK;
+}
+
+static ngx_int_t sender_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
+    main_conf_t *conf = ngx_http_get_module_main_conf(r, ngx_http_larkspur_module);
+    char *sender = ngx_pnalloc(r->pool, LARKSPUR_SENDER_SIZE);
+    if (!sender)
+        return NGX_ERROR;
+    larkspur_sender(conf->gate, text(r->headers_in.server), text(r->connection->addr_text), sender);
+    *value = (ngx_http_variable_value_t){.valid = 1, .data = (u_char *)sender, .len = ngx_strlen(sender)};
     return NGX_OK;
 }
 
@@ -323,6 +427,8 @@ static ngx_int_t add_variables(ngx_conf_t *cf) {
     static ngx_http_variable_t variables[] = {
         {.name = ngx_string("larkspur_guard"), .get_handler = guard_variable},
         {.name = ngx_string("larkspur_cache_status"), .get_handler = status_variable},
+        {.name = ngx_string("larkspur_demand"), .get_handler = demand_variable},
+        {.name = ngx_string("larkspur_sender"), .get_handler = sender_variable},
     };
     for (size_t index = 0; index < sizeof variables / sizeof *variables; index++) {
         ngx_http_variable_t *added = ngx_http_add_variable(cf, &variables[index].name, NGX_HTTP_VAR_NOCACHEABLE);
@@ -392,6 +498,7 @@ static ngx_command_t commands[] = {
 
 static ngx_http_module_t context = {
     .preconfiguration = add_variables,
+    .postconfiguration = add_hooks,
     .create_main_conf = create_main_conf,
     .init_main_conf = init_main_conf,
     .create_loc_conf = create_location_conf,

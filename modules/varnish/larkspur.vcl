@@ -3,6 +3,9 @@ import larkspur;
 
 sub vcl_recv {
     larkspur.arrive();
+    if (req.http.Larkspur-Demand && larkspur.refusal() > 0) {
+        return (synth(larkspur.refusal()));
+    }
 }
 
 sub vcl_hash {
@@ -24,13 +27,23 @@ sub vcl_backend_fetch {
 }
 
 sub vcl_backend_response {
+    if (larkspur.shield_failed()) {
+        return (retry);
+    }
     larkspur.stamp();
 }
 
 sub vcl_backend_error {
+    if (larkspur.shield_failed()) {
+        return (retry);
+    }
     larkspur.stamp();
 }
 
 sub vcl_deliver {
     larkspur.deliver();
+}
+
+sub vcl_synth {
+    larkspur.synth();
 }

@@ -5,6 +5,8 @@
 
 #include "cache/cache_varnishd.h"
 #include "vcl.h"
+#include "vrt_obj.h"
+#include "vtim.h"
 
 #include "larkspur.h"
 #include "vcc_if.h"
@@ -14,6 +16,8 @@
 static const char H_STAMP[] = "\017Larkspur-Stamp:";
 /* "URL HOST" as the reader sent them, since a fetch shares nothing but headers with its request. */
 static const char H_ASKED[] = "\017Larkspur-Asked:";
+static const char H_DEMAND[] = "\020Larkspur-Demand:";
+static const char H_LABEL[] = "\017Larkspur-Label:";
 
 struct reader {
     struct req *req;
@@ -27,11 +31,18 @@ struct reader {
     larkspur_finding finding;
     /* The true req->t_req while that is put forward, and otherwise 0. */
     vtim_real t_req;
+    /* If this Varnish is the reader's shield: its demand, and the status with which it is refused or 0. */
+    const char *demand;
+    larkspur_child *child;
+    int refusal;
 };
 
 struct fetch {
     larkspur_fetch *fetch;
-    bool is_stale_object_dead;
+    bool is_stale_object_dead, is_for_child;
+    enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_PASSED_OVER } route;
+    /* The backend for which the shield stands in. */
+    VCL_BACKEND origin;
 };
 
 static larkspur_text text(const char *string) {
@@ -45,6 +56,12 @@ static const char *header(const struct http *http, const char *name) {
 
 static larkspur_text stamp_of(struct worker *worker, struct objcore *object) {
     return text(HTTP_GetHdrPack(worker, object, H_STAMP));
+}
+
+/* As it is to be checked for a reader, or for a child. */
+static larkspur_text stamp_for(bool is_child, struct worker *worker, struct objcore *object) {
+    larkspur_text stamp = stamp_of(worker, object);
+    return is_child && !larkspur_child_may_have(stamp) ? text(NULL) : stamp;
 }
 
 static bool is_in(VRT_CTX, unsigned methods, const char *function) {
@@ -98,6 +115,7 @@ static void end_read(VRT_CTX, void *state) {
     (void)ctx;
     if (reader->req->vcf == &reader->filter)
         reader->req->vcf = NULL;
+    larkspur_child_free(reader->child);
 }
 
 static const struct vmod_priv_methods READER = {VMOD_PRIV_METHODS_MAGIC, "larkspur reader", end_read};
@@ -119,7 +137,7 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
     if (object->flags & (OC_F_HFM | OC_F_HFP))
         return VCF_DEFAULT;
     larkspur_finding finding = larkspur_check(reader->gate, text(header(req->http, H_Host)),
-                                              stamp_of(req->wrk, object), reader->arrived);
+                                              stamp_for(reader->child, req->wrk, object), reader->arrived);
     if (finding.verdict == LARKSPUR_SERVE || finding.is_newer) {
         reader->finding = finding;
         return VCF_DEFAULT;
@@ -162,6 +180,35 @@ VCL_VOID vmod_arrive(VRT_CTX) {
     reader_of(ctx, VCL_MET_RECV, "arrive");
 }
 
+VCL_INT vmod_refusal(VRT_CTX, struct vmod_priv *gate) {
+    struct reader *reader = reader_of(ctx, VCL_MET_RECV, "refusal");
+    if (!reader)
+        return 0;
+    if (!reader->child && (reader->demand = header(ctx->http_req, H_DEMAND))) {
+        reader->child = larkspur_child_admit(gate->priv, text(reader->demand));
+        while ((reader->refusal = larkspur_child_standing(gate->priv, reader->child)) < 0)
+            VTIM_sleep(-reader->refusal / 1e3);
+    }
+    http_Unset(ctx->http_req, H_DEMAND);
+    return reader->refusal;
+}
+
+VCL_BOOL vmod_is_child(VRT_CTX) {
+    struct reader *reader = reader_of(ctx, VCL_MET_TASK_C, "is_child");
+    return reader && reader->child && !reader->refusal;
+}
+
+VCL_STRING vmod_sender(VRT_CTX, struct vmod_priv *gate, VCL_IP address) {
+    char sender[LARKSPUR_SENDER_SIZE];
+    if (!is_in(ctx, VCL_MET_RECV, "sender"))
+        return NULL;
+    larkspur_sender(gate->priv, text(header(ctx->http_req, H_Host)), text(VRT_IP_string(ctx, address)), sender);
+    const char *copy = WS_Copy(ctx->ws, sender, -1);
+    if (!copy)
+        VRT_fail(ctx, "larkspur: out of workspace");
+    return copy;
+}
+
 VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *gate) {
     struct reader *reader = reader_of(ctx, VCL_MET_HASH, "guard_lookup");
     if (!reader)
@@ -183,6 +230,21 @@ VCL_VOID vmod_prepare_fetch(VRT_CTX) {
     http_Unset(ctx->http_req, H_ASKED);
     if (reader->asked_host)
         http_PrintfHeader(ctx->http_req, "%s %s %s", H_ASKED + 1, reader->asked_url, reader->asked_host);
+    if (reader->child)
+        http_PrintfHeader(ctx->http_req, "%s %s", H_DEMAND + 1, reader->demand);
+}
+
+static void label(VRT_CTX, const struct reader *reader, larkspur_text stamp) {
+    unsigned room = WS_ReserveAll(ctx->ws);
+    WS_Release(ctx->ws, 0);
+    larkspur_text value = larkspur_child_label(reader->child, stamp.length < room ? stamp : text(NULL));
+    http_PrintfHeader(ctx->http_resp, "%s %.*s", H_LABEL + 1, (int)value.length, value.data);
+}
+
+VCL_VOID vmod_synth(VRT_CTX) {
+    struct reader *reader = reader_of(ctx, VCL_MET_SYNTH, "synth");
+    if (reader && reader->child && !reader->refusal)
+        label(ctx, reader, text(NULL));
 }
 
 VCL_VOID vmod_deliver(VRT_CTX) {
@@ -195,7 +257,11 @@ VCL_VOID vmod_deliver(VRT_CTX) {
         return;
     }
     http_Unset(ctx->http_resp, H_STAMP);
-    if (req->objcore->flags & OC_F_PRIVATE)
+    if (reader->child) {
+        /* A page that is assembled here has keys that are not known yet. */
+        bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);
+        label(ctx, reader, is_assembled ? text(NULL) : stamp_of(req->wrk, req->objcore));
+    } else if (req->objcore->flags & OC_F_PRIVATE)
         http_SetHeader(ctx->http_resp, "Cache-Status: larkspur; fwd=bypass");
     else if (req->is_hit && !reader->finding.is_newer)
         http_SetHeader(ctx->http_resp, "Cache-Status: larkspur; hit");
@@ -238,12 +304,23 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *gate) {
         return;
     struct busyobj *bo = ctx->bo;
     /* A retry keeps the first date and URLs: by then the operator's VCL may have rewritten bereq. */
-    if (!state->fetch && !bo->uncacheable)
+    if (!state->fetch && !bo->uncacheable) {
         state->fetch = begin(ctx, gate->priv);
+        if ((state->is_for_child = header(bo->bereq, H_DEMAND))) {
+            larkspur_child *child = larkspur_child_admit(gate->priv, text(header(bo->bereq, H_DEMAND)));
+            larkspur_fetch_for_child(state->fetch, child);
+            larkspur_child_free(child);
+        }
+    }
+    if (state->route == AT_SHIELD) {
+        state->route = SHIELD_PASSED_OVER;
+        VRT_l_bereq_backend(ctx, state->origin);
+    }
     http_Unset(bo->bereq, H_ASKED);
+    http_Unset(bo->bereq, H_DEMAND);
     if (!bo->stale_oc || state->is_stale_object_dead)
         return;
-    larkspur_text stamp = stamp_of(bo->wrk, bo->stale_oc);
+    larkspur_text stamp = stamp_for(state->is_for_child, bo->wrk, bo->stale_oc);
     larkspur_verdict verdict = larkspur_check(gate->priv, text(header(bo->bereq0, H_Host)), stamp, 0).verdict;
     state->is_stale_object_dead = verdict == LARKSPUR_PURGED;
     if (verdict != LARKSPUR_SERVE)
@@ -258,6 +335,25 @@ VCL_VOID vmod_add_url(VRT_CTX, VCL_STRING host, VCL_STRING url) {
         larkspur_fetch_url(state->fetch, text(host), text(url));
 }
 
+VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *gate, VCL_BACKEND shield) {
+    struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_FETCH, "try_shield");
+    if (!state || !state->fetch || state->is_for_child || state->route != NO_SHIELD_YET)
+        return;
+    if (!shield || !VRT_Healthy(ctx, shield, NULL))
+        return;
+    larkspur_text demand = larkspur_fetch_demand(gate->priv, state->fetch);
+    http_PrintfHeader(ctx->http_bereq, "%s %.*s", H_DEMAND + 1, (int)demand.length, demand.data);
+    state->route = AT_SHIELD;
+    state->origin = VRT_r_bereq_backend(ctx);
+    VRT_l_bereq_backend(ctx, shield);
+}
+
+VCL_BOOL vmod_shield_failed(VRT_CTX) {
+    struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "shield_failed");
+    return state && state->route == AT_SHIELD &&
+           !larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)));
+}
+
 VCL_VOID vmod_stamp(VRT_CTX) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "stamp");
     if (!state)
@@ -265,6 +361,7 @@ VCL_VOID vmod_stamp(VRT_CTX) {
     struct busyobj *bo = ctx->bo;
     struct http *beresp = bo->beresp;
     http_Unset(beresp, H_STAMP);
+    http_Unset(beresp, H_LABEL);
     if (!state->fetch)
         return;
     bool is_renewal = bo->was_304 && ctx->method == VCL_MET_BACKEND_RESPONSE;

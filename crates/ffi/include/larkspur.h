@@ -69,8 +69,11 @@ larkspur_text larkspur_fetch_stamp(larkspur_fetch *fetch, const larkspur_text *r
 
 void larkspur_fetch_free(larkspur_fetch *fetch);
 
+#define LARKSPUR_SENDER_SIZE 64
+
 /* For the header Larkspur-Sender, on a PURGE that is passed to an intake. Writes a C string. */
-void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_text ip_address, char buffer[64]);
+void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_text ip_address,
+                     char buffer[LARKSPUR_SENDER_SIZE]);
 
 /* Fetching through a shield. docs/shields.md has the rules. */
 
@@ -99,7 +102,7 @@ void larkspur_fetch_for_child(larkspur_fetch *fetch, const larkspur_child *child
 
 /*
  * For the header Larkspur-Label, valid until the next call on `child`. Give no stamp if the reply is not one copy,
- * such as a page assembled from fragments.
+ * such as a page assembled from fragments. Send a child no Cache-Status, which it would store.
  */
 larkspur_text larkspur_child_label(larkspur_child *child, larkspur_text stamp);
 

@@ -1,5 +1,6 @@
 //! This edge as a shield: it serves a child only once it has applied all that the child has.
 
+use http::header::CACHE_STATUS;
 use http::{HeaderValue, StatusCode};
 use larkspur_tier::{self as tier, Demand, LABEL_HEADER, Label, POLL_INTERVAL, Standing};
 use tokio::time::sleep;
@@ -39,8 +40,10 @@ pub fn label(child: Option<&Demand>, object: &Object, mut response: Response) ->
     response
 }
 
-/// For a reply that may not have come from a copy.
-pub fn ensure_label(child: &Demand, mut response: Response) -> Response {
+/// For every reply to a child, whether or not it came from a copy.
+pub fn finish(child: &Demand, mut response: Response) -> Response {
+    // The child would store it, and repeat it to readers long after it was true.
+    response.headers_mut().remove(CACHE_STATUS);
     if !response.headers().contains_key(LABEL_HEADER) {
         insert(child, &Label::Unknown, &mut response);
     }

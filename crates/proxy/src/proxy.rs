@@ -59,7 +59,7 @@ impl Proxy {
             Err(refusal) => return self.refuse(refusal),
         };
         match child {
-            Some(child) => children::ensure_label(&child, response),
+            Some(child) => children::finish(&child, response),
             None => response,
         }
     }

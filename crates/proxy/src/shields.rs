@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use http::header::{CACHE_STATUS, HOST};
+use http::header::HOST;
 use http::{HeaderMap, HeaderValue, Method};
 use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, Label};
 use larkspur_types::Fingerprint;
@@ -91,8 +91,6 @@ impl Shield {
             reply.discard();
             return Err(PassedOver::Refused);
         };
-        // It would be stored, and repeated to readers long after it was true.
-        reply.headers.remove(CACHE_STATUS);
         reply.shields_keys = match label {
             Label::Keys(keys) => Some(keys),
             Label::Unknown => None,

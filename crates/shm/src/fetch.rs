@@ -25,7 +25,6 @@ pub struct Fetch {
     tags: Vec<Fingerprint>,
     /// The reply came through another cache, which has not named all that purges it.
     pub(crate) lacks_keys: bool,
-    pub(crate) is_labelled: bool,
 }
 
 /// The copy that a 304 refers to.
@@ -47,7 +46,6 @@ impl Fetch {
             keys: Vec::new(),
             tags: Vec::new(),
             lacks_keys: false,
-            is_labelled: false,
         }
     }
 
@@ -89,7 +87,7 @@ impl Fetch {
     /// Takes one line of the reply's headers, and keeps any tags in it.
     pub fn add_header(&mut self, name: &[u8], line: &[u8]) {
         let name = String::from_utf8_lossy(name).to_ascii_lowercase();
-        self.lacks_keys |= name == "cache-status" && !self.is_labelled && larkspur_tier::names_larkspur(line);
+        self.lacks_keys |= name == "cache-status" && larkspur_tier::names_larkspur(line);
         for owner in self.hosts.iter().filter_map(|host| host.1) {
             owner.tags_in_header(&name, line, &mut self.tags);
         }

@@ -92,7 +92,6 @@ impl Fetch {
             Some(Label::Unknown) => self.lacks_keys = true,
             None => return false,
         }
-        self.is_labelled = true;
         true
     }
 }
