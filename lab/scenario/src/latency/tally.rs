@@ -52,6 +52,10 @@ impl ServerTally {
         [&self.fair, &self.distant].into_iter().sum()
     }
 
+    pub fn measured(&self) -> Histogram {
+        [&self.fair, &self.distant, &self.excused].into_iter().sum()
+    }
+
     pub fn missed_in_all(&self) -> u64 {
         self.missed.iter().sum()
     }

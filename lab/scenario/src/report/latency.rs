@@ -22,6 +22,8 @@ pub struct Latency {
     pub pairs_never_arrived: u64,
     /// Left to catch-up, because the schedule had the server cut off or down.
     pub pairs_while_absent: u64,
+    /// Measured, although the faults left no way to keep the speed promise.
+    pub pairs_excused: u64,
     pub from_first_send_ms: Quantiles,
     pub from_first_send_floor_ms: Quantiles,
     pub to_last_server_ms: Quantiles,
@@ -36,8 +38,10 @@ pub struct Latency {
     /// From its being sent to an intake's saying that it is in force everywhere.
     pub change_confirmed_ms: Quantiles,
     pub worst_10s_ms: Quantiles,
-    /// Of the servers' own figures, while the speed promise held for them.
+    /// Of the servers' own figures, over the same pairs as `latency_ms`.
     pub worst_server_ms: Quantiles,
+    /// The same without the excused pairs.
+    pub worst_promised_ms: Quantiles,
     pub worst_server_floor_ms: Quantiles,
     /// The most by which any server's own figure exceeds its own floor.
     pub worst_server_over_floor_ms: Quantiles,
@@ -82,6 +86,7 @@ impl Latency {
             pairs_measured: pooled.total(),
             pairs_never_arrived: pooled.never(),
             pairs_while_absent: tally.servers.values().map(ServerTally::missed_in_all).sum(),
+            pairs_excused: tally.servers.values().map(|server| server.excused.total()).sum(),
             from_first_send_ms: (&tally.from_first_send).into(),
             from_first_send_floor_ms: floors.from_publisher,
             to_last_server_ms: (&to_last_server(record)).into(),
@@ -93,11 +98,14 @@ impl Latency {
             change_confirmed_ms: (&confirmations(record)).into(),
             worst_10s_ms: Quantiles::worst((0..=seconds.saturating_sub(WINDOW_S)).map(window)),
             worst_server_ms: Quantiles::worst(
+                tally.servers.values().map(|server| (&server.measured()).into()),
+            ),
+            worst_promised_ms: Quantiles::worst(
                 tally.servers.values().map(|server| (&server.promised()).into()),
             ),
             worst_server_floor_ms: Quantiles::worst(cities.iter().map(|city| city.floor_ms)),
             worst_server_over_floor_ms: Quantiles::worst(tally.servers.iter().map(|(&node, server)| {
-                Quantiles::from(&server.promised()).over(floors.by_city[plan.world.nodes()[node].city])
+                Quantiles::from(&server.measured()).over(floors.by_city[plan.world.nodes()[node].city])
             })),
             continents: continents.map(|(continent, latency)| (continent, (&latency).into())).collect(),
             distribution: distribution(&pooled, &floors.distribution),
@@ -119,10 +127,8 @@ fn confirmations(record: &Record) -> Histogram {
 
 fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency> {
     let mut latencies = vec![Histogram::default(); plan.world.cities().len()];
-    for (&server, ServerTally { fair, distant, excused, .. }) in &record.tally.servers {
-        [fair, distant, excused]
-            .into_iter()
-            .for_each(|own| latencies[plan.world.nodes()[server].city].merge(own));
+    for (&server, tally) in &record.tally.servers {
+        latencies[plan.world.nodes()[server].city].merge(&tally.measured());
     }
     let rows = plan.world.cities().iter().zip(&latencies).zip(floors);
     let mut cities: Vec<_> = (rows.filter(|((city, _), _)| city.servers > 0))

@@ -36,11 +36,12 @@ impl Report {
             )
         };
         format!(
-            "{} in {}, {}, {} s of load, seed {}, {how}",
+            "{} in {}, {}, {} s at {} purges a second, seed {}, {how}",
             counted(self.servers, "server", "servers"),
             counted(self.latency.cities.len(), "city", "cities"),
             counted(self.intakes.len(), "intake", "intakes"),
             self.seconds,
+            count((self.purges_offered as f64 / self.seconds).round() as u64),
             self.seed,
         )
     }
@@ -54,8 +55,11 @@ impl Report {
         rows.extend(it.cities.first().map(|city| {
             (format!("  in the worst city, {}", city.name), city.latency_ms, Some(city.floor_ms))
         }));
+        rows.push(row("  on the worst server", it.worst_server_ms, Some(it.worst_server_floor_ms)));
+        if it.pairs_excused > 0 {
+            rows.push(row("    without excused purges", it.worst_promised_ms, None));
+        }
         rows.extend([
-            row("  on the worst server", it.worst_server_ms, Some(it.worst_server_floor_ms)),
             row("  on the last server", it.to_last_server_ms, Some(it.to_last_server_floor_ms)),
             row("first send to server", it.from_first_send_ms, Some(it.from_first_send_floor_ms)),
             row("acknowledgement", it.acknowledgement_ms, Some(it.acknowledgement_floor_ms)),

@@ -138,3 +138,22 @@ fn a_users_text_stays_text_on_the_page() {
     let page = Report::new(&plan, &Record::default(), Harness::default()).to_html();
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script") && !page.contains("http"));
 }
+
+#[test]
+fn the_page_gives_the_rate_that_was_offered() {
+    let plan = Plan::new(&Args { rate: Some(2000.0), servers: Some(20), ..Args::scenario("burst") }).unwrap();
+    let mut report = Report::new(&plan, &Record::default(), Harness::default());
+    report.purges_offered = 2000 * report.seconds as u64;
+    assert!(report.to_html().contains("at 2,000 purges a second") && !report.about.contains("40,000"));
+}
+
+#[test]
+fn the_timeline_shows_every_fault() {
+    for count in [27, 200] {
+        let faults = "{fault = 'loss', where = 'all', percent = 1, for_ms = 9},".repeat(count);
+        let text = format!("seconds = 1\nload = [{{purges_per_s = 5}}]\nfault = [{faults}]");
+        let plan = Plan::of_scenario(Scenario::parse("many", &text).unwrap(), &Args::default()).unwrap();
+        let page = Report::new(&plan, &Record::default(), Harness::default()).to_html();
+        assert_eq!(page.matches("<rect class=\"fault").count(), count);
+    }
+}

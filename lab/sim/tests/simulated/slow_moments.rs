@@ -5,7 +5,7 @@ use crate::trial::{Run, Trial};
 /// Over the purges for which a server was connected.
 #[track_caller]
 fn assert_tail_within(run: &Run, limit_ms: f64) {
-    let tail_ms = run.is_safe().report.latency.worst_server_ms.p99_9.0;
+    let tail_ms = run.is_safe().report.latency.worst_promised_ms.p99_9.0;
     assert!(tail_ms <= limit_ms, "a server's p99.9 is {tail_ms} ms:\n{}", run.report);
 }
 

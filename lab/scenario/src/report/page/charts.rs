@@ -7,7 +7,8 @@ use super::plot::{LEFT, Plot, Scale, WIDTH, legend};
 use crate::Report;
 use crate::report::phases::Step;
 
-const MAX_FAULT_LANES: usize = 24;
+/// Further faults share the lanes, as bars that name themselves when pointed at.
+const MAX_FAULT_LANES: usize = 60;
 const LANE_HEIGHT: f64 = 20.0;
 const PANEL_HEIGHT: f64 = 170.0;
 
@@ -74,9 +75,9 @@ pub(super) fn timeline(report: &Report) -> Markup {
     let steps = &report.timeline;
     let step_s = steps.get(1).map_or(1.0, |second| second.at_s as f64);
     let x = Scale::across(steps.len() as f64 * step_s);
-    let lanes = &report.faults[..report.faults.len().min(MAX_FAULT_LANES)];
+    let (faults, lanes) = (&report.faults, report.faults.len().min(MAX_FAULT_LANES));
     let panel = |number: f64| {
-        let top = lanes.len() as f64 * LANE_HEIGHT + number * PANEL_HEIGHT + 32.0;
+        let top = lanes as f64 * LANE_HEIGHT + number * PANEL_HEIGHT + 32.0;
         (top + PANEL_HEIGHT - 56.0, top)
     };
     let series = |value: fn(&Step) -> f64| {
@@ -100,18 +101,20 @@ pub(super) fn timeline(report: &Report) -> Markup {
     };
     html! {
         svg viewBox={ "0 0 " (WIDTH) " " (panel(3.0).0 + 26.0) } role="img" aria-label="The run over time" {
-            @for (lane, fault) in lanes.iter().enumerate() {
-                @let ((start, width), y) = (span(fault), lane as f64 * LANE_HEIGHT + 6.0);
+            @for (index, fault) in faults.iter().enumerate() {
+                @let ((start, width), y) = (span(fault), (index % lanes) as f64 * LANE_HEIGHT + 6.0);
                 @let is_late = start > 0.7 * WIDTH;
                 g {
                     title { (fault) }
                     rect.fault.(colour(fault)) x=(start) y=(y) width=(width) height=(LANE_HEIGHT - 3.0) rx="3" {}
-                    text.name x=(if is_late { start - 6.0 } else { start + 6.0 }) y=(y + 13.0)
-                        text-anchor=(if is_late { "end" } else { "start" }) { (label(fault)) }
+                    @if index < lanes {
+                        text.name x=(if is_late { start - 6.0 } else { start + 6.0 }) y=(y + 13.0)
+                            text-anchor=(if is_late { "end" } else { "start" }) { (label(fault)) }
+                    }
                 }
             }
             @for (plot, title) in plots {
-                @for fault in lanes {
+                @for fault in faults {
                     @let ((start, width), (bottom, top)) = (span(fault), plot.y.pixels);
                     rect.shade.(colour(fault)) x=(start) y=(top) width=(width) height=(bottom - top) {}
                 }
