@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
 use larkspur_emulator::{Faults, LabConfig, Map};
 use larkspur_protocol::Tuning;
@@ -13,7 +13,8 @@ use larkspur_service::{Config, IntakeEntry, Key, RoleSettings, Secrets, files, p
 use larkspur_world::{Role, World};
 use url::Url;
 
-use crate::cache::{Cache, agent_settings};
+use crate::cache::{Site, agent_settings};
+use crate::edges::Edges;
 
 /// `service` is for both HTTP and the protocol's UDP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,8 +77,7 @@ pub struct Blueprint {
     pub key: RootKey,
     pub publishers: usize,
     pub origin: Url,
-    /// In place of the built-in one.
-    pub cache: Option<Cache>,
+    pub edges: Edges,
     pub tuning: Tuning,
     pub seed: u64,
     pub intake_threads: usize,
@@ -105,9 +105,32 @@ impl Blueprint {
     pub fn daemon(&self, node: usize) -> &'static str {
         match self.world.nodes()[node].role {
             Role::Intake => "intake",
-            Role::Edge if self.cache.is_some() => "agent",
+            Role::Edge if self.edges.cache(node).is_some() => "agent",
             Role::Edge => "edge",
         }
+    }
+
+    fn intakes(&self) -> Vec<SocketAddr> {
+        self.addresses[..self.world.intakes().len()].iter().map(|intake| intake.service).collect()
+    }
+
+    fn shields_of(&self, node: usize) -> Vec<SocketAddr> {
+        self.edges.shields_of(node).iter().map(|&shield| self.addresses[shield].service).collect()
+    }
+
+    /// The node's real cache, if it has one.
+    pub fn site(&self, node: usize) -> Result<Option<Site>> {
+        let Some(cache) = self.edges.cache(node) else { return Ok(None) };
+        ensure!(self.origin.scheme() == "http", "with --cache, the origin must be plain http");
+        Ok(Some(Site {
+            cache,
+            module: cache.module(&self.program)?,
+            folder: files::folder_of(&self.files(node).config).to_owned(),
+            listen: self.addresses[node].service,
+            origin: self.origin.socket_addrs(|| None)?[0],
+            shields: self.shields_of(node),
+            intakes: self.intakes(),
+        }))
     }
 
     pub fn publishers_path(&self) -> PathBuf {
@@ -138,19 +161,17 @@ impl Blueprint {
             let listen = self.addresses[node].service;
             let config = |udp| match self.world.nodes()[node].role {
                 Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
-                Role::Edge if self.cache.is_some() => {
+                Role::Edge if self.edges.cache(node).is_some() => {
                     self.config(node, udp, shared, agent_settings(self.publishers))
                 }
                 Role::Edge => {
-                    let intakes = self.addresses[..self.world.intakes().len()].iter();
-                    let urls = intakes.map(|intake| format!("http://{}", intake.service).parse());
-                    let purge_intakes = urls.collect::<Result<_, _>>()?;
-                    self.config(
-                        node,
-                        udp,
-                        shared,
-                        larkspur_proxy::Settings { listen, purge_intakes, ..Default::default() },
-                    )
+                    let urls = |addresses: Vec<SocketAddr>| -> Result<_, _> {
+                        addresses.iter().map(|address| format!("http://{address}").parse()).collect()
+                    };
+                    let (purge_intakes, shields) = (urls(self.intakes())?, urls(self.shields_of(node))?);
+                    let settings =
+                        larkspur_proxy::Settings { listen, purge_intakes, shields, ..Default::default() };
+                    self.config(node, udp, shared, settings)
                 }
             };
             let (config, successor_config) = (config(listen)?, config(self.addresses[node].successor())?);

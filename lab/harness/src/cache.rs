@@ -1,28 +1,30 @@
-//! A real Varnish or nginx for each edge. It runs for as long as the cluster, and faults strike its agent.
+//! The config of a real Varnish or nginx for an edge.
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use rustix::process::Signal;
-use tokio::net::TcpStream;
-use tokio::process::{Child, Command};
-use tokio::time::{sleep, timeout};
-use url::Url;
-
-use crate::process;
+use anyhow::{Result, ensure};
+use tokio::process::Command;
 
 const GATE_FILE: &str = "gate";
-const START_TIME: Duration = Duration::from_secs(90);
-const STOP_TIME: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cache {
     Varnish,
     Nginx,
+}
+
+/// One edge's cache, and all that it talks to.
+pub struct Site {
+    pub cache: Cache,
+    pub module: PathBuf,
+    /// It holds the agent's config too.
+    pub folder: PathBuf,
+    pub listen: SocketAddr,
+    pub origin: SocketAddr,
+    pub shields: Vec<SocketAddr>,
+    pub intakes: Vec<SocketAddr>,
 }
 
 /// Small, since a machine holds many.
@@ -35,7 +37,7 @@ pub fn agent_settings(publishers: usize) -> larkspur_agent::Settings {
 }
 
 impl Cache {
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Varnish => "varnish",
             Self::Nginx => "nginx",
@@ -56,76 +58,88 @@ impl Cache {
         );
         Ok(module)
     }
+}
 
-    /// Returns once it listens. `folder` holds its agent's config.
-    pub async fn start(
-        self,
-        larkspur: &Path,
-        folder: &Path,
-        listen: SocketAddr,
-        origin: &Url,
-    ) -> Result<Child> {
-        ensure!(origin.scheme() == "http", "with --cache, the origin must be plain http");
-        let (module, origin) = (self.module(larkspur)?, origin.socket_addrs(|| None)?[0]);
-        let mut command = match self {
-            Self::Varnish => varnish(&module, folder, listen, origin),
-            Self::Nginx => nginx(&module, folder, listen, origin),
-        }?;
-        let log_path = folder.join("cache.log");
-        let log = File::create(&log_path)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        // Debian keeps both programs where only root's PATH looks.
-        command.env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap_or_default()));
-        let mut child = process::spawn(command).await.with_context(|| format!("running {}", self.name()))?;
-        let listening = async {
-            while TcpStream::connect(listen).await.is_err() {
-                sleep(Duration::from_millis(50)).await;
-            }
-        };
-        tokio::select! {
-            Ok(()) = timeout(START_TIME, listening) => Ok(child),
-            _ = timeout(START_TIME, child.wait()) => {
-                bail!("{} did not start: {}", self.name(), fs::read_to_string(log_path)?.trim())
-            }
+impl Site {
+    /// Writes its config.
+    pub fn command(&self) -> Result<Command> {
+        match self.cache {
+            Cache::Varnish => varnish(self),
+            Cache::Nginx => nginx(self),
         }
     }
 }
 
-pub async fn stop(mut caches: Vec<Child>) {
-    caches.iter().for_each(|cache| process::signal(cache, Signal::TERM));
-    // Those that are left are killed as they drop.
-    _ = timeout(STOP_TIME, async {
-        for cache in &mut caches {
-            _ = cache.wait().await;
-        }
-    })
-    .await;
-}
-
-fn varnish(module: &Path, folder: &Path, listen: SocketAddr, origin: SocketAddr) -> Result<Command> {
+fn varnish(Site { module, folder, listen, origin, shields, intakes, .. }: &Site) -> Result<Command> {
+    let backend = |(index, address)| {
+        format!("backend shield{index} {{ .host = \"{address}\"; .probe = refuses_at_once; }}\n")
+    };
+    let shield_backends: String = shields.iter().enumerate().map(backend).collect();
+    let shield_members: String =
+        (0..shields.len()).map(|index| format!("    shields.add_backend(shield{index});\n")).collect();
     let vcl = format!(
         r#"vcl 4.1;
+import directors;
 {shipped}
-backend origin {{ .host = "{host}"; .port = "{port}"; }}
-sub vcl_init {{ larkspur.use_gate("{gate}"); }}
+backend origin {{ .host = "{origin}"; }}
+backend intake {{ .host = "{intake}"; }}
+probe refuses_at_once {{
+    .request = "GET / HTTP/1.1" "Host: shield" "Larkspur-Demand: probe" "Connection: close";
+    .expected_response = 403;
+    .interval = 500ms; .window = 2; .threshold = 1; .initial = 1;
+}}
+{shield_backends}
+sub vcl_init {{
+    larkspur.use_gate("{gate}");
+    new shields = directors.hash();
+{shield_members}}}
+
+sub vcl_recv {{
+    if (req.method ~ "(?i)PURGE|BAN$") {{
+        set req.http.Larkspur-Sender = larkspur.sender(client.ip);
+        set req.backend_hint = intake;
+        return (pass);
+    }}
+}}
+
+sub vcl_backend_fetch {{
+    larkspur.try_shield(shields.backend(bereq.http.Host + bereq.url));
+}}
 "#,
         shipped = include_str!("larkspur.vcl"),
-        host = origin.ip(),
-        port = origin.port(),
+        intake = intakes[0],
         gate = folder.join(GATE_FILE).display(),
     );
     fs::write(folder.join("varnish.vcl"), vcl)?;
     let mut command = Command::new("varnishd");
     command.args(["-F", "-j", "none", "-T", "none", "-s", "malloc,256m", "-a", &listen.to_string()]);
     command.arg("-n").arg(folder.join("varnish")).arg("-f").arg(folder.join("varnish.vcl"));
-    let modules = format!("vmod_path={}", larkspur_service::files::folder_of(module).display());
-    for parameter in [&modules, "thread_pools=1", "thread_pool_min=20", "vsl_space=1m", "feature=+http2"] {
+    let stock = format!("/usr/lib/{}-linux-gnu/varnish/vmods", std::env::consts::ARCH);
+    let modules = format!("vmod_path={}:{stock}", larkspur_service::files::folder_of(module).display());
+    let small = ["thread_pools=1", "thread_pool_min=20", "vsl_space=1m"];
+    for parameter in small.into_iter().chain([&modules, "feature=+http2", "vcc_err_unref=off"]) {
         command.args(["-p", parameter]);
     }
     Ok(command)
 }
 
-fn nginx(module: &Path, folder: &Path, listen: SocketAddr, origin: SocketAddr) -> Result<Command> {
+fn nginx(Site { module, folder, listen, origin, shields, intakes, .. }: &Site) -> Result<Command> {
+    let servers = |addresses: &[SocketAddr]| -> String {
+        addresses.iter().map(|address| format!("server {address} fail_timeout=1s; ")).collect()
+    };
+    let (shields, first_try) = match servers(shields) {
+        none if none.is_empty() => (none, "proxy_pass http://origin;"),
+        servers => (
+            format!("upstream shields {{ hash $host$request_uri consistent; {servers} keepalive 32; }}"),
+            r#"proxy_pass http://shields;
+            proxy_set_header Connection "";
+            proxy_set_header Host $host;
+            proxy_set_header Larkspur-Demand $larkspur_demand;
+            proxy_next_upstream off;
+            proxy_read_timeout 5s;
+            error_page 502 504 = @origin;"#,
+        ),
+    };
     // One process, since a killed master would leave its workers behind. It does not revalidate, since it
     // would keep the old headers after a 304, and the checkers date a reply by its headers.
     let config = format!(
@@ -140,22 +154,33 @@ http {{
     client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
     proxy_cache_path cache keys_zone=pages:8m use_temp_path=off;
     upstream origin {{ server {origin} max_fails=0; keepalive 32; }}
+    upstream intakes {{ {intakes} }}
+    {shields}
     server {{
         listen {listen};
+        proxy_http_version 1.1;
+        proxy_set_header Connection "";
+        proxy_set_header Host $host;
+        proxy_cache pages;
+        proxy_cache_key $host$request_uri;
+        proxy_cache_lock on;
+        add_header Cache-Status $larkspur_cache_status always;
+        error_page 418 = @purge;
+        if ($request_method ~* "PURGE|BAN$") {{ return 418; }}
         location / {{
-            proxy_pass http://origin;
-            proxy_http_version 1.1;
-            proxy_set_header Connection "";
+            {first_try}
+        }}
+        location @origin {{ proxy_pass http://origin; }}
+        location @purge {{
+            proxy_pass http://intakes;
             proxy_set_header Host $host;
-            proxy_cache pages;
-            proxy_cache_key $host$request_uri;
-            proxy_cache_lock on;
-            add_header Cache-Status $larkspur_cache_status always;
+            proxy_set_header Larkspur-Sender $larkspur_sender;
         }}
     }}
 }}
 "#,
         module = module.display(),
+        intakes = servers(intakes),
     );
     fs::write(folder.join("nginx.conf"), config)?;
     let mut command = Command::new("nginx");

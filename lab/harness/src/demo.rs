@@ -16,10 +16,11 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::blueprint::{publisher_host, publisher_id};
-use crate::cache::Cache;
 use crate::client::{self, Client, PATIENCE};
+use crate::edges::EdgeArgs;
 use crate::fleet::Fleet;
 use crate::process;
+use crate::supervisor::Target;
 use crate::up::{Cluster, UpArgs, apply_fault};
 
 const SERVERS: usize = 24;
@@ -37,7 +38,7 @@ const DIM: Style = Style::new().dimmed();
 const GOOD: Style = AnsiColor::Green.on_default();
 const BAR: Style = AnsiColor::Blue.on_default();
 
-pub async fn demo(cache: Option<Cache>) -> Result<()> {
+pub async fn demo(edges: EdgeArgs) -> Result<()> {
     let stop_requested = process::stop_requested()?;
     let dir = tempfile::Builder::new().prefix("larkspur-demo-").tempdir()?;
     let args = UpArgs {
@@ -47,7 +48,7 @@ pub async fn demo(cache: Option<Cache>) -> Result<()> {
         intakes: Vec::new(),
         publishers: 1,
         origin: None,
-        cache,
+        edges,
         tune: Vec::new(),
     };
     let cluster = Cluster::start(&args).await?;
@@ -117,8 +118,12 @@ impl Demo {
             "   The links between their cities have the delays of the real ones, and lose 10% of all packets."
         );
         self.fleet.start(|_| true).await?;
-        apply_fault(&self.fleet, r#"{"fault": "loss", "where": "all", "percent": 10, "for_ms": 3600000}"#)
-            .await?;
+        apply_fault(
+            &self.fleet,
+            r#"{"fault": "loss", "where": "all", "percent": 10, "for_ms": 3600000}"#,
+            Target::Agent,
+        )
+        .await?;
         done(&format!("every edge is ready after {:.1} s", started.elapsed().as_secs_f64()));
         println!("   {DIM}A live map: http://{}/{DIM:#}", self.fleet.blueprint.addresses[Self::INTAKE].admin);
         sleep(ROUTES_SETTLE).await;
@@ -157,7 +162,7 @@ impl Demo {
         let healed = Instant::now() + CUT;
         let cut =
             json!({"fault": "partition", "sides": [["eu"], ["rest"]], "for_ms": CUT.as_millis() as u64});
-        apply_fault(&self.fleet, &cut.to_string()).await?;
+        apply_fault(&self.fleet, &cut.to_string(), Target::Agent).await?;
         let version = self.change().await?;
         let purge = self.purge().await?;
         let is_new = |page: &Page| page.version == version;

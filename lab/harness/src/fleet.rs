@@ -6,22 +6,20 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::future::try_join_all;
 use larkspur_emulator::{ClockFault, Faults};
 use larkspur_runtime::boot_time;
-use larkspur_service::files;
 use larkspur_types::Time;
 use larkspur_world::{Fault, FaultKind, NodeFault, Role};
 use parking_lot::Mutex;
-use tokio::process::Child;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::blueprint::Blueprint;
+use crate::cache_process::CacheProcess;
 use crate::client::{self, Client};
 use crate::machine_time::sleep_until;
 use crate::process::raise_open_file_limit;
-use crate::supervisor::{Order, State, Supervisor};
+use crate::supervisor::{Order, State, Supervisor, Target};
 
 /// How long a start may go without one more node becoming ready.
 const STALL_TIME: Duration = Duration::from_secs(90);
@@ -39,7 +37,6 @@ pub struct Fleet {
     /// Of each local node, in order.
     pub states: watch::Receiver<Vec<State>>,
     emulated: Mutex<Faults>,
-    caches: Mutex<Vec<Child>>,
 }
 
 /// Why real processes cannot suffer this fault, if they cannot.
@@ -56,11 +53,11 @@ impl Fleet {
     /// Writes the nodes' files, and starts none of them yet.
     pub fn new(blueprint: Blueprint) -> Result<Arc<Self>> {
         check_memory(blueprint.local.len())?;
-        blueprint.cache.map(|cache| cache.module(&blueprint.program)).transpose()?;
+        let sites = blueprint.local.iter().map(|&node| blueprint.site(node)).collect::<Result<Vec<_>>>()?;
         raise_open_file_limit()?;
         blueprint.write()?;
         let (publisher, states) = watch::channel(vec![State::Starting; blueprint.local.len()]);
-        let supervise = |(slot, &node): (usize, &usize)| {
+        let supervise = |(slot, (&node, site)): (usize, (&usize, Option<_>))| {
             let role = blueprint.world.nodes()[node].role;
             // An edge keeps nothing on disk.
             let keep_backups = blueprint.keep_backups && role == Role::Intake;
@@ -71,6 +68,7 @@ impl Fleet {
                     program,
                     blueprint.daemon(node),
                     files,
+                    site.map(CacheProcess::new),
                     keep_backups,
                     (publisher.clone(), slot),
                 )
@@ -78,8 +76,8 @@ impl Fleet {
             );
             (node, sender)
         };
-        let orders = blueprint.local.iter().enumerate().map(supervise).collect();
-        Ok(Arc::new(Self { blueprint, orders, states, emulated: Mutex::default(), caches: Mutex::default() }))
+        let orders = blueprint.local.iter().zip(sites).enumerate().map(supervise).collect();
+        Ok(Arc::new(Self { blueprint, orders, states, emulated: Mutex::default() }))
     }
 
     /// Each node that has ended unasked, with the reason.
@@ -100,7 +98,6 @@ impl Fleet {
         for (_, orders) in chosen() {
             let _ = orders.send(Order::Start);
         }
-        try_join_all(chosen().map(|(&node, _)| self.start_cache(node))).await?;
         for (&node, _) in chosen() {
             let deadline = Instant::now() + STALL_TIME;
             loop {
@@ -125,23 +122,13 @@ impl Fleet {
         Ok(())
     }
 
-    async fn start_cache(&self, node: usize) -> Result<()> {
-        let Blueprint { cache, program, world, addresses, origin, .. } = &self.blueprint;
-        if let (Some(cache), Role::Edge) = (cache, world.nodes()[node].role) {
-            let config = self.blueprint.files(node).config;
-            let child =
-                cache.start(program, files::folder_of(&config), addresses[node].service, origin).await?;
-            self.caches.lock().push(child);
-        }
-        Ok(())
-    }
-
     /// Schedules each fault, with its victims, for its `at_ms` after `zero`, which is the same in every
     /// call. Victims on other machines are left to those.
     pub fn schedule<'a>(
         &self,
         zero: Time,
         faults: impl IntoIterator<Item = (&'a Fault, &'a [usize])>,
+        target: impl Fn(usize) -> Target,
     ) -> Result<()> {
         let now_ms = (boot_time() - zero).as_secs_f64() * 1e3;
         let mut emulated = self.emulated.lock();
@@ -168,7 +155,8 @@ impl Fleet {
                             victims.iter().map(|&node| (self.blueprint.addresses[node].successor(), node)),
                         );
                     }
-                    let targets = victims.iter().filter_map(|node| self.orders.get(node)).cloned().collect();
+                    let aim = |&node: &usize| Some((self.orders.get(&node)?.clone(), target(node)));
+                    let targets = victims.iter().filter_map(aim).collect();
                     let [from, until] =
                         [fault.start_ns(), fault.end_ns()].map(|ns| zero + Duration::from_nanos(ns));
                     strikes.push(strike(targets, action, from, until));
@@ -190,8 +178,6 @@ impl Fleet {
         for orders in self.orders.values() {
             orders.closed().await;
         }
-        let caches = std::mem::take(&mut *self.caches.lock());
-        crate::cache::stop(caches).await;
     }
 }
 
@@ -205,12 +191,17 @@ fn check_memory(nodes: usize) -> Result<()> {
     Ok(())
 }
 
-async fn strike(targets: Vec<mpsc::UnboundedSender<Order>>, fault: NodeFault, from: Time, until: Time) {
-    for (time, order) in [(from, Order::Begin(fault)), (until, Order::End(fault))] {
+async fn strike(
+    targets: Vec<(mpsc::UnboundedSender<Order>, Target)>,
+    fault: NodeFault,
+    from: Time,
+    until: Time,
+) {
+    for (time, order) in [(from, Order::Begin as fn(_, _) -> _), (until, Order::End)] {
         sleep_until(time).await;
-        for target in &targets {
+        for (supervisor, target) in &targets {
             // A supervisor is gone only once the cluster is stopping.
-            let _ = target.send(order);
+            let _ = supervisor.send(order(fault, *target));
         }
     }
 }

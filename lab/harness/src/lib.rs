@@ -3,9 +3,11 @@
 mod bench;
 mod blueprint;
 mod cache;
+mod cache_process;
 mod client;
 mod demo;
 mod disks;
+mod edges;
 mod fleet;
 mod machine_time;
 mod manifest;
@@ -18,10 +20,11 @@ mod testbed;
 mod up;
 
 pub use bench::{BenchArgs, Part, Stage, bench};
-pub use cache::Cache;
 pub use demo::demo;
+pub use edges::EdgeArgs;
 pub use machine_time::now_us;
 pub use manifest::{Control, Manifest, NodeEntry, PublisherEntry};
 pub use rustix::process::Signal;
+pub use supervisor::Target;
 pub use testbed::Testbed;
 pub use up::{UpArgs, fault, up};

@@ -25,6 +25,12 @@ pub struct NodeEntry {
     pub role: Role,
     pub city: String,
     pub continent: Continent,
+    /// `varnish` or `nginx`, if the node is an agent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cache: Option<String>,
+    /// The edges through which it fetches.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shields: Vec<String>,
     /// `None` while it is down.
     pub pid: Option<u32>,
     pub http: String,

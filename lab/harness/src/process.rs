@@ -5,7 +5,9 @@ use std::os::unix::process::CommandExt;
 use std::sync::{LazyLock, mpsc};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Signal, getpid, getppid, kill_process, kill_process_group, set_parent_process_death_signal,
+};
 use tokio::process::{Child, Command};
 use tokio::runtime::Handle;
 use tokio::signal::unix::SignalKind;
@@ -65,6 +67,13 @@ pub fn stop_requested() -> Result<impl Future<Output = ()>> {
 pub fn signal(child: &Child, signal: Signal) {
     if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
         let _ = kill_process(pid, signal);
+    }
+}
+
+/// The same, for the child and all that it has started.
+pub fn signal_group(child: &Child, signal: Signal) {
+    if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
+        let _ = kill_process_group(pid, signal);
     }
 }
 

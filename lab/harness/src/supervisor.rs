@@ -14,17 +14,27 @@ use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::blueprint::NodeFiles;
+use crate::cache_process::CacheProcess;
 use crate::disks::{self, Backups};
 use crate::process;
 
 /// How long a node may take to shut down before it is killed.
 const GRACE: Duration = Duration::from_secs(8);
 
+/// What a fault strikes on an edge that has a real cache. Any other node is one process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Target {
+    #[default]
+    Agent,
+    Cache,
+    Both,
+}
+
 #[derive(Clone, Copy)]
 pub enum Order {
     Start,
-    Begin(NodeFault),
-    End(NodeFault),
+    Begin(NodeFault, Target),
+    End(NodeFault, Target),
     Stop,
 }
 
@@ -49,6 +59,7 @@ pub struct Supervisor {
     states: watch::Sender<Vec<State>>,
     slot: usize,
     child: Option<Child>,
+    cache: Option<CacheProcess>,
     // Faults may overlap, so each kind is counted.
     outages: usize,
     pauses: usize,
@@ -59,11 +70,12 @@ impl Supervisor {
         program: PathBuf,
         daemon: &'static str,
         files: NodeFiles,
+        cache: Option<CacheProcess>,
         keep_backups: bool,
         (states, slot): (watch::Sender<Vec<State>>, usize),
     ) -> Self {
         let backups = keep_backups.then(|| Backups::new(files.data.clone(), files.backups.clone()));
-        Self { program, daemon, files, backups, states, slot, child: None, outages: 0, pauses: 0 }
+        Self { program, daemon, files, backups, states, slot, child: None, cache, outages: 0, pauses: 0 }
     }
 
     pub async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>) {
@@ -76,10 +88,10 @@ impl Supervisor {
             }
             outcome = tokio::select! {
                 order = orders.recv() => match order {
-                    Some(Order::Start) => self.start().await,
-                    Some(Order::Begin(fault)) => self.begin(fault).await,
-                    Some(Order::End(fault)) => self.end(fault).await,
-                    Some(Order::Stop) | None => return self.stop(Signal::TERM).await,
+                    Some(Order::Start) => self.start_all().await,
+                    Some(Order::Begin(fault, target)) => self.begin(fault, target).await,
+                    Some(Order::End(fault, target)) => self.end(fault, target).await,
+                    Some(Order::Stop) | None => return self.stop_all().await,
                 },
                 Some(status) = async { self.child.as_mut()?.wait().await.ok() } => {
                     self.child = None;
@@ -92,7 +104,27 @@ impl Supervisor {
         }
     }
 
-    async fn begin(&mut self, fault: NodeFault) -> Result<()> {
+    async fn start_all(&mut self) -> Result<()> {
+        if let Some(cache) = &mut self.cache {
+            cache.start().await?;
+        }
+        self.start().await
+    }
+
+    async fn stop_all(&mut self) {
+        self.stop(Signal::TERM).await;
+        if let Some(cache) = &mut self.cache {
+            cache.stop(Signal::TERM).await;
+        }
+    }
+
+    async fn begin(&mut self, fault: NodeFault, target: Target) -> Result<()> {
+        if let Some(cache) = self.cache.as_mut().filter(|_| target != Target::Agent) {
+            cache.begin(fault).await;
+            if target == Target::Cache {
+                return Ok(());
+            }
+        }
         if fault == NodeFault::Pause {
             self.pauses += 1;
             self.signal(Signal::STOP);
@@ -113,7 +145,13 @@ impl Supervisor {
         }
     }
 
-    async fn end(&mut self, fault: NodeFault) -> Result<()> {
+    async fn end(&mut self, fault: NodeFault, target: Target) -> Result<()> {
+        if let Some(cache) = self.cache.as_mut().filter(|_| target != Target::Agent) {
+            cache.end(fault).await?;
+            if target == Target::Cache {
+                return Ok(());
+            }
+        }
         if fault == NodeFault::Pause {
             self.pauses -= 1;
             if self.pauses == 0 {

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use axum::Router;
 use axum::routing::post;
+use axum::{Router, extract};
+use clap::ValueEnum;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use larkspur_publishers::TokenHash;
@@ -21,12 +22,12 @@ use tokio::net::TcpListener;
 use url::Url;
 
 use crate::blueprint::{Addresses, Blueprint, RootKey, publisher_host, publisher_id};
-use crate::cache::Cache;
 use crate::client::{self, Client};
+use crate::edges::{EdgeArgs, Edges};
 use crate::fleet::{Fleet, unsupported};
 use crate::manifest::{self, Control, Manifest, NodeEntry, PublisherEntry};
 use crate::ports::Reservation;
-use crate::supervisor::State;
+use crate::supervisor::{State, Target};
 use crate::{origin, process, publishers};
 
 /// Long enough for every node to have read the file of faults again.
@@ -53,9 +54,8 @@ pub struct UpArgs {
     /// Every publisher's origin [default: a built-in one, where a POST to a page changes it]
     #[arg(long, value_name = "URL")]
     pub origin: Option<Url>,
-    /// Makes each edge this real cache with its agent. Build its module first, with modules/build
-    #[arg(long, value_name = "CACHE")]
-    pub cache: Option<Cache>,
+    #[command(flatten)]
+    pub edges: EdgeArgs,
     /// Changes a setting of the protocol on every node, such as push=false
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -99,7 +99,7 @@ impl Cluster {
             emulate_links: true,
             trace_applies: false,
             keep_backups: true,
-            cache: args.cache,
+            edges: Edges::new(&args.edges, &world)?,
             folder,
             world,
             origin,
@@ -139,7 +139,7 @@ pub fn serve(listener: TcpListener, router: Router) {
 }
 
 /// Applies a fault from now on, and says what it did.
-pub async fn apply_fault(fleet: &Fleet, json: &str) -> Result<String> {
+pub async fn apply_fault(fleet: &Fleet, json: &str, target: Target) -> Result<String> {
     let (fault, world): (Fault, _) = (json.parse()?, &fleet.blueprint.world);
     world.check(&fault)?;
     if let Some(reason) = unsupported(&fault) {
@@ -153,7 +153,7 @@ pub async fn apply_fault(fleet: &Fleet, json: &str) -> Result<String> {
         _ => format!(": {}", names.join(" ")),
     };
     let at_ms = boot_time().as_nanos() as f64 / 1e6 + fault.at_ms;
-    fleet.schedule(Time::ZERO, [(&Fault { at_ms, ..fault.clone() }, &*victims)])?;
+    fleet.schedule(Time::ZERO, [(&Fault { at_ms, ..fault.clone() }, &*victims)], |_| target)?;
     tokio::time::sleep(FAULT_TAKES_HOLD).await;
     Ok(format!("{} for {} ms{whom}", fault.name(), fault.for_ms))
 }
@@ -161,26 +161,34 @@ pub async fn apply_fault(fleet: &Fleet, json: &str) -> Result<String> {
 async fn serve_control(fleet: Arc<Fleet>) -> Result<Control> {
     let token = fleet.blueprint.key.token("the operator");
     let expected = TokenHash::of(format!("Bearer {token}").as_bytes());
-    let take_fault = async move |headers: HeaderMap, json: String| {
-        if headers.get(AUTHORIZATION).map(|value| TokenHash::of(value.as_bytes())) != Some(expected) {
-            return (StatusCode::UNAUTHORIZED, "that is not this cluster's control token".into());
-        }
-        match apply_fault(&fleet, &json).await {
-            Ok(summary) => (StatusCode::OK, summary),
-            Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
-        }
-    };
-    Ok(Control { address: serve_on_loopback(Router::new().route("/faults", post(take_fault))).await?, token })
+    let take_fault =
+        async move |extract::Path(target): extract::Path<String>, headers: HeaderMap, json: String| {
+            if headers.get(AUTHORIZATION).map(|value| TokenHash::of(value.as_bytes())) != Some(expected) {
+                return (StatusCode::UNAUTHORIZED, "that is not this cluster's control token".into());
+            }
+            let target = Target::from_str(&target, true).map_err(anyhow::Error::msg);
+            match async { apply_fault(&fleet, &json, target?).await }.await {
+                Ok(summary) => (StatusCode::OK, summary),
+                Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
+            }
+        };
+    Ok(Control {
+        address: serve_on_loopback(Router::new().route("/faults/{target}", post(take_fault))).await?,
+        token,
+    })
 }
 
 fn describe(blueprint: &Blueprint, control: Control) -> Manifest {
-    let node = |(node, addresses): (&larkspur_world::Node, &Addresses)| {
+    let name = |&node: &usize| blueprint.world.nodes()[node].name.clone();
+    let node = |(number, (node, addresses)): (usize, (&larkspur_world::Node, &Addresses))| {
         let city = &blueprint.world.cities()[node.city];
         NodeEntry {
             name: node.name.clone(),
             role: node.role,
             city: city.id.clone(),
             continent: city.continent,
+            cache: blueprint.edges.cache(number).map(|cache| cache.name().into()),
+            shields: blueprint.edges.shields_of(number).iter().map(name).collect(),
             pid: None,
             http: format!("http://{}", addresses.service),
             admin: format!("http://{}", addresses.admin),
@@ -191,7 +199,7 @@ fn describe(blueprint: &Blueprint, control: Control) -> Manifest {
         PublisherEntry { token: blueprint.key.token(&id), host: publisher_host(number), id }
     };
     Manifest {
-        nodes: blueprint.world.nodes().iter().zip(&blueprint.addresses).map(node).collect(),
+        nodes: blueprint.world.nodes().iter().zip(&blueprint.addresses).enumerate().map(node).collect(),
         publishers: (0..blueprint.publishers).map(publisher).collect(),
         origin: blueprint.origin.as_str().trim_end_matches('/').into(),
         control,
@@ -255,9 +263,9 @@ fn announce(manifest: &Manifest, dir: &Path) {
 }
 
 /// Asks the cluster in `dir` to apply a fault, and gives its answer.
-pub async fn fault(dir: &Path, json: &str) -> Result<String> {
+pub async fn fault(dir: &Path, json: &str, target: Target) -> Result<String> {
     let Control { address, token } = Manifest::read(dir)?.control;
-    let request = client::post_json(address, "/faults", &token);
+    let request = client::post_json(address, &format!("/faults/{target:?}"), &token);
     let reply = (Client::default().send(request, json.to_owned().into(), client::PATIENCE).await)
         .with_context(|| {
             format!("the cluster in {} does not answer: is `larkspur up` still running?", dir.display())

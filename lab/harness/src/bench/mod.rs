@@ -36,11 +36,12 @@ use team::Team;
 use tokio::task::block_in_place;
 
 use crate::blueprint::Blueprint;
-use crate::cache::Cache;
 use crate::client::Client;
+use crate::edges::{EdgeArgs, Edges};
 use crate::fleet::{Fleet, unsupported};
 use crate::machine_time::{from_us, now_us};
 use crate::process;
+use crate::supervisor::Target;
 use crate::up::claim_folder;
 
 /// From the last node's being ready to the first read. Routes settle, and every part hears of the start.
@@ -57,15 +58,14 @@ pub struct BenchArgs {
     /// Keeps each node's config, log, data and trace in this new folder [default: a temporary one]
     #[arg(long, value_name = "FOLDER")]
     pub dir: Option<PathBuf>,
-    /// Makes each edge this real cache with its agent. Build its module first, with modules/build
-    #[arg(long, value_name = "CACHE")]
-    pub cache: Option<Cache>,
+    #[command(flatten)]
+    pub edges: EdgeArgs,
     /// Emulates no delay and applies no fault of links or clocks, for when they come from outside
     #[arg(long)]
     pub real_links: bool,
     /// Runs on several machines: each part's address, with commas between them. Its nodes use the ports that follow.
     /// Written CITY=HOST:PORT, a part runs only that city's nodes, and one without a city runs none
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires_all = ["part", "key"])]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires_all = ["part", "key"], conflicts_with = "shield")]
     pub parts: Vec<String>,
     /// This machine's place in --parts, from 0. Part 0 prints the report
     #[arg(long, value_name = "I", requires = "parts")]
@@ -128,7 +128,7 @@ async fn run(
         retention_s: plan.retention_us.map(|retention_us| (retention_us / SECOND) as u32),
         emulate_links: !args.real_links,
         trace_applies: true,
-        cache: args.cache,
+        edges: Edges::new(&args.edges, &plan.world)?,
         keep_backups: plan.schedule.faults.iter().any(|fault| fault.action() == Some(NodeFault::Rollback)),
         folder,
         addresses,
@@ -163,6 +163,11 @@ async fn run(
     Report::new(plan, &record, findings.into_harness(notes)).deliver(&args.lab)
 }
 
+/// Faults spare every other real cache, and strike only its agent.
+fn target_of(node: usize) -> Target {
+    if node.is_multiple_of(2) { Target::Agent } else { Target::Both }
+}
+
 /// Gives a note for each kind of fault that is left out.
 fn schedule_faults(stage: &Stage, fleet: &Fleet) -> Result<Vec<String>> {
     let (mut faults, mut notes) = (Vec::new(), Vec::new());
@@ -177,7 +182,7 @@ fn schedule_faults(stage: &Stage, fleet: &Fleet) -> Result<Vec<String>> {
     }
     notes.sort();
     notes.dedup();
-    fleet.schedule(from_us(stage.to_local_us(0)), faults)?;
+    fleet.schedule(from_us(stage.to_local_us(0)), faults, target_of)?;
     Ok(notes)
 }
 

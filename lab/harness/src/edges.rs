@@ -1,0 +1,66 @@
+//! Which cache each edge runs, and which edges are shields.
+
+use anyhow::{Result, ensure};
+use larkspur_world::{Role, World};
+
+use crate::cache::Cache;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct EdgeArgs {
+    /// Makes each edge this real cache with its agent. Build its module first, with modules/build
+    #[arg(long, value_name = "CACHE")]
+    pub cache: Option<CacheChoice>,
+    /// Makes the edges of these cities or continents shields, through which all other edges fetch
+    #[arg(long, value_name = "CITIES", value_delimiter = ',')]
+    pub shield: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CacheChoice {
+    Varnish,
+    Nginx,
+    /// The built-in cache, Varnish and nginx in turn
+    Mixed,
+}
+
+pub struct Edges {
+    /// For each node. `None` for a built-in edge and for an intake.
+    caches: Vec<Option<Cache>>,
+    pub shields: Vec<usize>,
+    pub children: Vec<usize>,
+}
+
+impl Edges {
+    pub fn new(args: &EdgeArgs, world: &World) -> Result<Self> {
+        let is_edge = |node: &usize| world.nodes()[*node].role == Role::Edge;
+        let mut chosen = Vec::new();
+        for place in &args.shield {
+            let edges: Vec<_> = world.select(place)?.into_iter().filter(is_edge).collect();
+            ensure!(
+                !edges.is_empty(),
+                "{place} has no edge to be a shield: choose another, or raise --servers"
+            );
+            chosen.extend(edges);
+        }
+        let (shields, others): (Vec<_>, Vec<_>) =
+            (0..world.nodes().len()).filter(is_edge).partition(|node| chosen.contains(node));
+        let mut caches = vec![None; world.nodes().len()];
+        // Each tier takes its own turns, so that three shields and three children give every pair.
+        for (turn, &node) in shields.iter().enumerate().chain(others.iter().enumerate()) {
+            caches[node] = args.cache.and_then(|choice| match choice {
+                CacheChoice::Varnish => Some(Cache::Varnish),
+                CacheChoice::Nginx => Some(Cache::Nginx),
+                CacheChoice::Mixed => [None, Some(Cache::Varnish), Some(Cache::Nginx)][turn % 3],
+            });
+        }
+        Ok(Self { caches, children: if shields.is_empty() { Vec::new() } else { others }, shields })
+    }
+
+    pub fn cache(&self, node: usize) -> Option<Cache> {
+        self.caches[node]
+    }
+
+    pub fn shields_of(&self, node: usize) -> &[usize] {
+        if self.children.binary_search(&node).is_ok() { &self.shields } else { &[] }
+    }
+}
