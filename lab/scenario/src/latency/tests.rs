@@ -97,12 +97,12 @@ fn retries_count_from_the_first_send_only() {
 
 #[test]
 fn the_worst_server_is_never_better_than_the_pool() {
-    let mut story = Story::new(&["for_ms = 9000, fault = 'delay', where = 'as', ms = 2000"]);
+    let mut story = Story::new(&["for_ms = 9000, fault = 'loss', where = 'as', percent = 20"]);
     story.purge(INTAKE, 1.0);
     story.apply("as", 3.1);
     story.apply("all", 1.1);
     let latency = story.report().latency;
-    assert!(latency.pairs_excused > 0 && latency.worst_promised_ms.p95.0 < 150.0);
+    assert!(latency.pairs_excused > 0 && latency.worst_promised_ms.p95.0 < 150.0, "{latency:?}");
     assert!(latency.worst_server_ms.p95.0 >= latency.latency_ms.p95.0 && latency.latency_ms.p95.0 > 2000.0);
 }
 
