@@ -271,8 +271,9 @@ fn explain(status: &IntakeStatus) {
             ?silent,
             ?recovering,
             "not accepting purges yet: too few intakes have answered to show that this disk is up to date. \
-             Start the silent ones. Of five or more, one may stay away: then this intake goes on after 20 s, \
-             unless an edge has newer publishers. If more are lost for good, see --trust-disks"
+             Start the silent ones. Any majority goes on by itself after 20 s, and every edge then refetches \
+             its cache. It waits on if an edge has newer publishers, or if it needs an intake that is not \
+             at its configured address"
         ),
         IntakeState::NoMajority => {
             tracing::warn!(?silent, ?recovering, "refusing purges: cannot reach a majority of intakes");

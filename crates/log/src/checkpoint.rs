@@ -29,11 +29,9 @@ impl Found {
             let file = storage.open(FILE_NAME)?;
             file.read_at(0, &mut bytes[..file.size()?.min(FILE_BYTES as u64) as usize])?;
         }
-        let checkpoints = record::decode(SALT, 0, &bytes).filter_map(|(_, record)| match record {
-            Record::Checkpoint(serial, checkpoint) => Some((serial, *checkpoint)),
-            _ => None,
-        });
-        let newest = checkpoints.max_by_key(|&(serial, _)| serial);
+        let slots = (0..).step_by(SLOT_BYTES).zip(bytes.chunks(SLOT_BYTES));
+        let newest =
+            slots.filter_map(|(offset, slot)| read_slot(offset, slot)).max_by_key(|&(serial, _)| serial);
         Ok(Self { bytes, newest })
     }
 
@@ -53,6 +51,15 @@ impl Found {
     }
 }
 
+fn read_slot(offset: u64, slot: &[u8]) -> Option<(u64, Checkpoint)> {
+    let mut records = record::decode(SALT, offset, slot).map(|(_, record)| record);
+    let Record::Checkpoint(serial, mut checkpoint) = records.next()? else { return None };
+    if let Some(Record::Era(era)) = records.next() {
+        checkpoint.era = era;
+    }
+    Some((serial, *checkpoint))
+}
+
 pub struct CheckpointFile {
     file: Box<dyn File>,
     next_serial: u64,
@@ -62,7 +69,9 @@ impl CheckpointFile {
     pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
         let offset = self.next_serial % 2 * SLOT_BYTES as u64;
         let mut encoder = Encoder::new(SALT, offset);
+        let era = checkpoint.era;
         encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
+        encoder.push(&Record::Era(era));
         self.file.write_at(offset, &encoder.bytes)?;
         self.file.sync()?;
         self.next_serial = self.next_serial.wrapping_add(1);

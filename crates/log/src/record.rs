@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{Frame, FrameRef, Marks, Positions};
+use larkspur_protocol::{EraMarks, Frame, FrameRef, Marks, Positions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -34,6 +34,8 @@ pub enum Record<'a> {
     HasCheckpoint,
     /// Only in the checkpoint file, with its serial number.
     Checkpoint(u64, Box<Checkpoint>),
+    /// Follows each checkpoint, and each state after the first era.
+    Era(EraMarks),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.
@@ -65,6 +67,9 @@ pub struct Checkpoint {
     pub discarded: Positions,
     /// When the marks were last written, in milliseconds since 1970.
     pub marks_written_ms: Option<u64>,
+    /// Stored in the next record. Earlier releases wrote none.
+    #[serde(skip)]
+    pub era: EraMarks,
 }
 
 /// Records on their way to one place in a segment.

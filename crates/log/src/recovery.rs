@@ -118,6 +118,9 @@ impl Recovered {
         self.stored.once_held = checkpoint.once_held.clone();
         self.stored.marks.discarded.raise_to(&checkpoint.discarded);
         self.raise_own_epoch(checkpoint.epoch, options);
+        if checkpoint.era.era.number() >= self.stored.marks.era.era.number() {
+            self.stored.marks.era = checkpoint.era;
+        }
     }
 
     /// Nothing says what damage has cost, so any of it may have cost every frame up to the next epoch.
@@ -185,8 +188,9 @@ impl Recovered {
                     segment.began = state.segment_began;
                     self.previous_segment_end = state.previous_segment_end;
                     self.uptime = self.uptime.max(state.uptime);
-                    self.stored.marks = state.marks;
+                    self.stored.marks = Marks { era: self.stored.marks.era, ..state.marks };
                 }
+                Record::Era(era) => self.stored.marks.era = era,
             }
         }
 

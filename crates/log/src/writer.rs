@@ -319,6 +319,9 @@ impl Log {
         if with_state {
             encoder.push(&Record::State(Box::new(self.state.clone())));
             encoder.push(&Record::HasCheckpoint);
+            if self.state.marks.era.era.number() > 0 {
+                encoder.push(&Record::Era(self.state.marks.era));
+            }
         }
         let place = |frame: Frame| {
             let extent = encoder.push(&Record::Frame(frame.borrowed())).into();
@@ -349,6 +352,7 @@ impl Log {
             once_held,
             discarded,
             marks_written_ms: self.marks_written_ms,
+            era: self.state.marks.era,
         })
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::era::Era;
 use crate::frame::Frame;
 use crate::position::{PerIntake, Positions};
 use crate::span::{Span, SpanSet};
@@ -26,6 +27,17 @@ pub struct ClockReading {
     pub micros: u64,
 }
 
+/// What an intake must remember for eras to be safe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EraMarks {
+    pub era: Era,
+    /// Whether it has drawn an era, or left any but the first, since it last recovered.
+    pub has_strayed: bool,
+    /// A bit for each index that has been claimed from another address than the configured one, and has not
+    /// been held from the configured one since.
+    pub moved: u16,
+}
+
 /// The small state that is saved whole. The latest copy replaces earlier ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
@@ -34,6 +46,9 @@ pub struct Marks {
     pub clocks: PerIntake<ClockReading>,
     /// Frames up to here are past retention. They count as held, and a reader is told that they are gone.
     pub discarded: Positions,
+    /// Format 1 of the log has no place for these here, so they have a record of their own.
+    #[serde(skip)]
+    pub era: EraMarks,
 }
 
 impl Marks {
@@ -42,6 +57,7 @@ impl Marks {
             fences: (0..intakes).map(|_| Fence::default()).collect(),
             clocks: (0..intakes).map(|_| ClockReading::default()).collect(),
             discarded: Positions::zero(intakes),
+            era: EraMarks::default(),
         }
     }
 }
@@ -73,6 +89,18 @@ impl Stored {
             held: vec![SpanSet::default(); intakes],
             once_held: Positions::zero(intakes),
             marks_age: Duration::ZERO,
+        }
+    }
+
+    /// If damage has cost the record of the newest era, its name is lost, and only its epochs show its number.
+    pub(crate) fn era_marks(&self) -> EraMarks {
+        let fences = self.marks.fences.iter().map(|fence| fence.epoch);
+        let epochs = fences.chain(self.held.iter().map(|held| held.highest().epoch()));
+        let (era, recorded) = (Era::of_epoch(epochs.max().unwrap_or(0)), self.marks.era);
+        if era.number() > recorded.era.number() {
+            EraMarks { era, has_strayed: true, ..recorded }
+        } else {
+            recorded
         }
     }
 }

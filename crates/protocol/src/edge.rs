@@ -7,7 +7,7 @@ use larkspur_types::Time;
 use crate::config::Config;
 use crate::contact::{Source, Turn};
 use crate::datagram::Network;
-use crate::era::begins_era;
+use crate::era::Era;
 use crate::event::{Event, Events};
 use crate::host::{EdgeHost, Skip};
 use crate::lease::Grantors;
@@ -30,6 +30,8 @@ pub struct Edge {
     /// When it learned where the streams stand. Before that it pulls nothing.
     started: Option<Time>,
     start: Start,
+    /// The era that had opened when the cache was last emptied. In any other, it waits for a grant to start from.
+    emptied_in: Era,
     next_tick: Time,
 }
 
@@ -41,6 +43,7 @@ impl Edge {
             grantors: Grantors::default(),
             started: None,
             start: Start::Unheard { since: now },
+            emptied_in: Era::default(),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             node,
         }
@@ -83,13 +86,8 @@ impl Edge {
             }
             body => node.handle_transfer(now, Message { from, body, tail }, host),
         }
-        let mut has_new_era = false;
         for arrival in self.node.take_arrivals() {
-            has_new_era |= begins_era(arrival.frame.span());
             host.apply(arrival.frame.borrowed(), arrival.issued_by);
-        }
-        if has_new_era {
-            self.take_last_resort(now, Skip::NewEra, host);
         }
         self.adopt_confirmation(host);
     }
@@ -136,6 +134,11 @@ impl Edge {
             if !matches!(self.start, Start::Settled) {
                 self.start_from(now, grant.demand.clone(), host);
             }
+            if self.awaits_era() {
+                self.take_last_resort(now, Skip::NewEra, host);
+                self.emptied_in = self.node.era();
+                self.node.streams.skip_to(&grant.demand.positions);
+            }
             self.node.leases.handle_grant(now, clock, grant);
         }
         let source = self.city.source(now, from, is_far);
@@ -153,7 +156,7 @@ impl Edge {
         let is_recovering = profile.is_some_and(|it| matches!(it.role, OverlayRole::Intake { epoch: 0, .. }));
         if matches!(self.start, Start::Unheard { .. })
             && !is_recovering
-            && digest.iter().any(|stream| stream.prefix.0 > 0)
+            && digest.iter().any(|stream| stream.prefix > self.node.era().floor())
         {
             self.start_afresh(now, digest.iter().map(|stream| stream.prefix).collect(), host);
         }
@@ -185,6 +188,11 @@ impl Edge {
 
     fn start_afresh(&mut self, now: Time, positions: Positions, host: &mut impl EdgeHost) {
         host.invalidate_all(Skip::FreshStart);
+        let floor = self.node.era().floor();
+        if positions.iter().any(|&position| position > floor) {
+            self.emptied_in = self.node.era();
+            self.node.streams.skip_to(&positions.iter().map(|_| floor).collect());
+        }
         if self.start.move_to(now, positions) {
             self.node.cx.counters.late_starts += 1;
             self.node.cx.events.emit(now, Event::StartedLate);
@@ -201,6 +209,10 @@ impl Edge {
             self.node.streams.skip_to(&start.positions);
             self.started = Some(now);
         }
+    }
+
+    fn awaits_era(&self) -> bool {
+        self.emptied_in != self.node.era()
     }
 
     fn take_last_resort(&mut self, now: Time, cause: Skip, host: &mut impl EdgeHost) {
@@ -239,7 +251,7 @@ impl Edge {
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
         self.settle_start(now);
-        if self.started.is_some() {
+        if self.started.is_some() && !self.awaits_era() {
             self.review_backlog(now, host);
         }
         self.city.review(now, self.node.multicast.is_sparse(), &mut self.node.cx, host);
@@ -304,9 +316,10 @@ impl Edge {
 
     /// Only the present grantor and former ones are sent one.
     fn holder_report(&mut self, now: Time, to: SocketAddr) -> Option<HolderReport> {
-        let node = &mut self.node;
+        let (awaits_era, node) = (self.awaits_era(), &mut self.node);
         // An edge that is far behind could not use a lease, and receipts would wait for it to run out.
-        let can_use_grant = node.leases.own().is_valid(now) || !node.catch_up.backlog().is_long();
+        let can_use_grant =
+            awaits_era || node.leases.own().is_valid(now) || !node.catch_up.backlog().is_long();
         let wants_grant = self.grantors.present() == Some(to) && can_use_grant;
         self.grantors.all().any(|grantor| grantor == to).then(|| {
             let own = node.progress();

@@ -1,14 +1,59 @@
-//! Eras: how a stream says "remove every older copy".
+//! Eras: how the network starts afresh when its intakes cannot show that they hold every purge.
 //!
-//! An intake that recovers while a peer is missing may lack purges that only that peer still holds. So it begins an
-//! era, by skipping to an epoch that is a multiple of [`EPOCHS_IN_AN_ERA`]. Only a frame that spans the boundary can
-//! carry an edge across it, and an edge that gets one empties its cache. That stands in for any lost purge.
+//! A purge only removes copies, so an empty cache stands in for any that was lost. Each era has epochs of its own,
+//! above those of lower eras, and every edge empties its cache once the era has opened.
+//!
+//! Empty disks can forget an era and use its number again. So an era also has a random name, every message carries
+//! both, and a node that meets two names for one number leaves that number for good.
 
-use crate::span::Span;
+use serde::{Deserialize, Serialize};
 
-/// Far more than an intake's restarts, and than a damaged log passes over, so that eras seldom begin by chance.
-pub(crate) const EPOCHS_IN_AN_ERA: u32 = 1 << 14;
+use crate::position::Position;
 
-pub(crate) fn begins_era(span: Span) -> bool {
-    span.after.epoch() / EPOCHS_IN_AN_ERA < span.through.epoch() / EPOCHS_IN_AN_ERA
+/// Far more than an intake's restarts, and than a damaged log passes over, so that an era seldom runs out.
+const EPOCHS_IN_AN_ERA: u32 = 1 << 14;
+/// No epoch is claimed in it, since positions have no room for the next.
+const LAST_NUMBER: u32 = (1 << 24) / EPOCHS_IN_AN_ERA - 1;
+
+/// A number and a name. A network begins in the default one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Era(u64);
+
+impl Era {
+    /// The name is zero if no intake drew it.
+    pub fn new(number: u32, name: u32) -> Self {
+        Self(u64::from(number.min(LAST_NUMBER)) << 32 | u64::from(name))
+    }
+
+    /// The unnamed era that has this epoch.
+    pub fn of_epoch(epoch: u32) -> Self {
+        Self::new(epoch / EPOCHS_IN_AN_ERA, 0)
+    }
+
+    pub fn number(self) -> u32 {
+        ((self.0 >> 32) as u32).min(LAST_NUMBER)
+    }
+
+    pub fn is_last(self) -> bool {
+        self.number() == LAST_NUMBER
+    }
+
+    /// The era of a node that has met both.
+    pub fn merge(self, other: Self) -> Self {
+        match self.number().cmp(&other.number()) {
+            std::cmp::Ordering::Less => other,
+            std::cmp::Ordering::Equal if self != other => Self::new(self.number() + 1, 0),
+            _ => self,
+        }
+    }
+
+    /// Its epochs are the ones above this. The name shifts them, so that purges' IDs seldom repeat with a number.
+    pub fn floor_epoch(self) -> u32 {
+        self.number() * EPOCHS_IN_AN_ERA + self.0 as u32 % (EPOCHS_IN_AN_ERA / 2)
+    }
+
+    /// Its frames are the ones above this, in every stream.
+    pub fn floor(self) -> Position {
+        if self.number() == 0 { Position(0) } else { Position::new(self.floor_epoch() + 1, 0).previous() }
+    }
 }

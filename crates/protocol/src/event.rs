@@ -53,7 +53,7 @@ pub enum Event {
     EpochOpened {
         epoch: u32,
     },
-    /// The intake has recovered without one of its peers, and so every edge empties its cache.
+    /// The intake has founded an era with a bare majority, and so every edge empties its cache.
     EraBegan,
     IntakeStateChanged {
         state: IntakeState,

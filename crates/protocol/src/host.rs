@@ -39,7 +39,7 @@ pub enum Skip {
     PastRetention,
     /// The last resort: catching up would take too long.
     TooSlow,
-    /// The last resort: an intake has recovered without a peer, which may hold purges that no other has.
+    /// The last resort: a bare majority of intakes has gone on without the rest, which may hold purges that no other has.
     NewEra,
 }
 

@@ -36,8 +36,9 @@ mod wire;
 
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use datagram::{MAX_DATAGRAM_BYTES, Network, TAG_BYTES};
-pub use disk::{Batch, CHUNK_FRAMES, ClockReading, Fence, Marks, Read, Stored};
+pub use disk::{Batch, CHUNK_FRAMES, ClockReading, EraMarks, Fence, Marks, Read, Stored};
 pub use edge::Edge;
+pub use era::Era;
 pub use event::{Event, EventCursor, Events, HeadCause, RouteCause};
 pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PurgeId};
 pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHost};

@@ -14,6 +14,7 @@ use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::{Network, TAG_BYTES};
 use crate::disk::Stored;
+use crate::era::Era;
 use crate::event::Event;
 use crate::frame::FrameRef;
 use crate::host::TableHost;
@@ -61,10 +62,30 @@ impl Node {
         }
     }
 
+    pub fn era(&self) -> Era {
+        self.cx.outbox.era
+    }
+
+    /// Positions mean nothing across eras, so no confirmation is adopted or passed on in another than its own.
+    pub fn meet_era(&mut self, era: Era) {
+        if self.era().merge(era) != self.era() {
+            self.cx.outbox.era = self.era().merge(era);
+            self.leases.forget_own();
+        }
+    }
+
+    /// Meets the message's era too.
     pub fn decode<'a>(&mut self, bytes: &'a [u8]) -> Option<Message<'a>> {
         let message = Message::decode(bytes, self.streams.count());
         self.cx.counters.malformed_messages += u64::from(matches!(message, Err(Undecodable::Malformed)));
-        message.ok()
+        let (mut message, era) = message.ok()?;
+        self.meet_era(era);
+        if let Body::Answer(answer) = &mut message.body
+            && era != self.era()
+        {
+            (answer.grant, answer.goal) = (None, None);
+        }
+        Some(message)
     }
 
     pub fn progress(&self) -> Progress {

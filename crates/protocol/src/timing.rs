@@ -123,9 +123,10 @@ pub(crate) const FIRST_EPOCH_WAIT: Duration = ms(500);
 pub(crate) const OWN_CLOCK_SLACK: Duration = secs(1);
 /// Damaged logs that have copied nothing from each other for this long never will.
 pub(crate) const MENDING_ENDS_AFTER: Duration = secs(2);
-/// How long a starting intake waits for the last of its peers, before it goes on at the cost of every edge's cache.
-/// Every lease from before its start has run out by then.
-pub(crate) const LAST_PEER_WAIT: Duration = STALENESS_BOUND.saturating_mul(2);
+/// How long a bare majority waits for the missing intakes, before it founds an era at the cost of every edge's cache.
+pub(crate) const MISSING_INTAKES_WAIT: Duration = secs(20);
+/// An intake waits this much longer for each one that may draw the era before it.
+pub(crate) const ERA_TURN: Duration = secs(1);
 /// Logs that give frames up together have heard each other's losses after this.
 pub(crate) const LOSS_AGREED_AFTER: Duration = ms(500);
 /// Frames that every peer's log has dropped are given up after this, since one may still be in a peer's memory.
@@ -136,6 +137,8 @@ pub(crate) const LOG_SETTLES_AFTER: Duration = secs(20);
 pub(crate) const FAILED_POLL_INTERVAL: Duration = secs(1);
 
 fits!(REPORT_INTERVAL.saturating_mul(5) => INDEX_TAKEN_FOR);
+// Service returns within a minute, even if the first era is spoilt and the seventh intake must draw the second.
+fits!(MISSING_INTAKES_WAIT.saturating_mul(2), ERA_TURN.saturating_mul(12), REPLACED_AFTER => secs(60));
 // A restarted intake that only waits for its dead predecessor is never called replaced.
 fits!(INDEX_FREE_AFTER, INDEX_TAKEN_FOR, RIVAL_CLAIM_WAIT => REPLACED_AFTER);
 

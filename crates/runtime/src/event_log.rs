@@ -128,7 +128,8 @@ fn write((event, skipped): (Event, u64)) {
         Event::EraBegan => {
             warn!(
                 topic,
-                skipped, "went on without a missing intake, so every edge must refetch all of its cache"
+                skipped,
+                "founded an era with a bare majority of intakes, so every edge must refetch all of its cache"
             );
         }
         // The intake's daemon explains each state itself, with the peers that are to blame.

@@ -1,6 +1,8 @@
 pub const MAX_SEATS: usize = 5;
 pub const MAX_MACHINES: usize = MAX_SEATS + 2;
-pub const MAX_ERAS: usize = 2;
+pub const MAX_ERAS: usize = 6;
+/// Higher ones do not fit the model's small epochs.
+pub const LAST_ERA: u32 = 7;
 pub const MAX_DELAYED: usize = 4;
 
 /// A rule of the protocol that a test can remove.
@@ -26,10 +28,14 @@ pub enum Rule {
     OnlyRecoveredVouch,
     /// An answer is as old as the question that it echoes.
     Nonces,
-    /// An era needs all seats but one, of at least five. Without it any majority may begin one.
-    AllButOne,
-    /// An intake votes only once a majority has synced the beginning of its era.
-    EraSavedFirst,
+    /// An era has a random name, and two with one number give way to the next number.
+    EraNames,
+    /// Only those whom its drawer counted open an era on a bare majority. Without it anyone does.
+    Founders,
+    /// An intake that has left an era, or drawn one, does not count towards a recovery from everyone.
+    Strays,
+    /// An index that was claimed from another address founds no era.
+    MovedIntakes,
     /// Not a rule but an assumption: bad disks are counted over a whole recovery, not at each instant.
     BadDisksAddUp,
 }
@@ -74,7 +80,7 @@ pub struct Bounds {
     pub gives_way: bool,
     /// Within each era.
     pub max_epoch: u8,
-    /// How many eras each seat may claim.
+    /// How many eras may be drawn. With any, bad disks matter only to a recovery from everyone.
     pub eras: u8,
     pub without: Option<Rule>,
 }
@@ -115,9 +121,9 @@ impl Bounds {
         }
     }
 
-    /// Wide as well, and recovering intakes may go on without one peer.
+    /// Wide as well, and recovering intakes may found eras.
     pub fn with_eras(seats: usize) -> Self {
-        Self { frames: 4, max_epoch: 3, eras: MAX_ERAS as u8, ..Self::wide(seats) }
+        Self { frames: 4, max_epoch: 5, eras: 4, ..Self::wide(seats) }
     }
 
     pub(crate) fn majority(&self) -> usize {

@@ -1,12 +1,12 @@
 use stateright::Property;
 
 use crate::process::{Phase, Process};
-use crate::stream::{Frame, Frames, era_of};
+use crate::stream::{Frame, Frames};
 use crate::{Bounds, State};
 
 pub const NEVER_LOST: &str = "an acknowledged frame is on a disk that is in use";
 pub const IN_EVERY_MAJORITY: &str = "every majority that could work together holds each acknowledged frame";
-pub const POSITIONS_UNIQUE: &str = "no position is used for two frames";
+pub const POSITIONS_UNIQUE: &str = "no position is used for two frames of one era";
 pub const NEVER_SKIPPED: &str = "no opening covers an acknowledged frame";
 pub const CONFIRMATIONS_TRUE: &str = "a confirmation covers all that was acknowledged before it was asked";
 pub const RECOVERS: &str = "a frame is acknowledged and every restart is recovered from";
@@ -38,46 +38,37 @@ pub fn relies_on_an_era(_: &Bounds, state: &State) -> bool {
 }
 
 fn stood_in_for(state: &State, process: &Process) -> Frames {
-    state.stood_in_for(process.disk.eras(&state.stream))
+    state.stood_in_for(process.era())
 }
 
-/// The frames that an edge can pass over by taking an opening which does not itself stand in for them.
+/// The frames that an edge can pass over by taking an opening of their own era.
 fn skipped(state: &State) -> Frames {
-    let skipped_by = |(_, opening): (Frames, Frame)| {
-        let covered =
-            state.stream.iter().filter(|(_, frame)| !frame.is_opening() && opening.covers(frame.position));
-        let own_eras = (era_of(opening.after)..era_of(opening.position))
-            .filter_map(|era| state.eras[0][usize::from(era)]);
-        covered.fold(0, |frames, (bit, _)| frames | bit) & !own_eras.fold(0, |all, frames| all | frames)
+    let is_skipped = |frame: Frame| {
+        let mut openings =
+            state.stream.iter().filter(|(_, other)| other.is_opening() && other.era == frame.era);
+        !frame.is_opening() && openings.any(|(_, opening)| opening.covers(frame.position))
     };
-    state
-        .stream
-        .iter()
-        .filter(|(_, frame)| frame.is_opening())
-        .map(skipped_by)
-        .fold(0, |all, frames| all | frames)
+    state.stream.iter().filter(|&(_, frame)| is_skipped(frame)).fold(0, |frames, (bit, _)| frames | bit)
 }
 
-fn never_lost(_: &Bounds, state: &State) -> bool {
+/// With eras any number of disks may be lost, and only the other invariants hold.
+fn never_lost(bounds: &Bounds, state: &State) -> bool {
     let in_use = state.machines.iter().filter(|machine| !machine.is_stale);
-    state.acknowledged
-        & !in_use.fold(0, |frames, machine| {
-            frames | machine.process.disk.frames | stood_in_for(state, &machine.process)
-        })
-        == 0
+    bounds.eras > 0 || state.acknowledged & !in_use.fold(0, |frames, it| frames | it.process.disk.frames) == 0
 }
 
 fn in_every_majority(bounds: &Bounds, state: &State) -> bool {
-    // A skipped frame that no era stands in for breaks `never_skipped` instead.
-    let skipped = skipped(state) & state.stood_in_for([u8::MAX; _]);
-    state.stream.among(state.acknowledged).all(|(bit, _)| {
+    state.stream.among(state.acknowledged).all(|(bit, frame)| {
         let lacks = |process: &&Process| {
-            process.phase == Phase::Recovered
-                && (process.disk.frames & !skipped | stood_in_for(state, process)) & bit == 0
+            let held =
+                if process.era() == frame.era { process.disk.frames } else { stood_in_for(state, process) };
+            process.phase == Phase::Recovered && held & bit == 0
         };
         let lacking = state.processes().filter(lacks);
         let count = lacking.clone().count();
-        let is_accepted_by = |one: &Process, other: &Process| other.disk.fences[one.seat].epoch <= one.epoch;
+        let is_accepted_by = |one: &Process, other: &Process| {
+            one.era() == other.era() && other.disk.fences[one.seat].epoch <= one.epoch
+        };
         (0u32..1 << count).filter(|members| members.count_ones() as usize == bounds.majority()).all(
             |members| {
                 let group = lacking.clone().enumerate().filter(|(index, _)| members >> index & 1 == 1);
@@ -90,19 +81,23 @@ fn in_every_majority(bounds: &Bounds, state: &State) -> bool {
 fn positions_unique(_: &Bounds, state: &State) -> bool {
     let frames = state.stream.iter();
     frames.clone().all(|(bit, frame)| {
-        frames.clone().all(|(other_bit, other)| bit == other_bit || frame.position != other.position)
+        frames.clone().all(|(other_bit, other)| {
+            bit == other_bit || (frame.era, frame.position) != (other.era, other.position)
+        })
     })
 }
 
 fn never_skipped(_: &Bounds, state: &State) -> bool {
-    state.acknowledged & skipped(state) & !state.stood_in_for([u8::MAX; _]) == 0
+    state.acknowledged & skipped(state) == 0
 }
 
 fn confirmations_true(bounds: &Bounds, state: &State) -> bool {
     state.processes().all(|process| {
         let due = process.confirmed_as_of(state.acknowledged, bounds) & !stood_in_for(state, process);
         state.stream.among(due).all(|(bit, frame)| {
-            process.disk.frames & bit != 0 && frame.position <= state.stream.prefix(process.disk.frames)
+            frame.era == process.era()
+                && process.disk.frames & bit != 0
+                && frame.position <= process.disk.prefix(&state.stream)
         })
     })
 }

@@ -29,14 +29,9 @@ mod wire;
 
 // The files that are compiled in from the protocol name its public types by these paths.
 use {
-    larkspur_protocol as disk, larkspur_protocol as frame, larkspur_protocol as position,
-    larkspur_protocol as status,
+    larkspur_protocol as disk, larkspur_protocol as era, larkspur_protocol as frame,
+    larkspur_protocol as position, larkspur_protocol as status,
 };
-
-mod era {
-    /// Few, so that a position fits the model's small numbers.
-    pub const EPOCHS_IN_AN_ERA: u32 = 32;
-}
 
 mod streams {
     /// All that a lease asks of a node's streams: their prefixes.
@@ -51,6 +46,6 @@ mod streams {
 
 pub use bounds::{Bounds, Disk, Rule};
 pub use invariants::*;
-use larkspur_protocol::{Fence, PerIntake, Position, Positions};
+use larkspur_protocol::{Era, EraMarks, Fence, PerIntake, Position, Positions};
 pub use sampler::{Violation, replay, sample};
 pub use state::{Action, State};

@@ -5,18 +5,30 @@ use larkspur_types::Time;
 use crate::bounds::MAX_DELAYED;
 use crate::process::{self, Process};
 use crate::quorum::{Phase, Quorum};
-use crate::stream::{self, ERA, Frames, opening_of};
+use crate::stream::{self, EPOCHS_IN_AN_ERA, Frames, opening_of};
 use crate::wire::{Nonce, Report};
-use crate::{Action, Bounds, Disk, Fence, PerIntake, Position, Positions, State};
+use crate::{Action, Bounds, Disk, Era, Fence, PerIntake, Position, Positions, State};
+
+fn widen_epoch(epoch: u8) -> u32 {
+    Era::new((epoch / EPOCHS_IN_AN_ERA).into(), 0).floor_epoch() + u32::from(epoch % EPOCHS_IN_AN_ERA)
+}
 
 fn widen(position: stream::Position) -> Position {
-    Position::new((position / opening_of(1)).into(), (position % opening_of(1)).into())
+    Position::new(widen_epoch((position / opening_of(1)) as u8), (position % opening_of(1)).into())
+}
+
+/// A report, with its envelope's era and whether it came from the configured address.
+type Message = (Report, Era, bool);
+
+fn deliver(now: Time, (report, era, is_from_home): &Message, to: &mut Quorum) {
+    to.meet_era(*era);
+    to.hear(now, report, *is_from_home);
 }
 
 pub struct Lockstep<'a> {
     bounds: &'a Bounds,
     quorums: Vec<Quorum>,
-    delayed: [Option<Report>; MAX_DELAYED],
+    delayed: [Option<Message>; MAX_DELAYED],
     /// What had been acknowledged before each step. A step takes a nanosecond.
     acknowledged: Vec<Frames>,
 }
@@ -40,16 +52,15 @@ impl<'a> Lockstep<'a> {
 
     fn fences(&self, fences: &[process::Fence]) -> PerIntake<Fence> {
         let widen = |fence: &process::Fence| Fence {
-            epoch: fence.epoch.into(),
+            epoch: widen_epoch(fence.epoch),
             claimant: fence.claimant.map(u64::from),
         };
         fences[..self.bounds.seats].iter().map(widen).collect()
     }
 
     fn synced(&self, process: &Process, state: &State) -> Positions {
-        let eras = &process.disk.other_eras[..self.bounds.seats];
-        let mut synced: Positions = eras.iter().map(|&era| widen(opening_of(era * ERA))).collect();
-        synced[0] = widen(state.stream.prefix(process.disk.frames));
+        let mut synced = Positions::zero(self.bounds.seats);
+        synced[0] = widen(process.disk.prefix(&state.stream));
         synced
     }
 
@@ -59,51 +70,56 @@ impl<'a> Lockstep<'a> {
             process.seat as u8,
             process.incarnation.into(),
             false,
-            fences,
+            (fences, process.disk.marks),
             (synced, Default::default()),
         )
     }
 
-    fn report(&self, from: usize, seat: usize, state: &State) -> Report {
+    fn report(&self, from: usize, seat: usize, state: &State) -> Message {
         let (quorum, process) = (&self.quorums[from], &state.machines[from].process);
-        Report {
+        let (echo, standing) = quorum.answer_for(seat as u8);
+        let report = Report {
             index: process.seat as u8,
             epoch: quorum.epoch(),
             recovered: quorum.phase() == Phase::Recovered,
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
-            echo: quorum.latest(seat as u8).map(|(report, _)| report.nonce),
+            echo,
+            standing,
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
             ..Report::default()
-        }
+        };
+        (report, quorum.era_marks().era, process.is_at_home)
     }
 
     /// `state` is the model's, after the action.
     pub fn follow(&mut self, action: Action, state: &State) {
         let now = self.now();
         match action {
-            Action::Seal { .. }
-            | Action::Receive { .. }
-            | Action::ReceiveEra { .. }
-            | Action::BackUp { .. } => {}
+            Action::Seal { .. } | Action::Receive { .. } | Action::BackUp { .. } => {}
             Action::Sync { machine } => {
                 let (fences, synced) = (
-                    self.quorums[machine].fences().clone(),
+                    (self.quorums[machine].fences().clone(), self.quorums[machine].era_marks()),
                     self.synced(&state.machines[machine].process, state),
                 );
                 self.quorums[machine].handle_synced(fences, synced);
             }
             Action::Report { from, to } => {
                 let report = self.report(from, state.machines[to].process.seat, state);
-                self.quorums[to].hear(now, &report);
+                deliver(now, &report, &mut self.quorums[to]);
             }
             Action::Delay { from, seat, slot } => self.delayed[slot] = Some(self.report(from, seat, state)),
             Action::Deliver { slot, to } => {
-                self.quorums[to].hear(now, self.delayed[slot].as_ref().expect("the model delivered it"));
+                deliver(
+                    now,
+                    self.delayed[slot].as_ref().expect("the model delivered it"),
+                    &mut self.quorums[to],
+                );
             }
             // The model may claim at any time, where the real code waits for a rival to fall silent.
             Action::Claim { machine } => self.quorums[machine].claim_if_free(Time::NEVER),
-            Action::ClaimEra { machine } => self.quorums[machine].claim_era(),
+            Action::DrawEra { machine } => self.quorums[machine].draw_era((state.drawn.len() as u32) << 16),
+            Action::MeetEra { machine, drawn } => self.quorums[machine].meet_era(state.drawn[drawn]),
             Action::GiveWay { machine } => self.quorums[machine].give_way(0),
             Action::Restart { disk: Disk::Replaced, .. } => {
                 self.quorums.push(self.start(&state.machines[self.quorums.len()].process, state));
@@ -122,13 +138,12 @@ impl<'a> Lockstep<'a> {
     fn compare(&self, quorum: &Quorum, process: &Process, state: &State) {
         let phase = match process.phase {
             process::Phase::Recovering => Phase::Recovering,
-            process::Phase::Opening => Phase::Opening,
             process::Phase::Recovered => Phase::Recovered,
             process::Phase::Outbid => Phase::Superseded,
         };
         assert_eq!(
-            (quorum.phase(), quorum.epoch()),
-            (phase, process.epoch.into()),
+            (quorum.phase(), quorum.epoch(), quorum.era_marks()),
+            (phase, widen_epoch(process.epoch), process.memory.marks),
             "the model is out of date"
         );
         assert_eq!(

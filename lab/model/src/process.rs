@@ -4,16 +4,11 @@
 //! it orders moments, and it is all that a confirmation has to cover.
 
 use crate::bounds::{Bounds, MAX_SEATS, Rule};
-use crate::stream::{ERA, Frames, Position, Stream, era_of};
+use crate::stream::{Frames, Position, Stream, floor_epoch};
+use crate::wire::EraStanding;
+use crate::{Era, EraMarks};
 
 type Moment = Frames;
-
-/// For each seat's stream, the last era whose beginning is held.
-pub type Eras = [u8; MAX_SEATS];
-
-fn covers(mine: Eras, theirs: Eras) -> bool {
-    mine.into_iter().zip(theirs).all(|(mine, theirs)| mine >= theirs)
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Fence {
@@ -25,22 +20,26 @@ pub struct Fence {
 pub struct Contents {
     pub fences: [Fence; MAX_SEATS],
     pub frames: Frames,
-    /// But for seat 0's, which follows from the frames.
-    pub other_eras: Eras,
+    pub marks: EraMarks,
 }
 
 impl Contents {
-    pub fn eras(&self, stream: &Stream) -> Eras {
-        let mut eras = self.other_eras;
-        eras[0] = era_of(stream.prefix(self.frames));
-        eras
+    pub fn prefix(&self, stream: &Stream) -> Position {
+        stream.prefix(self.frames, self.marks.era)
     }
+}
+
+/// What an epoch was opened on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Recovery {
+    FromMajority,
+    FromEveryone,
+    Founded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Phase {
     Recovering,
-    Opening,
     Recovered,
     Outbid,
 }
@@ -61,7 +60,9 @@ pub struct Report {
     echo: Option<Nonce>,
     fences: [Fence; MAX_SEATS],
     synced: Position,
-    eras: Eras,
+    pub era: Era,
+    pub is_from_home: bool,
+    standing: EraStanding,
     /// A bit for each delayed report of the same seat that is no newer than this one.
     pub overtakes: u8,
 }
@@ -70,7 +71,6 @@ pub struct Report {
 struct Latest {
     nonce: Nonce,
     vote: Position,
-    own_era: u8,
     overtakes: u8,
 }
 
@@ -79,7 +79,7 @@ struct Answer {
     asked: Moment,
     recovered: bool,
     synced: Position,
-    eras: Eras,
+    standing: EraStanding,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -101,19 +101,33 @@ pub struct Process {
     /// What it has sealed in its present epoch.
     pub sealed: Frames,
     peers: [Peer; MAX_SEATS],
+    /// Whether it has the address that is configured for its seat.
+    pub is_at_home: bool,
+    has_drawn_era: bool,
+    founders: [Option<Fence>; MAX_SEATS],
 }
 
 impl Process {
-    pub fn start(seat: usize, incarnation: u8, disk: Contents) -> Self {
-        let peers = Default::default();
-        let mut process =
-            Self { seat, incarnation, phase: Phase::Outbid, epoch: 0, memory: disk, disk, sealed: 0, peers };
+    pub fn start(seat: usize, incarnation: u8, disk: Contents, is_at_home: bool) -> Self {
+        let mut process = Self {
+            seat,
+            incarnation,
+            phase: Phase::Outbid,
+            epoch: 0,
+            memory: disk,
+            disk,
+            sealed: 0,
+            peers: Default::default(),
+            is_at_home,
+            has_drawn_era: false,
+            founders: Default::default(),
+        };
         process.claim();
         process
     }
 
     pub fn is_recovering(&self) -> bool {
-        matches!(self.phase, Phase::Recovering | Phase::Opening)
+        self.phase == Phase::Recovering
     }
 
     fn own_claim(&self) -> Fence {
@@ -121,17 +135,34 @@ impl Process {
     }
 
     pub fn claim(&mut self) {
-        self.claim_epoch(self.memory.fences[self.seat].epoch + 1);
-    }
-
-    pub fn claim_era(&mut self) {
-        self.claim_epoch(self.epoch.next_multiple_of(ERA));
-    }
-
-    fn claim_epoch(&mut self, epoch: u8) {
-        (self.phase, self.epoch, self.sealed) = (Phase::Recovering, epoch, 0);
+        (self.phase, self.epoch, self.sealed) =
+            (Phase::Recovering, self.memory.fences[self.seat].epoch + 1, 0);
         self.memory.fences[self.seat] = self.own_claim();
         self.forget_answers();
+    }
+
+    pub fn era(&self) -> Era {
+        self.memory.marks.era
+    }
+
+    pub fn meet_era(&mut self, era: Era) {
+        let (before, era) = (self.era(), self.era().merge(era));
+        if era != before {
+            self.memory.marks.era = era;
+            self.memory.marks.has_strayed |= before != Era::default();
+            self.memory.fences = [Fence { epoch: floor_epoch(era), claimant: None }; _];
+            (self.phase, self.has_drawn_era, self.founders, self.peers) =
+                (Phase::Outbid, false, [None; _], Default::default());
+        }
+    }
+
+    pub fn draw_era(&mut self, name: u32) {
+        self.meet_era(Era::new(self.era().number() + 1, name));
+        (self.has_drawn_era, self.memory.marks.has_strayed) = (true, true);
+    }
+
+    fn has_moved(&self, seat: usize) -> bool {
+        self.memory.marks.moved >> seat & 1 == 1
     }
 
     pub fn give_way(&mut self) {
@@ -152,10 +183,11 @@ impl Process {
     }
 
     fn synced(&self, stream: &Stream, bounds: &Bounds) -> Position {
-        stream.prefix(if bounds.has(Rule::VoteAfterSync) { self.disk.frames } else { self.memory.frames })
+        if bounds.has(Rule::VoteAfterSync) { self.disk.prefix(stream) } else { self.memory.prefix(stream) }
     }
 
     pub fn report(&self, to: usize, now: Moment, stream: &Stream, bounds: &Bounds) -> Report {
+        let is_noted = !self.has_moved(to) || self.disk.marks.moved >> to & 1 == 1;
         Report {
             seat: self.seat,
             to,
@@ -165,10 +197,16 @@ impl Process {
                 incarnation: self.incarnation,
                 sent: if self.is_confirmer(bounds) { now } else { 0 },
             },
-            echo: self.peers[to].latest.map(|latest| latest.nonce),
+            echo: self.peers[to].latest.map(|latest| latest.nonce).filter(|_| is_noted),
             fences: self.disk.fences,
             synced: self.synced(stream, bounds),
-            eras: self.disk.eras(stream),
+            era: self.era(),
+            is_from_home: self.is_at_home,
+            standing: EraStanding {
+                has_strayed: self.memory.marks.has_strayed,
+                has_receiver_moved: self.has_moved(to),
+                is_receiver_founder: self.founders[to] == Some(self.memory.fences[to]),
+            },
             overtakes: 0,
         }
     }
@@ -185,6 +223,7 @@ impl Process {
         stream: &Stream,
         bounds: &Bounds,
     ) {
+        self.meet_era(report.era);
         self.merge_fences(report, bounds);
         let fence = self.memory.fences[report.seat];
         let holds_seat = report.epoch == fence.epoch
@@ -204,12 +243,12 @@ impl Process {
         }
         // What can affect no checked decision is not remembered, which merges many states.
         let vote = if report.recovered && self.seat == 0 { report.synced } else { 0 };
-        peer.latest = Some(Latest {
-            nonce: report.nonce,
-            vote,
-            own_era: report.eras[self.seat],
-            overtakes: report.overtakes,
-        });
+        peer.latest = Some(Latest { nonce: report.nonce, vote, overtakes: report.overtakes });
+        if !report.is_from_home {
+            self.memory.marks.moved |= 1 << report.seat;
+        } else if report.recovered {
+            self.memory.marks.moved &= !(1 << report.seat);
+        }
         let wants_answers = self.phase == Phase::Recovering || is_confirmer;
         if let Some(echo) = report.echo
             && echo.incarnation == self.incarnation
@@ -217,12 +256,14 @@ impl Process {
             && wants_answers
         {
             let asked = if bounds.has(Rule::Nonces) { echo.sent } else { now };
-            let answer =
-                Answer { asked, recovered: report.recovered, synced: report.synced, eras: report.eras };
-            if synced >= answer.synced && covers(self.disk.eras(stream), answer.eras)
-                || !bounds.has(Rule::CopyBeforeCounting)
-            {
-                (peer.met, peer.unmet) = (Some(Answer { synced: 0, eras: Eras::default(), ..answer }), None);
+            let answer = Answer {
+                asked,
+                recovered: report.recovered,
+                synced: report.synced,
+                standing: report.standing,
+            };
+            if synced >= answer.synced || !bounds.has(Rule::CopyBeforeCounting) {
+                (peer.met, peer.unmet) = (Some(Answer { synced: 0, ..answer }), None);
             } else {
                 peer.unmet.get_or_insert(answer);
             }
@@ -250,7 +291,7 @@ impl Process {
         }
         let own = self.memory.fences[self.seat];
         let is_outbid = match self.phase {
-            Phase::Recovering | Phase::Opening => own != self.own_claim(),
+            Phase::Recovering => own != self.own_claim(),
             Phase::Recovered => own.epoch > self.epoch && bounds.has(Rule::Fencing),
             Phase::Outbid => false,
         };
@@ -262,49 +303,48 @@ impl Process {
 
     pub fn sync(&mut self, stream: &Stream) {
         self.disk = self.memory;
-        let (synced, eras) = (stream.prefix(self.disk.frames), self.disk.eras(stream));
+        let synced = self.disk.prefix(stream);
         for peer in &mut self.peers {
-            if let Some(answer) =
-                peer.unmet.take_if(|answer| synced >= answer.synced && covers(eras, answer.eras))
-            {
-                peer.met = Some(Answer { synced: 0, eras: Eras::default(), ..answer });
+            if let Some(answer) = peer.unmet.take_if(|answer| synced >= answer.synced) {
+                peer.met = Some(Answer { synced: 0, ..answer });
             }
         }
     }
 
-    /// Returns whether the epoch has just opened.
-    pub fn try_recover(&mut self, bounds: &Bounds) -> bool {
+    /// Opens the epoch if the answers allow it, and says how.
+    pub fn try_recover(&mut self, bounds: &Bounds) -> Option<Recovery> {
+        if self.phase != Phase::Recovering || self.disk.fences != self.memory.fences {
+            return None;
+        }
         let answers = || self.peers.iter().filter_map(|peer| peer.met);
-        let begins_era = self.epoch.is_multiple_of(ERA);
-        let needed = if !bounds.has(Rule::RecoveryQuorum) || begins_era && !bounds.has(Rule::AllButOne) {
-            bounds.majority()
-        } else {
-            bounds.seats - usize::from(begins_era && bounds.seats >= 5)
+        let is_backer = |seat: usize| {
+            let is_trusted = |answer: Answer| !self.has_moved(seat) && !answer.standing.has_receiver_moved;
+            self.peers[seat].met.is_some_and(|answer| is_trusted(answer) || !bounds.has(Rule::MovedIntakes))
         };
-        let is_done = self.phase == Phase::Recovering
-            && self.disk.fences == self.memory.fences
-            && (answers().filter(|answer| answer.recovered).count() >= bounds.majority()
-                || answers().count() + 1 >= needed);
-        if is_done {
-            self.phase = Phase::Opening;
+        let backers: [_; MAX_SEATS] =
+            std::array::from_fn(|seat| is_backer(seat).then_some(self.memory.fences[seat]));
+        let is_founder = answers().any(|answer| answer.standing.is_receiver_founder)
+            || !bounds.has(Rule::Founders) && self.era().number() > 0;
+        let strays =
+            answers().map(|answer| answer.standing.has_strayed).chain([self.memory.marks.has_strayed]);
+        let loyal = strays.filter(|&has_strayed| !has_strayed || !bounds.has(Rule::Strays)).count();
+        let recovery = if self.has_drawn_era && backers.iter().flatten().count() + 1 >= bounds.majority() {
+            self.founders = backers;
+            Recovery::Founded
+        } else if is_founder && answers().count() + 1 >= bounds.majority() {
+            Recovery::Founded
+        } else if answers().filter(|answer| answer.recovered).count() >= bounds.majority() {
+            Recovery::FromMajority
+        } else if loyal >= if bounds.has(Rule::RecoveryQuorum) { bounds.seats } else { bounds.majority() } {
+            Recovery::FromEveryone
+        } else {
+            return None;
+        };
+        (self.phase, self.has_drawn_era, self.memory.marks.has_strayed) = (Phase::Recovered, false, false);
+        if !self.is_confirmer(bounds) {
+            self.forget_answers();
         }
-        is_done
-    }
-
-    /// Returns whether recovery has just ended.
-    pub fn finish_opening(&mut self, stream: &Stream, bounds: &Bounds) -> bool {
-        let era = self.epoch / ERA;
-        let holders =
-            self.peers.iter().filter(|peer| peer.latest.is_some_and(|latest| latest.own_era >= era));
-        let is_saved = self.disk.eras(stream)[self.seat] >= era && holders.count() + 1 >= bounds.majority();
-        let is_done = self.phase == Phase::Opening && (is_saved || !bounds.has(Rule::EraSavedFirst));
-        if is_done {
-            self.phase = Phase::Recovered;
-            if !self.is_confirmer(bounds) {
-                self.forget_answers();
-            }
-        }
-        is_done
+        Some(recovery)
     }
 
     fn reached_by_majority<T: Ord + Copy + Default>(

@@ -120,6 +120,7 @@ struct Odds {
     seal: f32,
     delay: f32,
     deliver: f32,
+    draw_era: f32,
     /// Whether restarts go on while others are still recovering.
     piles_up: bool,
 }
@@ -140,6 +141,7 @@ impl Odds {
             seal,
             delay,
             deliver,
+            draw_era: delay * 3.0,
             piles_up: random.u8(..3) == 0,
         }
     }
@@ -170,8 +172,9 @@ impl Odds {
             Action::Seal { machine } if is_contested(machine) => self.seal / 10.0,
             Action::Seal { .. } => self.seal,
             Action::Receive { machine, frame } if frame == newest_frame => self.receives[machine],
-            Action::Receive { .. } | Action::ReceiveEra { .. } => 1.0,
-            Action::ClaimEra { .. } => 0.3,
+            Action::Receive { .. } => 1.0,
+            Action::MeetEra { .. } => RARE,
+            Action::DrawEra { .. } => self.draw_era,
             Action::Sync { machine } => self.syncs[machine],
             Action::Report { from, to } => self.links[from][to],
             Action::Delay { .. } => self.delay,

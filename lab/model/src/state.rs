@@ -3,10 +3,10 @@
 use arrayvec::ArrayVec;
 use stateright::{Model, Property};
 
-use crate::bounds::{Bounds, Disk, MAX_DELAYED, MAX_ERAS, MAX_MACHINES, MAX_SEATS, Rule};
-use crate::invariants;
-use crate::process::{Contents, Eras, Fence, Phase, Process, Report};
-use crate::stream::{ERA, Frame, Frames, Stream, opening_of};
+use crate::bounds::{Bounds, Disk, LAST_ERA, MAX_DELAYED, MAX_ERAS, MAX_MACHINES, Rule};
+use crate::process::{Contents, Fence, Phase, Process, Recovery, Report};
+use crate::stream::{EPOCHS_IN_AN_ERA, Frame, Frames, Stream, opening_of};
+use crate::{Era, invariants};
 
 /// Machines are numbered by seat, and replacements follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,14 +41,14 @@ pub enum Action {
     Claim {
         machine: usize,
     },
-    /// A recovering process stops waiting for its last peer.
-    ClaimEra {
+    /// A recovering process stops waiting for its peers. The model lets it do so at any time.
+    DrawEra {
         machine: usize,
     },
-    /// The beginning of the next era in another stream than seat 0's.
-    ReceiveEra {
+    /// An edge tells of an era, by its place among those drawn.
+    MeetEra {
         machine: usize,
-        seat: usize,
+        drawn: usize,
     },
     /// A process takes a rumour of its own epoch for another process's work.
     GiveWay {
@@ -81,8 +81,11 @@ pub struct State {
     pub(crate) stream: Stream,
     pub(crate) acknowledged: Frames,
     pub(crate) restarts: u8,
-    /// For each seat and each era that it has begun, the frames that were sealed before that.
-    pub(crate) eras: [[Option<Frames>; MAX_ERAS]; MAX_SEATS],
+    pub(crate) drawn: ArrayVec<Era, MAX_ERAS>,
+    /// Each era but the first in which an epoch has opened, and the frames that were sealed before that.
+    opened: ArrayVec<(Era, Frames), { 2 * MAX_ERAS }>,
+    /// Whether something has happened that eras are assumed to be spared.
+    is_beyond_assumptions: bool,
     delayed: [Option<Report>; MAX_DELAYED],
 }
 
@@ -90,18 +93,24 @@ impl Machine {
     fn new(process: Process, is_stale: bool) -> Self {
         Self { process, backup: process.disk, is_stale, is_bad: is_stale, bad_seats_seen: 0 }
     }
+
+    fn has_seen_too_many_bad_disks(&self, bounds: &Bounds) -> bool {
+        self.bad_seats_seen.count_ones() as usize >= bounds.majority()
+    }
 }
 
 impl State {
     pub(crate) fn first_boot(bounds: &Bounds) -> Self {
-        let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default()), false);
+        let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default(), true), false);
         let machines = (0..bounds.seats).map(machine).collect();
         Self {
             machines,
             stream: Stream::default(),
             acknowledged: 0,
             restarts: 0,
-            eras: Default::default(),
+            drawn: ArrayVec::new(),
+            opened: ArrayVec::new(),
+            is_beyond_assumptions: false,
             delayed: [None; _],
         }
     }
@@ -110,10 +119,9 @@ impl State {
         self.machines.iter().map(|machine| &machine.process)
     }
 
-    /// The frames whose purges are stood in for, at an edge that has crossed into these eras.
-    pub(crate) fn stood_in_for(&self, eras: Eras) -> Frames {
-        let crossed = self.eras.iter().zip(eras).flat_map(|(begun, era)| begun.iter().take(era.into()));
-        crossed.flatten().fold(0, |all, frames| all | frames)
+    /// The frames whose purges are stood in for, at an edge that has emptied its cache since this era opened.
+    pub(crate) fn stood_in_for(&self, era: Era) -> Frames {
+        self.opened.iter().find(|&&(opened, _)| opened == era).map_or(0, |&(_, frames)| frames)
     }
 
     pub(crate) fn apply(&mut self, action: Action, bounds: &Bounds) {
@@ -124,11 +132,11 @@ impl State {
             }
         };
         sync_if_instant(self);
-        if self.machines[actor].process.try_recover(bounds) {
+        if let Some(recovery) = self.machines[actor].process.try_recover(bounds) {
+            self.is_beyond_assumptions |= recovery == Recovery::FromEveryone
+                && self.machines[actor].has_seen_too_many_bad_disks(bounds);
             self.open_epoch(actor);
             sync_if_instant(self);
-        }
-        if self.machines[actor].process.finish_opening(&self.stream, bounds) {
             self.take_seat(actor);
         }
 
@@ -148,7 +156,10 @@ impl State {
             Action::Seal { machine } => {
                 let sealed = self.stream.among(self.machines[machine].process.sealed);
                 let after = sealed.map(|(_, frame)| frame.position).max().expect("the opening came first");
-                self.seal(machine, Frame { after, position: after + 1 });
+                self.seal(
+                    machine,
+                    Frame { era: self.machines[machine].process.era(), after, position: after + 1 },
+                );
                 machine
             }
             Action::Receive { machine, frame } => {
@@ -183,12 +194,16 @@ impl State {
                 *is_bad = *is_stale;
                 machine
             }
-            Action::ClaimEra { machine } => {
-                self.machines[machine].process.claim_era();
+            Action::DrawEra { machine } => {
+                let process = &mut self.machines[machine].process;
+                // These names shift no epoch, which is the worst case.
+                process
+                    .draw_era(if bounds.has(Rule::EraNames) { self.drawn.len() as u32 + 1 } else { 1 } << 16);
+                self.drawn.push(process.era());
                 machine
             }
-            Action::ReceiveEra { machine, seat } => {
-                self.machines[machine].process.memory.other_eras[seat] += 1;
+            Action::MeetEra { machine, drawn } => {
+                self.machines[machine].process.meet_era(self.drawn[drawn]);
                 machine
             }
             Action::GiveWay { machine } => {
@@ -199,7 +214,7 @@ impl State {
                 self.machines[machine].backup = self.machines[machine].process.disk;
                 machine
             }
-            Action::Restart { machine, disk } => self.restart(machine, disk),
+            Action::Restart { machine, disk } => self.restart(machine, disk, bounds),
         }
     }
 
@@ -231,17 +246,17 @@ impl State {
 
     fn open_epoch(&mut self, actor: usize) {
         let Process { seat, epoch, memory, .. } = self.machines[actor].process;
-        let sealed = self.stream.iter().fold(0, |frames, (bit, _)| frames | bit);
-        self.eras[seat].iter_mut().take((epoch / ERA).into()).for_each(|era| _ = era.get_or_insert(sealed));
+        let era = memory.marks.era;
+        if era.number() > 0 && self.opened.iter().all(|&(opened, _)| opened != era) {
+            self.opened.push((era, self.stream.iter().fold(0, |frames, (bit, _)| frames | bit)));
+        }
         if seat == 0 {
             let position = opening_of(epoch);
-            self.seal(actor, Frame { after: self.stream.prefix(memory.frames).min(position - 1), position });
-        } else {
-            self.machines[actor].process.memory.other_eras[seat] = memory.other_eras[seat].max(epoch / ERA);
+            self.seal(actor, Frame { era, after: memory.prefix(&self.stream).min(position - 1), position });
         }
     }
 
-    fn restart(&mut self, index: usize, disk: Disk) -> usize {
+    fn restart(&mut self, index: usize, disk: Disk, bounds: &Bounds) -> usize {
         self.restarts += 1;
         let old = self.machines[index];
         let seat = old.process.seat;
@@ -251,10 +266,16 @@ impl State {
             Disk::Kept => old.process.disk,
             Disk::Wiped | Disk::Replaced => Contents::default(),
             Disk::RolledBack => old.backup,
-            Disk::Corrupted => Contents { fences: old.process.disk.fences, ..Contents::default() },
+            Disk::Corrupted => Contents { frames: 0, ..old.process.disk },
         };
-        let new =
-            Machine::new(Process::start(seat, incarnation, contents), old.is_stale || disk != Disk::Kept);
+        let forgets_a_move =
+            disk != Disk::Replaced && old.process.disk.marks.moved & !contents.marks.moved != 0;
+        self.is_beyond_assumptions |= forgets_a_move && bounds.eras > 0;
+        let is_at_home = old.process.is_at_home && disk != Disk::Replaced;
+        let new = Machine::new(
+            Process::start(seat, incarnation, contents, is_at_home),
+            old.is_stale || disk != Disk::Kept,
+        );
         if disk == Disk::Replaced {
             self.machines.push(new);
             return self.machines.len() - 1;
@@ -291,7 +312,8 @@ impl Model for Bounds {
             if process.seat == 0 && process.phase == Phase::Recovered && frames_sealed < self.frames.into() {
                 actions.push(Action::Seal { machine });
             }
-            let lacking = state.stream.among(!process.memory.frames);
+            let lacking =
+                state.stream.among(!process.memory.frames).filter(|(_, frame)| frame.era == process.era());
             actions.extend(lacking.map(|(frame, _)| Action::Receive { machine, frame }));
             if process.disk != process.memory {
                 actions.push(Action::Sync { machine });
@@ -299,17 +321,12 @@ impl Model for Bounds {
             if process.phase == Phase::Outbid {
                 actions.push(Action::Claim { machine });
             }
-            if process.phase == Phase::Recovering
-                && process.epoch % ERA > 0
-                && process.epoch / ERA < self.eras
-            {
-                actions.push(Action::ClaimEra { machine });
+            if process.is_recovering() && state.drawn.len() < self.eras.into() {
+                actions.push(Action::DrawEra { machine });
             }
-            for (seat, begun) in state.eras.iter().enumerate().skip(1) {
-                if begun.iter().flatten().count() > process.memory.other_eras[seat].into() {
-                    actions.push(Action::ReceiveEra { machine, seat });
-                }
-            }
+            let news =
+                (0..state.drawn.len()).filter(|&it| process.era().merge(state.drawn[it]) != process.era());
+            actions.extend(news.map(|drawn| Action::MeetEra { machine, drawn }));
             let others = state.processes().enumerate().filter(|(_, other)| other.seat != process.seat);
             actions.extend(others.map(|(to, _)| Action::Report { from: machine, to }));
             for (slot, delayed) in state.delayed.iter().enumerate().take(self.delayed_reports) {
@@ -339,13 +356,16 @@ impl Model for Bounds {
         (next != *state).then_some(next)
     }
 
-    /// The protocol assumes that during any one recovery fewer than half of the seats have a bad disk.
+    /// The protocol assumes that during a recovery from everyone fewer than half of the seats have a bad disk.
+    /// Without eras, nothing else could end a recovery with so many.
     fn within_boundary(&self, state: &State) -> bool {
-        let is_early = |fence: &Fence| fence.epoch % ERA <= self.max_epoch;
-        state.machines.iter().all(|machine| {
-            (machine.bad_seats_seen.count_ones() as usize) < self.majority()
+        let is_early = |fence: &Fence| fence.epoch % EPOCHS_IN_AN_ERA <= self.max_epoch;
+        let is_within = |machine: &Machine| {
+            (self.eras > 0 || !machine.has_seen_too_many_bad_disks(self))
                 && machine.process.memory.fences.iter().all(is_early)
-        })
+                && machine.process.era().number() < LAST_ERA
+        };
+        !state.is_beyond_assumptions && !state.stream.is_full() && state.machines.iter().all(is_within)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

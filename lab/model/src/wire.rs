@@ -19,6 +19,7 @@ pub struct Report {
     pub recovered: bool,
     pub nonce: Nonce,
     pub echo: Option<Nonce>,
+    pub standing: EraStanding,
     pub index_taken: bool,
     pub lacks_frames: bool,
     pub fences: PerIntake<Fence>,
@@ -26,6 +27,13 @@ pub struct Report {
     pub table: Registers,
     pub progress: Progress,
     pub settled: Progress,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct EraStanding {
+    pub has_strayed: bool,
+    pub has_receiver_moved: bool,
+    pub is_receiver_founder: bool,
 }
 
 pub struct HolderReport {

@@ -144,21 +144,40 @@ fn bad_disks_add_up_over_one_recovery() {
     assert_breaks(IN_EVERY_MAJORITY, Rule::BadDisksAddUp, Bounds::wide(5), actions.concat());
 }
 
-/// Seat 1 begins an era without seat 4, and seat 0 recovers from it with an opening that skips a frame.
+fn founding(disks: &'static [Disk], victims: &'static [usize], restarts: u8, eras: u8) -> Bounds {
+    Bounds { disks, victims, restarts, eras, max_epoch: 2, ..Bounds::new(3) }
+}
+
 #[test]
-fn an_era_that_is_not_saved_stands_in_for_nothing() {
-    let wipe = |machine| {
-        [Action::Restart { machine, disk: Disk::Wiped }, Action::Receive { machine, frame: OPENING }]
+fn without_names_a_forgotten_era_is_founded_again() {
+    assert_search_breaks(POSITIONS_UNIQUE, Rule::EraNames, founding(&[Disk::Wiped], &[0], 2, 2));
+}
+
+#[test]
+fn a_bare_majority_that_opens_an_era_in_use_skips_an_acknowledged_frame() {
+    assert_search_breaks(NEVER_SKIPPED, Rule::Founders, founding(&[Disk::Wiped], &[0], 2, 1));
+}
+
+#[test]
+fn a_replacement_that_founds_an_era_runs_beside_the_old_machine() {
+    assert_search_breaks(IN_EVERY_MAJORITY, Rule::MovedIntakes, founding(&[Disk::Replaced], &[1], 1, 1));
+}
+
+/// Seats 1 and 2 found the second era. Seat 1 forgets it, and founds the first with seat 0, which saves a frame.
+#[test]
+fn everyone_together_can_go_back_to_an_era_that_lacks_a_later_frame() {
+    let draw = |machine| vec![Action::DrawEra { machine }, Action::Claim { machine }];
+    let converse = |machines: &[usize]| {
+        let others = |machine| machines.iter().copied().filter(|&it| it != machine).collect::<Vec<_>>();
+        machines.iter().flat_map(|&it| talk(it, &others(it), true)).collect::<Vec<_>>().repeat(2)
     };
+    let restart = |machine, disk| vec![Action::Restart { machine, disk }];
     let actions = [
-        save(SECOND_FRAME, &[1, 4]),
-        [wipe(0), wipe(1)].concat(),
-        talk(0, &[2, 3], true),
-        talk(1, &[2, 3], true),
-        vec![Action::ClaimEra { machine: 1 }],
-        talk(1, &[2, 3, 0], true),
-        vec![Action::ReceiveEra { machine: 0, seat: 1 }],
-        talk(0, &[1, 2, 3], true),
+        [restart(1, Disk::Kept), draw(1), draw(1), converse(&[1, 2])].concat(),
+        [restart(1, Disk::Wiped), draw(1), converse(&[1, 0])].concat(),
+        vec![Action::Receive { machine: 1, frame: SECOND_FRAME }],
+        save(THIRD_FRAME, &[1]),
+        converse(&[0, 1, 2]),
     ];
-    assert_breaks(IN_EVERY_MAJORITY, Rule::EraSavedFirst, Bounds::with_eras(5), actions.concat());
+    assert_breaks(IN_EVERY_MAJORITY, Rule::Strays, Bounds::with_eras(3), actions.concat());
 }

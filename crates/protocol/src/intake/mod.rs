@@ -19,7 +19,7 @@ use crate::lease::{CityCounts, Receipts, Terms};
 use crate::multicast::{Overlay, forward, send_to_intake};
 use crate::node::Node;
 use crate::position::{Positions, Progress};
-use crate::replication::Replication;
+use crate::replication::{Recovery, Replication};
 use crate::status::{IntakeStatus, Receipt, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{FAILED_POLL_INTERVAL, LONG_HISTORY, TICK};
@@ -49,9 +49,11 @@ impl Intake {
         let mut receipts = Receipts::new(incarnation, intakes, predates_table);
         receipts.recall_done(table.done());
         let table = TableDuties::new(now, table, &mut node);
+        let replication = Replication::new(now, own, incarnation, stored, table.synced());
+        node.meet_era(replication.era());
         Self {
             capacity: Capacity::new(own.index, intakes),
-            replication: Replication::new(now, own, incarnation, stored, table.synced()),
+            replication,
             receipts,
             cities: CityCounts::default(),
             next_tick: now,
@@ -67,6 +69,7 @@ impl Intake {
             return;
         }
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
+        self.replication.meet_era(self.node.era());
         let (node, overlay) = (&mut self.node, &mut self.overlay);
         match body {
             Body::Report(report) => self.handle_report(now, from, &report),
@@ -111,7 +114,7 @@ impl Intake {
     fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {
         let node = &mut self.node;
         node.streams.observe_clocks(now, report.clocks.iter().copied());
-        let is_newest = self.replication.hear(now, from, report);
+        let is_newest = self.replication.hear(now, from, report, node.cx.config());
         self.receipts.hear(now, from, report, is_newest);
         if is_newest {
             if let Some(echo) = report.echo.filter(|&echo| node.cx.has_sent(now, echo)) {
@@ -203,12 +206,12 @@ impl Intake {
     /// Does what is due, and returns when to call again.
     pub fn poll(&mut self, now: Time, host: &mut impl IntakeHost) -> Time {
         self.replication.release_pending(now, host);
-        if let Some(epoch) =
+        if let Some((epoch, recovery)) =
             self.replication.review_epoch(now, &self.node.streams, self.node.cx.tuning(), host)
         {
             self.receipts.recovered(now, epoch);
             self.node.cx.events.emit(now, Event::EpochOpened { epoch });
-            if self.replication.quorum().begins_era() {
+            if recovery == Recovery::Founded {
                 self.node.cx.counters.fleet_refetches += 1;
                 self.node.cx.events.emit(now, Event::EraBegan);
             }
@@ -247,7 +250,8 @@ impl Intake {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl IntakeHost) {
-        self.replication.tick(now, &mut self.node.streams, self.table.rumoured());
+        self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
+        self.node.meet_era(self.replication.era());
         self.replication.announce(now, &mut self.node.cx.events);
         self.renew_leases(now, host);
         let node = &mut self.node;

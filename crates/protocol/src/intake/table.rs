@@ -6,7 +6,6 @@ use larkspur_types::Time;
 
 use crate::contact::Source;
 use crate::datagram::Network;
-use crate::era::EPOCHS_IN_AN_ERA;
 use crate::host::IntakeHost;
 use crate::lease::TokenLease;
 use crate::multicast::{Overlay, send_to_intake};
@@ -144,7 +143,7 @@ impl TableDuties {
             let voting = Voting {
                 index: replication.index(),
                 epoch: quorum.epoch(),
-                eras: quorum.fences().iter().map(|fence| u64::from(fence.epoch / EPOCHS_IN_AN_ERA)).sum(),
+                era: replication.era().number().into(),
                 votes: &quorum.table_votes(),
                 majority: quorum.majority(),
                 is_in_touch: replication.has_majority() && replication.is_recovered(),

@@ -50,6 +50,10 @@ impl Leases {
         &self.own
     }
 
+    pub fn forget_own(&mut self) {
+        self.own = Lease::default();
+    }
+
     pub fn clocks(&self) -> &PeerClocks {
         &self.clocks
     }

@@ -4,6 +4,7 @@
 //! counts the reports in which intakes tell each other what they have synced.
 
 mod backfill;
+mod era_timer;
 mod framer;
 mod pending;
 mod quorum;
@@ -16,13 +17,14 @@ use std::time::Duration;
 
 use larkspur_types::{Purge, Time};
 
-pub(crate) use quorum::Quorum;
+pub(crate) use quorum::{Quorum, Recovery};
 
 use crate::catch_up::CatchUp;
-use crate::config::{IntakeConfig, Tuning};
+use crate::config::{Config, IntakeConfig, Tuning};
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::disk::{Batch, ClockReading, Fence, Read, Stored};
+use crate::era::Era;
 use crate::event::{Event, Events};
 use crate::frame::Frame;
 use crate::host::{IntakeHost, MAX_REQUEST_PURGES, Refusal};
@@ -35,6 +37,7 @@ use crate::table::Registers;
 use crate::timing::{INDEX_FREE_AFTER, REPLACED_AFTER, TICK};
 use crate::wire::{Body, LogStanding, Report, StreamTime};
 use backfill::Backfill;
+use era_timer::EraTimer;
 use framer::Framer;
 use pending::PendingQueue;
 use quorum::Phase;
@@ -51,6 +54,7 @@ pub(crate) struct Replication {
     framer: Option<Framer>,
     pending: PendingQueue,
     guard: RecoveryGuard,
+    era_timer: EraTimer,
     backfill: Backfill,
     /// How far its own stream is saved, and whether a majority is in touch. Each request needs both, so they are
     /// kept from the last count of votes.
@@ -64,12 +68,13 @@ pub(crate) struct Replication {
 impl Replication {
     /// `table` is what the table's own store holds.
     pub fn new(now: Time, own: IntakeConfig, incarnation: u64, stored: Stored, table: Registers) -> Self {
-        let (fences, intakes) = (stored.marks.fences.clone(), stored.held.len());
+        let (marks, intakes) = ((stored.marks.fences.clone(), stored.era_marks()), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
         Self {
             index: own.index,
-            quorum: Quorum::new(own.index, incarnation, own.trust_disks, fences, (synced, table)),
+            quorum: Quorum::new(own.index, incarnation, own.trust_disks, marks, (synced, table)),
             guard: RecoveryGuard::new(now, own.index, &stored),
+            era_timer: EraTimer::default(),
             writer: Writer::new(stored, now),
             reporter: Reporter::new(own.index, intakes),
             framer: None,
@@ -89,6 +94,14 @@ impl Replication {
 
     pub fn quorum(&self) -> &Quorum {
         &self.quorum
+    }
+
+    pub fn era(&self) -> Era {
+        self.quorum.era_marks().era
+    }
+
+    pub fn meet_era(&mut self, era: Era) {
+        self.quorum.meet_era(era);
     }
 
     pub fn is_recovered(&self) -> bool {
@@ -132,7 +145,6 @@ impl Replication {
             Phase::Recovered => IntakeState::NoMajority,
             Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
             Phase::Recovering => IntakeState::AwaitingPeers,
-            Phase::Opening => IntakeState::Copying,
             Phase::Superseded if self.superseded_for > REPLACED_AFTER => IntakeState::Replaced,
             // The process that holds the index may be this one's predecessor, which has only just died.
             Phase::Superseded => IntakeState::AwaitingPeers,
@@ -187,20 +199,19 @@ impl Replication {
         streams: &Streams,
         tuning: &Tuning,
         host: &mut impl IntakeHost,
-    ) -> Option<u32> {
+    ) -> Option<(u32, Recovery)> {
         let phase = self.quorum.phase();
-        if let Some(framer) = self.framer.take_if(|_| !matches!(phase, Phase::Opening | Phase::Recovered)) {
+        if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
             framer.close(if self.has_failed() { Refusal::DiskFailed } else { Refusal::Recovering }, host);
         }
-        let opens = phase == Phase::Recovering
-            && self.guard.allows_opening(now, &self.quorum)
-            && self.quorum.try_recover();
-        if opens {
+        let may_open = phase == Phase::Recovering && self.guard.allows_opening(now, &self.quorum);
+        let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
+        if recovery.is_some() {
             self.framer =
                 Some(Framer::open(now, (self.index, streams.get(self.index)), self.quorum.epoch(), tuning));
         }
         debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
-        opens.then(|| self.quorum.epoch())
+        recovery.map(|recovery| (self.quorum.epoch(), recovery))
     }
 
     /// Seals the open frame if it is time, and returns when it next will be.
@@ -229,7 +240,8 @@ impl Replication {
         let estimate = |time: StreamTime| ClockReading { micros: time.estimate_us(), ..time.reading };
         let clocks = streams.clocks(now).into_iter().map(estimate).collect();
         let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
-        let batch = self.writer.next_batch(now, self.quorum.fences(), clocks, given_up)?;
+        let batch =
+            self.writer.next_batch(now, (self.quorum.fences(), self.quorum.era_marks()), clocks, given_up)?;
         for ((stream, &through), _) in
             (0..).zip(given_up.iter()).zip(discarded.iter()).filter(|((_, new), old)| new > old)
         {
@@ -240,14 +252,14 @@ impl Replication {
 
     pub fn handle_synced(&mut self, now: Time, discarded: &Positions) {
         self.is_disk_full = false;
-        let (fences, synced) = self.writer.handle_synced(discarded);
+        let (marks, synced) = self.writer.handle_synced(discarded);
         debug_assert!(synced.covers(self.quorum.synced()), "a vote was taken back");
         debug_assert!(
-            fences.iter().zip(self.quorum.synced_fences()).all(|(new, old)| new.epoch >= old.epoch),
+            marks.0.iter().zip(self.quorum.synced_fences()).all(|(new, old)| new.epoch >= old.epoch),
             "a fence fell"
         );
         self.reporter.synced(self.quorum.synced(), &synced);
-        self.quorum.handle_synced(fences, synced);
+        self.quorum.handle_synced(marks, synced);
         self.count_votes(now);
     }
 
@@ -270,8 +282,8 @@ impl Replication {
     }
 
     /// Returns whether the report is the newest word of the process that holds its index.
-    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report) -> bool {
-        let is_newest = self.quorum.hear(now, report);
+    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
+        let is_newest = self.quorum.hear(now, report, config.intakes[usize::from(report.index)] == from);
         if !is_newest && !self.quorum.holds_index(report) {
             self.reporter.notice_stranger(report.index, from);
         }
@@ -286,12 +298,12 @@ impl Replication {
 
     /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.
     /// `edges_version` is the highest version of the table that any edge has claimed.
-    pub fn tick(&mut self, now: Time, streams: &mut Streams, edges_version: u64) {
+    pub fn tick(&mut self, now: Time, streams: &mut Streams, edges_version: u64, rng: &mut fastrand::Rng) {
         avoid_forgotten_epoch(now, streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
-        self.quorum.claim_if_free(now);
-        if self.guard.gives_up_on_last_peer(now, &self.quorum, edges_version) {
-            self.quorum.claim_era();
+        if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) {
+            self.quorum.draw_era(rng.u32(1..));
         }
+        self.quorum.claim_if_free(now);
         self.superseded_for = if self.is_superseded() { self.superseded_for + TICK } else { Duration::ZERO };
         self.count_votes(now);
         if let Some(framer) = &mut self.framer {
@@ -332,12 +344,15 @@ impl Replication {
     ) {
         while let Some((index, stranger)) = self.reporter.take_turn(now) {
             let theirs = self.quorum.latest(index).map(|(report, _)| report);
+            let (echo, standing) = self.quorum.answer_for(index);
             let report = Body::Report(Box::new(Report {
                 index: self.index,
                 epoch: self.quorum.epoch(),
                 recovered: self.is_recovered(),
                 nonce: cx.nonce(now),
-                echo: theirs.map(|report| report.nonce),
+                echo,
+                has_majority: self.has_majority && self.is_recovered(),
+                standing,
                 index_taken: theirs
                     .is_some_and(|report| self.quorum.answers_within(now, report, INDEX_FREE_AFTER)),
                 lacks_frames: self.guard.lacks_frames(&self.quorum),

@@ -4,31 +4,36 @@
 //! report. Whatever an intake said in an older epoch stops counting at once, since its disk may have been
 //! lost since. If a majority still counts such a stale report, one of its members either knows of the new
 //! epoch, or has handed its frames to the recovering intake.
+//!
+//! A bare majority cannot show that it holds every frame, so it *founds* an [`Era`] instead. One process draws the
+//! era's name, and so knows that nobody has voted in it. Those whose answers it counts are the founders.
 
 use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::disk::Fence;
-use crate::era::EPOCHS_IN_AN_ERA;
+use crate::disk::{EraMarks, Fence};
+use crate::era::Era;
 use crate::position::{PerIntake, Position, Positions};
 use crate::table::Registers;
 use crate::timing::{INDEX_TAKEN_FOR, INTAKE_DEAF_AFTER, INTAKE_UNHEARD_AFTER, RIVAL_CLAIM_WAIT};
-use crate::wire::Report;
-
-const MAX_EPOCH: u32 = (1 << 24) - 1;
-/// From this size on, any two sets of all intakes but one share a good disk. So no epoch is forgotten and used again.
-const LEAST_INTAKES_TO_SPARE_ONE: usize = 5;
+use crate::wire::{EraStanding, Nonce, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     Recovering,
-    /// Its epoch is open. It votes once a majority has synced the beginning of its era, which is usually at once.
-    Opening,
     Recovered,
     /// Another process has claimed this epoch or a later one. This one claims again once that one is silent.
     Superseded,
     DiskFailed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Recovery {
+    /// It holds every frame that was acknowledged in its era.
+    Copied,
+    /// It is one of the first to vote in a new era.
+    Founded,
 }
 
 /// What a peer had synced at some time after this intake asked.
@@ -36,6 +41,7 @@ struct Answer {
     asked: Time,
     recovered: bool,
     lacks_frames: bool,
+    standing: EraStanding,
     synced: Positions,
     /// Only recovery needs these copied. A confirmation need not wait for a change that is only proposed.
     table: Option<Registers>,
@@ -66,6 +72,12 @@ pub(crate) struct Quorum {
     fences: PerIntake<Fence>,
     /// Peers are only ever told what is on disk.
     synced_fences: PerIntake<Fence>,
+    era_marks: EraMarks,
+    synced_moved: u16,
+    /// Whether this process drew the era's name, and has yet to open it.
+    has_drawn_era: bool,
+    /// The claims whose answers it counted when it did.
+    founders: PerIntake<Option<Fence>>,
     synced: Positions,
     synced_table: Registers,
     peers: Vec<Peer>,
@@ -77,7 +89,7 @@ impl Quorum {
         own: u8,
         incarnation: u64,
         trust_disks: bool,
-        fences: PerIntake<Fence>,
+        (fences, era_marks): (PerIntake<Fence>, EraMarks),
         (synced, synced_table): (Positions, Registers),
     ) -> Self {
         let mut quorum = Self {
@@ -88,11 +100,16 @@ impl Quorum {
             epoch: 0,
             peers: fences.iter().map(|_| Peer::default()).collect(),
             synced_fences: fences.clone(),
+            founders: fences.iter().map(|_| None).collect(),
             fences,
+            era_marks,
+            synced_moved: era_marks.moved,
+            has_drawn_era: false,
             synced,
             synced_table,
             index_taken_until: Time::ZERO,
         };
+        quorum.raise_fences_to_era();
         quorum.claim_if_free(Time::ZERO);
         quorum
     }
@@ -103,6 +120,10 @@ impl Quorum {
 
     pub fn epoch(&self) -> u32 {
         self.epoch
+    }
+
+    pub fn era_marks(&self) -> EraMarks {
+        self.era_marks
     }
 
     pub fn fences(&self) -> &PerIntake<Fence> {
@@ -123,7 +144,7 @@ impl Quorum {
     }
 
     /// The peers that hear this intake, and are heard by it.
-    pub fn in_touch(&self, now: Time) -> impl Iterator<Item = &Report> {
+    pub fn in_touch(&self, now: Time) -> impl Iterator<Item = &Report> + Clone {
         let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
         latest
             .filter(move |(report, heard)| {
@@ -141,44 +162,83 @@ impl Quorum {
     }
 
     pub fn claim_if_free(&mut self, now: Time) {
-        if self.phase == Phase::Superseded
-            && self.index_taken_until <= now
-            && self.fences[self.own].epoch < MAX_EPOCH
-        {
-            self.claim_epoch(self.fences[self.own].epoch + 1);
+        if self.phase != Phase::Superseded || now < self.index_taken_until {
+            return;
+        }
+        let next = Era::of_epoch(self.fences[self.own].epoch.saturating_add(1));
+        if next.number() > self.era_marks.era.number() {
+            self.meet_era(next);
+        }
+        if !self.era_marks.era.is_last() {
+            (self.phase, self.epoch) = (Phase::Recovering, self.fences[self.own].epoch + 1);
+            self.fences[self.own] = self.claim();
+            self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
         }
     }
 
-    /// Whether nothing but the silence of one peer keeps this intake from recovering.
-    pub fn lacks_only_one_peer(&self, now: Time) -> bool {
+    /// A higher era ends this process's epoch, and voids whatever its peers have said.
+    pub fn meet_era(&mut self, era: Era) {
+        let before = self.era_marks.era;
+        if before.merge(era) != before {
+            self.era_marks.era = before.merge(era);
+            self.era_marks.has_strayed |= before != Era::default();
+            self.has_drawn_era = false;
+            self.founders.fill(None);
+            self.peers.fill_with(Peer::default);
+            self.raise_fences_to_era();
+            if self.phase != Phase::DiskFailed {
+                self.phase = Phase::Superseded;
+            }
+        }
+    }
+
+    fn raise_fences_to_era(&mut self) {
+        let floor = Fence { epoch: self.era_marks.era.floor_epoch(), claimant: None };
+        self.fences.iter_mut().filter(|fence| fence.epoch < floor.epoch).for_each(|fence| *fence = floor);
+    }
+
+    /// Whether a majority is in touch that can found an era, and has no other way to recover.
+    pub fn needs_era(&self, now: Time) -> bool {
         let answering = || self.in_touch(now).filter(|report| report.fences[self.own] == self.claim());
+        let backers = answering().filter(|report| self.may_found_with(report.index.into(), report.standing));
         self.phase == Phase::Recovering
-            && self.peers.len() >= LEAST_INTAKES_TO_SPARE_ONE
-            && answering().count() + 2 == self.peers.len()
-            && answering().filter(|report| report.recovered).count() < self.majority()
+            && !self.has_drawn_era
+            && backers.count() + 1 >= self.majority()
+            && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
     }
 
-    /// Claims the first epoch of the next era, in which all intakes but one are enough to recover.
-    pub fn claim_era(&mut self) {
-        let epoch = self.epoch.next_multiple_of(EPOCHS_IN_AN_ERA);
-        if self.phase == Phase::Recovering && (self.epoch + 1..=MAX_EPOCH).contains(&epoch) {
-            self.claim_epoch(epoch);
+    /// `name` is random, and not zero.
+    pub fn draw_era(&mut self, name: u32) {
+        if self.phase == Phase::Recovering {
+            self.meet_era(Era::new(self.era_marks.era.number() + 1, name));
+            (self.has_drawn_era, self.era_marks.has_strayed) = (true, true);
         }
     }
 
-    fn claim_epoch(&mut self, epoch: u32) {
-        (self.phase, self.epoch) = (Phase::Recovering, epoch);
-        self.fences[self.own] = self.claim();
-        self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
+    /// An index that has been claimed from another address may have two machines, each with a majority of its own.
+    fn has_moved(&self, index: usize) -> bool {
+        self.era_marks.moved >> index & 1 == 1
     }
 
-    pub fn begins_era(&self) -> bool {
-        self.epoch.is_multiple_of(EPOCHS_IN_AN_ERA)
+    fn may_found_with(&self, index: usize, theirs: EraStanding) -> bool {
+        !self.has_moved(index) && !theirs.has_receiver_moved
+    }
+
+    /// What to echo to a peer, and where the two stand. A peer that has moved is answered once that is on disk.
+    pub fn answer_for(&self, index: u8) -> (Option<Nonce>, EraStanding) {
+        let at = usize::from(index);
+        let is_noted = !self.has_moved(at) || self.synced_moved >> at & 1 == 1;
+        let standing = EraStanding {
+            has_strayed: self.era_marks.has_strayed,
+            has_receiver_moved: self.has_moved(at),
+            is_receiver_founder: self.founders[at] == Some(self.fences[at]),
+        };
+        (self.latest(index).map(|(report, _)| report.nonce).filter(|_| is_noted), standing)
     }
 
     /// Some other process has used `epoch` in this index, though no intake has it on record.
     pub fn give_way(&mut self, epoch: u32) {
-        if matches!(self.phase, Phase::Recovering | Phase::Opening | Phase::Recovered) {
+        if matches!(self.phase, Phase::Recovering | Phase::Recovered) {
             self.fences[self.own] = Fence { epoch: epoch.max(self.epoch), claimant: None };
             self.phase = Phase::Superseded;
         }
@@ -188,8 +248,9 @@ impl Quorum {
         self.phase = Phase::DiskFailed;
     }
 
-    /// Returns whether the report is the newest word of the process that holds its index.
-    pub fn hear(&mut self, now: Time, report: &Report) -> bool {
+    /// Returns whether the report is the newest word of the process that holds its index. Meet its era first.
+    /// `is_at_home` says whether it came from the address that is configured for that index.
+    pub fn hear(&mut self, now: Time, report: &Report, is_at_home: bool) -> bool {
         self.merge_fences(now, &report.fences);
         let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
         let index = usize::from(report.index);
@@ -206,6 +267,11 @@ impl Quorum {
             _ => {}
         }
         peer.latest = Some((report.clone(), now));
+        if !is_at_home {
+            self.era_marks.moved |= 1 << index;
+        } else if report.recovered {
+            self.era_marks.moved &= !(1 << index);
+        }
         if report.index_taken && echo.is_none() {
             self.index_taken_until = self.index_taken_until.max(now + INDEX_TAKEN_FOR);
         }
@@ -214,6 +280,7 @@ impl Quorum {
                 asked: echo.sent,
                 recovered: report.recovered,
                 lacks_frames: report.lacks_frames,
+                standing: report.standing,
                 synced: report.synced.clone(),
                 table: (self.phase != Phase::Recovered).then_some(report.table),
             };
@@ -223,7 +290,6 @@ impl Quorum {
                 peer.unmet.get_or_insert(answer);
             }
         }
-        self.finish_opening();
         true
     }
 
@@ -243,7 +309,7 @@ impl Quorum {
             }
         }
         let is_superseded = match self.phase {
-            Phase::Recovering | Phase::Opening => self.fences[self.own] != self.claim(),
+            Phase::Recovering => self.fences[self.own] != self.claim(),
             Phase::Recovered => self.fences[self.own].epoch > self.epoch,
             Phase::Superseded | Phase::DiskFailed => false,
         };
@@ -263,10 +329,9 @@ impl Quorum {
         }
     }
 
-    pub fn handle_synced(&mut self, fences: PerIntake<Fence>, synced: Positions) {
-        (self.synced_fences, self.synced) = (fences, synced);
+    pub fn handle_synced(&mut self, (fences, era_marks): (PerIntake<Fence>, EraMarks), synced: Positions) {
+        (self.synced_fences, self.synced_moved, self.synced) = (fences, era_marks.moved, synced);
         self.meet_answers();
-        self.finish_opening();
     }
 
     pub fn handle_table_synced(&mut self, registers: Registers) {
@@ -284,19 +349,20 @@ impl Quorum {
         }
     }
 
-    /// Whether these answers must between them include every acknowledged frame. A recovering intake's
-    /// disk may be old or empty, so it takes a majority of recovered ones, or else everyone. One may be
-    /// missing at the beginning of an era, which stands in for whatever only that one holds.
-    fn suffices<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> bool {
-        let (others, recovered) = answers
-            .fold((0, 0), |(all, recovered), answer| (all + 1, recovered + usize::from(answer.recovered)));
-        let may_be_missing = usize::from(self.begins_era() && self.peers.len() >= LEAST_INTAKES_TO_SPARE_ONE);
-        let needed = if self.trust_disks { self.majority() } else { self.peers.len() - may_be_missing };
-        recovered >= self.majority() || others + 1 >= needed
+    /// Whether answers from these peers, recovered or not, must between them include every frame that was
+    /// acknowledged in this era. A recovering intake's disk may be old or empty, so it takes a majority of recovered
+    /// ones, or else everyone. Everyone is not enough if one has strayed, since this era may be the older.
+    fn suffices(&self, answers: impl Iterator<Item = (bool, EraStanding)> + Clone) -> bool {
+        let recovered = answers.clone().filter(|&(recovered, _)| recovered).count();
+        let loyal = answers.clone().filter(|(_, standing)| !standing.has_strayed).count();
+        recovered >= self.majority()
+            || loyal + usize::from(!self.era_marks.has_strayed) == self.peers.len()
+            || self.trust_disks && answers.count() + 1 >= self.majority()
     }
 
     pub fn has_enough_answers(&self) -> bool {
-        self.suffices(self.peers.iter().filter_map(|peer| peer.unmet.as_ref().or(peer.met.as_ref())))
+        let answers = self.peers.iter().filter_map(|peer| peer.unmet.as_ref().or(peer.met.as_ref()));
+        self.suffices(answers.map(|answer| (answer.recovered, answer.standing)))
     }
 
     /// Whether so many logs lack frames they once held that an acknowledged one may be in none.
@@ -305,28 +371,26 @@ impl Quorum {
         self.peers.iter().filter(lacks).count() + usize::from(own_lacks_frames) >= self.majority()
     }
 
-    /// Returns whether the epoch has just opened.
-    pub fn try_recover(&mut self) -> bool {
-        let is_done = self.phase == Phase::Recovering
-            && self.synced_fences == self.fences
-            && self.suffices(self.peers.iter().filter_map(|peer| peer.met.as_ref()));
-        if is_done {
-            self.phase = Phase::Opening;
-            self.finish_opening();
+    /// Opens the epoch if the answers allow it, and says how.
+    pub fn try_recover(&mut self) -> Option<Recovery> {
+        if self.phase != Phase::Recovering || self.synced_fences != self.fences {
+            return None;
         }
-        is_done
-    }
-
-    /// Others will recover from this intake without an era of their own, so its era must be in every majority first.
-    fn finish_opening(&mut self) {
-        if self.phase == Phase::Opening {
-            let era = Position::new(self.epoch - self.epoch % EPOCHS_IN_AN_ERA, 0);
-            let reports = self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0));
-            let holders = reports.filter(|report| report.synced[self.own] >= era).count();
-            if self.synced[self.own] >= era && holders + 1 >= self.majority() {
-                self.phase = Phase::Recovered;
-            }
-        }
+        let met = || (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)));
+        let backers = met().filter(|&(index, answer)| self.may_found_with(index, answer.standing));
+        let backers: PerIntake<usize> = backers.map(|(index, _)| index).collect();
+        let is_founder = met().any(|(_, answer)| answer.standing.is_receiver_founder);
+        let recovery = if self.has_drawn_era && backers.len() + 1 >= self.majority() {
+            backers.into_iter().for_each(|index| self.founders[index] = Some(self.fences[index]));
+            Recovery::Founded
+        } else if is_founder && met().count() + 1 >= self.majority() {
+            Recovery::Founded
+        } else {
+            let answers = met().map(|(_, answer)| (answer.recovered, answer.standing));
+            self.suffices(answers).then_some(Recovery::Copied)?
+        };
+        (self.phase, self.has_drawn_era, self.era_marks.has_strayed) = (Phase::Recovered, false, false);
+        Some(recovery)
     }
 
     /// The highest value that a majority reaches, of this intake's `own` and the peers'.

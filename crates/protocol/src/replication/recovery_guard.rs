@@ -7,9 +7,7 @@ use super::quorum::{Phase, Quorum};
 use crate::disk::Stored;
 use crate::position::{Position, Positions};
 use crate::streams::Stream;
-use crate::timing::{
-    FIRST_EPOCH_WAIT, LAST_PEER_WAIT, LOSS_AGREED_AFTER, MENDING_ENDS_AFTER, OWN_CLOCK_SLACK,
-};
+use crate::timing::{FIRST_EPOCH_WAIT, LOSS_AGREED_AFTER, MENDING_ENDS_AFTER, OWN_CLOCK_SLACK};
 
 /// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
 /// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
@@ -25,7 +23,6 @@ pub(super) struct RecoveryGuard {
     mending_until: Time,
     /// When this process last gave frames up.
     gave_up: Option<Time>,
-    awaits_last_peer_until: Time,
 }
 
 impl RecoveryGuard {
@@ -38,7 +35,6 @@ impl RecoveryGuard {
             mended: u64::MAX,
             mending_until: now,
             gave_up: None,
-            awaits_last_peer_until: now + LAST_PEER_WAIT,
         }
     }
 
@@ -68,15 +64,6 @@ impl RecoveryGuard {
             now - at >= LOSS_AGREED_AFTER
                 && quorum.in_touch(now).all(|report| quorum.synced().covers(&report.discarded))
         })
-    }
-
-    /// Whether to stop waiting for the one peer that is missing. An era stands in for a lost purge, but nothing stands
-    /// in for a lost change to the table. So the wait goes on while an edge holds a version that this intake lacks.
-    pub fn gives_up_on_last_peer(&mut self, now: Time, quorum: &Quorum, edges_version: u64) -> bool {
-        if !quorum.lacks_only_one_peer(now) || edges_version > quorum.synced_version() {
-            self.awaits_last_peer_until = now + LAST_PEER_WAIT;
-        }
-        now >= self.awaits_last_peer_until
     }
 
     /// How far to give each stream up, once everyone has answered and the logs have stopped mending each other.

@@ -1,6 +1,6 @@
 use larkspur_types::Time;
 
-use crate::disk::{Batch, ClockReading, Fence, Marks, Stored};
+use crate::disk::{Batch, ClockReading, EraMarks, Fence, Marks, Stored};
 use crate::frame::Frame;
 use crate::position::{PerIntake, Position, Positions};
 use crate::span::{Span, SpanSet};
@@ -45,7 +45,7 @@ impl Writer {
     pub fn next_batch(
         &mut self,
         now: Time,
-        fences: &[Fence],
+        (fences, era): (&[Fence], EraMarks),
         clocks: PerIntake<ClockReading>,
         discarded: &Positions,
     ) -> Option<Batch> {
@@ -55,11 +55,15 @@ impl Writer {
         // A clock from an earlier epoch must never be found on disk beside frames of a later one.
         let new_epoch =
             clocks.iter().zip(&self.marks.clocks).any(|(now, written)| now.epoch != written.epoch);
-        let changed = new_epoch || *fences != *self.marks.fences || !self.marks.discarded.covers(discarded);
+        let changed = new_epoch
+            || (fences, era) != (&self.marks.fences[..], self.marks.era)
+            || !self.marks.discarded.covers(discarded);
         let marks = (changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
             (self.marks.fences, self.marks.clocks, self.marks_written) =
                 (fences.iter().copied().collect(), clocks, now);
+            self.marks.era = era;
             self.marks.discarded.raise_to(discarded);
+            self.marks.discarded.iter_mut().for_each(|through| *through = era.era.floor().max(*through));
             self.marks.clone()
         });
         if marks.is_none() && self.unwritten.is_empty() {
@@ -70,8 +74,8 @@ impl Writer {
         Some(Batch { frames: std::mem::take(&mut self.unwritten), marks })
     }
 
-    /// Returns the fences and prefixes that are now on disk.
-    pub fn handle_synced(&mut self, discarded: &Positions) -> (PerIntake<Fence>, Positions) {
+    /// Returns the marks and prefixes that are now on disk.
+    pub fn handle_synced(&mut self, discarded: &Positions) -> ((PerIntake<Fence>, EraMarks), Positions) {
         for (stream, span) in self.writing.take().unwrap_or_default() {
             self.synced[usize::from(stream)].insert(span);
         }
@@ -79,7 +83,7 @@ impl Writer {
         for (synced, &through) in self.synced.iter_mut().zip(self.marks.discarded.iter()) {
             synced.insert(Span { after: Position(0), through });
         }
-        (self.marks.fences.clone(), self.synced.iter().map(SpanSet::prefix).collect())
+        ((self.marks.fences.clone(), self.marks.era), self.synced.iter().map(SpanSet::prefix).collect())
     }
 
     pub fn discarded(&self) -> &Positions {

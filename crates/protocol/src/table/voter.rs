@@ -14,8 +14,8 @@ use crate::timing::PROPOSAL_ABANDONED_AFTER;
 pub(crate) struct Voting<'a> {
     pub index: u8,
     pub epoch: u32,
-    /// How many eras the intakes have claimed between them.
-    pub eras: u64,
+    /// The number of its era.
+    pub era: u64,
     /// Its own vote among them.
     pub votes: &'a [Registers],
     pub majority: usize,
@@ -150,7 +150,7 @@ impl Voter {
         }
         if self.accepted.is_none() {
             let version =
-                base.version.max(self.rumoured.0).max(voting.eras * VERSIONS_IN_AN_ERA).checked_add(1)?;
+                base.version.max(self.rumoured.0).max(voting.era * VERSIONS_IN_AN_ERA).checked_add(1)?;
             let revision = Revision { version, id: self.rng.u64(..) };
             let content = self.proposer.take_change(base, revision).unwrap_or_default();
             self.accepted = Some((TableEntry { base: Base::Revision(base), revision, content }, now));

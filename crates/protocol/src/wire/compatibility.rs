@@ -15,12 +15,13 @@ use super::exchange::{
     Profile, Rank, Route, Subscription,
 };
 use super::frames::Lateness;
-use super::message::{Body, CityRow, Message, Pull, Report};
+use super::message::{Body, CityRow, EraStanding, Message, Pull, Report};
 use super::outbox::Outbox;
 use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site, Slack};
 use crate::config::City;
 use crate::disk::{ClockReading, Fence};
+use crate::era::Era;
 use crate::frame::{Frame, FrameRef, Payload};
 use crate::position::{Position, Positions, Progress};
 use crate::span::{Span, SpanSet};
@@ -129,6 +130,8 @@ fn report(recovered: bool, index_taken: bool) -> Body {
         recovered,
         nonce: NONCE,
         echo: Some(ECHO),
+        has_majority: recovered,
+        standing: EraStanding { has_strayed: true, has_receiver_moved: false, is_receiver_founder: true },
         index_taken,
         lacks_frames: false,
         fences: [Fence { epoch: 3, claimant: None }, Fence { epoch: 4, claimant: Some(5) }]
@@ -233,13 +236,13 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
 
 fn message(body: impl Serialize, appended: &[u8], tail: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Envelope { from: address(1), body, appended, tail }.encode(&mut bytes);
+    Envelope { from: address(1), era: Era::default(), body, appended, tail }.encode(&mut bytes);
     bytes
 }
 
 /// What this release makes of a message, written out again.
 fn understood(bytes: &[u8]) -> Result<Vec<u8>, Undecodable> {
-    let Message { from, body, tail } = Message::decode(bytes, INTAKES)?;
+    let (Message { from, body, tail }, _) = Message::decode(bytes, INTAKES)?;
     Ok(Outbox::new(from).encode(&body, tail).to_vec())
 }
 

@@ -1,7 +1,7 @@
 //! The layout of every message, in [postcard](https://docs.rs/postcard):
 //!
 //! ```text
-//! version | sender | kind | the kind's fields | length | appended fields | tail of raw bytes
+//! version | sender | era | kind | the kind's fields | length | appended fields | tail of raw bytes
 //! ```
 //!
 //! Releases with the same version run side by side, so a later one changes the wire only in these ways:
@@ -17,6 +17,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::era::Era;
+
 const VERSION: u8 = 2;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -28,6 +30,7 @@ pub(crate) enum Undecodable {
 
 pub(super) struct Envelope<'a, Body> {
     pub from: SocketAddr,
+    pub era: Era,
     pub body: Body,
     /// This release appends nothing, which costs one byte.
     pub appended: &'a [u8],
@@ -36,7 +39,7 @@ pub(super) struct Envelope<'a, Body> {
 
 impl<Body: Serialize> Envelope<'_, Body> {
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        append(&(VERSION, self.from, &self.body, self.appended), bytes);
+        append(&(VERSION, self.from, self.era, &self.body, self.appended), bytes);
         bytes.extend_from_slice(self.tail);
     }
 }
@@ -44,12 +47,13 @@ impl<Body: Serialize> Envelope<'_, Body> {
 impl<'a, Body: Deserialize<'a>> Envelope<'a, Body> {
     pub fn decode(bytes: &'a [u8], is_known: impl Fn(&Body) -> bool) -> Result<Self, Undecodable> {
         let bytes = bytes.strip_prefix(&[VERSION]).ok_or(Undecodable::Malformed)?;
-        let ((from, body), rest) = postcard::take_from_bytes(bytes).map_err(|_| Undecodable::Malformed)?;
+        let ((from, era, body), rest) =
+            postcard::take_from_bytes(bytes).map_err(|_| Undecodable::Malformed)?;
         if !is_known(&body) {
             return Err(Undecodable::UnknownKind);
         }
         let (appended, tail) = postcard::take_from_bytes(rest).map_err(|_| Undecodable::Malformed)?;
-        Ok(Self { from, body, appended, tail })
+        Ok(Self { from, era, body, appended, tail })
     }
 }
 

@@ -13,6 +13,7 @@ use super::parity::Parity;
 use super::plan::{Advice, Links};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::disk::{ClockReading, Fence};
+use crate::era::Era;
 use crate::position::{PerIntake, Position, Positions, Progress};
 use crate::span::Span;
 use crate::table::{Registers, TablePiece, TableRequest};
@@ -118,6 +119,9 @@ pub(crate) struct Report {
     pub nonce: Nonce,
     /// The newest nonce heard from the receiver.
     pub echo: Option<Nonce>,
+    /// Whether the sender is recovered, and in touch with a majority that is.
+    pub has_majority: bool,
+    pub standing: EraStanding,
     /// Whether the process that holds the receiver's index is in touch.
     pub index_taken: bool,
     /// Whether the sender has yet to recover, and `synced` lacks frames that it may have voted for.
@@ -135,6 +139,16 @@ pub(crate) struct Report {
     pub settled: Progress,
 }
 
+/// What decides who may open an epoch in the sender's era.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EraStanding {
+    /// These two are from the sender's [`EraMarks`](crate::EraMarks).
+    pub has_strayed: bool,
+    pub has_receiver_moved: bool,
+    /// Whether the sender drew the era, and counted the receiver's present claim when it opened it.
+    pub is_receiver_founder: bool,
+}
+
 pub(crate) struct Message<'a> {
     pub from: SocketAddr,
     pub body: Body,
@@ -142,11 +156,11 @@ pub(crate) struct Message<'a> {
 }
 
 impl<'a> Message<'a> {
-    /// Takes only what is well formed for a network with this many intakes.
-    pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<Self, Undecodable> {
-        let Envelope { from, body, tail, appended: _ } =
+    /// Takes only what is well formed for a network with this many intakes. Returns the sender's era too.
+    pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<(Self, Era), Undecodable> {
+        let Envelope { from, era, body, tail, appended: _ } =
             Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
-        if body.fits(intakes) { Ok(Self { from, body, tail }) } else { Err(Undecodable::Malformed) }
+        if body.fits(intakes) { Ok((Self { from, body, tail }, era)) } else { Err(Undecodable::Malformed) }
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) use exchange::{
     log_distance_us,
 };
 pub(crate) use frames::{Lateness, chunk_frames, prefixed_frames};
-pub(crate) use message::{Body, CityRow, Message, Pull, Report};
+pub(crate) use message::{Body, CityRow, EraStanding, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack};

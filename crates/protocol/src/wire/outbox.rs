@@ -4,22 +4,25 @@ use super::envelope::{Envelope, append};
 use super::frames::Lateness;
 use super::message::Body;
 use crate::datagram::{MAX_WHOLE_BYTES, Network};
+use crate::era::Era;
 use crate::frame::Frame;
 
 /// Encodes a node's messages in one reused buffer.
 pub(crate) struct Outbox {
     from: SocketAddr,
+    /// The node's, which every message carries.
+    pub era: Era,
     bytes: Vec<u8>,
 }
 
 impl Outbox {
     pub fn new(from: SocketAddr) -> Self {
-        Self { from, bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES) }
+        Self { from, era: Era::default(), bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES) }
     }
 
     pub fn encode(&mut self, body: &Body, tail: &[u8]) -> &[u8] {
         self.bytes.clear();
-        Envelope { from: self.from, body, appended: &[], tail }.encode(&mut self.bytes);
+        Envelope { from: self.from, era: self.era, body, appended: &[], tail }.encode(&mut self.bytes);
         &self.bytes
     }
 
@@ -119,6 +122,7 @@ mod tests {
     fn a_new_frame_always_fits_a_datagram_and_a_larger_one_is_sent_alone() {
         let (address, position) = ((Ipv6Addr::LOCALHOST, u16::MAX).into(), Position(u64::MAX));
         let (mut outbox, to, mut sizes) = (Outbox::new(address), [address], Vec::new());
+        outbox.era = Era::new(u32::MAX, u32::MAX);
         let mut packer =
             outbox.pack(&to, &Body::Push { stream: 12, newest: position, next_ms: 9 }, &mut sizes);
         for purges in [MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, 1] {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use larkspur_protocol::{CHUNK_FRAMES, Position};
+use larkspur_protocol::{CHUNK_FRAMES, Era, Position};
 use serde::Serialize;
 
 use crate::injection::{self, INTAKES, NODES};
@@ -45,7 +45,7 @@ fn piece(random: &mut Rng, (stream, after): (u8, u64)) -> Vec<u8> {
 fn conversation(random: &mut Rng) -> Vec<u8> {
     let (to, mut input) = (random.u8(..NODES as u8), Vec::new());
     let mut send = |wait: u8, from: usize, body: &[u8]| {
-        let message = [&encode((2u8, address(from))), body].concat();
+        let message = [&encode((2u8, address(from), Era::default())), body].concat();
         input.extend([&[to | wait << 5][..], &(message.len() as u16).to_le_bytes(), &message].concat());
     };
     let wanted = spans(random);

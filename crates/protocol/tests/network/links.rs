@@ -31,8 +31,8 @@ pub mod kind {
     pub const TABLE_PIECE: u8 = 22;
 }
 
-/// The version and the sender come before the kind.
-const KIND_OFFSET: usize = 7;
+/// The version and the sender come before the era, which is a varint, and the kind.
+const ERA_OFFSET: usize = 7;
 const DEFAULT_DELAY: Duration = Duration::from_millis(1);
 
 pub fn address(node: NodeId) -> SocketAddr {
@@ -49,7 +49,8 @@ pub struct Packet {
 
 impl Packet {
     pub fn kind(&self) -> u8 {
-        self.bytes.get(KIND_OFFSET).copied().unwrap_or(u8::MAX)
+        let mut after_era = self.bytes.iter().skip(ERA_OFFSET).skip_while(|&&byte| byte >= 0x80).skip(1);
+        after_era.next().copied().unwrap_or(u8::MAX)
     }
 
     pub fn carries_frames(&self) -> bool {

@@ -1,8 +1,8 @@
-//! A majority of intakes restarts, and one stays away.
+//! A bare majority of intakes goes on while the rest stay away.
 
-use larkspur_protocol::{IntakeState, Skip};
+use larkspur_protocol::{Era, IntakeState, Skip};
 
-use crate::network::{Disk, Net, NodeId, Ticket, ms, secs};
+use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
 
 fn all_accept(net: &Net, intakes: std::ops::Range<NodeId>) -> bool {
     intakes.into_iter().all(|intake| net.state(intake) == IntakeState::Accepting)
@@ -24,30 +24,134 @@ fn lose<T>(net: &mut Net, unaware: &[NodeId], is_wiped: bool, act: impl FnOnce(&
     result
 }
 
+/// Runs until these intakes accept purges, and the edge serves from cache.
+#[track_caller]
+fn await_service(net: &mut Net, intakes: &[NodeId], edge: NodeId) {
+    net.run(secs(10));
+    let accepts = |net: &Net| intakes.iter().all(|&intake| net.state(intake) == IntakeState::Accepting);
+    net.run_until(secs(15), |net| accepts(net) && net.is_serving(edge));
+}
+
+fn wipe(net: &mut Net, intake: NodeId) {
+    net[intake].host.disk = Disk::empty(net[intake].host.disk.marks.fences.len());
+    net.restart(intake);
+}
+
 #[test]
-fn the_rest_go_on_without_one_intake_and_it_may_return() {
-    for intakes in [5, 7] {
+fn any_majority_goes_on_at_the_cost_of_one_refetch_and_the_rest_may_return() {
+    for (intakes, restarted, wiped) in [(3, 1, 0), (3, 2, 2), (5, 1, 1), (5, 3, 2), (7, 4, 0), (7, 4, 4)] {
         let mut net = Net::new(intakes);
-        let [edge] = net.add_city("north");
-        let missing = intakes - 1;
-        net.crash(missing);
-        (0..intakes / 2).for_each(|intake| net.restart(intake));
+        let [head, member] = net.add_city("north");
+        net.acknowledged_purge(0);
+        let majority = intakes / 2 + 1;
+        (majority..intakes).for_each(|intake| net.crash(intake));
+        (0..restarted).for_each(|intake| net.restart(intake));
+        (0..wiped).for_each(|intake| wipe(&mut net, intake));
         net.run_while(secs(19), |net| net.state(0) == IntakeState::AwaitingPeers);
-        net.run_until(secs(4), |net| all_accept(net, 0..missing) && net.is_serving(edge));
-        assert!(net[edge].host.last_resorts().contains(&Skip::NewEra));
-        assert_eq!(net.status(0).counters.fleet_refetches, 1);
+        net.run_until(secs(4), |net| all_accept(net, 0..majority) && net.is_serving(member));
+        assert!((0..majority).all(|intake| net.status(intake).counters.fleet_refetches == 1));
         net.acknowledged_purge(0);
 
-        // Neither its return nor a later restart costs another refetch.
-        net.run(secs(1));
-        let refetches = net[edge].host.last_resorts().len();
-        for intake in [missing, 0] {
-            net.restart(intake);
+        // Neither their return, nor a later restart of one or of all, costs another refetch.
+        for restarted in [majority..intakes, 0..1, 0..intakes] {
+            let last = restarted.end - 1;
+            restarted.for_each(|intake| net.restart(intake));
             net.settle();
-            let purge = net.acknowledged_purge(intake);
+            let purge = net.acknowledged_purge(last);
             net.run_until(secs(11), |net| net.is_done(purge));
         }
-        assert_eq!(net[edge].host.last_resorts().len(), refetches);
+        wipe(&mut net, 0);
+        (1..intakes).for_each(|intake| net.restart(intake));
+        net.settle();
+        for edge in [head, member] {
+            assert_eq!(net[edge].host.last_resorts(), [Skip::NewEra]);
+        }
+    }
+}
+
+/// Intake 0 founds so many eras with intake 1, which only the first edge sees. Then it is wiped, and founds
+/// another with intake 2, which only the second sees. Returns both edges, and a purge that the first lacks.
+fn forget_eras(net: &mut Net, eras: usize) -> ([NodeId; 2], Ticket) {
+    let ([first], [second]) = (net.add_city("north"), net.add_city("south"));
+    net.crash(2);
+    net.isolate(&[second]);
+    for _ in 0..eras {
+        net.restart(0);
+        await_service(net, &[0, 1], first);
+        net.run_with_purges(ms(100), 0, ms(10));
+    }
+    [0, 1].into_iter().for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.heal();
+    net.isolate(&[first]);
+    wipe(net, 0);
+    net.restart(2);
+    await_service(net, &[0, 2], second);
+    ([first, second], net.acknowledged_purge(0))
+}
+
+#[test]
+fn an_edge_from_a_forgotten_era_is_not_served_until_it_has_emptied_its_cache() {
+    for eras in [1, 2] {
+        let mut net = Net::new(3);
+        let ([first, _], purge) = forget_eras(&mut net, eras);
+        net.heal();
+        await_service(&mut net, &[0, 2], first);
+        assert!(!net.lacks(first, purge));
+    }
+}
+
+#[test]
+fn all_intakes_together_do_not_go_back_to_a_forgotten_era() {
+    let mut net = Net::new(3);
+    let ([first, _], purge) = forget_eras(&mut net, 2);
+    net.restart(1);
+    net.heal();
+    await_service(&mut net, &[0, 1, 2], first);
+    assert!(!net.lacks(first, purge));
+}
+
+#[test]
+fn a_replacement_founds_no_era_while_the_old_machine_may_be_running() {
+    let mut net = Net::new(3);
+    net.isolate(&[0, 1]);
+    let successor = net.add_intake(0);
+    [0, 1].into_iter().for_each(|old| net.cut(old, successor));
+    net.run_while(secs(45), |net| net.state(successor) == IntakeState::AwaitingPeers);
+    net.acknowledged_purge(0);
+}
+
+#[test]
+fn nor_does_the_old_machine_while_its_replacement_may_be() {
+    let mut net = Net::new(3);
+    net.crash(0);
+    let successor = net.add_intake(0);
+    net.settle();
+    net.isolate(&[successor, 1]);
+    [0, 2].into_iter().for_each(|intake| net.restart(intake));
+    net.run_while(secs(45), |net| net.state(0) == IntakeState::AwaitingPeers);
+    net.acknowledged_purge(successor);
+}
+
+#[test]
+fn an_intake_that_hears_too_few_of_a_working_majority_founds_no_era() {
+    let mut net = Net::new(3);
+    net.cut(0, 2);
+    net.drop_if(|packet| packet.kind() == kind::FORWARD);
+    net.restart(0);
+    net.run_while(secs(45), |net| net.state(0) == IntakeState::AwaitingPeers && all_accept(net, 1..3));
+}
+
+#[test]
+fn an_intake_that_has_used_its_eras_last_epoch_takes_everyone_to_the_next_unless_there_is_none() {
+    for (number, goes_on) in [(1, true), (u32::MAX, false)] {
+        let (mut net, next) = (Net::new(3), Era::new(number, 0));
+        let disk = &mut net[0].host.disk;
+        disk.marks.era.era = Era::new(next.number() - 1, 0);
+        disk.marks.fences[0].epoch = next.floor_epoch() - 1;
+        net.restart(0);
+        assert_eq!(net.time_until(secs(30), |net| all_accept(net, 0..3)).is_some(), goes_on);
+        assert!(net.ids().all(|intake| net[intake].host.disk.marks.era.era == next));
     }
 }
 
@@ -82,16 +186,6 @@ fn a_purge_that_only_the_missing_intake_holds_still_removes_its_copy() {
         assert!(!net.lacks(edge, purge));
         net.restart(4);
         net.settle();
-    }
-}
-
-#[test]
-fn two_missing_intakes_are_waited_for_and_so_is_one_of_three() {
-    for (intakes, running) in [(5, 3), (3, 2)] {
-        let mut net = Net::new(intakes);
-        (running..intakes).for_each(|intake| net.crash(intake));
-        net.restart(0);
-        net.run_while(secs(45), |net| net.state(0) == IntakeState::AwaitingPeers);
     }
 }
 

@@ -335,19 +335,6 @@ fn a_replaced_process_gives_its_successor_a_second_to_be_heard() {
 }
 
 #[test]
-fn an_intake_that_has_used_its_last_epoch_stays_in_recovery() {
-    const LAST_EPOCH: u32 = (1 << 24) - 1;
-    let mut net = Net::new(3);
-    net[0].host.disk.marks.fences[0].epoch = LAST_EPOCH - 1;
-    net.restart(0);
-    net.settle();
-    let purge = net.acknowledged_purge(0);
-    assert_eq!(net.outcome(purge).unwrap().unwrap().position.epoch(), LAST_EPOCH);
-    net.restart(0);
-    net.run_while(secs(3), |net| net.state(0) == IntakeState::AwaitingPeers);
-}
-
-#[test]
 fn an_intake_with_a_full_disk_refuses_purges_and_votes_again_when_there_is_room() {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");

@@ -45,7 +45,7 @@ impl Seat for Real {
                 seat as u8,
                 incarnation,
                 false,
-                fences,
+                (fences, Default::default()),
                 (Positions::zero(bounds.seats), table),
             ),
             receipts: Receipts::new(incarnation, bounds.seats, false),
@@ -88,9 +88,9 @@ impl Seat for Real {
     fn hear(&mut self, now: Time, report: &Report, bounds: &Bounds) -> Option<Registers> {
         let from = SocketAddr::from(([127, 0, 0, 1], report.index.into()));
         let is_newest = if self.phase() == Phase::Recovered || bounds.has(Rule::CopyBeforeVoting) {
-            self.quorum.hear(now, report)
+            self.quorum.hear(now, report, true)
         } else {
-            self.quorum.hear(now, &Report { table: Registers::default(), ..report.clone() })
+            self.quorum.hear(now, &Report { table: Registers::default(), ..report.clone() }, true)
         };
         self.receipts.hear(now, from, report, is_newest && bounds.has(Rule::AskersCounted));
         if let Some(echo) = report.echo.filter(|echo| is_newest && echo.incarnation == self.incarnation) {
@@ -105,12 +105,13 @@ impl Seat for Real {
     }
 
     fn sync_fences(&mut self) -> Self::Fences {
-        self.quorum.handle_synced(self.quorum.fences().clone(), self.quorum.synced().clone());
+        self.quorum
+            .handle_synced((self.quorum.fences().clone(), Default::default()), self.quorum.synced().clone());
         self.quorum.fences().clone()
     }
 
     fn poll(&mut self, now: Time, installed: u64, bounds: &Bounds) -> bool {
-        let has_recovered = self.quorum.try_recover();
+        let has_recovered = self.quorum.try_recover().is_some();
         if has_recovered {
             self.receipts.recovered(now, if bounds.has(Rule::RecoveryGuard) { self.epoch() } else { 1 });
         }

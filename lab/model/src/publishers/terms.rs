@@ -146,11 +146,11 @@ impl World {
             0,
             1,
             false,
-            [Fence::default()].into_iter().collect(),
+            ([Fence::default()].into_iter().collect(), Default::default()),
             (positions(false), Registers::default()),
         );
-        quorum.handle_synced(quorum.fences().clone(), positions(false));
-        assert!(quorum.try_recover());
+        quorum.handle_synced((quorum.fences().clone(), Default::default()), positions(false));
+        assert!(quorum.try_recover().is_some());
         let mut receipts = Receipts::new(1, 1, false);
         receipts.recovered(Time::ZERO, 1);
 
@@ -161,7 +161,7 @@ impl World {
             let committed = Revision { version: self.version_at(at) as u64, id: 0 };
             quorum.handle_table_synced(Registers { committed, ..Registers::default() });
             quorum.handle_synced(
-                quorum.fences().clone(),
+                (quorum.fences().clone(), Default::default()),
                 positions(self.purge_saved.is_some_and(|saved| saved <= at)),
             );
             receipts.tick(at, Progress::zero(1), &quorum, clocks);
