@@ -18,9 +18,10 @@ use crate::span::SpanSet;
 use crate::start::Start;
 use crate::status::NodeStatus;
 use crate::table::TableContent;
-use crate::timing::{FROZEN_AFTER, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
+use crate::timing::{FROZEN_AFTER, HAND_OVER_TIMEOUT, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
 use crate::wire::{
-    Answer, Ask, Body, Digest, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Message, OverlayRole, Profile,
+    Answer, Ask, Body, Digest, HolderReport, Link, MAX_TRANSIT_CITIES, MemberReport, Message, OverlayRole,
+    Profile,
 };
 
 pub struct Edge {
@@ -33,6 +34,8 @@ pub struct Edge {
     /// The era that had opened when the cache was last emptied. In any other, it waits for a grant to start from.
     emptied_in: Era,
     next_tick: Time,
+    /// When it stops waiting for others to take over its duties.
+    leaves_by: Time,
 }
 
 impl Edge {
@@ -45,6 +48,7 @@ impl Edge {
             start: Start::Unheard { since: now },
             emptied_in: Era::default(),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
+            leaves_by: Time::NEVER,
             node,
         }
     }
@@ -108,7 +112,7 @@ impl Edge {
         let placement = self.city.hear_ask(now, from, ask, &mut self.node.cx);
         let overlay = self.city.overlay().zip(self.profile(now));
         self.node.answer(now, (from, ask), overlay, placement, host);
-        let source = self.city.source(now, from, ask.profile.is_some());
+        let source = self.city.source(now, from, ask.profile.is_some() || ask.link == Link::Far);
         self.hear_first_word(now, &ask.digest, ask.profile.as_ref(), host);
         self.read_offers(now, (&ask.digest, ask.table), source, host);
     }
@@ -255,6 +259,7 @@ impl Edge {
             self.review_backlog(now, host);
         }
         self.city.review(now, self.node.multicast.is_sparse(), &mut self.node.cx, host);
+        self.node.multicast.is_root = self.city.is_root();
         if !self.city.is_joining() {
             self.choose_sources(now);
             self.send_asks(now, host);
@@ -286,7 +291,7 @@ impl Edge {
             }
             None => {
                 catch_up.set_source(self.city.assigned_catch_up_source());
-                self.city.followed_head()
+                self.city.assigned_grantor(now)
             }
         };
         self.grantors.choose(now, grantor, &mut self.node.cx.events);
@@ -297,13 +302,15 @@ impl Edge {
         let mut turns = self.city.turns(now, is_sparse, self.grantors.present(), &mut self.node.cx);
         turns.extend(self.grantors.take_due_reports(now).map(Turn::plain));
         for Turn { address, wants_peers, is_probe } in turns {
+            let (subscribe, link) = self.city.subscription(address, self.node.cx.config());
+            let is_to_head = is_probe || self.city.followed_head() == Some(address);
             let ask = Ask {
-                subscribe: self.city.subscription(address),
-                profile: self.profile(now),
+                subscribe,
+                link,
+                profile: self.profile(now).filter(|_| link == Link::Far),
                 wants_peers,
-                holder: if is_probe { None } else { self.holder_report(now, address) },
-                member: (is_probe || self.city.followed_head() == Some(address))
-                    .then(|| self.member_report(now)),
+                holder: self.holder_report(now, address),
+                member: self.member_report(now, is_probe).filter(|_| is_to_head),
                 ..self.node.plain_ask(now)
             };
             self.node.send_ask(address, ask, network);
@@ -327,12 +334,15 @@ impl Edge {
         })
     }
 
-    fn member_report(&self, now: Time) -> MemberReport {
-        MemberReport {
+    fn member_report(&self, now: Time, is_probe: bool) -> Option<MemberReport> {
+        let report = MemberReport {
             confirmed: self.node.leases.own().is_valid(now),
             table_version: self.node.table.installed(),
             frames_repaired: self.node.cx.counters.frames_repaired,
-        }
+            is_probe,
+            ..MemberReport::default()
+        };
+        self.city.report(now, report)
     }
 
     /// A head's counts travel up the chain of grantors to an intake.
@@ -358,8 +368,23 @@ impl Edge {
         }
     }
 
+    /// Begins a planned stop: others take over as head, relay and grantor. The cache may serve on meanwhile.
+    pub fn hand_over(&mut self, now: Time) {
+        self.city.begin_leaving();
+        self.leaves_by = self.leaves_by.min(now + HAND_OVER_TIMEOUT);
+    }
+
+    /// Whether nobody depends on this edge any longer, or it has waited long enough.
+    pub fn has_handed_over(&self, now: Time) -> bool {
+        self.leaves_by <= now || (self.node.multicast.subscribers() == 0 && !self.node.leases.has_holders())
+    }
+
     /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.
     pub fn leave(mut self, network: &mut impl Network) {
+        // A parent that is stopping too waits for its subscribers.
+        for parent in self.city.drop_parents() {
+            self.node.send_ask(parent, self.node.plain_ask(self.next_tick), network);
+        }
         self.grantors.say_goodbye(self.node.leases.has_holders(), &mut self.node.cx, network);
     }
 

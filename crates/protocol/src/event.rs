@@ -88,6 +88,12 @@ pub enum HeadCause {
     Outranked,
     /// This edge was head, and could hear no other city.
     Isolated,
+    /// This edge was head, and answered its members worse than they answer each other.
+    Unfit,
+    /// This edge was head, and is stopping.
+    Leaving,
+    /// The last head has stepped down in favour of this standby.
+    HandedOver,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -179,13 +179,12 @@ pub(crate) const PEER_CLOCK_COMPARISON: Duration = secs(60);
 pub(crate) const PEER_CLOCK_WATCH: Duration = ms(500);
 pub(crate) const STOPPED_PEER_IGNORED_FOR: Duration = secs(10);
 
-// An edge replaces a stale grantor, a head that it cannot hear, or a head that is cut off, within its lease.
-fits!(CONFIRMATION_FRESH_FOR, MEMBER_GIVES_UP_ALONE_AFTER => lease_term(STALENESS_BOUND));
+// An edge replaces a stale grantor, or a head that is cut off, within its lease.
 fits!(CONFIRMATION_FRESH_FOR, HEAD_ISOLATED_AFTER => lease_term(STALENESS_BOUND));
 // A former grantor hears of progress for as long as it would wait for it.
 fits!(lease_wait(STALENESS_BOUND), HOUSEKEEPING_INTERVAL => FORMER_GRANTOR_KEPT_FOR);
 // The lowest bound that a publisher may choose outlasts a change of head.
-fits!(HEAD_DEAD_AFTER, NEW_HEAD_DEAD_AFTER, PARENT_LINGERS_FOR => lease_term(LEAST_STALENESS_BOUND));
+fits!(ASK_HEAD.interval, SUSPECT_AFTER, DEAD_AFTER, PARENT_LINGERS_FOR => lease_term(LEAST_STALENESS_BOUND));
 fits!(PEER_CLOCK_RESOLUTION => REPORT_INTERVAL);
 
 // ---- Receipts' counts ----
@@ -205,33 +204,29 @@ pub(crate) const JOIN_INTERVAL: Duration = ms(400);
 /// A joiner that was told to be head is named to later joiners for this long, until it is heard as one.
 pub(crate) const HEAD_DESIGNATED_FOR: Duration = secs(2);
 pub(crate) const ASK_HEAD: Cadence = Cadence { interval: ms(100), retry: ms(25) };
-/// Standbys watch more closely, so that one is head by the time the other members turn to it.
-pub(crate) const ASK_HEAD_AS_STANDBY: Cadence = Cadence { interval: ms(40), retry: TICK };
 pub(crate) const ASK_RELAY: Cadence = Cadence { interval: ms(300), retry: ms(40) };
-/// From here on a member asks one standby at a time whether it still hears the head: an indirect probe.
-pub(crate) const HEAD_SUSPECT_AFTER: Duration = ms(60);
-/// If none has heard it by now, every standby is probed.
-pub(crate) const PROBE_STANDBYS_AFTER: Duration = ms(90);
-/// Four tries, which at 10% loss pass over one live standby in a thousand.
-pub(crate) const PROBE_STANDBYS_FOR: Duration = ms(75);
-/// Neither a member nor anyone it asks has heard the head for this long, so the first standby takes over.
-pub(crate) const HEAD_DEAD_AFTER: Duration = ms(140);
-/// The same for a head that has not placed this member yet, and may still be taking over.
-pub(crate) const NEW_HEAD_DEAD_AFTER: Duration = HEAD_DEAD_AFTER.saturating_mul(2);
-/// A member leaves a head that only the others can hear.
-pub(crate) const MEMBER_GIVES_UP_ALONE_AFTER: Duration = secs(3);
+/// A head that has not answered for this long is suspect, and the member probes the standbys.
+pub(crate) const SUSPECT_AFTER: Duration = ms(60);
+/// A suspect head that no standby vouches for is dead after this, as is a standby that answers no probe.
+/// At 30% loss, all the tries in that time fail less than once in a million.
+pub(crate) const DEAD_AFTER: Duration = ms(160);
+/// A head takes a member out of the tree, and a member that hears neither head nor standby joins afresh.
+pub(crate) const MEMBER_SILENT_AFTER: Duration = ms(400);
 /// A head that hears no other city for this long lets a standby try, in case the fault is its own.
 pub(crate) const HEAD_ISOLATED_AFTER: Duration = secs(4);
-/// A head takes a member out of the tree.
-pub(crate) const MEMBER_SILENT_AFTER: Duration = ms(600);
+/// An answer from inside the city that takes longer counts against the health of both ends.
+pub(crate) const PROMPT_ANSWER: Duration = ms(10);
+/// A head that its members blame for this long hands over. Its successor waits longer, since the load may be
+/// too much for any of them.
+pub(crate) const HEAD_BLAMED_FOR: Duration = ms(500);
+pub(crate) const SUCCESSOR_KEPT_FOR: Duration = secs(10);
+/// An edge that is stopping waits no longer for others to do without it.
+pub(crate) const HAND_OVER_TIMEOUT: Duration = secs(2);
 /// What a head assumes of a member, whose round trip it does not measure.
 pub(crate) const MEMBER_ROUND_TRIP: Duration = ms(1);
 
-fits!(HEAD_SUSPECT_AFTER => PROBE_STANDBYS_AFTER);
-fits!(PROBE_STANDBYS_AFTER => HEAD_DEAD_AFTER);
-fits!(TICK.saturating_mul(3) => PROBE_STANDBYS_FOR);
-// A member finds its head dead well before a live head would find the member silent.
-fits!(ASK_HEAD.interval, HEAD_DEAD_AFTER, NEW_HEAD_DEAD_AFTER => MEMBER_SILENT_AFTER);
+fits!(ASK_HEAD.interval, SUSPECT_AFTER, DEAD_AFTER => MEMBER_SILENT_AFTER);
+fits!(PROMPT_ANSWER => ASK_HEAD.retry);
 fits!(JOIN_INTERVAL.saturating_mul(3) => HEAD_DESIGNATED_FOR);
 
 // ---- Multicast: between cities ----

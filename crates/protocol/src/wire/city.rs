@@ -1,4 +1,4 @@
-//! How a city is named on the wire.
+//! How a city is named on the wire, and what its members say of themselves.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,4 +16,45 @@ impl CityId {
     pub fn tag(self) -> [u8; 2] {
         (self.0 as u16).to_le_bytes()
     }
+}
+
+/// One bit for each stream.
+pub(crate) type StreamMask = u16;
+
+/// Where a subscriber stands to its parent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Link {
+    /// Below it in the city's tree.
+    #[default]
+    Tree,
+    /// One is the head and the other the root, at which frames enter the city.
+    Entry,
+    /// In another city.
+    Far,
+}
+
+/// A moving average of missed answers for each ask, in 64ths. A late answer counts for more than one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Score(pub u8);
+
+impl Score {
+    pub const fn new(average: f32) -> Self {
+        Self((average * 64.0) as u8)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MemberReport {
+    pub confirmed: bool,
+    pub table_version: u64,
+    pub frames_repaired: u64,
+    /// The receiver is a standby, and is asked whether it hears the head or has taken over.
+    pub is_probe: bool,
+    pub is_leaving: bool,
+    /// Of its asks to the head.
+    pub misses: Score,
+    /// How many more the head missed than peers that were asked at the same time.
+    pub head_blame: Score,
+    /// The streams that it takes from other cities, as the root.
+    pub far_streams: StreamMask,
 }

@@ -7,12 +7,12 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Offered, Pieces};
-use super::city::CityId;
+use super::city::{CityId, Link, MemberReport, Score};
 use super::digest::{Digest, StreamDigest, StreamTime};
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{
-    Answer, Ask, CityView, Grant, HolderReport, LogStanding, MemberReport, Nonce, OverlayRole, Placement,
-    Profile, Rank, Route, Subscription,
+    Answer, Ask, CityView, Grant, HolderReport, LogStanding, Nonce, OverlayRole, Placement, Profile, Rank,
+    Route, Subscription,
 };
 use super::frames::Lateness;
 use super::message::{Body, CityRow, EraStanding, Message, Pull, Report};
@@ -90,10 +90,20 @@ fn ask() -> Body {
         digest: digest(),
         table: 21,
         subscribe: Subscription { streams: 3, slack: 1, spare: 2 },
+        link: Link::Far,
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
         wants_peers: true,
         holder: Some(HolderReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),
-        member: Some(MemberReport { confirmed: true, table_version: 20, frames_repaired: 12 }),
+        member: Some(MemberReport {
+            confirmed: true,
+            table_version: 20,
+            frames_repaired: 12,
+            is_probe: false,
+            is_leaving: true,
+            misses: Score(9),
+            head_blame: Score(4),
+            far_streams: 2,
+        }),
     }))
 }
 
@@ -114,6 +124,8 @@ fn view() -> Placement {
     Placement::View(Box::new(CityView {
         term: 6,
         parents: [2, 3].map(address).into(),
+        is_root: true,
+        feeds: [(address(8), Subscription { streams: 2, slack: 2, spare: 0 })].into_iter().collect(),
         slack: 2,
         catch_up_source: address(4),
         gossip_peer: address(5),

@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use super::city::CityId;
+use super::city::{CityId, Link, MemberReport, StreamMask};
 use super::digest::Digest;
 use super::plan::Site;
 use crate::position::{PerIntake, Positions, Progress};
@@ -27,9 +27,6 @@ pub(crate) struct Nonce {
     pub sent: Time,
 }
 
-/// One bit for each stream.
-pub(crate) type StreamMask = u16;
-
 /// What the asker wants pushed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Subscription {
@@ -40,6 +37,12 @@ pub(crate) struct Subscription {
     pub spare: StreamMask,
 }
 
+impl Subscription {
+    pub fn only(self, mask: StreamMask) -> Self {
+        Self { streams: self.streams & mask, slack: self.slack & mask, spare: self.spare & mask }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ask {
     pub nonce: Nonce,
@@ -48,6 +51,8 @@ pub(crate) struct Ask {
     pub table: u64,
     /// Renews the asker's subscription to the push, or with no streams ends it.
     pub subscribe: Subscription,
+    /// Says nothing if there is a profile.
+    pub link: Link,
     /// From heads and intakes.
     pub profile: Option<Profile>,
     pub wants_peers: bool,
@@ -140,13 +145,6 @@ pub(crate) struct Grant {
     pub depth: u8,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct MemberReport {
-    pub confirmed: bool,
-    pub table_version: u64,
-    pub frames_repaired: u64,
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Placement {
     View(Box<CityView>),
@@ -158,7 +156,12 @@ pub(crate) enum Placement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CityView {
     pub term: u32,
+    /// The parent, and a spare.
     pub parents: ArrayVec<SocketAddr, 2>,
+    /// Whether the member is the root of the city's tree.
+    pub is_root: bool,
+    /// For the root, the second parents of the streams.
+    pub feeds: PerIntake<(SocketAddr, Subscription)>,
     /// The streams that reach this city with time to spare.
     pub slack: StreamMask,
     pub catch_up_source: SocketAddr,

@@ -3,81 +3,78 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
-use super::standby_probe::StandbyProbe;
+use super::health::Health;
+use super::parents::Parents;
+use super::suspicion::Suspicion;
 use crate::contact::{Contact, Source, Turn};
 use crate::context::Context;
 use crate::event::{Event, HeadCause};
-use crate::timing::{
-    ASK_HEAD, ASK_HEAD_AS_STANDBY, ASK_RELAY, HEAD_DEAD_AFTER, HEAD_SUSPECT_AFTER,
-    MEMBER_GIVES_UP_ALONE_AFTER, NEW_HEAD_DEAD_AFTER, PROBE_STANDBYS_AFTER, TICK,
-};
-use crate::wire::{CityView, Placement, StreamMask, Subscription};
+use crate::timing::{ASK_HEAD, DEAD_AFTER, MEMBER_SILENT_AFTER, SUSPECT_AFTER, TICK};
+use crate::wire::{CityView, Link, Placement, StreamMask, Subscription};
 
 pub(super) enum Change {
-    /// Take over from this head, which gave this view last.
-    Succeed(SocketAddr, Box<CityView>),
-    /// No standby answers, so join afresh, and ask these nodes too.
-    Rejoin(Vec<SocketAddr>),
+    Succeed,
+    /// No standby answers either, so join afresh.
+    Rejoin,
 }
 
 pub(super) struct Member {
     head: Contact,
+    /// It outlasts the head that gave it.
     view: Option<Box<CityView>>,
-    /// How many of the view's standbys have been tried since it came.
-    standbys_tried: usize,
-    /// The head that gave the view.
-    last_head: SocketAddr,
-    /// When this member last sent an indirect probe to a standby that still hears the head.
-    heard_indirectly: Time,
-    probe: Option<StandbyProbe>,
-    parents: ArrayVec<Contact, 2>,
+    suspicion: Option<Suspicion>,
+    health: Health,
     next_gossip: Time,
 }
 
 impl Member {
-    pub fn new(head: SocketAddr) -> Self {
-        Self {
-            head: Contact::new(head),
-            view: None,
-            standbys_tried: 0,
-            last_head: head,
-            heard_indirectly: Time::ZERO,
-            probe: None,
-            parents: ArrayVec::new(),
-            next_gossip: Time::ZERO,
-        }
+    pub fn new(head: SocketAddr, health: Health) -> Self {
+        Self { head: Contact::new(head), view: None, suspicion: None, health, next_gossip: Time::ZERO }
     }
 
     pub fn head(&self) -> SocketAddr {
         self.head.address
     }
 
+    pub fn health(&self) -> &Health {
+        &self.health
+    }
+
+    pub fn term(&self) -> u32 {
+        self.view.as_ref().map_or(0, |view| view.term)
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.is_root)
+    }
+
+    /// The line of succession.
+    pub fn standbys(&self) -> &[SocketAddr] {
+        self.view.as_ref().map_or(&[], |view| &view.standbys)
+    }
+
     /// The head, unless there is reason to doubt it.
-    pub fn trusted_head(&self, now: Time) -> Option<SocketAddr> {
-        (self.head.last_answered().is_some() && !self.head.is_overdue(now, TICK)).then_some(self.head.address)
+    pub fn trusted_head(&self) -> Option<SocketAddr> {
+        self.head.last_answered().filter(|_| self.suspicion.is_none()).map(|_| self.head.address)
     }
 
-    pub fn is_standby(&self, address: SocketAddr) -> bool {
-        self.view.as_ref().is_some_and(|view| view.standbys.contains(&address))
+    /// Answers an indirect probe: names the head if that has only just answered, and asks it again.
+    pub fn vouch(&mut self, now: Time) -> Option<SocketAddr> {
+        self.head.ask_soon();
+        self.head.last_answered().filter(|&at| now - at < SUSPECT_AFTER).map(|_| self.head.address)
     }
 
-    pub fn parents(&self) -> Vec<SocketAddr> {
-        self.parents.iter().map(|parent| parent.address).collect()
-    }
-
-    fn has_parent(&self, address: SocketAddr) -> bool {
-        self.parents.iter().any(|parent| parent.address == address)
-    }
-
-    pub fn subscription(&self, parent: SocketAddr) -> Subscription {
-        let Some(view) = self.view.as_ref().filter(|_| self.has_parent(parent)) else {
-            return Subscription::default();
-        };
-        let spare = if view.parents.get(1) == Some(&parent) { StreamMask::MAX } else { 0 };
-        Subscription { streams: StreamMask::MAX, slack: view.slack, spare }
+    /// The head, or a standby while only others can hear the head.
+    pub fn grantor(&self, now: Time) -> SocketAddr {
+        let suspicion = self.suspicion.as_ref().filter(|suspicion| {
+            suspicion.lasted(now) > DEAD_AFTER && suspicion.has_heard(now, self.head.address, DEAD_AFTER)
+        });
+        let standby = self.standbys().iter().find(|&&standby| {
+            standby != self.head.address && suspicion.is_some_and(|it| it.has_heard(now, standby, DEAD_AFTER))
+        });
+        *standby.unwrap_or(&self.head.address)
     }
 
     /// Any node in the city is about as near as the head.
@@ -93,11 +90,16 @@ impl Member {
         self.view.as_ref().map(|view| self.source(view.catch_up_source))
     }
 
-    /// The first parent and the gossip peer, in turn.
-    pub fn repair_source(&self, tries: u8) -> Option<Source> {
+    /// The parent, the spare parent and the gossip peer, in turn. The root's children have nothing that it lacks,
+    /// so it asks the head, and then its `far` parent.
+    pub fn repair_source(&self, tries: u8, far: Option<Source>) -> Option<Source> {
         let view = self.view.as_ref()?;
-        let parent = view.parents.first().filter(|_| tries.is_multiple_of(2));
-        Some(self.source(*parent.unwrap_or(&view.gossip_peer)))
+        let near = *view.parents.get(usize::from(tries % 3)).unwrap_or(&view.gossip_peer);
+        Some(match far {
+            Some(far) if tries % 3 == 2 || self.suspicion.is_some() => far,
+            Some(_) => self.head.source(),
+            None => self.source(near),
+        })
     }
 
     /// Whom to ask while the first parent is silent: the spare parent and the gossip peer, in turn.
@@ -108,7 +110,7 @@ impl Member {
 
     pub fn excuse_silence(&mut self) {
         self.head.excuse();
-        self.probe = None;
+        self.suspicion = None;
     }
 
     /// Takes the answer to an ask that was sent at `asked`. Returns the view, if the head has given a new one.
@@ -119,118 +121,89 @@ impl Member {
         placement: Option<Placement>,
         cx: &mut Context,
     ) -> Option<&CityView> {
-        self.parents
-            .iter_mut()
-            .filter(|parent| parent.address == from)
-            .for_each(|parent| parent.answered(now, asked));
-        let is_standby = self.is_standby(from);
-        self.probe.iter_mut().filter(|_| is_standby).for_each(|probe| probe.hear(from));
-        // Whoever gives a placement knows of a live head, so no standby need take over.
-        self.probe.take_if(|_| placement.is_some());
-        match placement? {
-            Placement::Redirect(head) if head == self.head.address => self.heard_indirectly = asked,
-            // A standby that was probed has just taken over.
-            Placement::View(_) if from != self.head.address => {
-                self.follow(now, from, HeadCause::Redirected, cx)
-            }
-            Placement::View(view) => {
+        let is_from_head = from == self.head.address;
+        self.health.hear(now, (from, asked), is_from_head);
+        let is_probed = !is_from_head && self.standbys().contains(&from);
+        let mut suspicion = self.suspicion.as_mut().filter(|_| is_probed);
+        suspicion.iter_mut().for_each(|suspicion| suspicion.hear(now, from));
+        let named = match placement? {
+            Placement::View(view) if is_from_head => {
                 self.head.answered(now, asked);
-                (self.standbys_tried, self.last_head) = (0, from);
+                self.suspicion = None;
                 return Some(self.view.insert(view));
             }
-            Placement::Redirect(head) if from == self.head.address && head != cx.address() => {
-                self.follow(now, head, HeadCause::Redirected, cx);
-                self.standbys_tried = 0;
-            }
-            Placement::Redirect(_) => {}
-        }
-        None
-    }
-
-    fn follow(&mut self, now: Time, head: SocketAddr, cause: HeadCause, cx: &mut Context) {
-        self.head = Contact::new(head);
-        cx.events.emit(now, Event::HeadChanged { head: Some(head), cause });
-    }
-
-    /// Turns to the next standby if the head is dead. Returns what to become if this edge stops being a member.
-    pub fn review(&mut self, now: Time, cx: &mut Context) -> Option<Change> {
-        let is_heard_indirectly = now - self.heard_indirectly <= HEAD_DEAD_AFTER;
-        let patience = match () {
-            () if is_heard_indirectly => MEMBER_GIVES_UP_ALONE_AFTER,
-            () if self.last_head == self.head.address && self.view.is_some() => HEAD_DEAD_AFTER,
-            () => NEW_HEAD_DEAD_AFTER,
+            Placement::View(_) => from,
+            Placement::Redirect(head) => head,
         };
-        if !is_heard_indirectly && self.head.is_overdue(now, PROBE_STANDBYS_AFTER) {
-            self.probe.get_or_insert_with(|| StandbyProbe::new(now));
-        }
-        while self.head.is_overdue(now, patience) || self.awaits_absent_standby(now, cx.address()) {
-            let Some(view) = &self.view else { return Some(Change::Rejoin(Vec::new())) };
-            match view.standbys.get(self.standbys_tried) {
-                None => return Some(Change::Rejoin(view.standbys.to_vec())),
-                Some(&standby) if standby == cx.address() => {
-                    return Some(Change::Succeed(self.last_head, view.clone()));
-                }
-                Some(&standby) => self.follow(now, standby, HeadCause::HeadSilent, cx),
-            }
-            self.standbys_tried += 1;
+        if named == self.head.address {
+            suspicion?.hear(now, named);
+        } else if named != cx.address() && (is_from_head || suspicion.is_some()) {
+            // What the last head left unanswered says nothing of this one, or of this member.
+            (self.head, self.suspicion, self.health) = (Contact::new(named), None, Health::default());
+            cx.events.emit(now, Event::HeadChanged { head: Some(named), cause: HeadCause::Redirected });
         }
         None
     }
 
-    fn awaits_absent_standby(&self, now: Time, own: SocketAddr) -> bool {
-        let line =
-            self.view.as_ref().and_then(|view| view.standbys.get(self.standbys_tried.checked_sub(1)?..));
-        self.probe.as_ref().zip(line).is_some_and(|(probe, line)| probe.passes_over_first(now, line, own))
+    /// A standby takes over when the head and all before it in the line are dead. Other members only wait to be
+    /// told who has.
+    pub fn review(&mut self, now: Time, own: SocketAddr) -> Option<Change> {
+        if self.head.is_overdue(now, SUSPECT_AFTER) {
+            self.suspicion.get_or_insert_with(|| Suspicion::new(now));
+        }
+        let suspicion = self.suspicion.as_ref()?;
+        let before = self.standbys().iter().take_while(|&&standby| standby != own);
+        let silence = before.chain([&self.head.address]).map(|&node| suspicion.silence(now, node)).min()?;
+        match self.standbys().contains(&own) {
+            true => (silence >= DEAD_AFTER).then_some(Change::Succeed),
+            false => (silence >= MEMBER_SILENT_AFTER).then_some(Change::Rejoin),
+        }
     }
 
-    /// The asks that are due: to parents old and new, the head, the gossip peer, and standbys if the head is suspect.
-    pub fn turns(&mut self, now: Time, is_sparse: bool, cx: &mut Context) -> Vec<Turn> {
-        let (own, parents) = (cx.address(), if cx.tuning().push { 1 + usize::from(is_sparse) } else { 0 });
-        let mut turns: Vec<_> = self.adopt_parents(parents).into_iter().map(Turn::plain).collect();
-        let relays = self.parents.iter_mut().filter(|parent| parent.address != self.head.address);
-        turns.extend(
-            relays.filter_map(|relay| relay.take_turn(now, ASK_RELAY).then(|| Turn::plain(relay.address))),
-        );
-        let cadence =
-            if self.is_standby(own) && self.standbys_tried == 0 { ASK_HEAD_AS_STANDBY } else { ASK_HEAD };
-        if self.head.take_turn(now, cadence) {
-            turns.push(Turn::plain(self.head.address));
+    /// Wants the parents that the view names. The spare is wanted only while traffic is sparse.
+    pub fn want_parents(&self, now: Time, is_sparse: bool, parents: &mut Parents) {
+        let Some(view) = &self.view else { return };
+        let link = if view.is_root { Link::Entry } else { Link::Tree };
+        for (&parent, spare) in view.parents.iter().zip([0, StreamMask::MAX]).take(1 + usize::from(is_sparse))
+        {
+            parents.want(
+                now,
+                parent,
+                Subscription { streams: StreamMask::MAX, slack: view.slack, spare },
+                link,
+            );
         }
-        let Some(view) = &self.view else { return turns };
-        if self.next_gossip <= now {
+        view.feeds.iter().for_each(|&(parent, streams)| parents.want(now, parent, streams, Link::Far));
+    }
+
+    /// The asks that are due: to the head, the gossip peer, and standbys if the head is suspect.
+    pub fn turns(&mut self, now: Time, cx: &Context) -> Vec<Turn> {
+        let asks_head = self.head.take_turn(now, ASK_HEAD);
+        // With the push on, the digests of the head and the parent are gossip enough while the head answers.
+        let is_round = !cx.tuning().push && self.next_gossip <= now;
+        if is_round {
             self.next_gossip = now + Duration::from_millis(cx.tuning().gossip_ms) - TICK / 2;
-            turns.push(Turn::plain(view.gossip_peer));
         }
-
-        let is_suspect = self.probe.is_some() || self.head.is_overdue(now, HEAD_SUSPECT_AFTER);
-        let drawn = is_suspect.then(|| cx.rng.choice(&view.standbys[..]).copied()).flatten();
-        let is_probed = |standby| {
-            drawn == Some(standby) || self.probe.as_ref().is_some_and(|probe| probe.awaits(now, standby))
-        };
-        let probed = view.standbys.iter().copied().filter(|&standby| standby != own && is_probed(standby));
-        turns.extend(probed.map(|standby| Turn { is_probe: true, ..Turn::plain(standby) }));
-        turns
-    }
-
-    /// Takes up to `count` of the parents that the view names. Returns those that were dropped, which must be told.
-    fn adopt_parents(&mut self, count: usize) -> ArrayVec<SocketAddr, 2> {
-        let named: ArrayVec<_, 2> =
-            self.view.iter().flat_map(|view| &view.parents).copied().take(count).collect();
-        let dropped = self
-            .parents
-            .iter()
-            .map(|parent| parent.address)
-            .filter(|address| !named.contains(address))
-            .collect();
-        self.parents.retain(|parent| named.contains(&parent.address));
-        for address in named {
-            if !self.has_parent(address) {
-                self.parents.push(Contact::new(address));
-                if address == self.head.address {
-                    self.head.ask_soon();
+        let peer = self.view.as_ref().map(|view| view.gossip_peer).filter(|&peer| {
+            peer != self.head.address && (is_round || asks_head && self.health.has_just_missed())
+        });
+        if asks_head {
+            self.health.ask(now, peer);
+        }
+        let mut turns =
+            Vec::from_iter(asks_head.then_some(self.head.address).into_iter().chain(peer).map(Turn::plain));
+        if let Some(suspicion) = &self.suspicion {
+            // The first that answers is enough, both to vouch and to take over.
+            for &standby in
+                self.standbys().iter().filter(|&&it| it != cx.address() && it != self.head.address)
+            {
+                turns.retain(|turn| turn.address != standby);
+                turns.push(Turn { is_probe: true, ..Turn::plain(standby) });
+                if suspicion.has_heard(now, standby, SUSPECT_AFTER) {
+                    break;
                 }
             }
         }
-        dropped
+        turns
     }
 }

@@ -1,9 +1,11 @@
 //! An edge's place in its city. It joins, and is then either the city's head or a member that follows the head.
 
 mod head;
+mod health;
 mod member;
+mod parents;
 mod roster;
-mod standby_probe;
+mod suspicion;
 mod tail_loss_probe;
 
 use std::net::SocketAddr;
@@ -19,9 +21,14 @@ use crate::event::{Event, HeadCause};
 use crate::position::Progress;
 use crate::status::Role;
 use crate::timing::{JOIN_INTERVAL, MEMBER_ROUND_TRIP};
-use crate::wire::{Advice, Answer, Ask, Body, CityId, CityRow, Neighbours, Placement, Profile, Subscription};
+use crate::wire::{
+    Advice, Answer, Ask, Body, CityId, CityRow, Link, MemberReport, Neighbours, Placement, Profile,
+    Subscription,
+};
 use head::Head;
+use health::Health;
 use member::{Change, Member};
+use parents::Parents;
 use tail_loss_probe::TailLossProbe;
 
 enum Place {
@@ -31,8 +38,8 @@ enum Place {
 }
 
 impl Place {
-    fn following(head: SocketAddr) -> Self {
-        Self::Member(Box::new(Member::new(head)))
+    fn following(head: SocketAddr, health: Health) -> Self {
+        Self::Member(Box::new(Member::new(head, health)))
     }
 }
 
@@ -40,6 +47,9 @@ pub(crate) struct Membership {
     place: Place,
     /// The nearest other cities, which an edge remembers through every change of head.
     neighbours: Neighbours,
+    /// They outlast a change of place too, so the push flows meanwhile.
+    parents: Parents,
+    is_leaving: bool,
     tail_probe: TailLossProbe,
 }
 
@@ -48,6 +58,8 @@ impl Membership {
         Self {
             place: Place::Joining { next_try: now, acquaintances: Vec::new() },
             neighbours: Neighbours::new(),
+            parents: Parents::default(),
+            is_leaving: false,
             tail_probe: TailLossProbe::new(),
         }
     }
@@ -83,7 +95,13 @@ impl Membership {
 
     /// Only a head has one. `depth` is that of its confirmation, if that is fresh.
     pub fn profile(&self, depth: Option<u8>) -> Option<Profile> {
-        self.head().map(|head| head.profile(depth))
+        let mut profile = self.head()?.profile(depth);
+        // With nobody to take over, it can only send other cities elsewhere.
+        if self.is_leaving {
+            profile.routes.fill(None);
+            profile.depth = None;
+        }
+        Some(profile)
     }
 
     /// Only a member has one.
@@ -92,12 +110,17 @@ impl Membership {
     }
 
     /// Only a member has one.
+    pub fn assigned_grantor(&self, now: Time) -> Option<SocketAddr> {
+        self.member().map(|member| member.grantor(now))
+    }
+
+    /// Only a member has one.
     pub fn assigned_catch_up_source(&self) -> Option<Source> {
         self.member()?.catch_up_source()
     }
 
     pub fn keeps_long_history(&self, own: SocketAddr) -> bool {
-        self.member().is_none_or(|member| member.is_standby(own))
+        self.member().is_none_or(|member| member.standbys().contains(&own))
     }
 
     /// Lowers `applied` to what every confirmed member has applied, if this edge is their head.
@@ -106,25 +129,28 @@ impl Membership {
     }
 
     pub fn parents(&self) -> Vec<SocketAddr> {
-        match &self.place {
-            Place::Head(head) => head.overlay().all_parents(),
-            Place::Member(member) => member.parents(),
-            Place::Joining { .. } => Vec::new(),
-        }
+        let mut parents = self.overlay().map(Overlay::all_parents).unwrap_or_default();
+        let others = Vec::from_iter(self.parents.addresses().filter(|other| !parents.contains(other)));
+        parents.extend(others);
+        parents
     }
 
     /// The streams that this edge wants pushed from `parent`.
-    pub fn subscription(&self, parent: SocketAddr) -> Subscription {
-        match &self.place {
-            Place::Head(head) => head.overlay().subscription(parent),
-            Place::Member(member) => member.subscription(parent),
-            Place::Joining { .. } => Subscription::default(),
+    pub fn subscription(&self, parent: SocketAddr, config: &Config) -> (Subscription, Link) {
+        let own = self.parents.subscription(parent);
+        let Some(head) = self.head() else { return own.unwrap_or_default() };
+        let routed = head.subscription(parent, config.intakes.len());
+        match own {
+            // A new head keeps what it took as the root, until it has routes.
+            Some((own, link)) => (Subscription { streams: own.streams | routed.streams, ..own }, link),
+            None => (routed, Link::Far),
         }
     }
 
-    /// Whether this edge may pull from a peer. Only heads pull from other cities, so a frame crosses to a city once.
+    /// Whether this edge may pull from a peer. Only heads gossip with other cities, so a frame crosses to a city once.
     pub fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
         match &self.place {
+            _ if self.parents.far_addresses().any(|parent| parent == address) && !self.is_head() => None,
             Place::Head(head) if is_far => head.overlay().source(now, address),
             Place::Head(_) => Some(Source { address, round_trip: MEMBER_ROUND_TRIP }),
             Place::Member(member) if !is_far => Some(member.source(address)),
@@ -136,7 +162,7 @@ impl Membership {
     pub fn repair_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
         match &self.place {
             Place::Head(head) => head.overlay().repair_source(now, stream, tries),
-            Place::Member(member) => member.repair_source(tries),
+            Place::Member(member) => member.repair_source(tries, self.parents.far_source(now, stream)),
             Place::Joining { .. } => None,
         }
     }
@@ -153,10 +179,10 @@ impl Membership {
         let head = match &mut self.place {
             Place::Head(_) if is_own_city => Some(cx.address()),
             Place::Head(head) => Some(head.overlay_mut().welcome(now, city, joiner)),
-            Place::Member(member) if is_own_city => member.trusted_head(now),
+            Place::Member(member) if is_own_city => member.trusted_head(),
             // Only heads know other cities. The message names the joiner, so the head can answer it directly.
             Place::Member(member) => {
-                network.send(member.trusted_head(now).as_slice(), message);
+                network.send(member.trusted_head().as_slice(), message);
                 None
             }
             Place::Joining { .. } => None,
@@ -173,7 +199,7 @@ impl Membership {
             let acquaintances = acquaintances.drain(..).chain([from]);
             Place::Head(Box::new(Head::new(now, cx.config(), 0, &self.neighbours, acquaintances)))
         } else {
-            Place::following(head)
+            Place::following(head, Health::default())
         };
         cx.events.emit(now, Event::HeadChanged { head: Some(head), cause: HeadCause::Joined });
     }
@@ -204,12 +230,21 @@ impl Membership {
         ask: &Ask,
         cx: &mut Context,
     ) -> Option<Placement> {
+        // A head hands over by following its successor.
+        if ask.member.is_some_and(|report| !report.is_probe)
+            && let Some(member) = self.member().filter(|member| member.head() == from)
+        {
+            self.move_to(now, (self.succeed(now, member, cx.config()), HeadCause::HandedOver), cx);
+        }
         match &mut self.place {
             Place::Head(head) => {
                 head.overlay_mut().hear(now, from, ask.profile.clone(), None);
                 head.place(now, from, ask, &mut cx.rng)
             }
-            Place::Member(member) => ask.member.and(member.trusted_head(now)).map(Placement::Redirect),
+            Place::Member(member) => {
+                let head = if ask.member?.is_probe { member.vouch(now) } else { member.trusted_head() };
+                head.map(Placement::Redirect)
+            }
             Place::Joining { .. } => None,
         }
     }
@@ -217,6 +252,7 @@ impl Membership {
     /// Takes the profile or the placement out of the answer.
     pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, cx: &mut Context) {
         let asked = answer.nonce.sent;
+        self.parents.hear(now, (from, asked));
         match &mut self.place {
             Place::Head(head) => head.overlay_mut().hear(now, from, answer.profile.take(), Some(asked)),
             Place::Member(member) => {
@@ -245,6 +281,32 @@ impl Membership {
         self.tail_probe.due()
     }
 
+    pub fn is_root(&self) -> bool {
+        self.member().is_some_and(Member::is_root)
+    }
+
+    /// From now on this edge sheds its duties, and takes no new ones.
+    pub fn begin_leaving(&mut self) {
+        self.is_leaving = true;
+    }
+
+    /// Ends the subscriptions inside the city, and returns the parents to tell.
+    pub fn drop_parents(&mut self) -> Vec<SocketAddr> {
+        self.parents.clear()
+    }
+
+    /// Adds what the city knows to a member's report.
+    pub fn report(&self, now: Time, report: MemberReport) -> Option<MemberReport> {
+        let health = self.member()?.health();
+        Some(MemberReport {
+            is_leaving: self.is_leaving,
+            misses: health.misses(),
+            head_blame: health.head_blame(),
+            far_streams: self.parents.far_streams(now),
+            ..report
+        })
+    }
+
     /// This process was frozen, so nobody else is to blame for the silence.
     pub fn excuse_silence(&mut self, now: Time) {
         match &mut self.place {
@@ -256,11 +318,8 @@ impl Membership {
 
     /// Acts on who has fallen silent, which may change this edge's place, and then keeps that place up.
     pub fn review(&mut self, now: Time, is_sparse: bool, cx: &mut Context, network: &mut impl Network) {
-        while let Some((place, cause)) = self.next_place(now, cx) {
-            self.place = place;
-            cx.counters.head_changes += 1;
-            let head = if self.is_head() { Some(cx.address()) } else { self.followed_head() };
-            cx.events.emit(now, Event::HeadChanged { head, cause });
+        if let Some(next) = self.next_place(now, cx.config()) {
+            self.move_to(now, next, cx);
         }
         match &mut self.place {
             Place::Head(head) => {
@@ -279,22 +338,35 @@ impl Membership {
         }
     }
 
-    fn next_place(&mut self, now: Time, cx: &mut Context) -> Option<(Place, HeadCause)> {
+    fn next_place(&mut self, now: Time, config: &Config) -> Option<(Place, HeadCause)> {
         match &mut self.place {
             Place::Head(head) => {
-                head.review(now, cx.config()).map(|(next, cause)| (Place::following(next), cause))
+                let (next, cause) = head.review(now, config, self.is_leaving)?;
+                let health = if cause == HeadCause::Outranked { Health::default() } else { Health::poor() };
+                Some((Place::following(next, health), cause))
             }
-            Place::Member(member) => Some(match member.review(now, cx)? {
-                Change::Succeed(former, view) => {
-                    let head = Head::succeed(now, cx.config(), &self.neighbours, former, &view);
-                    (Place::Head(Box::new(head)), HeadCause::HeadSilent)
-                }
-                Change::Rejoin(acquaintances) => {
+            Place::Member(member) => Some(match member.review(now, config.address)? {
+                Change::Succeed => (self.succeed(now, self.member()?, config), HeadCause::HeadSilent),
+                Change::Rejoin => {
+                    let acquaintances = member.standbys().to_vec();
                     (Place::Joining { next_try: now, acquaintances }, HeadCause::StandbysSilent)
                 }
             }),
             Place::Joining { .. } => None,
         }
+    }
+
+    fn succeed(&self, now: Time, was: &Member, config: &Config) -> Place {
+        let mut head = Head::succeed(now, config, &self.neighbours, was);
+        self.parents.far_addresses().for_each(|parent| head.overlay_mut().learn(now, parent));
+        Place::Head(Box::new(head))
+    }
+
+    fn move_to(&mut self, now: Time, (place, cause): (Place, HeadCause), cx: &mut Context) {
+        self.place = place;
+        cx.counters.head_changes += 1;
+        let head = if self.is_head() { Some(cx.address()) } else { self.followed_head() };
+        cx.events.emit(now, Event::HeadChanged { head, cause });
     }
 
     /// The asks that are due.
@@ -305,11 +377,24 @@ impl Membership {
         grantor: Option<SocketAddr>,
         cx: &mut Context,
     ) -> Vec<Turn> {
-        match &mut self.place {
-            Place::Head(head) => head.overlay_mut().turns(now, cx.tuning(), grantor),
-            Place::Member(member) => member.turns(now, is_sparse, cx),
-            Place::Joining { .. } => Vec::new(),
+        match &self.place {
+            Place::Head(head) if cx.tuning().push => head.want_root(now, &mut self.parents),
+            Place::Member(member) if cx.tuning().push => {
+                member.want_parents(now, is_sparse, &mut self.parents)
+            }
+            _ => {}
         }
+        let mut turns = match &mut self.place {
+            Place::Head(head) => head.overlay_mut().turns(now, cx.tuning(), grantor),
+            Place::Member(member) => member.turns(now, cx),
+            Place::Joining { .. } => Vec::new(),
+        };
+        for parent in self.parents.take_due(now) {
+            if turns.iter().all(|turn| turn.address != parent) {
+                turns.push(Turn::plain(parent));
+            }
+        }
+        turns
     }
 
     /// The city's counts, if this edge is its head and they are due. `own` says whether this edge is confirmed,

@@ -7,12 +7,15 @@ use rustc_hash::FxHashMap;
 
 use crate::position::Progress;
 use crate::timing::{MEMBER_FORGOTTEN_AFTER, MEMBER_SILENT_AFTER};
-use crate::wire::{CityRow, MemberReport, STANDBYS};
+use crate::wire::{CityRow, MemberReport, STANDBYS, Score, StreamMask};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
 const MAX_MEMBERS: usize = 8192;
 /// Each child takes a whole stream of catch-up, so a node can feed only a few.
 const CATCH_UP_FAN_OUT: usize = 3;
+/// A node is unfit if it misses this much more than its peers. Chance alone seldom makes a quarter of it.
+const UNFIT_MARGIN: Score = Score::new(1.0 / 3.0);
+const ROOT: usize = 0;
 
 struct Entry {
     address: SocketAddr,
@@ -21,8 +24,8 @@ struct Entry {
     progress: Option<Progress>,
 }
 
-/// A head's list of its live members. The push's tree follows the order in which they joined, and catch-up's tree
-/// the order of their addresses.
+/// A head's list of its live members. The push's tree follows the order in which they joined, except that unfit ones
+/// move to its leaves. Catch-up's tree follows the order of their addresses.
 pub(super) struct Roster {
     head: SocketAddr,
     fan_out: usize,
@@ -32,6 +35,9 @@ pub(super) struct Roster {
     /// When each missing member was last heard.
     missing: FxHashMap<SocketAddr, Time>,
     frames_repaired: u64,
+    /// A member that misses more is unfit.
+    most_misses: u8,
+    pub direct: usize,
 }
 
 impl Roster {
@@ -45,6 +51,8 @@ impl Roster {
             by_address,
             missing,
             frames_repaired: 0,
+            most_misses: u8::MAX,
+            direct: std::env::var("K_DIRECT").map_or(0, |it| it.parse().unwrap()),
         }
     }
 
@@ -66,6 +74,7 @@ impl Roster {
             self.places.insert(address, self.entries.len());
             self.entries.push(entry);
             self.by_address.insert(self.rank(address), address);
+            self.demote_unfit();
         }
         debug_assert!(self.places.len() == self.entries.len() && self.by_address.len() == self.entries.len());
         self.places.get(&address).copied()
@@ -82,7 +91,8 @@ impl Roster {
         }
     }
 
-    pub fn expire(&mut self, now: Time) {
+    /// Drops silent members, and moves unfit ones to where nobody depends on them.
+    pub fn review(&mut self, now: Time) {
         while let Some(&Entry { address, last_heard, .. }) =
             self.entries.iter().find(|entry| now - entry.last_heard > MEMBER_SILENT_AFTER)
         {
@@ -90,6 +100,48 @@ impl Roster {
             self.miss(address, last_heard);
         }
         self.missing.retain(|_, last_heard| now - *last_heard < MEMBER_FORGOTTEN_AFTER);
+        self.demote_unfit();
+    }
+
+    /// The lower median of the members that are staying.
+    fn median(&self, score: impl Fn(&MemberReport) -> Score) -> Score {
+        let staying = self.entries.iter().map(|entry| &entry.report).filter(|report| !report.is_leaving);
+        let mut scores = Vec::from_iter(staying.map(score));
+        let Some(last) = scores.len().checked_sub(1) else { return Score::default() };
+        *scores.select_nth_unstable(last / 2).1
+    }
+
+    pub fn blames_head(&self) -> bool {
+        self.median(|report| report.head_blame) > UNFIT_MARGIN
+    }
+
+    fn is_fit(&self, entry: &Entry) -> bool {
+        !entry.report.is_leaving && entry.report.misses.0 <= self.most_misses
+    }
+
+    /// Nobody is promoted but to replace an unfit member, so a recovery changes nothing.
+    fn demote_unfit(&mut self) {
+        self.most_misses = self.median(|report| report.misses).0.saturating_add(UNFIT_MARGIN.0);
+        let relays = self.entries.len().saturating_sub(1).div_ceil(self.fan_out);
+        for place in 0..relays {
+            if self.is_fit(&self.entries[place]) {
+                continue;
+            }
+            let fit = (place..self.entries.len()).filter(|&other| self.is_fit(&self.entries[other]));
+            let best = fit.min_by_key(|&other| {
+                let report = &self.entries[other].report;
+                (other < relays, !report.confirmed, report.misses)
+            });
+            let Some(best) = best else { return };
+            self.entries.swap(place, best);
+            self.places.extend([place, best].map(|place| (self.entries[place].address, place)));
+        }
+    }
+
+    /// The root of the tree, if it is fit, and the streams that it takes from other cities.
+    pub fn root(&self) -> Option<(SocketAddr, StreamMask)> {
+        let root = self.entries.get(ROOT).filter(|root| self.is_fit(root))?;
+        Some((root.address, root.report.far_streams))
     }
 
     pub fn miss(&mut self, address: SocketAddr, last_heard: Time) {
@@ -102,12 +154,18 @@ impl Roster {
         self.entries.iter_mut().for_each(|entry| entry.last_heard = now);
     }
 
-    /// The parent for the push, and then another for when datagrams are cheap.
+    /// The parent for the push, and a spare. The root's children have the head for a spare, and the rest have one
+    /// of those children.
     pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, 2> {
-        let parent = (place / self.fan_out).checked_sub(1);
-        let spare = (parent.unwrap_or(place) + 1) % self.fan_out.min(self.entries.len());
-        let spare = (spare != place && Some(spare) != parent).then(|| self.entries[spare].address);
-        [self.at(parent)].into_iter().chain(spare).collect()
+        let parents = match place.checked_sub(1).map(|after| after / self.fan_out) {
+            None => return [self.head].into_iter().collect(),
+            Some(ROOT) if place <= self.direct => [None, Some(ROOT)],
+            Some(ROOT) => [Some(ROOT), None],
+            Some(parent) => {
+                [Some(parent), Some(parent % self.fan_out + 1).filter(|&it| self.is_fit(&self.entries[it]))]
+            }
+        };
+        parents.map(|parent| self.at(parent)).into()
     }
 
     /// The head feeds only one, since it feeds other cities too. Each subtree is a run of addresses, so that
@@ -128,17 +186,17 @@ impl Roster {
         self.by_address.partition_point(|&other| other < address)
     }
 
-    /// Any other node of the city.
+    /// Any other member, or the head if there is none.
     pub fn gossip_peer(&self, place: usize, rng: &mut fastrand::Rng) -> SocketAddr {
-        self.at(Some(rng.usize(..self.entries.len())).filter(|&drawn| drawn != place))
+        let count = self.entries.len();
+        self.at((count > 1).then(|| (place + rng.usize(1..count)) % count))
     }
 
-    /// The head's last children, which are the last to be given children of their own.
+    /// The root comes first, since it is fed by other cities already.
     pub fn standbys(&self) -> ArrayVec<SocketAddr, STANDBYS> {
         self.entries
             .iter()
-            .take(self.fan_out.max(STANDBYS))
-            .rev()
+            .filter(|entry| self.is_fit(entry))
             .take(STANDBYS)
             .map(|entry| entry.address)
             .collect()
@@ -188,12 +246,7 @@ mod tests {
         fastrand::Rng::with_seed(1).shuffle(&mut members);
         let mut roster = Roster::new(head, 8);
         for &member in &members {
-            roster.hear(
-                Time::ZERO,
-                member,
-                MemberReport { confirmed: true, table_version: 0, frames_repaired: 0 },
-                None,
-            );
+            roster.hear(Time::ZERO, member, MemberReport::default(), None);
         }
         members.drain(..20).for_each(|member| roster.remove(member));
 
