@@ -20,8 +20,7 @@ use crate::status::NodeStatus;
 use crate::table::TableContent;
 use crate::timing::{FROZEN_AFTER, HAND_OVER_TIMEOUT, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
 use crate::wire::{
-    Answer, Ask, Body, Digest, HolderReport, Link, MAX_TRANSIT_CITIES, MemberReport, Message, OverlayRole,
-    Profile,
+    Answer, Ask, Body, Digest, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Message, OverlayRole, Profile,
 };
 
 pub struct Edge {
@@ -62,6 +61,9 @@ impl Edge {
             && !node.multicast.is_sparse()
         {
             city.hear_push(now, next_ms);
+        }
+        if let Body::Push { next_ms, .. } = body {
+            city.hear_promise(now, from, next_ms);
         }
         match body {
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
@@ -112,7 +114,7 @@ impl Edge {
         let placement = self.city.hear_ask(now, from, ask, &mut self.node.cx);
         let overlay = self.city.overlay().zip(self.profile(now));
         self.node.answer(now, (from, ask), overlay, placement, host);
-        let source = self.city.source(now, from, ask.profile.is_some() || ask.link == Link::Far);
+        let source = self.city.source(now, from, ask.profile.is_some() || ask.is_far);
         self.hear_first_word(now, &ask.digest, ask.profile.as_ref(), host);
         self.read_offers(now, (&ask.digest, ask.table), source, host);
     }
@@ -258,8 +260,8 @@ impl Edge {
         if self.started.is_some() && !self.awaits_era() {
             self.review_backlog(now, host);
         }
-        self.city.review(now, self.node.multicast.is_sparse(), &mut self.node.cx, host);
-        self.node.multicast.is_root = self.city.is_root();
+        let traffic = (self.node.multicast.is_sparse(), self.node.multicast.cities_fed());
+        self.city.review(now, traffic, &mut self.node.cx, host);
         if !self.city.is_joining() {
             self.choose_sources(now);
             self.send_asks(now, host);
@@ -302,12 +304,12 @@ impl Edge {
         let mut turns = self.city.turns(now, is_sparse, self.grantors.present(), &mut self.node.cx);
         turns.extend(self.grantors.take_due_reports(now).map(Turn::plain));
         for Turn { address, wants_peers, is_probe } in turns {
-            let (subscribe, link) = self.city.subscription(address, self.node.cx.config());
+            let (subscribe, is_far) = self.city.subscription(address);
             let is_to_head = is_probe || self.city.followed_head() == Some(address);
             let ask = Ask {
                 subscribe,
-                link,
-                profile: self.profile(now).filter(|_| link == Link::Far),
+                is_far,
+                profile: self.profile(now).filter(|_| is_far),
                 wants_peers,
                 holder: self.holder_report(now, address),
                 member: self.member_report(now, is_probe).filter(|_| is_to_head),
@@ -342,7 +344,7 @@ impl Edge {
             is_probe,
             ..MemberReport::default()
         };
-        self.city.report(now, report)
+        self.city.report(report)
     }
 
     /// A head's counts travel up the chain of grantors to an intake.
@@ -395,6 +397,11 @@ impl Edge {
 
     pub fn status(&self, now: Time) -> NodeStatus {
         self.node.status(now, self.city.role(), self.city.parents())
+    }
+
+    /// The other live edges of its city, if this edge is the head.
+    pub fn city_members(&self) -> Vec<SocketAddr> {
+        self.city.members().to_vec()
     }
 
     pub fn events(&self) -> &Events {

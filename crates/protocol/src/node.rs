@@ -26,7 +26,7 @@ use crate::streams::{Arrival, Streams};
 use crate::table::{Replica, TableContent};
 use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::wire::{
-    Answer, Ask, Body, Digest, Lateness, Link, Message, Placement, Profile, Subscription, Undecodable,
+    Answer, Ask, Body, Digest, Lateness, Message, Placement, Profile, Subscription, Undecodable,
     chunk_frames, prefixed_frames,
 };
 
@@ -207,7 +207,7 @@ impl Node {
             digest: self.streams.digest(now),
             table: self.table.offered(),
             subscribe: Subscription::default(),
-            link: Link::Tree,
+            is_far: false,
             profile: None,
             wants_peers: false,
             holder: None,

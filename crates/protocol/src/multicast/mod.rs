@@ -27,7 +27,7 @@ use crate::position::{Position, Positions};
 use crate::span::Span;
 use crate::streams::{Arrival, Streams};
 use crate::timing::FRAME_FRESH_FOR;
-use crate::wire::{Ask, Body, Digest, Lateness, Link, Pull};
+use crate::wire::{Ask, Body, Digest, Lateness, Pull};
 use push::Push;
 use repair::{Puller, Responder};
 use send_queue::Pace;
@@ -43,8 +43,6 @@ pub(crate) struct Multicast {
     puller: Puller,
     responder: Responder,
     is_sparse: bool,
-    /// Frames reach the root of a city's tree unbatched, as they reach a head.
-    pub is_root: bool,
     /// New frames that were pushed to this node since the last housekeeping.
     frames_pushed: usize,
 }
@@ -56,7 +54,6 @@ impl Multicast {
             puller: Puller::new(tuning),
             responder: Responder::new(tuning),
             is_sparse: false,
-            is_root: false,
             frames_pushed: 0,
         }
     }
@@ -68,6 +65,11 @@ impl Multicast {
 
     pub fn subscribers(&self) -> usize {
         self.push.subscribers()
+    }
+
+    /// The most cities that this node feeds with any one stream.
+    pub fn cities_fed(&self) -> usize {
+        self.push.cities_fed()
     }
 
     pub fn subscriber_addresses(&self) -> Vec<SocketAddr> {
@@ -82,12 +84,10 @@ impl Multicast {
         is_in_overlay: bool,
         tuning: &Tuning,
     ) {
-        let k = |name| std::env::var(name).is_ok();
-        let pace = match if ask.profile.is_some() { Link::Far } else { ask.link } {
-            Link::Far => Pace::between_cities(tuning),
-            Link::Tree if is_in_overlay || (self.is_root && k("K_ROOT")) => Pace::from_head(tuning),
-            Link::Entry if k(if is_in_overlay { "K_DOWN" } else { "K_UP" }) => Pace::from_head(tuning),
-            Link::Tree | Link::Entry => Pace::from_relay(tuning),
+        let pace = match (ask.profile.is_some() || ask.is_far, is_in_overlay) {
+            (true, _) => Pace::between_cities(tuning),
+            (false, true) => Pace::from_head(tuning),
+            (false, false) => Pace::from_relay(tuning),
         };
         self.push.subscribe(now, from, ask, pace);
     }

@@ -66,6 +66,14 @@ impl Push {
         self.groups.iter().map(|group| group.addresses.len()).sum()
     }
 
+    pub fn cities_fed(&self) -> usize {
+        let fed = |stream| {
+            let groups = self.groups.iter().filter(|group| group.wants.streams >> stream & 1 == 1);
+            groups.flat_map(|group| &group.subscribers).filter(|it| it.speaks_for.is_some()).count()
+        };
+        (0..crate::MAX_INTAKES).map(fed).max().unwrap_or(0)
+    }
+
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.groups.iter().flat_map(|group| &group.addresses).copied().collect()
     }

@@ -18,21 +18,6 @@ impl CityId {
     }
 }
 
-/// One bit for each stream.
-pub(crate) type StreamMask = u16;
-
-/// Where a subscriber stands to its parent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Link {
-    /// Below it in the city's tree.
-    #[default]
-    Tree,
-    /// One is the head and the other the root, at which frames enter the city.
-    Entry,
-    /// In another city.
-    Far,
-}
-
 /// A moving average of missed answers for each ask, in 64ths. A late answer counts for more than one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Score(pub u8);
@@ -55,6 +40,4 @@ pub(crate) struct MemberReport {
     pub misses: Score,
     /// How many more the head missed than peers that were asked at the same time.
     pub head_blame: Score,
-    /// The streams that it takes from other cities, as the root.
-    pub far_streams: StreamMask,
 }

@@ -7,7 +7,7 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Offered, Pieces};
-use super::city::{CityId, Link, MemberReport, Score};
+use super::city::{CityId, MemberReport, Score};
 use super::digest::{Digest, StreamDigest, StreamTime};
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{
@@ -90,7 +90,7 @@ fn ask() -> Body {
         digest: digest(),
         table: 21,
         subscribe: Subscription { streams: 3, slack: 1, spare: 2 },
-        link: Link::Far,
+        is_far: true,
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
         wants_peers: true,
         holder: Some(HolderReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),
@@ -102,7 +102,6 @@ fn ask() -> Body {
             is_leaving: true,
             misses: Score(9),
             head_blame: Score(4),
-            far_streams: 2,
         }),
     }))
 }
@@ -124,8 +123,7 @@ fn view() -> Placement {
     Placement::View(Box::new(CityView {
         term: 6,
         parents: [2, 3].map(address).into(),
-        is_root: true,
-        feeds: [(address(8), Subscription { streams: 2, slack: 2, spare: 0 })].into_iter().collect(),
+        far_parents: [(address(8), 2)].into_iter().collect(),
         slack: 2,
         catch_up_source: address(4),
         gossip_peer: address(5),

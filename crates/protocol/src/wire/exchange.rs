@@ -6,13 +6,15 @@ use arrayvec::ArrayVec;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use super::city::{CityId, Link, MemberReport, StreamMask};
+use super::city::{CityId, MemberReport};
 use super::digest::Digest;
 use super::plan::Site;
 use crate::position::{PerIntake, Positions, Progress};
 
 pub(crate) const MAX_TRANSIT_CITIES: usize = 6;
 pub(crate) const STANDBYS: usize = 4;
+/// So many leave room for the digest in an answer.
+pub(crate) const FAR_PARENTS: usize = 12;
 pub(crate) const NEIGHBOURS: usize = 5;
 
 /// The nearest heads and intakes.
@@ -27,6 +29,9 @@ pub(crate) struct Nonce {
     pub sent: Time,
 }
 
+/// One bit for each stream.
+pub(crate) type StreamMask = u16;
+
 /// What the asker wants pushed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Subscription {
@@ -37,12 +42,6 @@ pub(crate) struct Subscription {
     pub spare: StreamMask,
 }
 
-impl Subscription {
-    pub fn only(self, mask: StreamMask) -> Self {
-        Self { streams: self.streams & mask, slack: self.slack & mask, spare: self.spare & mask }
-    }
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ask {
     pub nonce: Nonce,
@@ -51,8 +50,8 @@ pub(crate) struct Ask {
     pub table: u64,
     /// Renews the asker's subscription to the push, or with no streams ends it.
     pub subscribe: Subscription,
-    /// Says nothing if there is a profile.
-    pub link: Link,
+    /// The asker has no profile, but is in another city.
+    pub is_far: bool,
     /// From heads and intakes.
     pub profile: Option<Profile>,
     pub wants_peers: bool,
@@ -158,10 +157,8 @@ pub(crate) struct CityView {
     pub term: u32,
     /// The parent, and a spare.
     pub parents: ArrayVec<SocketAddr, 2>,
-    /// Whether the member is the root of the city's tree.
-    pub is_root: bool,
-    /// For the root, the second parents of the streams.
-    pub feeds: PerIntake<(SocketAddr, Subscription)>,
+    /// For the first standby, whose spare parents they are: the head's parents, and the streams that each gives.
+    pub far_parents: ArrayVec<(SocketAddr, StreamMask), FAR_PARENTS>,
     /// The streams that reach this city with time to spare.
     pub slack: StreamMask,
     pub catch_up_source: SocketAddr,

@@ -17,12 +17,13 @@ pub(crate) use chunks::{
     CHUNK_PIECE_BYTES, ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, MAX_LISTED_SPANS, Offered,
     Pieces,
 };
-pub(crate) use city::{CityId, Link, MemberReport, Score, StreamMask};
+pub(crate) use city::{CityId, MemberReport, Score};
 pub(crate) use digest::{Digest, StreamDigest, StreamTime};
 pub(crate) use envelope::{Undecodable, append};
 pub(crate) use exchange::{
-    Answer, Ask, CityView, Grant, HolderReport, LogStanding, MAX_TRANSIT_CITIES, NEIGHBOURS, Neighbours,
-    Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS, Subscription, log_distance_us,
+    Answer, Ask, CityView, FAR_PARENTS, Grant, HolderReport, LogStanding, MAX_TRANSIT_CITIES, NEIGHBOURS,
+    Neighbours, Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS, StreamMask, Subscription,
+    log_distance_us,
 };
 pub(crate) use frames::{Lateness, chunk_frames, prefixed_frames};
 pub(crate) use message::{Body, CityRow, EraStanding, Message, Pull, Report};

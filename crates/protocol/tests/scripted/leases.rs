@@ -1,15 +1,12 @@
 //! What keeps an edge confirmed, and what that costs.
 
-use larkspur_protocol::{Terms, Tuning};
+use larkspur_protocol::Terms;
 
 use crate::network::{Fate, Net, NodeId, kind, ms, secs};
 
 /// A city whose head was paused until it was replaced, and that former head.
 pub fn with_deposed_head() -> (Net, NodeId) {
-    depose_head(Net::new(3))
-}
-
-fn depose_head(mut net: Net) -> (Net, NodeId) {
+    let mut net = Net::new(3);
     let [head, standby] = net.add_city("north");
     net[head].is_paused = true;
     net.run_until(secs(1), |net| net.is_head(standby));
@@ -45,8 +42,7 @@ fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
 
 #[test]
 fn a_former_grantor_is_told_ten_times_a_second_until_its_lease_has_run_out() {
-    // With the push on, it would go on asking intakes as the root of its city's tree.
-    let (mut net, head) = depose_head(Net::starting(3, Tuning { push: false, ..Tuning::default() }));
+    let (mut net, head) = with_deposed_head();
     let asks_in_five_seconds = [(); 4].map(|()| {
         let packets = net.record(|net| net.run(secs(5)));
         packets

@@ -2,19 +2,19 @@
 
 use std::net::SocketAddr;
 
+use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
 use super::member::Member;
-use super::parents::Parents;
 use super::roster::Roster;
 use crate::config::Config;
 use crate::event::HeadCause;
 use crate::multicast::overlay::Overlay;
-use crate::position::{PerIntake, Progress};
+use crate::position::Progress;
 use crate::timing::{CITY_ROW_INTERVAL, HEAD_BLAMED_FOR, HEAD_ISOLATED_AFTER, SUCCESSOR_KEPT_FOR};
 use crate::wire::{
-    Ask, CityId, CityRow, CityView, Link, Neighbours, OverlayRole, Placement, Profile, Rank, Slack,
-    StreamMask, Subscription,
+    Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, Slack,
+    StreamMask,
 };
 
 pub(super) struct Head {
@@ -52,6 +52,7 @@ impl Head {
         let city = others.chain([was.head()]);
         let mut head = Self::new(now, config, was.term().saturating_add(1), neighbours, city.clone());
         city.for_each(|address| head.roster.miss(address, now));
+        was.far_parents().iter().for_each(|&(parent, _)| head.overlay.learn(now, parent));
         head.resigns_at = now + SUCCESSOR_KEPT_FOR;
         head
     }
@@ -77,10 +78,9 @@ impl Head {
     ) -> Option<Placement> {
         let progress = ask.holder.as_ref().map(|holder| holder.progress.clone());
         let place = self.roster.hear(now, from, ask.member?, progress)?;
-        let is_root = self.roster.root().is_some_and(|(root, _)| root == from);
+        let is_root = self.roster.root() == Some(from);
         Some(Placement::View(Box::new(CityView {
-            is_root,
-            feeds: if is_root { self.second_parents(ask.digest.len()) } else { PerIntake::new() },
+            far_parents: self.far_parents(if is_root { ask.digest.len() as u8 } else { 0 }),
             term: self.rank.term,
             parents: self.roster.parents(place),
             slack: self.overlay.streams_with(Slack::InCity),
@@ -91,33 +91,21 @@ impl Head {
         })))
     }
 
-    fn streams_seconded_by(&self, parent: SocketAddr, streams: impl Iterator<Item = u8>) -> StreamMask {
-        let seconded = streams.filter(|&stream| self.overlay.parents(stream).get(1) == Some(&parent));
-        seconded.fold(0, |mask, stream| mask | 1 << stream)
-    }
-
-    /// What the root should take from other cities. So the city is fed whichever of the two dies.
-    fn second_parents(&self, streams: usize) -> PerIntake<(SocketAddr, Subscription)> {
-        let feed = |parent| {
-            let seconded = self.streams_seconded_by(parent, 0..streams as u8);
-            (parent, self.overlay.subscription(parent).only(seconded))
-        };
-        self.overlay.all_parents().into_iter().map(feed).filter(|(_, wanted)| wanted.streams != 0).collect()
-    }
-
-    /// The head goes on taking a second parent's streams until the root does.
-    pub fn subscription(&self, parent: SocketAddr, streams: usize) -> Subscription {
-        let at_root = self.roster.root().map_or(0, |(_, streams)| streams);
-        self.overlay
-            .subscription(parent)
-            .only(!(at_root & self.streams_seconded_by(parent, 0..streams as u8)))
-    }
-
-    pub fn want_root(&self, now: Time, parents: &mut Parents) {
-        if let Some((root, _)) = self.roster.root() {
-            let slack = self.overlay.streams_with(Slack::Everywhere);
-            parents.want(now, root, Subscription { streams: StreamMask::MAX, slack, spare: 0 }, Link::Entry);
+    /// Every stream's first parent, and then second ones as room allows.
+    fn far_parents(&self, streams: u8) -> ArrayVec<(SocketAddr, StreamMask), FAR_PARENTS> {
+        let mut all = ArrayVec::<(SocketAddr, StreamMask), FAR_PARENTS>::new();
+        for (rank, stream) in (0..2).flat_map(|rank| (0..streams).map(move |stream| (rank, stream))) {
+            let Some(&parent) = self.overlay.parents(stream).get(rank) else { continue };
+            match all.iter_mut().find(|(known, _)| *known == parent) {
+                Some((_, streams)) => *streams |= 1 << stream,
+                None => _ = all.try_push((parent, 1 << stream)),
+            }
         }
+        all
+    }
+
+    pub fn members(&self) -> &[SocketAddr] {
+        self.roster.members()
     }
 
     pub fn remove(&mut self, member: SocketAddr) {
@@ -138,9 +126,9 @@ impl Head {
         &mut self,
         now: Time,
         config: &Config,
-        is_leaving: bool,
+        (is_leaving, cities_fed): (bool, usize),
     ) -> Option<(SocketAddr, HeadCause)> {
-        self.roster.review(now);
+        self.roster.review(now, cities_fed);
         if !self.roster.blames_head() {
             self.resigns_at = self.resigns_at.max(now + HEAD_BLAMED_FOR);
         }
@@ -151,7 +139,7 @@ impl Head {
             _ if self.resigns_at <= now => HeadCause::Unfit,
             _ => return None,
         };
-        Some((self.roster.root()?.0, cause))
+        Some((self.roster.root()?, cause))
     }
 
     pub fn is_row_due(&self, now: Time) -> bool {

@@ -10,6 +10,8 @@ use larkspur_types::Time;
 use crate::timing::PROMPT_ANSWER;
 use crate::wire::Score;
 
+/// A node is unfit if it misses this much more than its peers, which is five times what chance usually makes.
+pub(super) const UNFIT_MARGIN: Score = Score::new(1.0 / 3.0);
 /// The weight of each ask in the averages.
 const GAIN: f32 = 1.0 / 32.0;
 const LOST: f32 = 1.0;

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::health::Health;
+use super::health::{Health, UNFIT_MARGIN};
 use super::parents::Parents;
 use super::suspicion::Suspicion;
 use crate::contact::{Contact, Source, Turn};
 use crate::context::Context;
 use crate::event::{Event, HeadCause};
 use crate::timing::{ASK_HEAD, DEAD_AFTER, MEMBER_SILENT_AFTER, SUSPECT_AFTER, TICK};
-use crate::wire::{CityView, Link, Placement, StreamMask, Subscription};
+use crate::wire::{CityView, Placement, StreamMask, Subscription};
 
 pub(super) enum Change {
     Succeed,
@@ -26,12 +26,21 @@ pub(super) struct Member {
     view: Option<Box<CityView>>,
     suspicion: Option<Suspicion>,
     health: Health,
+    /// Whether the parent is failing, so that the spare stands in for it.
+    needs_spare: bool,
     next_gossip: Time,
 }
 
 impl Member {
     pub fn new(head: SocketAddr, health: Health) -> Self {
-        Self { head: Contact::new(head), view: None, suspicion: None, health, next_gossip: Time::ZERO }
+        Self {
+            head: Contact::new(head),
+            view: None,
+            suspicion: None,
+            health,
+            needs_spare: false,
+            next_gossip: Time::ZERO,
+        }
     }
 
     pub fn head(&self) -> SocketAddr {
@@ -46,8 +55,8 @@ impl Member {
         self.view.as_ref().map_or(0, |view| view.term)
     }
 
-    pub fn is_root(&self) -> bool {
-        self.view.as_ref().is_some_and(|view| view.is_root)
+    pub fn far_parents(&self) -> &[(SocketAddr, StreamMask)] {
+        self.view.as_ref().map_or(&[], |view| &view.far_parents)
     }
 
     /// The line of succession.
@@ -90,16 +99,14 @@ impl Member {
         self.view.as_ref().map(|view| self.source(view.catch_up_source))
     }
 
-    /// The parent, the spare parent and the gossip peer, in turn. The root's children have nothing that it lacks,
-    /// so it asks the head, and then its `far` parent.
-    pub fn repair_source(&self, tries: u8, far: Option<Source>) -> Option<Source> {
-        let view = self.view.as_ref()?;
-        let near = *view.parents.get(usize::from(tries % 3)).unwrap_or(&view.gossip_peer);
-        Some(match far {
-            Some(far) if tries % 3 == 2 || self.suspicion.is_some() => far,
-            Some(_) => self.head.source(),
-            None => self.source(near),
-        })
+    /// The parent, the spare parent and the gossip peer in turn, or only spares while the parent is failing.
+    pub fn repair_source(&self, stream: u8, tries: u8, parents: &Parents) -> Option<Source> {
+        let (view, turn) = (self.view.as_ref()?, usize::from(tries));
+        let far =
+            view.far_parents.iter().filter(|(_, streams)| self.needs_spare && streams >> stream & 1 == 1);
+        let far = far.cycle().nth(turn).map(|&(far, _)| parents.far_source(far).unwrap_or(self.source(far)));
+        let turn = if self.needs_spare { 1 + turn % 2 } else { turn % 3 };
+        Some(far.unwrap_or(self.source(*view.parents.get(turn).unwrap_or(&view.gossip_peer))))
     }
 
     /// Whom to ask while the first parent is silent: the spare parent and the gossip peer, in turn.
@@ -160,20 +167,30 @@ impl Member {
         }
     }
 
-    /// Wants the parents that the view names. The spare is wanted only while traffic is sparse.
-    pub fn want_parents(&self, now: Time, is_sparse: bool, parents: &mut Parents) {
-        let Some(view) = &self.view else { return };
-        let link = if view.is_root { Link::Entry } else { Link::Tree };
-        for (&parent, spare) in view.parents.iter().zip([0, StreamMask::MAX]).take(1 + usize::from(is_sparse))
-        {
-            parents.want(
-                now,
-                parent,
-                Subscription { streams: StreamMask::MAX, slack: view.slack, spare },
-                link,
-            );
+    /// Wants the parent that the view names, and the spares while that is failing or they cost little.
+    /// A wrong guess only costs traffic, so this waits for no verdict on the parent.
+    pub fn want_parents(&mut self, now: Time, is_sparse: bool, parents: &mut Parents) {
+        let Some((view, &parent)) = self.view.as_ref().and_then(|view| Some((view, view.parents.first()?)))
+        else {
+            return;
+        };
+        let doubts_head = self.suspicion.is_some() || self.health.head_blame() > UNFIT_MARGIN;
+        self.needs_spare = parents.is_silent(now, parent) || (parent == self.head.address && doubts_head);
+        let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
+        parents.want(now, parent, all, false);
+        if let Some(&spare) = view.parents.get(1).filter(|_| self.needs_spare || is_sparse) {
+            let only_if_sparse = if self.needs_spare { 0 } else { StreamMask::MAX };
+            parents.want(now, spare, Subscription { spare: only_if_sparse, ..all }, false);
         }
-        view.feeds.iter().for_each(|&(parent, streams)| parents.want(now, parent, streams, Link::Far));
+        if self.needs_spare {
+            self.want_far_parents(now, parents);
+        }
+    }
+
+    pub fn want_far_parents(&self, now: Time, parents: &mut Parents) {
+        for &(parent, streams) in self.far_parents() {
+            parents.want(now, parent, Subscription { streams, ..Subscription::default() }, true);
+        }
     }
 
     /// The asks that are due: to the head, the gossip peer, and standbys if the head is suspect.

@@ -9,6 +9,7 @@ mod suspicion;
 mod tail_loss_probe;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
@@ -22,8 +23,7 @@ use crate::position::Progress;
 use crate::status::Role;
 use crate::timing::{JOIN_INTERVAL, MEMBER_ROUND_TRIP};
 use crate::wire::{
-    Advice, Answer, Ask, Body, CityId, CityRow, Link, MemberReport, Neighbours, Placement, Profile,
-    Subscription,
+    Advice, Answer, Ask, Body, CityId, CityRow, MemberReport, Neighbours, Placement, Profile, Subscription,
 };
 use head::Head;
 use health::Health;
@@ -119,6 +119,11 @@ impl Membership {
         self.member()?.catch_up_source()
     }
 
+    /// Only a head has any.
+    pub fn members(&self) -> &[SocketAddr] {
+        self.head().map_or(&[], Head::members)
+    }
+
     pub fn keeps_long_history(&self, own: SocketAddr) -> bool {
         self.member().is_none_or(|member| member.standbys().contains(&own))
     }
@@ -135,25 +140,25 @@ impl Membership {
         parents
     }
 
-    /// The streams that this edge wants pushed from `parent`.
-    pub fn subscription(&self, parent: SocketAddr, config: &Config) -> (Subscription, Link) {
-        let own = self.parents.subscription(parent);
-        let Some(head) = self.head() else { return own.unwrap_or_default() };
-        let routed = head.subscription(parent, config.intakes.len());
-        match own {
-            // A new head keeps what it took as the root, until it has routes.
-            Some((own, link)) => (Subscription { streams: own.streams | routed.streams, ..own }, link),
-            None => (routed, Link::Far),
+    /// The streams that this edge wants pushed from `parent`, and whether that is in another city.
+    pub fn subscription(&self, parent: SocketAddr) -> (Subscription, bool) {
+        let routed = self.overlay().map(|overlay| overlay.subscription(parent));
+        match self.parents.subscription(parent) {
+            Some((own, is_far)) => {
+                (Subscription { streams: own.streams | routed.unwrap_or(own).streams, ..own }, is_far)
+            }
+            None => (routed.unwrap_or_default(), routed.is_some()),
         }
     }
 
-    /// Whether this edge may pull from a peer. Only heads gossip with other cities, so a frame crosses to a city once.
+    /// Whether this edge may pull from a peer. Only a head, or a standby in its place, pulls from other cities.
     pub fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
         match &self.place {
-            _ if self.parents.far_addresses().any(|parent| parent == address) && !self.is_head() => None,
             Place::Head(head) if is_far => head.overlay().source(now, address),
             Place::Head(_) => Some(Source { address, round_trip: MEMBER_ROUND_TRIP }),
-            Place::Member(member) if !is_far => Some(member.source(address)),
+            Place::Member(member) if !is_far => {
+                Some(self.parents.far_source(address).unwrap_or(member.source(address)))
+            }
             _ => None,
         }
     }
@@ -162,7 +167,7 @@ impl Membership {
     pub fn repair_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
         match &self.place {
             Place::Head(head) => head.overlay().repair_source(now, stream, tries),
-            Place::Member(member) => member.repair_source(tries, self.parents.far_source(now, stream)),
+            Place::Member(member) => member.repair_source(stream, tries, &self.parents),
             Place::Joining { .. } => None,
         }
     }
@@ -232,9 +237,10 @@ impl Membership {
     ) -> Option<Placement> {
         // A head hands over by following its successor.
         if ask.member.is_some_and(|report| !report.is_probe)
-            && let Some(member) = self.member().filter(|member| member.head() == from)
+            && self.followed_head() == Some(from)
+            && let Some(place) = self.succeed(now, cx.config())
         {
-            self.move_to(now, (self.succeed(now, member, cx.config()), HeadCause::HandedOver), cx);
+            self.move_to(now, (place, HeadCause::HandedOver), cx);
         }
         match &mut self.place {
             Place::Head(head) => {
@@ -252,7 +258,7 @@ impl Membership {
     /// Takes the profile or the placement out of the answer.
     pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &mut Answer, cx: &mut Context) {
         let asked = answer.nonce.sent;
-        self.parents.hear(now, (from, asked));
+        self.parents.hear_answer(now, (from, asked));
         match &mut self.place {
             Place::Head(head) => head.overlay_mut().hear(now, from, answer.profile.take(), Some(asked)),
             Place::Member(member) => {
@@ -281,8 +287,8 @@ impl Membership {
         self.tail_probe.due()
     }
 
-    pub fn is_root(&self) -> bool {
-        self.member().is_some_and(Member::is_root)
+    pub fn hear_promise(&mut self, now: Time, from: SocketAddr, next_ms: u8) {
+        self.parents.hear_push(now, from, (next_ms > 0).then(|| Duration::from_millis(next_ms.into())));
     }
 
     /// From now on this edge sheds its duties, and takes no new ones.
@@ -296,13 +302,12 @@ impl Membership {
     }
 
     /// Adds what the city knows to a member's report.
-    pub fn report(&self, now: Time, report: MemberReport) -> Option<MemberReport> {
+    pub fn report(&self, report: MemberReport) -> Option<MemberReport> {
         let health = self.member()?.health();
         Some(MemberReport {
             is_leaving: self.is_leaving,
             misses: health.misses(),
             head_blame: health.head_blame(),
-            far_streams: self.parents.far_streams(now),
             ..report
         })
     }
@@ -317,8 +322,14 @@ impl Membership {
     }
 
     /// Acts on who has fallen silent, which may change this edge's place, and then keeps that place up.
-    pub fn review(&mut self, now: Time, is_sparse: bool, cx: &mut Context, network: &mut impl Network) {
-        if let Some(next) = self.next_place(now, cx.config()) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        (is_sparse, cities_fed): (bool, usize),
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        if let Some(next) = self.next_place(now, cities_fed, cx.config()) {
             self.move_to(now, next, cx);
         }
         match &mut self.place {
@@ -338,15 +349,15 @@ impl Membership {
         }
     }
 
-    fn next_place(&mut self, now: Time, config: &Config) -> Option<(Place, HeadCause)> {
+    fn next_place(&mut self, now: Time, cities_fed: usize, config: &Config) -> Option<(Place, HeadCause)> {
         match &mut self.place {
             Place::Head(head) => {
-                let (next, cause) = head.review(now, config, self.is_leaving)?;
+                let (next, cause) = head.review(now, config, (self.is_leaving, cities_fed))?;
                 let health = if cause == HeadCause::Outranked { Health::default() } else { Health::poor() };
                 Some((Place::following(next, health), cause))
             }
             Place::Member(member) => Some(match member.review(now, config.address)? {
-                Change::Succeed => (self.succeed(now, self.member()?, config), HeadCause::HeadSilent),
+                Change::Succeed => (self.succeed(now, config)?, HeadCause::HeadSilent),
                 Change::Rejoin => {
                     let acquaintances = member.standbys().to_vec();
                     (Place::Joining { next_try: now, acquaintances }, HeadCause::StandbysSilent)
@@ -356,10 +367,13 @@ impl Membership {
         }
     }
 
-    fn succeed(&self, now: Time, was: &Member, config: &Config) -> Place {
-        let mut head = Head::succeed(now, config, &self.neighbours, was);
-        self.parents.far_addresses().for_each(|parent| head.overlay_mut().learn(now, parent));
-        Place::Head(Box::new(head))
+    /// Takes over as head. The last head's parents feed it until it has routes.
+    fn succeed(&mut self, now: Time, config: &Config) -> Option<Place> {
+        let Place::Member(was) = &self.place else { return None };
+        if config.tuning.push {
+            was.want_far_parents(now, &mut self.parents);
+        }
+        Some(Place::Head(Box::new(Head::succeed(now, config, &self.neighbours, was))))
     }
 
     fn move_to(&mut self, now: Time, (place, cause): (Place, HeadCause), cx: &mut Context) {
@@ -377,12 +391,10 @@ impl Membership {
         grantor: Option<SocketAddr>,
         cx: &mut Context,
     ) -> Vec<Turn> {
-        match &self.place {
-            Place::Head(head) if cx.tuning().push => head.want_root(now, &mut self.parents),
-            Place::Member(member) if cx.tuning().push => {
-                member.want_parents(now, is_sparse, &mut self.parents)
-            }
-            _ => {}
+        if let Place::Member(member) = &mut self.place
+            && cx.tuning().push
+        {
+            member.want_parents(now, is_sparse, &mut self.parents);
         }
         let mut turns = match &mut self.place {
             Place::Head(head) => head.overlay_mut().turns(now, cx.tuning(), grantor),

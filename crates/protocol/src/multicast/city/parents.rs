@@ -1,76 +1,88 @@
-//! The subscriptions that an edge's place in its city gives it. A head's to other cities are the overlay's.
+//! The subscriptions that an edge takes as a member. A head's are the overlay's.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
 use crate::contact::{Contact, Source};
-use crate::timing::{ASK_RELAY, PARENT_LINGERS_FOR};
-use crate::wire::{Link, StreamMask, Subscription};
+use crate::timing::{ASK_RELAY, PARENT_LINGERS_FOR, TICK};
+use crate::wire::Subscription;
+
+/// A parent is silent once so many of the pushes that it promised could have come.
+const SILENT_AFTER_PUSHES: u32 = 3;
 
 struct Parent {
     contact: Contact,
     subscription: Subscription,
-    link: Link,
+    is_far: bool,
     wanted_until: Time,
+    silent_at: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Parents(Vec<Parent>);
 
 impl Parents {
-    fn find(&self, address: SocketAddr) -> Option<&Parent> {
+    fn get(&self, address: SocketAddr) -> Option<&Parent> {
         self.0.iter().find(|parent| parent.contact.address == address)
+    }
+
+    fn get_mut(&mut self, address: SocketAddr) -> Option<&mut Parent> {
+        self.0.iter_mut().find(|parent| parent.contact.address == address)
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.0.iter().map(|parent| parent.contact.address)
     }
 
-    pub fn subscription(&self, address: SocketAddr) -> Option<(Subscription, Link)> {
-        self.find(address).map(|parent| (parent.subscription, parent.link))
+    /// With whether the parent is in another city.
+    pub fn subscription(&self, address: SocketAddr) -> Option<(Subscription, bool)> {
+        self.get(address).map(|parent| (parent.subscription, parent.is_far))
+    }
+
+    /// A parent in another city, once its round trip is known.
+    pub fn far_source(&self, address: SocketAddr) -> Option<Source> {
+        let parent = self.get(address).filter(|parent| parent.is_far)?;
+        parent.contact.last_answered().map(|_| parent.contact.source())
     }
 
     /// Keeps the subscription for a while, so that a change of parent leaves no gap.
-    pub fn want(&mut self, now: Time, address: SocketAddr, subscription: Subscription, link: Link) {
+    pub fn want(&mut self, now: Time, address: SocketAddr, subscription: Subscription, is_far: bool) {
         let wanted_until = now + PARENT_LINGERS_FOR;
-        match self.0.iter_mut().find(|parent| parent.contact.address == address) {
+        match self.get_mut(address) {
             Some(parent) => {
-                if (parent.subscription, parent.link) != (subscription, link) {
+                if parent.subscription != subscription {
                     parent.contact.ask_soon();
                 }
-                (parent.subscription, parent.link, parent.wanted_until) = (subscription, link, wanted_until);
+                (parent.subscription, parent.wanted_until) = (subscription, wanted_until);
             }
-            None => self.0.push(Parent { contact: Contact::new(address), subscription, link, wanted_until }),
+            None => {
+                let contact = Contact::new(address);
+                self.0.push(Parent { contact, subscription, is_far, wanted_until, silent_at: Time::NEVER });
+            }
         }
     }
 
-    pub fn hear(&mut self, now: Time, (from, asked): (SocketAddr, Time)) {
-        let parents = self.0.iter_mut().filter(|parent| parent.contact.address == from);
-        parents.for_each(|parent| parent.contact.answered(now, asked));
+    /// `next` is when the next push is promised, if it is.
+    pub fn hear_push(&mut self, now: Time, from: SocketAddr, next: Option<Duration>) {
+        if let Some(parent) = self.get_mut(from) {
+            parent.silent_at = next.map_or(Time::NEVER, |next| now + next * SILENT_AFTER_PUSHES + TICK / 2);
+        }
     }
 
-    fn far(&self) -> impl Iterator<Item = &Parent> {
-        self.0.iter().filter(|parent| parent.link == Link::Far)
+    pub fn hear_answer(&mut self, now: Time, (from, asked): (SocketAddr, Time)) {
+        if let Some(parent) = self.get_mut(from) {
+            parent.contact.answered(now, asked);
+            // It is alive, so only the last push before a lull was lost.
+            if parent.silent_at <= asked {
+                parent.silent_at = Time::NEVER;
+            }
+        }
     }
 
-    pub fn far_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.far().map(|parent| parent.contact.address)
-    }
-
-    fn answering_far(&self, now: Time) -> impl Iterator<Item = &Parent> {
-        self.far()
-            .filter(move |it| it.contact.last_answered().is_some() && !it.contact.is_lost(now, ASK_RELAY))
-    }
-
-    /// The streams that come from another city.
-    pub fn far_streams(&self, now: Time) -> StreamMask {
-        self.answering_far(now).fold(0, |mask, parent| mask | parent.subscription.streams)
-    }
-
-    pub fn far_source(&self, now: Time, stream: u8) -> Option<Source> {
-        let feeding = self.answering_far(now).filter(|it| it.subscription.streams >> stream & 1 == 1);
-        feeding.max_by_key(|parent| parent.wanted_until).map(|parent| parent.contact.source())
+    pub fn is_silent(&self, now: Time, address: SocketAddr) -> bool {
+        self.get(address).is_some_and(|parent| parent.silent_at <= now)
     }
 
     /// The asks that are due, which include one to tell each parent that is dropped.

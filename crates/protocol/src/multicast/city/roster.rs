@@ -5,16 +5,15 @@ use arrayvec::ArrayVec;
 use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
+use super::health::UNFIT_MARGIN;
 use crate::position::Progress;
 use crate::timing::{MEMBER_FORGOTTEN_AFTER, MEMBER_SILENT_AFTER};
-use crate::wire::{CityRow, MemberReport, STANDBYS, Score, StreamMask};
+use crate::wire::{CityRow, MemberReport, STANDBYS, Score};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
 const MAX_MEMBERS: usize = 8192;
 /// Each child takes a whole stream of catch-up, so a node can feed only a few.
 const CATCH_UP_FAN_OUT: usize = 3;
-/// A node is unfit if it misses this much more than its peers. Chance alone seldom makes a quarter of it.
-const UNFIT_MARGIN: Score = Score::new(1.0 / 3.0);
 const ROOT: usize = 0;
 
 struct Entry {
@@ -37,7 +36,8 @@ pub(super) struct Roster {
     frames_repaired: u64,
     /// A member that misses more is unfit.
     most_misses: u8,
-    pub direct: usize,
+    /// How many the head feeds besides the root.
+    direct: usize,
 }
 
 impl Roster {
@@ -52,7 +52,7 @@ impl Roster {
             missing,
             frames_repaired: 0,
             most_misses: u8::MAX,
-            direct: std::env::var("K_DIRECT").map_or(0, |it| it.parse().unwrap()),
+            direct: 0,
         }
     }
 
@@ -92,7 +92,8 @@ impl Roster {
     }
 
     /// Drops silent members, and moves unfit ones to where nobody depends on them.
-    pub fn review(&mut self, now: Time) {
+    pub fn review(&mut self, now: Time, cities_fed: usize) {
+        self.direct = self.fan_out.saturating_sub(cities_fed);
         while let Some(&Entry { address, last_heard, .. }) =
             self.entries.iter().find(|entry| now - entry.last_heard > MEMBER_SILENT_AFTER)
         {
@@ -109,6 +110,10 @@ impl Roster {
         let mut scores = Vec::from_iter(staying.map(score));
         let Some(last) = scores.len().checked_sub(1) else { return Score::default() };
         *scores.select_nth_unstable(last / 2).1
+    }
+
+    pub fn members(&self) -> &[SocketAddr] {
+        &self.by_address
     }
 
     pub fn blames_head(&self) -> bool {
@@ -138,10 +143,9 @@ impl Roster {
         }
     }
 
-    /// The root of the tree, if it is fit, and the streams that it takes from other cities.
-    pub fn root(&self) -> Option<(SocketAddr, StreamMask)> {
-        let root = self.entries.get(ROOT).filter(|root| self.is_fit(root))?;
-        Some((root.address, root.report.far_streams))
+    /// The root of the tree, if it is fit.
+    pub fn root(&self) -> Option<SocketAddr> {
+        self.entries.get(ROOT).filter(|root| self.is_fit(root)).map(|root| root.address)
     }
 
     pub fn miss(&mut self, address: SocketAddr, last_heard: Time) {
@@ -154,8 +158,8 @@ impl Roster {
         self.entries.iter_mut().for_each(|entry| entry.last_heard = now);
     }
 
-    /// The parent for the push, and a spare. The root's children have the head for a spare, and the rest have one
-    /// of those children.
+    /// The parent for the push, and a spare. The head feeds the root. Those two share the next level, where each is
+    /// the other's spare. The rest have a spare from that level.
     pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, 2> {
         let parents = match place.checked_sub(1).map(|after| after / self.fan_out) {
             None => return [self.head].into_iter().collect(),
@@ -192,7 +196,7 @@ impl Roster {
         self.at((count > 1).then(|| (place + rng.usize(1..count)) % count))
     }
 
-    /// The root comes first, since it is fed by other cities already.
+    /// The root comes first, since the city turns to it whenever the head is silent.
     pub fn standbys(&self) -> ArrayVec<SocketAddr, STANDBYS> {
         self.entries
             .iter()
