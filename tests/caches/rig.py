@@ -20,6 +20,7 @@ from urllib.parse import urlsplit
 
 PATIENCE_S = 60
 LARKSPUR = Path(os.environ["LARKSPUR"])
+SMALL_WORLD = "--servers 6 --intakes london,frankfurt,paris"
 MODULES = Path(__file__).resolve().parents[2] / "modules"
 
 
@@ -85,16 +86,19 @@ class Reply:
         return self.cache_status.endswith("; hit")
 
 
-def send(port: int, method: str, path: str, headers: dict[str, str], body: str | None = None) -> Reply:
-    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE_S)) as connection:
+def send(
+    port: int, method: str, path: str, headers: dict[str, str], body: str | None = None, source: str = "127.0.0.1"
+) -> Reply:
+    connection = http.client.HTTPConnection("127.0.0.1", port, PATIENCE_S, (source, 0))
+    with contextlib.closing(connection):
         connection.request(method, path, body, headers)
         reply = connection.getresponse()
         return Reply(reply.status, reply.headers, reply.read())
 
 
-def eventually(what: str, holds: Callable[[], object]) -> None:
+def eventually(what: str, holds: Callable[..., object], *arguments: object) -> None:
     deadline = time.monotonic() + PATIENCE_S
-    while not holds():
+    while not holds(*arguments):
         assert time.monotonic() < deadline, f"never happened: {what}"
         time.sleep(0.02)
 
@@ -102,6 +106,10 @@ def eventually(what: str, holds: Callable[[], object]) -> None:
 def free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return int(listener.getsockname()[1])
+
+
+def port_of(node: dict[str, Any]) -> int:
+    return urlsplit(node["http"]).port or 0
 
 
 def is_listening(port: int) -> bool:
@@ -121,13 +129,13 @@ def running(*command: str | Path, **options: Any) -> Iterator["subprocess.Popen[
 class Cluster:
     """`larkspur up --cache`. Tests put caches of their own beside the agent of one edge."""
 
-    def __init__(self, stack: contextlib.ExitStack, cache: str) -> None:
+    def __init__(self, stack: contextlib.ExitStack, cache: str, world: str = SMALL_WORLD) -> None:
         origin = stack.enter_context(OriginServer(("127.0.0.1", 0), Origin))
         threading.Thread(target=origin.serve_forever, daemon=True).start()
         stack.callback(origin.shutdown)
         self.origin_port = origin.server_port
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        options = f"--cache {cache} --servers 6 --publishers 8 --intakes london,frankfurt,paris"
+        options = f"--cache {cache} --publishers 8 {world}"
         options += f" --origin http://127.0.0.1:{self.origin_port}"
         up = stack.enter_context(
             running(LARKSPUR, "up", "--dir", self.folder, *options.split(), stdout=subprocess.PIPE)
@@ -135,18 +143,23 @@ class Cluster:
         assert up.stdout and up.stdout.readline().startswith("ready"), "the cluster did not start"
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.tokens = {publisher["id"]: publisher["token"] for publisher in manifest["publishers"]}
-        self.intake_port = urlsplit(manifest["nodes"][0]["http"]).port or 0
+        self.intake_port = port_of(manifest["nodes"][0])
         self.edges = [node for node in manifest["nodes"] if node["role"] == "edge"]
         # Alone in its city, so that a fault can be aimed at it.
         cities = [edge["city"] for edge in self.edges]
         self.edge = next(edge for edge in self.edges if cities.count(edge["city"]) == 1)
         self.gate = self.folder / "nodes" / self.edge["name"] / "gate"
 
-    def purge(self, publisher: str = "p0", wait: bool = True, **request: object) -> None:
+    def purge(self, publisher: str = "p0", wait: bool = True, **request: object) -> str:
         headers = {"Authorization": f"Bearer {self.tokens[publisher]}", "Content-Type": "application/json"}
         path = "/v1/purges?wait=applied" if wait else "/v1/purges"
         reply = send(self.intake_port, "POST", path, headers, json.dumps(request))
         assert reply.status == 200, reply
+        return str(json.loads(reply.body)["id"])
+
+    def await_receipt(self, purge: str) -> None:
+        path, headers = f"/v1/purges/{purge}", {"Authorization": f"Bearer {self.tokens['p0']}"}
+        eventually("it is done", lambda: json.loads(send(self.intake_port, "GET", path, headers).body)["done"])
 
     def fault(self, kind: str, seconds: float) -> None:
         fault: dict[str, object] = {"fault": kind, "for_ms": seconds * 1000}
@@ -154,7 +167,10 @@ class Cluster:
             fault["sides"] = [[self.edge["city"]], ["rest"]]
         else:
             fault |= {"where": self.edge["city"], "role": "edge", "count": 1}
-        subprocess.check_output([LARKSPUR, "fault", "--dir", self.folder, json.dumps(fault)])
+        self.apply(fault)
+
+    def apply(self, fault: dict[str, object], strike: str = "agent") -> None:
+        subprocess.check_output([LARKSPUR, "fault", "--dir", self.folder, "--strike", strike, json.dumps(fault)])
 
     def publisher(self, *arguments: str) -> None:
         file = self.folder / "nodes" / "publishers.jsonl"

@@ -1,0 +1,281 @@
+"""Each kind of cache as the child of each kind of shield, on real processes.
+
+A partition cuts only the protocol's links, so a child can still fetch from a shield that hears of no purge.
+"""
+
+import contextlib
+import itertools
+import json
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import ClassVar
+
+from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, port_of, send
+
+WORLD = """city,name,continent,lat,lon,servers,intake
+paris,Paris,eu,48.9,2.4,3,0
+london,London,eu,51.5,-0.1,3,0
+amsterdam,Amsterdam,eu,52.4,4.9,1,1
+brussels,Brussels,eu,50.8,4.4,0,1
+frankfurt,Frankfurt,eu,50.1,8.7,0,1
+"""
+SHIELDS, CHILDREN = "london", "paris"
+
+
+def read(port: int, path: str, host: str = "p0.example", **headers: str) -> Reply:
+    named = {name.replace("_", "-"): value for name, value in headers.items()}
+    return send(port, "GET", path, {"Host": host} | named)
+
+
+@dataclass
+class Route:
+    """A page that this child fetches through this shield."""
+
+    name: str
+    child: int
+    shield: int
+    path: str
+
+    @property
+    def page(self) -> Page:
+        return PAGES[self.path]
+
+
+class TierTest(unittest.TestCase):
+    cluster: ClassVar[Cluster]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        stack = cls.enterClassContext(contextlib.ExitStack())
+        world = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        (world / "cities.csv").write_text(WORLD)
+        cls.cluster = Cluster(stack, "mixed", f"--world {world} --shield {SHIELDS}")
+
+    def ports(self, city: str) -> dict[str, int]:
+        edges = (edge for edge in self.cluster.edges if edge["city"] == city)
+        return {edge.get("cache", "built-in"): port_of(edge) for edge in edges}
+
+    def routes(self, name: str, host: str = "p0.example", **headers: str) -> list[Route]:
+        """One for each of the nine pairs. Only its shield holds the page, which is at version 1."""
+        shields, found = self.ports(SHIELDS), dict[str, Route]()
+        for child, port in self.ports(CHILDREN).items():
+            for number in itertools.count():
+                self.assertLess(number, 200, f"{child} does not use every shield: {list(found)}")
+                path = f"/{name}/{child}/{number}"
+                PAGES[path].headers = {key.replace("_", "-"): value for key, value in headers.items()}
+                read(port, path, host)
+                for shield in (shield for shield in shields if read(shields[shield], path, host).is_hit):
+                    pair = f"{child} under {shield}"
+                    found.setdefault(pair, Route(pair, port, shields[shield], path))
+                if all(f"{child} under {shield}" in found for shield in shields):
+                    break
+        self.cluster.purge(host.partition(".")[0], prefixes=[f"{host}/{name}"])
+        for route in found.values():
+            self.assertEqual(read(route.shield, route.path, host).body, b"1")
+            route.page.requests.clear()
+        return list(found.values())
+
+    def assert_served(self, routes: list[Route], body: bytes, fetches: int, host: str = "p0.example") -> None:
+        got = {it.name: (read(it.child, it.path, host).body, len(it.page.requests)) for it in routes}
+        self.assertEqual(got, dict.fromkeys(got, (body, fetches)))
+
+    def bodies(self, routes: list[Route], host: str = "p0.example") -> dict[str, bytes]:
+        return {route.name: read(route.child, route.path, host).body for route in routes}
+
+    def change(self, routes: list[Route]) -> None:
+        for route in routes:
+            route.page.version += 1
+
+    def cut_off(self, *cities: str, seconds: float) -> None:
+        self.cluster.apply({"fault": "partition", "sides": [cities, ["rest"]], "for_ms": seconds * 1000})
+
+
+class Purges(TierTest):
+    def test_a_child_fills_from_its_shield_and_a_tag_purges_both(self) -> None:
+        routes = self.routes("tags", Surrogate_Key="red")
+        self.assert_served(routes, b"1", fetches=0)
+        self.assertEqual([route.name for route in routes if not read(route.child, route.path).is_hit], [])
+        self.change(routes)
+        self.cluster.purge(tags=["red"])
+        self.assert_served(routes, b"2", fetches=1)
+
+    def test_a_child_never_refills_from_a_shield_that_lacks_the_purge(self) -> None:
+        routes = self.routes("lagging")
+        self.bodies(routes)
+        self.cut_off(SHIELDS, seconds=4)
+        self.change(routes)
+        purge = self.cluster.purge(wait=False, prefixes=["p0.example/lagging"])
+        for route in routes:
+            eventually("the child has the purge", is_refilled, route)
+        self.assertEqual({read(route.shield, route.path).body for route in routes}, {b"1"}, "they lag")
+        self.cluster.await_receipt(purge)
+        self.assertEqual(self.bodies(routes), {route.name: b"2" for route in routes})
+
+    def test_a_purge_that_comes_late_removes_what_the_child_took_from_its_shield_meanwhile(self) -> None:
+        routes = self.routes("late")
+        self.cut_off(SHIELDS, CHILDREN, seconds=5)
+        self.change(routes)
+        purge = self.cluster.purge(wait=False, prefixes=["p0.example/late"])
+        # By its clock, the child will date the purge well before these fetches.
+        time.sleep(1.5)
+        self.assert_served(routes, b"1", fetches=0)
+        self.cluster.await_receipt(purge)
+        self.assertEqual(self.bodies(routes), {route.name: b"2" for route in routes})
+
+    def test_a_child_does_not_get_a_fetch_that_a_purge_has_overtaken_at_the_shield(self) -> None:
+        routes, hold = self.routes("flight", Surrogate_Key="learnt-late"), threading.Event()
+        self.cluster.purge(tags=["learnt-late"])
+        with ThreadPoolExecutor(2 * len(routes)) as pool:
+            for route in routes:
+                route.page.hold = hold
+                pool.submit(read, route.shield, route.path)
+                eventually("the origin is asked", route.page.requests.__len__)
+                route.page.version, route.page.hold = 2, None
+            self.cluster.purge(tags=["learnt-late"])
+            replies = {route.name: pool.submit(read, route.child, route.path) for route in routes}
+            time.sleep(0.3)
+            hold.set()
+            self.assertEqual({name: it.result().body for name, it in replies.items()}, self.bodies(routes))
+        self.assertEqual(set(self.bodies(routes).values()), {b"2"})
+
+    def test_a_soft_purge_reaches_the_origin_once_and_a_hard_one_trusts_no_validator(self) -> None:
+        routes = self.routes("soft", Surrogate_Key="soft", ETag='"stuck"')
+        self.bodies(routes)
+        self.cluster.purge(tags=["soft"], soft=True)
+        self.assert_served(routes, b"1", fetches=1)
+        self.assert_served(routes, b"1", fetches=1)
+        self.change(routes)
+        self.cluster.purge(tags=["soft"])
+        self.assert_served(routes, b"2", fetches=2)
+
+    def test_a_shield_with_an_older_table_is_passed_over(self) -> None:
+        routes = self.routes("table", "p4.example")
+        self.bodies(routes, "p4.example")
+        self.cut_off(SHIELDS, seconds=4)
+        self.change(routes)
+        origin = f"http://localhost:{self.cluster.origin_port}"
+        self.cluster.publisher("set", "p4", "--origin", origin, "--no-wait")
+        for route in routes:
+            eventually("the child has the change", is_refilled, route, "p4.example")
+        self.cluster.purge(tags=["a receipt covers the table"])
+        self.assertEqual(self.bodies(routes, "p4.example"), {route.name: b"2" for route in routes})
+
+
+class Headers(TierTest):
+    def test_a_page_lives_only_once_over_both_tiers(self) -> None:
+        routes = self.routes("age", Cache_Control="max-age=6, must-revalidate")
+        fetched = time.monotonic()
+        time.sleep(3)
+        ages = {route.name: int(read(route.child, route.path).headers["Age"] or 0) for route in routes}
+        self.assertEqual([name for name, age in ages.items() if age < 2], [], ages)
+        self.change(routes)
+        time.sleep(fetched + 7.5 - time.monotonic())
+        # Varnish gives an expired page once more, while it revalidates. So may its child.
+        for _ in range(3):
+            self.bodies(routes)
+            time.sleep(0.1)
+        self.assertEqual(self.bodies(routes), {route.name: b"2" for route in routes})
+
+    def test_the_tiers_headers_reach_neither_readers_nor_origins(self) -> None:
+        routes = self.routes("private", Larkspur_Label="from the origin")
+        self.cluster.purge(prefixes=["p0.example/private"])
+        for route in routes:
+            for reply in (read(port, route.path) for port in (route.child, route.child, route.shield)):
+                self.assertIsNone(reply.headers["Larkspur-Label"], route.name)
+                self.assertEqual(len(reply.headers.get_all("Cache-Status", [])), 1, route.name)
+            [asked] = route.page.requests
+            self.assertEqual([name for name in asked if "larkspur" in name.lower()], [], route.name)
+
+    def test_a_reader_who_sends_a_demand_is_refused_and_changes_nothing(self) -> None:
+        for route, demand in itertools.product(self.routes("forged"), ["probe", "A" * 32, "A" * 128]):
+            for port in route.child, route.shield:
+                reply = read(port, route.path, Larkspur_Demand=demand)
+                self.assertEqual((reply.status, reply.headers["Larkspur-Label"]), (403, None), route.name)
+            self.assertEqual(route.page.requests, [])
+
+    def test_a_page_for_one_reader_passes_through_once_and_is_kept_nowhere(self) -> None:
+        routes = self.routes("personal")
+        for route in routes:
+            route.page.headers["Cache-Control"] = "private"
+        self.cluster.purge(prefixes=["p0.example/personal"])
+        for fetches in 1, 2, 3:
+            self.assert_served(routes, b"1", fetches)
+
+    def test_a_purge_sent_to_the_site_goes_to_an_intake_in_its_senders_name(self) -> None:
+        self.cluster.publisher("set", "p5", "--purge-from", "127.0.0.1")
+        self.cluster.publisher("set", "p6", "--purge-from", "127.0.0.2")
+        for cache, port in self.ports(CHILDREN).items():
+            with self.subTest(cache):
+                path = f"/relayed/{cache}"
+
+                def purge(host: str, port: int = port, path: str = path, **headers: str) -> int:
+                    return send(port, "PURGE", path, {"Host": host} | headers, source="127.0.0.2").status
+
+                read(port, path, "p6.example")
+                PAGES[path].version = 2
+                self.assertEqual(purge("p5.example"), 403, "the cache's own address must not count")
+                self.assertEqual(purge("p6.example"), 200)
+                self.assertEqual(purge("p5.example", Authorization=f"Bearer {self.cluster.tokens['p5']}"), 200)
+                eventually("it is purged", lambda *place: read(*place).body == b"2", port, path, "p6.example")
+
+
+class Outages(TierTest):
+    def test_a_shield_that_is_dead_or_frozen_is_passed_over_and_then_used_again(self) -> None:
+        for fault, seconds in ("kill", 3), ("pause", 9):
+            with self.subTest(fault), ThreadPoolExecutor(9) as pool:
+                routes = self.routes(fault)
+                where = {"where": SHIELDS, "role": "edge", "count": 3}
+                self.cluster.apply({"fault": fault, "for_ms": seconds * 1000} | where, "both")
+                ends = time.monotonic() + seconds
+                # Varnish learns of a frozen shield only by its probe.
+                time.sleep(seconds / 3)
+                self.change(routes)
+                bodies = pool.map(lambda route: read(route.child, route.path).body, routes)
+                self.assertEqual(set(bodies), {b"2"})
+                time.sleep(max(0, ends - time.monotonic()))
+                for port in self.ports(SHIELDS).values():
+                    eventually("the shield is back", is_hit, port)
+        self.routes("back")
+
+    def test_with_no_majority_the_children_share_their_shields_revalidation(self) -> None:
+        self.cluster.publisher("set", "p2", "--staleness-bound-s", "2")
+        routes = self.routes("shared", "p2.example")
+        self.bodies(routes, "p2.example")
+        self.cut_off(SHIELDS, CHILDREN, seconds=8)
+        time.sleep(2)
+        self.change(routes)
+        self.assert_served(routes, b"2", fetches=1, host="p2.example")
+        for route in (route for route in routes if not route.name.endswith("nginx")):
+            hold = route.page.hold = threading.Event()
+            route.page.requests.clear()
+            with ThreadPoolExecutor(9) as pool:
+                pool.submit(read, route.child, route.path, "p2.example")
+                eventually("the origin is asked", route.page.requests.__len__)
+                for port in [route.child, route.shield] * 4:
+                    pool.submit(read, port, route.path, "p2.example")
+                time.sleep(0.2)
+                hold.set()
+            self.assertLess(len(route.page.requests), 6, route.name)
+        self.cluster.purge(tags=["healed"])
+
+    def test_the_benchmarks_checker_finds_no_fault(self) -> None:
+        options = "bench tiers --cache mixed --shield london --seed 1 --json"
+        outcome = subprocess.run([LARKSPUR, *options.split()], capture_output=True, text=True, check=False)
+        self.assertEqual(outcome.returncode, 0, outcome.stdout + outcome.stderr)
+        self.assertGreater(json.loads(outcome.stdout)["bystander_hit_ratio"], 0.5, "the cache must be in use")
+
+
+def is_refilled(route: Route, host: str = "p0.example") -> bool:
+    return not read(route.child, route.path, host).is_hit
+
+
+def is_hit(port: int) -> bool:
+    with contextlib.suppress(OSError):
+        return read(port, "/alive").is_hit
+    return False
