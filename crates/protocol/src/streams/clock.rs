@@ -18,7 +18,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::disk::ClockReading;
-use crate::timing::{DATING_MARGIN, DATING_RESOLUTION};
+use crate::timing::{DATES_KEPT_FOR, DATING_MARGIN, DATING_RESOLUTION};
 use crate::wire::{Lateness, StreamTime};
 
 /// Past this the oldest are merged, which can only make dates later.
@@ -43,6 +43,9 @@ pub(crate) struct StreamClock {
     heard: Time,
     /// Local time minus the stream's, as of `heard`. Delay on the way makes it greater, which is safe.
     offset_us: i64,
+    /// The offset before it last rose sharply, until readings have gone on for a while after that.
+    steady_us: Option<i64>,
+    rose: Time,
     intervals: VecDeque<Interval>,
     /// On a restarted intake, until the stream's next epoch.
     restart: Option<Restart>,
@@ -66,7 +69,16 @@ impl StreamClock {
         let stored_us = offset_us(now, newest.estimate_us());
         let restart =
             (estimate.epoch > 0).then_some(Restart { epoch: estimate.epoch, stored_us, nearest_us: None });
-        Self { newest, heard: now, offset_us: UNKNOWN_OFFSET_US, intervals: VecDeque::new(), restart }
+        let intervals = VecDeque::new();
+        Self {
+            newest,
+            heard: now,
+            offset_us: UNKNOWN_OFFSET_US,
+            steady_us: None,
+            rose: now,
+            intervals,
+            restart,
+        }
     }
 
     pub fn reading(&self) -> ClockReading {
@@ -85,17 +97,26 @@ impl StreamClock {
             let views = restart.nearest_us.into_iter().chain([offset_us(now, time.estimate_us())]);
             restart.nearest_us = views.min_by_key(|view_us| view_us.abs_diff(restart.stored_us));
         }
+        let (before_us, reported_us) = (self.offset_us, offset_us(now, time.estimate_us()));
+        let is_repeat = time.reading == self.newest.reading;
+        if let Some(steady_us) = self.steady_us.take_if(|&mut it| is_repeat && agrees(reported_us, it)) {
+            // The rise was only the time that the reading had waited in this node's queue.
+            self.offset_us = before_us.min(steady_us);
+        }
         if time.reading <= self.newest.reading {
             return;
         }
-        // A silent intake's last reading is old, and the offset that it shows is too great by its age. But
-        // that age was measured by other nodes' clocks, so it may keep the offset from rising and no more.
         let first_hand_us = offset_us(now, time.reading.micros);
-        let reported_us = offset_us(now, time.estimate_us());
-        let before_us = self.offset_us;
         (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
-
-        let offset_us = before_us.max(self.offset_us);
+        // A silent intake's last reading is old, and the offset that it shows is too great by its age. But that
+        // age was measured by other nodes' clocks, so it is believed only if it shows that the offset has not moved.
+        let is_steady = agrees(reported_us, before_us);
+        let offset_us = before_us.max(if is_steady { reported_us } else { first_hand_us });
+        if !is_steady && reported_us > before_us {
+            (self.steady_us, self.rose) = (Some(before_us), now);
+        } else if now - self.rose > DATES_KEPT_FOR {
+            self.steady_us = None;
+        }
         self.intervals.push_back(Interval { through: time.reading, opened: now, heard: now, offset_us });
         match self.intervals.len() {
             count @ 2.. if now - self.intervals[count - 2].opened < DATING_RESOLUTION => {
@@ -144,6 +165,12 @@ impl StreamClock {
             self.merge_into(1);
         }
     }
+}
+
+/// Ages leave out time on the wire, and a late frame's leaves out the margin, so they err mostly one way.
+fn agrees(reported_us: i64, known_us: i64) -> bool {
+    let margin_us = DATING_MARGIN.as_micros() as i64;
+    (-margin_us..=3 * margin_us).contains(&reported_us.saturating_sub(known_us))
 }
 
 fn offset_us(local: Time, stream_us: u64) -> i64 {
@@ -200,7 +227,7 @@ mod tests {
         let (mut clock, heal) = (listening(), at(800 * SECOND_US));
         clock.observe(at(501 * SECOND_US), StreamTime { reading: stamp(101 * SECOND_US), age_ms: 50_000 });
         clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: u64::MAX });
-        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + DATING_MARGIN);
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(750 * SECOND_US) + DATING_MARGIN);
     }
 
     #[test]
@@ -249,16 +276,16 @@ mod tests {
     }
 
     proptest! {
-        /// Each step is a true duration, the percentage of it that one clock counts, and whether the
-        /// reading at its end is heard at once.
+        /// Each step is a true duration, the percentage of it that one clock counts, whether the
+        /// reading at its end is heard at once, and how far back old dates are then forgotten.
         #[test]
         fn no_one_way_error_of_either_clock_dates_a_frame_early(
-            steps in prop::collection::vec((1..20 * SECOND_US, 0..=100u64, any::<bool>()), 1..40),
+            steps in prop::collection::vec((1..20 * SECOND_US, 0..=100u64, any::<bool>(), prop::option::of(0..30 * SECOND_US)), 1..40),
             (is_local, is_fast) in any::<(bool, bool)>(),
         ) {
             let (mut clock, mut local_us, mut stream_us) = (listening(), 500 * SECOND_US, 100 * SECOND_US);
             let mut sealed = Vec::new();
-            for (true_us, percent, is_heard) in steps {
+            for (true_us, percent, is_heard, kept_us) in steps {
                 let erring_us = true_us * if is_fast { 100 + 10 * percent } else { percent } / 100;
                 local_us += if is_local { erring_us } else { true_us };
                 stream_us += if is_local { true_us } else { erring_us.max(1) };
@@ -266,6 +293,7 @@ mod tests {
                 if is_heard {
                     clock.observe(at(local_us), stamp(stream_us).into());
                 }
+                kept_us.inspect(|kept_us| clock.forget_before(at(local_us - kept_us)));
             }
             for (time, stamp) in sealed {
                 prop_assert!(clock.date(at(local_us), stamp) >= time);

@@ -191,6 +191,44 @@ fn copies_fetched_in_a_split_survive_earlier_purges_although_every_intake_was_do
 }
 
 #[test]
+fn a_racing_relay_cannot_hide_what_a_dead_intakes_clock_lost() {
+    for relay_rate in [1.2, 3.0, 5.0] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        net.isolate(&[edge]);
+        net[0].set_clock_rate(0.3);
+        net.run(secs(6));
+        let purge = net.acknowledged_purge(0);
+        net.crash(0);
+        (1..3).for_each(|relay| net[relay].set_clock_rate(relay_rate));
+        net.run(secs(3));
+        (1..3).for_each(|relay| net[relay].set_clock_rate(1.0));
+        net.heal();
+        net.run_until(secs(5), |net| !net.lacks(edge, purge));
+    }
+}
+
+#[test]
+fn readings_that_waited_out_a_pause_in_the_queue_do_not_make_the_next_gap_late() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net[edge].is_paused = true;
+    net.run_with_purges(ms(500), 0, ms(50));
+    net.crash(0);
+    net.run(secs(20));
+    net[edge].is_paused = false;
+    net.run(secs(2));
+    net.isolate(&[edge]);
+    net.restart(0);
+    net.run(secs(3));
+    let (issued, purge) = (net.now(), net.acknowledged_purge(0));
+    net.run(secs(10));
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(edge, purge));
+    assert!(net.now() - issued - lateness(&net, edge) < ms(400));
+}
+
+#[test]
 fn the_only_intake_checks_its_waits_against_a_head() {
     let mut net = Net::new(1);
     let ([_], [south]) = (net.add_city("north"), net.add_city("south"));
