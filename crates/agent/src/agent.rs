@@ -85,7 +85,7 @@ impl Agent {
     ) -> Result<Running> {
         let protocol = Protocol::new();
         let installer = self.start_installer(Arc::clone(&gate), Arc::clone(&holder), protocol.clone())?;
-        let core = Edge::new(self.node.protocol.clone(), self.node.clock.now());
+        let core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), gate.bookmark());
         let effects = Effects { gate, holder, installer, observer: self.node.observer.clone() };
         let protocol = self.node.run_with(protocol, EdgeMachine { core, effects }, admin)?;
         Ok(Running(protocol))

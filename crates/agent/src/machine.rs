@@ -44,6 +44,7 @@ impl Machine for EdgeMachine {
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         let due = self.core.poll(now, &mut Host(&self.effects, outbox));
         self.effects.holder.follow(&self.core);
+        self.core.bookmark().inspect(|bookmark| self.effects.gate.set_bookmark(bookmark));
         due
     }
 

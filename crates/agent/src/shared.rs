@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_keys::{Fingerprinter, Host};
-use larkspur_protocol::FrameRef;
+use larkspur_protocol::{Bookmark, FrameRef};
 use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
@@ -104,6 +104,14 @@ impl Sink for Shared {
         let mut deferred = self.deferred.lock();
         deferred.take().inspect(|table| self.follow_first(table, boot_time()));
         self.writer.lock().confirm(as_of);
+    }
+
+    fn bookmark(&self) -> Option<Bookmark> {
+        Bookmark::from_words(&self.writer.lock().bookmark()?)
+    }
+
+    fn set_bookmark(&self, bookmark: &Bookmark) {
+        self.writer.lock().set_bookmark(bookmark.words());
     }
 
     fn prepare(&self, _: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time) {

@@ -2,7 +2,7 @@
 
 use larkspur_gate::Gate;
 use larkspur_keys::Fingerprinter;
-use larkspur_protocol::FrameRef;
+use larkspur_protocol::{Bookmark, FrameRef};
 use larkspur_publishers::Publishers;
 use larkspur_types::{STALENESS_BOUND, Time};
 
@@ -13,6 +13,13 @@ pub trait Sink: Send + Sync {
     fn invalidate_all(&self);
 
     fn confirm(&self, as_of: Time);
+
+    /// Where the last agent stopped, if the copies have outlived it.
+    fn bookmark(&self) -> Option<Bookmark> {
+        None
+    }
+
+    fn set_bookmark(&self, _: &Bookmark) {}
 
     /// Says what a new table means for the copies, before the network hears that it is in force.
     fn prepare(&self, fingerprinter: &Fingerprinter, old: &Publishers, new: &Publishers, now: Time);

@@ -101,6 +101,11 @@ impl Gate {
         bounds.confirm(index, as_of);
     }
 
+    /// For when another process takes over the feeding of this gate.
+    pub fn withdraw_confirmation(&self) {
+        self.0.standing.confirmed_until.store(0, Ordering::SeqCst);
+    }
+
     /// Gives the copies that carry `key`, now or later, a staleness bound of their own. For a
     /// publisher, that is its key for everything.
     ///

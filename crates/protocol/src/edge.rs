@@ -15,7 +15,7 @@ use crate::multicast::{Membership, forward};
 use crate::node::Node;
 use crate::position::{Positions, Progress};
 use crate::span::SpanSet;
-use crate::start::Start;
+use crate::start::{Bookmark, Resumption, Start};
 use crate::status::NodeStatus;
 use crate::table::TableContent;
 use crate::timing::{FROZEN_AFTER, HAND_OVER_TIMEOUT, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
@@ -39,13 +39,19 @@ pub struct Edge {
 
 impl Edge {
     pub fn new(config: Config, now: Time) -> Self {
+        Self::resume(config, now, None)
+    }
+
+    /// For a cache that has kept its copies, with the [`Self::bookmark`] of an earlier process. Later frames
+    /// are dated no earlier than `now`, so they remove the matching copies from before it whatever any clock did.
+    pub fn resume(config: Config, now: Time, bookmark: Option<Bookmark>) -> Self {
         let mut node = Node::new(config, None, now);
         Self {
             city: Membership::new(now),
             grantors: Grantors::default(),
             started: None,
-            start: Start::Unheard { since: now },
-            emptied_in: Era::default(),
+            emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
+            start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             leaves_by: Time::NEVER,
             node,
@@ -115,6 +121,7 @@ impl Edge {
         let overlay = self.city.overlay().zip(self.profile(now));
         self.node.answer(now, (from, ask), overlay, placement, host);
         let source = self.city.source(now, from, ask.profile.is_some() || ask.is_far);
+        self.review_bookmark(now, &ask.digest, None, host);
         self.hear_first_word(now, &ask.digest, ask.profile.as_ref(), host);
         self.read_offers(now, (&ask.digest, ask.table), source, host);
     }
@@ -131,6 +138,7 @@ impl Edge {
         if self.node.leases.clocks().has_stopped(now, from) {
             return;
         }
+        self.review_bookmark(now, &answer.digest, answer.goal.as_ref(), host);
         self.hear_first_word(now, &answer.digest, answer.profile.as_ref(), host);
         self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
         if let Some(goal) = answer.goal.filter(|_| self.grantors.present() == Some(from)) {
@@ -149,6 +157,23 @@ impl Edge {
         }
         let source = self.city.source(now, from, is_far);
         self.read_offers(now, (&answer.digest, answer.table), source, host);
+    }
+
+    fn review_bookmark(
+        &mut self,
+        now: Time,
+        digest: &Digest,
+        goal: Option<&Positions>,
+        host: &mut impl EdgeHost,
+    ) {
+        match self.start.review_bookmark(now, digest, goal) {
+            Some(Resumption::From(bookmark)) => {
+                self.node.streams.skip_to(&bookmark);
+                self.started = Some(now);
+            }
+            Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),
+            None => {}
+        }
     }
 
     /// An edge that has yet to start itself says nothing, and a recovering intake's log may have lost its frames.
@@ -329,7 +354,7 @@ impl Edge {
         // An edge that is far behind could not use a lease, and receipts would wait for it to run out.
         let can_use_grant =
             awaits_era || node.leases.own().is_valid(now) || !node.catch_up.backlog().is_long();
-        let wants_grant = self.grantors.present() == Some(to) && can_use_grant;
+        let wants_grant = self.grantors.present() == Some(to) && can_use_grant && !self.start.is_resuming();
         self.grantors.all().any(|grantor| grantor == to).then(|| {
             let own = node.progress();
             node.leases.report(own, to, wants_grant)
@@ -393,6 +418,12 @@ impl Edge {
     /// What it has applied or skipped of each stream, once it knows where to start.
     pub fn held(&self) -> Option<impl Iterator<Item = (u8, &SpanSet)>> {
         self.started.map(|_| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
+    }
+
+    /// Where a later process may resume, for a cache that keeps all that it has been told so far.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        let is_known = matches!(self.start, Start::Settled) && !self.awaits_era();
+        is_known.then(|| Bookmark { era: self.emptied_in, positions: self.node.streams.prefixes() })
     }
 
     pub fn status(&self, now: Time) -> NodeStatus {

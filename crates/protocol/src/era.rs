@@ -17,7 +17,7 @@ const LAST_NUMBER: u32 = (1 << 24) / EPOCHS_IN_AN_ERA - 1;
 
 /// A number and a name. A network begins in the default one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Era(u64);
+pub struct Era(pub(crate) u64);
 
 impl Era {
     /// The name is zero if no intake drew it.

@@ -41,6 +41,8 @@ pub enum Skip {
     TooSlow,
     /// The last resort: a bare majority of intakes has gone on without the rest, which may hold purges that no other has.
     NewEra,
+    /// The last resort: the network has never come as far as the bookmark that this process was given.
+    UnknownBookmark,
 }
 
 pub trait IntakeHost: TableHost {

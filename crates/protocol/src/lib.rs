@@ -46,6 +46,7 @@ pub use intake::Intake;
 pub use lease::Terms;
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use span::{Span, SpanSet};
+pub use start::Bookmark;
 pub use status::{
     CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,
 };

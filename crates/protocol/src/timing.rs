@@ -164,6 +164,8 @@ pub(crate) const FORMER_GRANTOR_INTERVAL: Duration = ms(100);
 pub(crate) const FORMER_GRANTOR_KEPT_FOR: Duration = STALENESS_BOUND.saturating_add(FORMER_GRANTOR_INTERVAL);
 /// A new edge that has had no grant for this long keeps its copies, and reads the purges since its first word.
 pub(crate) const START_SETTLES_AFTER: Duration = ms(1000);
+/// A restarted edge drops its bookmark when the goals that it is given have fallen short of it for this long.
+pub(crate) const BOOKMARK_DOUBTED_FOR: Duration = secs(5);
 /// A head that restarts before its members miss it spends this long trying to get the frames that they lack.
 pub(crate) const HEAD_RESTART_GRACE: Duration = ms(800);
 /// A version that an intake cannot get for this long makes way for a newer demand, in case it was lost.

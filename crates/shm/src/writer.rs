@@ -92,7 +92,7 @@ impl Writer {
         self.region.lineage().begin_epoch();
     }
 
-    /// For each stream, a position up to which every purge has been applied.
+    /// The words by which the protocol says how far every purge has been applied. There is room for 16.
     pub fn bookmark(&self) -> Option<Vec<u64>> {
         Some(self.region.header().bookmark.positions()).filter(|positions| !positions.is_empty())
     }

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 
 /// Two words: microseconds above a byte of kind, and a position or version. The lowest kinds are streams.
 const RECORD_BYTES: usize = 16;
-const SKIPS: [Skip; 4] = [Skip::FreshStart, Skip::PastRetention, Skip::TooSlow, Skip::NewEra];
+const SKIPS: [Skip; 5] =
+    [Skip::FreshStart, Skip::PastRetention, Skip::TooSlow, Skip::NewEra, Skip::UnknownBookmark];
 const INSTALLED_KIND: u8 = 127;
 const FIRST_SKIP_KIND: u8 = 128;
 /// If the disk falls this far behind, records are dropped, and their frames count as never applied.

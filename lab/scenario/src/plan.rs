@@ -172,6 +172,10 @@ impl Plan {
     pub(crate) fn node_name(&self, node: usize) -> &str {
         &self.world.nodes()[node].name
     }
+
+    pub fn agents_percent(&self) -> u8 {
+        self.scenario.agents_percent
+    }
 }
 
 /// Ends with the load those faults that would otherwise keep the run going to no purpose.

@@ -17,6 +17,8 @@ pub struct Record {
     pub nodes: Vec<NodeCost>,
     pub traffic: Vec<Traffic>,
     pub tally: Tally,
+    /// The servers whose caches outlive a `kill` or a `leave`.
+    pub agents: Vec<usize>,
     /// The most by which two times in this record can be out with respect to each other.
     pub clock_error_us: Micros,
 }
@@ -31,6 +33,7 @@ impl Record {
         self.token_tries.extend(other.token_tries);
         self.nodes.extend(other.nodes);
         self.traffic.extend(other.traffic);
+        self.agents.extend(other.agents);
         self.tally.merge(other.tally);
         self.clock_error_us = self.clock_error_us.max(other.clock_error_us);
     }

@@ -15,4 +15,8 @@ pub enum Bug {
     FlushOnHeal,
     /// A cache never trusts its confirmations.
     AlwaysRevalidate,
+    /// An agent's bookmark runs ahead of the purges that its cache has.
+    BookmarkAhead,
+    /// An agent has no bookmark when it restarts.
+    ForgetBookmark,
 }

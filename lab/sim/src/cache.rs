@@ -66,6 +66,13 @@ impl Cache {
         Self { audit: CacheAudit { emptied_ns: now_ns, ..CacheAudit::default() }, ..Self::default() }
     }
 
+    /// What is left for the next process: the copies, unconfirmed.
+    pub fn outlive_process(mut self) -> Self {
+        self.gate.withdraw_confirmation();
+        self.audit.confirmed_as_of = Time::ZERO;
+        Self { flights: Vec::new(), gathering: Vec::new(), ..self }
+    }
+
     pub fn apply(&mut self, frame: &FrameRef, issued_by: Time, host: &mut Host) {
         if host.has_bug(Bug::ReuseFrameNumbers) && self.mistakes_for_duplicate(frame) {
             return;

@@ -4,7 +4,7 @@ use larkspur_path::Paths;
 use larkspur_protocol::{City, Config, Events, NodeStatus};
 use larkspur_runtime::NAP;
 use larkspur_types::Time;
-use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate};
+use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate, mix};
 
 use crate::backlog::{Backlog, socket_bytes};
 use crate::cache::Cache;
@@ -15,7 +15,7 @@ use crate::environment::{Environment, Notice, Platform};
 use crate::event::{EventKind, Input};
 use crate::intake::IntakeProcess;
 use crate::network::{FIRST_PORT, Nic, address};
-use crate::process::Process;
+use crate::process::{Kept, Process};
 
 /// A real timer is no finer than this, and it keeps a deadline in the past from stopping time.
 const TIMER_SLACK_NS: u64 = 20_000;
@@ -23,6 +23,9 @@ const TIMER_SLACK_NS: u64 = 20_000;
 pub struct Machine {
     platform: Platform,
     process: Option<Process>,
+    /// Whether an edge's cache outlives its process.
+    is_agent: bool,
+    kept: Option<Kept>,
     backlog: Backlog,
     /// When the protocol thread's next turn is due.
     due_ns: u64,
@@ -41,7 +44,13 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(node: usize, env: &mut Environment) -> Self {
+        let plan = env.shared.plan;
+        let is_agent = plan.world.nodes()[node].role == Role::Edge
+            && mix(mix(plan.seed, 0xa9e47), node as u64) % 100 < plan.agents_percent().into();
+        env.record.agents.extend(is_agent.then_some(node));
         Self {
+            is_agent,
+            kept: None,
             platform: Platform {
                 nic: Nic::new(node),
                 cpu: Cpu::new(&mut env.random),
@@ -191,11 +200,11 @@ impl Machine {
         };
         self.platform.paths = Paths::new(config.address, config.incarnation);
         self.process = match world.nodes()[node].role {
-            Role::Edge => Some(Process::edge(
-                config,
-                now,
-                shared.plan.readers.servers.binary_search(&node).is_ok().then(|| Cache::new(env.now_ns)),
-            )),
+            Role::Edge => {
+                let is_read = shared.plan.readers.servers.binary_search(&node).is_ok();
+                let new = || Kept { cache: is_read.then(|| Cache::new(env.now_ns)), bookmark: None };
+                Some(Process::edge(config, now, self.kept.take().unwrap_or_else(new)))
+            }
             Role::Intake => {
                 let host = &mut self.platform.host(env);
                 match IntakeProcess::open(config, now, &self.disk, host) {
@@ -218,7 +227,7 @@ impl Machine {
         let now = self.platform.clock.read(env.now_ns);
         self.exited.push(process.status(now));
         let host = &mut self.platform.host(env);
-        process.stop(graceful && !self.is_paused, host);
+        self.kept = process.stop(graceful && !self.is_paused, host);
         self.platform.process_number += 1;
         (self.due_ns, self.timer_ns) = (u64::MAX, u64::MAX);
         self.backlog.take_all().into_iter().for_each(|input| self.refuse(input, env));
@@ -232,7 +241,11 @@ impl Machine {
     fn begin_fault(&mut self, fault: u32, action: NodeFault, env: &mut Environment) {
         if action.stops_process() {
             self.stop(action == NodeFault::Leave, env);
-            self.platform.clock.reboot(env.now_ns, &mut env.random);
+            // A gate that is kept has a time of its own, which goes on.
+            if !(self.is_agent && action.spares_cache()) {
+                self.kept = None;
+                self.platform.clock.reboot(env.now_ns, &mut env.random);
+            }
         }
         if action == NodeFault::Replace {
             self.platform.nic.port = self.platform.nic.port.wrapping_add(1);

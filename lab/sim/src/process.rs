@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 
 use larkspur_protocol::{
-    Config, Edge, EdgeHost, Events, FrameRef, Network, NodeStatus, Skip, TableHost, TableUpdate,
+    Bookmark, Config, Edge, EdgeHost, Events, FrameRef, Network, NodeStatus, Skip, TableHost, TableUpdate,
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::Micros;
 use larkspur_types::Time;
 
+use crate::Bug;
 use crate::cache::Cache;
 use crate::disk::Disk;
 use crate::environment::Host;
@@ -31,15 +32,24 @@ pub struct EdgeProcess {
 struct Server {
     /// Only where there are readers.
     cache: Option<Cache>,
+    /// The one that this process was given, until the cache is emptied.
+    bookmark: Option<Bookmark>,
     /// A new edge may skip ahead several times. The last skip before it is confirmed counts as its start.
     skipped_us: Option<Micros>,
 }
 
+/// What an edge's process starts with, and what an agent leaves to the next.
+pub struct Kept {
+    /// Only where there are readers.
+    pub cache: Option<Cache>,
+    pub bookmark: Option<Bookmark>,
+}
+
 impl Process {
-    pub fn edge(config: Config, now: Time, cache: Option<Cache>) -> Self {
+    pub fn edge(config: Config, now: Time, Kept { cache, bookmark }: Kept) -> Self {
         Self::Edge(Box::new(EdgeProcess {
-            core: Edge::new(config, now),
-            server: Server { cache, skipped_us: None },
+            core: Edge::resume(config, now, bookmark.clone()),
+            server: Server { cache, bookmark, skipped_us: None },
             table: Publishers::default(),
         }))
     }
@@ -61,7 +71,7 @@ impl Process {
     }
 
     /// Ends the process. A graceful end gives up the lease.
-    pub fn stop(self, graceful: bool, host: &mut Host) {
+    pub fn stop(self, graceful: bool, host: &mut Host) -> Option<Kept> {
         match self {
             Self::Edge(edge) => {
                 edge.server
@@ -69,11 +79,17 @@ impl Process {
                     .iter()
                     .flat_map(Cache::open_reads)
                     .for_each(|read| host.env.end_read(read, None));
+                let mut bookmark = edge.core.bookmark().or(edge.server.bookmark);
+                if host.has_bug(Bug::BookmarkAhead) {
+                    bookmark.iter_mut().flat_map(|it| it.positions.iter_mut()).for_each(|it| it.0 += 100);
+                }
+                bookmark.take_if(|_| host.has_bug(Bug::ForgetBookmark));
                 if graceful {
                     edge.core.leave(host);
                 }
+                Some(Kept { cache: edge.server.cache.map(Cache::outlive_process), bookmark })
             }
-            Self::Intake(_) => {}
+            Self::Intake(_) => None,
         }
     }
 
@@ -147,6 +163,7 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         if let Some(cache) = &mut self.server.cache {
             cache.invalidate_all(self.host);
         }
+        self.server.bookmark = None;
         if cause == Skip::FreshStart {
             self.server.skipped_us = Some(self.host.env.timebase.harness_us(self.host.env.now_ns));
         }

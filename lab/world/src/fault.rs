@@ -122,6 +122,11 @@ impl NodeFault {
     pub fn stops_process(self) -> bool {
         matches!(self, Self::Kill | Self::Wipe | Self::Rollback | Self::Corrupt | Self::Replace | Self::Leave)
     }
+
+    /// Whether it stops the process and leaves an agent's gate and copies as they were.
+    pub fn spares_cache(self) -> bool {
+        matches!(self, Self::Kill | Self::Leave)
+    }
 }
 
 /// With neither `count` nor `percent`, every node that matches.

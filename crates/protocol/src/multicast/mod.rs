@@ -93,9 +93,8 @@ impl Multicast {
     }
 
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
-        let late = now - arrival.issued_by;
-        if late < FRAME_FRESH_FOR {
-            self.push.enqueue(now, &arrival.frame, Lateness::new(late));
+        if arrival.late < FRAME_FRESH_FOR {
+            self.push.enqueue(now, &arrival.frame, Lateness::new(arrival.late));
         }
     }
 

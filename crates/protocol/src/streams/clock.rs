@@ -149,12 +149,19 @@ impl StreamClock {
         Lateness::new(Duration::from_micros(self.time(now).estimate_us().saturating_sub(stamp_us)))
     }
 
-    /// A local time no earlier than the frame with this stamp was sealed.
+    /// The estimated age of a frame from before the first reading that this node heard, whose date says nothing of it.
+    pub fn age_before_start(&self, now: Time, stamp: ClockReading) -> Option<Duration> {
+        let is_earlier = self.intervals.front().is_some_and(|first| stamp < first.through);
+        is_earlier.then(|| Duration::from_millis(self.lateness(now, stamp.micros).millis()))
+    }
+
+    /// A local time no earlier than the frame with this stamp was sealed, or than this node first heard a reading.
     pub fn date(&self, now: Time, stamp: ClockReading) -> Time {
         let index = self.intervals.partition_point(|interval| interval.through < stamp);
         self.intervals.get(index).map_or(now, |interval| {
             let local_us = stamp.micros.saturating_add_signed(interval.offset_us);
-            interval.heard.min(Time::ZERO + Duration::from_micros(local_us) + DATING_MARGIN)
+            let by_clocks = Time::ZERO + Duration::from_micros(local_us) + DATING_MARGIN;
+            by_clocks.max(self.intervals[0].opened).min(interval.heard)
         })
     }
 
@@ -228,6 +235,14 @@ mod tests {
         clock.observe(at(501 * SECOND_US), StreamTime { reading: stamp(101 * SECOND_US), age_ms: 50_000 });
         clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: u64::MAX });
         assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(750 * SECOND_US) + DATING_MARGIN);
+    }
+
+    #[test]
+    fn no_frame_is_dated_before_the_first_reading_even_if_the_streams_clock_began_again() {
+        let (mut clock, now, reading) =
+            (listening(), at(501 * SECOND_US), |micros| ClockReading { epoch: 2, micros });
+        clock.observe(now, reading(101 * SECOND_US).into());
+        assert_eq!(clock.date(now, reading(0)), at(499 * SECOND_US));
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub(crate) struct Arrival {
     pub frame: Frame,
     /// A local time no earlier than it was sealed.
     pub issued_by: Time,
+    /// About how long ago that was.
+    pub late: Duration,
     /// Positions that it has just shown to be missing.
     pub overtook: Span,
 }
@@ -99,12 +101,13 @@ impl Streams {
         stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
         let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
         debug_assert!(issued_by <= now, "a frame is dated in the future");
-        if now - issued_by < FRAME_FRESH_FOR || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
+        let late = stream.clock.age_before_start(now, stamp).unwrap_or(now - issued_by);
+        if late < FRAME_FRESH_FOR || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             stream.history.insert(frame.clone());
         } else {
             stream.history.raise_floor(frame.position);
         }
-        Some(Arrival { frame, issued_by, overtook })
+        Some(Arrival { frame, issued_by, late, overtook })
     }
 
     /// Counts everything up to `through` as held, without having it.

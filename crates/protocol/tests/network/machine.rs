@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_protocol::{Config, Edge, Intake, IntakeConfig};
+use larkspur_protocol::{Bookmark, Config, Edge, Intake, IntakeConfig};
 use larkspur_types::Time;
 
 use super::clock::Clock;
@@ -85,7 +85,7 @@ impl Machine {
         self.clock.rewind(by);
     }
 
-    pub(super) fn start(&mut self, incarnation: u64) {
+    pub(super) fn start(&mut self, incarnation: u64, bookmark: Option<Bookmark>) {
         self.config.incarnation = incarnation;
         self.host =
             Host::new(Disk { unsynced: None, unsynced_table: None, ..self.host.disk.clone() }, self.host.now);
@@ -100,7 +100,7 @@ impl Machine {
                 self.host.disk.open_table(),
                 now,
             ))),
-            None => Process::Edge(Box::new(Edge::new(config, now))),
+            None => Process::Edge(Box::new(Edge::resume(config, now, bookmark))),
         };
     }
 

@@ -144,7 +144,13 @@ impl Net {
     pub fn restart(&mut self, node: NodeId) {
         self.crash(node);
         self.starts += 1;
-        self.machines[node].start(1000 + self.starts);
+        self.machines[node].start(1000 + self.starts, None);
+    }
+
+    /// Replaces an edge's process, and keeps its cache. So it still owes every purge that it has not applied.
+    pub fn resume(&mut self, edge: NodeId, bookmark: Option<larkspur_protocol::Bookmark>) {
+        self.starts += 1;
+        self.machines[edge].start(1000 + self.starts, bookmark);
     }
 
     pub fn crash(&mut self, node: NodeId) {

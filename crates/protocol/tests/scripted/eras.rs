@@ -223,3 +223,20 @@ fn a_lost_change_returns_with_its_intake_unless_a_later_one_was_made() {
         net.run_until(secs(2), |net| net.ids().all(|node| net.table(node).public == table.as_bytes()));
     }
 }
+
+#[test]
+fn a_resumed_edge_empties_its_cache_only_if_an_era_began_while_it_was_away() {
+    let mut net = Net::new(5);
+    let ([away], [other]) = (net.add_city("north"), net.add_city("south"));
+    let bookmark = net[away].edge().unwrap().bookmark();
+    net[away].is_paused = true;
+    lose(&mut net, &[], true, |net| net.acknowledged_purge(0));
+    await_service(&mut net, &[0, 1, 2, 3], other);
+    net.resume(away, bookmark);
+    net.run_until(secs(5), |net| net.is_serving(away));
+    assert_eq!(net[away].host.last_resorts(), [Skip::NewEra]);
+
+    net.resume(away, net[away].edge().unwrap().bookmark());
+    net.run_until(secs(5), |net| net.is_serving(away));
+    assert_eq!(net[away].host.last_resorts(), []);
+}

@@ -1,6 +1,8 @@
-//! Edges that start on the wrong side of a split.
+//! Edges that start on the wrong side of a split, or with an earlier process's cache.
 
 use std::time::Duration;
+
+use larkspur_protocol::Skip;
 
 use crate::network::{Net, NodeId, Told, ms, secs};
 
@@ -56,4 +58,58 @@ fn an_edge_that_has_heard_nobody_empties_its_cache_and_counts_that() {
     net.run_until(secs(5), |net| net.is_serving(edge));
     assert!(last_emptied(&net, edge) > Some(healed));
     assert_eq!(net.status(edge).counters.late_starts, 1);
+}
+
+/// Stops the edge while `meanwhile` runs, and starts it from its bookmark.
+fn resume_after(net: &mut Net, edge: NodeId, meanwhile: impl FnOnce(&mut Net)) {
+    let bookmark = net[edge].edge().unwrap().bookmark();
+    net[edge].is_paused = true;
+    meanwhile(net);
+    net.resume(edge, bookmark);
+}
+
+#[test]
+fn a_resumed_edge_keeps_its_copies_and_reads_what_it_missed() {
+    for (place, away, is_cut_off) in
+        [(0, ms(50), false), (1, ms(50), false), (0, secs(70), false), (1, secs(12), true)]
+    {
+        let mut net = Net::new(3);
+        let edges: [_; 2] = net.add_city("north");
+        let (edge, mut purges) = (edges[place], net.run_with_purges(secs(1), 0, ms(10)));
+        resume_after(&mut net, edge, |net| purges.extend(net.run_with_purges(away, 0, ms(10))));
+        if is_cut_off {
+            net.isolate(&[edge]);
+            purges.extend(net.run_with_purges(secs(8), 0, ms(10)));
+            net.heal();
+        }
+        net.run_until(secs(5), |net| net.is_serving(edge));
+        assert!(purges.iter().all(|&purge| !net.lacks(edge, purge)));
+        assert_eq!(last_emptied(&net, edge), None);
+    }
+}
+
+#[test]
+fn a_resumed_head_does_not_push_its_backlog_on() {
+    let mut net = Net::new(3);
+    let [head, member] = net.add_city("north");
+    let bookmark = net[head].edge().unwrap().bookmark();
+    net.run_with_purges(secs(20), 0, ms(10));
+    let duplicates = net.status(member).counters.frames_duplicated;
+    net.resume(head, bookmark);
+    net.run(secs(3));
+    assert!(net.is_head(head) && net.is_serving(head), "the script has missed its aim");
+    assert!(net.status(member).counters.frames_duplicated - duplicates < 1000);
+}
+
+#[test]
+fn a_bookmark_that_the_network_has_never_reached_is_dropped() {
+    let mut other = Net::new(3);
+    let [edge] = other.add_city("north");
+    other.run_with_purges(secs(1), 0, ms(10));
+    let mut net = Net::new(3);
+    net.add_city::<1>("north");
+    net.resume(edge, other[edge].edge().unwrap().bookmark());
+    net.acknowledged_purge(0);
+    net.run_until(secs(8), |net| net.is_serving(edge));
+    assert_eq!(net[edge].host.last_resorts(), [Skip::UnknownBookmark]);
 }

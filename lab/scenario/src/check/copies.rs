@@ -1,13 +1,14 @@
 //! Infers from the reads alone when a server must have been holding a copy.
 
+use larkspur_world::NodeFault;
 use rustc_hash::FxHashMap;
 
-use crate::{MILLISECOND, Micros, Plan, Read, Served};
+use crate::{MILLISECOND, Micros, Plan, Read, ScheduledFault, Served};
 
 /// A fetch that no recorded read began is taken to have reached the origin within this time.
 const TO_ORIGIN_US: Micros = 50 * MILLISECOND;
 
-/// A read of something that the same process had served before, with no other read of it under way.
+/// A read of something that the same cache had served before, with no other read of it under way.
 pub(super) struct Reread<'a> {
     pub read: &'a Read,
     /// The fetch of the copy that it held began no earlier than this.
@@ -30,14 +31,21 @@ struct Slot {
 }
 
 /// `reads` are in the order of their start.
-pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read]) -> Vec<Reread<'a>> {
+pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read], agents: &[usize]) -> Vec<Reread<'a>> {
     let mut by_server: FxHashMap<usize, Vec<&Read>> = FxHashMap::default();
     reads.iter().for_each(|read| by_server.entry(read.server).or_default().push(read));
     let mut found = Vec::new();
     for (server, reads) in by_server {
-        let blanks = blanks(plan, server, &reads);
+        // An agent dates each purge that it had missed at its restart, so only bystanders are sure to outlive that.
+        let is_kept = |outage: &ScheduledFault| {
+            agents.contains(&server) && outage.action().is_some_and(NodeFault::spares_cache)
+        };
+        let (all_blanks, bystander_blanks) =
+            (blanks(plan, server, &reads, |_| false), blanks(plan, server, &reads, is_kept));
         let mut slots: FxHashMap<usize, Slot> = FxHashMap::default();
         for read in reads {
+            let blanks =
+                if plan.readers.objects[read.object].is_bystander { &bystander_blanks } else { &all_blanks };
             let slot = slots.entry(read.object).or_insert(Slot {
                 fetched_us: None,
                 body: None,
@@ -77,7 +85,12 @@ pub(super) fn rereads<'a>(plan: &Plan, reads: &[&'a Read]) -> Vec<Reread<'a>> {
 
 /// The spans that no copy outlives: from a stop until the new process has joined. It has, at the latest,
 /// when it gives a hit or has had its time to catch up.
-fn blanks(plan: &Plan, server: usize, reads: &[&Read]) -> Vec<(Micros, Micros)> {
+fn blanks(
+    plan: &Plan,
+    server: usize,
+    reads: &[&Read],
+    is_kept: impl Fn(&ScheduledFault) -> bool,
+) -> Vec<(Micros, Micros)> {
     let has_joined = |read: &Read| {
         read.reply.is_some_and(|reply| reply.served == Served::Hit)
             || plan.schedule.standing(server).is_settled(read.started_us, read.ended_us)
@@ -86,5 +99,9 @@ fn blanks(plan: &Plan, server: usize, reads: &[&Read]) -> Vec<(Micros, Micros)> 
         let proof = reads.iter().find(|read| read.started_us >= restart_us && has_joined(read));
         proof.map_or(Micros::MAX, |read| read.ended_us)
     };
-    plan.schedule.outages(server).map(|outage| (outage.start_us, joined_us(outage.end_us))).collect()
+    plan.schedule
+        .outages(server)
+        .filter(|outage| !is_kept(outage))
+        .map(|outage| (outage.start_us, joined_us(outage.end_us)))
+        .collect()
 }

@@ -64,6 +64,9 @@ pub struct Scenario {
     pub(crate) region: Option<String>,
     /// For harnesses that can shorten the intakes' retention.
     pub(crate) retention_s: Option<f64>,
+    /// In the simulator, this share of the edges keep their caches through `kill` and `leave`, as agents do.
+    #[serde(default)]
+    pub(crate) agents_percent: u8,
     /// The table starts with at least this many publishers.
     #[serde(default)]
     publishers: u32,

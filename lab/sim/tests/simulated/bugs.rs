@@ -4,6 +4,10 @@ use larkspur_sim::Bug;
 
 use crate::trial::Trial;
 
+fn restarting_agents(trial: Trial) -> Trial {
+    trial.agents().fault("kill", 4.0..16.0, "where = 'all', role = 'edge', percent = 50")
+}
+
 fn trial_for(bug: Bug) -> (Trial, &'static str) {
     let trial = Trial::lasting(30).args(|args| args.servers = Some(16));
     match bug {
@@ -22,6 +26,8 @@ fn trial_for(bug: Bug) -> (Trial, &'static str) {
         Bug::IgnoreFetchInFlight => (trial, "no-going-back"),
         Bug::FlushOnHeal => (trial.cut_off(2.0..25.0, &["eu"]), "no-over-purge"),
         Bug::AlwaysRevalidate => (trial, "not-hiding"),
+        Bug::BookmarkAhead => (restarting_agents(trial), "never-lost"),
+        Bug::ForgetBookmark => (restarting_agents(trial), "no-over-purge"),
     }
 }
 
@@ -36,6 +42,8 @@ fn each_broken_build_fails_a_trial_that_the_sound_build_passes() {
         IgnoreFetchInFlight,
         FlushOnHeal,
         AlwaysRevalidate,
+        BookmarkAhead,
+        ForgetBookmark,
     ] {
         let (trial, check) = trial_for(bug);
         trial.run().is_safe().passes(&[check]);

@@ -43,6 +43,12 @@ impl Trial {
         self
     }
 
+    /// Every edge keeps its cache when it restarts.
+    pub fn agents(mut self) -> Self {
+        self.settings += "\nagents_percent = 100";
+        self
+    }
+
     /// Of `p0`, `p1` and so on.
     pub fn bounds_s(mut self, seconds: &[u32]) -> Self {
         self.settings += &format!("\nstaleness_bounds_s = {seconds:?}");
