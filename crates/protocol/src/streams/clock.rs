@@ -34,6 +34,8 @@ struct Interval {
     heard: Time,
     /// The greatest offset seen at either end or in between.
     offset_us: i64,
+    /// How great it may have been, if other nodes overstated the age of a reading.
+    doubted_us: i64,
 }
 
 /// What a node knows of the clock with which an intake stamps its frames.
@@ -111,13 +113,20 @@ impl StreamClock {
         // A silent intake's last reading is old, and the offset that it shows is too great by its age. But that
         // age was measured by other nodes' clocks, so it is believed only if it shows that the offset has not moved.
         let is_steady = agrees(reported_us, before_us);
-        let offset_us = before_us.max(if is_steady { reported_us } else { first_hand_us });
+        let offset_us = before_us.max(self.offset_us);
+        let doubted_us = if is_steady { offset_us } else { first_hand_us };
         if !is_steady && reported_us > before_us {
             (self.steady_us, self.rose) = (Some(before_us), now);
         } else if now - self.rose > DATES_KEPT_FOR {
             self.steady_us = None;
         }
-        self.intervals.push_back(Interval { through: time.reading, opened: now, heard: now, offset_us });
+        self.intervals.push_back(Interval {
+            through: time.reading,
+            opened: now,
+            heard: now,
+            offset_us,
+            doubted_us,
+        });
         match self.intervals.len() {
             count @ 2.. if now - self.intervals[count - 2].opened < DATING_RESOLUTION => {
                 self.merge_into(count - 2)
@@ -129,9 +138,11 @@ impl StreamClock {
     }
 
     fn merge_into(&mut self, index: usize) {
-        if let Some(Interval { through, heard, offset_us, .. }) = self.intervals.remove(index + 1) {
+        if let Some(Interval { through, heard, offset_us, doubted_us, .. }) = self.intervals.remove(index + 1)
+        {
             let first = &mut self.intervals[index];
-            *first = Interval { through, heard, offset_us: offset_us.max(first.offset_us), ..*first };
+            let (offset_us, doubted_us) = (offset_us.max(first.offset_us), doubted_us.max(first.doubted_us));
+            *first = Interval { through, heard, offset_us, doubted_us, ..*first };
         }
     }
 
@@ -159,7 +170,9 @@ impl StreamClock {
     pub fn date(&self, now: Time, stamp: ClockReading) -> Time {
         let index = self.intervals.partition_point(|interval| interval.through < stamp);
         self.intervals.get(index).map_or(now, |interval| {
-            let local_us = stamp.micros.saturating_add_signed(interval.offset_us);
+            // A fresher reading that has come since limits the doubt.
+            let doubted_us = interval.doubted_us.min(offset_us(self.heard, self.newest.reading.micros));
+            let local_us = stamp.micros.saturating_add_signed(interval.offset_us.max(doubted_us));
             let by_clocks = Time::ZERO + Duration::from_micros(local_us) + DATING_MARGIN;
             by_clocks.max(self.intervals[0].opened).min(interval.heard)
         })
