@@ -284,6 +284,9 @@ impl Node {
     /// Ends each tick. Frames are kept for as long as `history`.
     pub fn keep_house(&mut self, now: Time, history: Duration) {
         self.leases.announce(now, &mut self.cx.events);
+        if self.leases.clocks().is_racing(now) {
+            self.streams.discount_ages(now);
+        }
         let elapsed = now - self.last_housekeeping;
         if elapsed >= HOUSEKEEPING_INTERVAL {
             self.last_housekeeping = now;

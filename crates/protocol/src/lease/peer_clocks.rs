@@ -39,6 +39,8 @@ struct Peer {
     disagreement: Option<(Time, i64)>,
     watched_from: Sample,
     has_stopped: bool,
+    /// Whether the local clock gained on this one by more than slewing both can explain.
+    is_outrun: bool,
 }
 
 impl Peer {
@@ -67,6 +69,7 @@ impl Peer {
         let elapsed = sample.asked - self.watched_from.heard;
         if elapsed >= PEER_CLOCK_WATCH {
             self.has_stopped = sample.reading - self.watched_from.reading < elapsed / STOPPED_BELOW_ONE_IN;
+            self.is_outrun = sample.reading - self.watched_from.reading < elapsed * 4 / 5;
             self.watched_from = sample;
         }
     }
@@ -127,6 +130,7 @@ impl PeerClocks {
             disagreement: None,
             watched_from: sample,
             has_stopped: false,
+            is_outrun: false,
         });
         false
     }
@@ -157,6 +161,13 @@ impl PeerClocks {
             .filter(|peer| peer.address == address)
             .max_by_key(|peer| peer.watched_from.heard);
         latest.is_some_and(|peer| peer.has_stopped && is_recent(peer))
+    }
+
+    /// Whether the local clock is outrunning those of most peers that it has just been compared with.
+    pub fn is_racing(&self, now: Time) -> bool {
+        let recent =
+            self.peers.iter().filter(|peer| now - peer.watched_from.heard < STOPPED_PEER_IGNORED_FOR);
+        recent.map(|peer| if peer.is_outrun { 1 } else { -1 }).sum::<i32>() > 0
     }
 
     pub fn disagreements(&self, now: Time) -> Vec<ClockDisagreement> {

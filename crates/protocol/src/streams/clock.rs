@@ -34,16 +34,15 @@ struct Interval {
     heard: Time,
     /// The greatest offset seen at either end or in between.
     offset_us: i64,
-    /// How great it may have been, if other nodes overstated the age of a reading.
-    doubted_us: i64,
 }
 
 /// What a node knows of the clock with which an intake stamps its frames.
 pub(crate) struct StreamClock {
-    /// The newest reading, and how old it was at `heard`.
+    /// The newest reading, and how old it was at `heard`, at least.
     newest: StreamTime,
     heard: Time,
-    /// Local time minus the stream's, as of `heard`. Delay on the way makes it greater, which is safe.
+    is_discounted: bool,
+    /// Local time minus the stream's, as of that reading. Delay on the way makes it greater, which is safe.
     offset_us: i64,
     /// The offset before it last rose sharply, until readings have gone on for a while after that.
     steady_us: Option<i64>,
@@ -75,6 +74,7 @@ impl StreamClock {
         Self {
             newest,
             heard: now,
+            is_discounted: false,
             offset_us: UNKNOWN_OFFSET_US,
             steady_us: None,
             rose: now,
@@ -92,6 +92,11 @@ impl StreamClock {
         StreamTime { age_ms: self.newest.age_ms.saturating_add(held_ms), ..self.newest }
     }
 
+    /// Counts none of the time for which the reading has been held so far. A peer's count may replace it.
+    pub fn discount_age(&mut self, now: Time) {
+        (self.heard, self.is_discounted) = (now, true);
+    }
+
     /// Takes a reading that the stream's intake made at some moment before `now`.
     pub fn observe(&mut self, now: Time, time: StreamTime) {
         self.restart.take_if(|restart| restart.epoch < time.reading.epoch);
@@ -105,28 +110,24 @@ impl StreamClock {
             // The rise was only the time that the reading had waited in this node's queue.
             self.offset_us = before_us.min(steady_us);
         }
+        if is_repeat && self.is_discounted && time.age_ms > self.time(now).age_ms {
+            (self.newest, self.heard, self.is_discounted) = (time, now, false);
+        }
         if time.reading <= self.newest.reading {
             return;
         }
+        self.is_discounted = false;
+        // A silent intake's last reading is old, and the offset that it shows is too great by its age. But
+        // that age was measured by other nodes' clocks, so it may keep the offset from rising and no more.
         let first_hand_us = offset_us(now, time.reading.micros);
         (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
-        // A silent intake's last reading is old, and the offset that it shows is too great by its age. But that
-        // age was measured by other nodes' clocks, so it is believed only if it shows that the offset has not moved.
-        let is_steady = agrees(reported_us, before_us);
         let offset_us = before_us.max(self.offset_us);
-        let doubted_us = if is_steady { offset_us } else { first_hand_us };
-        if !is_steady && reported_us > before_us {
+        if reported_us > before_us && !agrees(reported_us, before_us) {
             (self.steady_us, self.rose) = (Some(before_us), now);
         } else if now - self.rose > DATES_KEPT_FOR {
             self.steady_us = None;
         }
-        self.intervals.push_back(Interval {
-            through: time.reading,
-            opened: now,
-            heard: now,
-            offset_us,
-            doubted_us,
-        });
+        self.intervals.push_back(Interval { through: time.reading, opened: now, heard: now, offset_us });
         match self.intervals.len() {
             count @ 2.. if now - self.intervals[count - 2].opened < DATING_RESOLUTION => {
                 self.merge_into(count - 2)
@@ -138,11 +139,9 @@ impl StreamClock {
     }
 
     fn merge_into(&mut self, index: usize) {
-        if let Some(Interval { through, heard, offset_us, doubted_us, .. }) = self.intervals.remove(index + 1)
-        {
+        if let Some(Interval { through, heard, offset_us, .. }) = self.intervals.remove(index + 1) {
             let first = &mut self.intervals[index];
-            let (offset_us, doubted_us) = (offset_us.max(first.offset_us), doubted_us.max(first.doubted_us));
-            *first = Interval { through, heard, offset_us, doubted_us, ..*first };
+            *first = Interval { through, heard, offset_us: offset_us.max(first.offset_us), ..*first };
         }
     }
 
@@ -170,9 +169,7 @@ impl StreamClock {
     pub fn date(&self, now: Time, stamp: ClockReading) -> Time {
         let index = self.intervals.partition_point(|interval| interval.through < stamp);
         self.intervals.get(index).map_or(now, |interval| {
-            // A fresher reading that has come since limits the doubt.
-            let doubted_us = interval.doubted_us.min(offset_us(self.heard, self.newest.reading.micros));
-            let local_us = stamp.micros.saturating_add_signed(interval.offset_us.max(doubted_us));
+            let local_us = stamp.micros.saturating_add_signed(interval.offset_us);
             let by_clocks = Time::ZERO + Duration::from_micros(local_us) + DATING_MARGIN;
             by_clocks.max(self.intervals[0].opened).min(interval.heard)
         })
@@ -247,7 +244,7 @@ mod tests {
         let (mut clock, heal) = (listening(), at(800 * SECOND_US));
         clock.observe(at(501 * SECOND_US), StreamTime { reading: stamp(101 * SECOND_US), age_ms: 50_000 });
         clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: u64::MAX });
-        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(750 * SECOND_US) + DATING_MARGIN);
+        assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + DATING_MARGIN);
     }
 
     #[test]

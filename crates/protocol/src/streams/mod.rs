@@ -134,6 +134,12 @@ impl Streams {
         self.0.iter().map(|stream| stream.clock.time(now)).collect()
     }
 
+    /// For a node whose clock races. An age that is too great could hide what a silent intake's clock had lost, and
+    /// make others date its frames too early. One that is too small only costs them a fetch.
+    pub fn discount_ages(&mut self, now: Time) {
+        self.0.iter_mut().for_each(|stream| stream.clock.discount_age(now));
+    }
+
     /// Every frame acknowledged before `as_of` is held, so older ones need no exact date.
     pub fn forget_dates(&mut self, as_of: Time) {
         self.0.iter_mut().for_each(|stream| stream.clock.forget_before(as_of - DATES_KEPT_FOR));

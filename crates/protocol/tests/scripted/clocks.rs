@@ -192,18 +192,18 @@ fn copies_fetched_in_a_split_survive_earlier_purges_although_every_intake_was_do
 
 #[test]
 fn a_racing_relay_cannot_hide_what_a_dead_intakes_clock_lost() {
-    for relay_rate in [1.2, 3.0, 5.0] {
-        let mut net = Net::new(3);
+    for relay_rate in [1.5, 3.0, 20.0] {
+        let mut net = Net::new(5);
         let [edge] = net.add_city("north");
         net.isolate(&[edge]);
         net[0].set_clock_rate(0.3);
         net.run(secs(6));
         let purge = net.acknowledged_purge(0);
         net.crash(0);
-        (1..3).for_each(|relay| net[relay].set_clock_rate(relay_rate));
+        net[1].set_clock_rate(relay_rate);
         net.run(secs(3));
-        (1..3).for_each(|relay| net[relay].set_clock_rate(1.0));
         net.heal();
+        (2..5).for_each(|other| net.set_delay(edge, other, ms(200)));
         net.run_until(secs(5), |net| !net.lacks(edge, purge));
     }
 }

@@ -22,10 +22,19 @@ fn seeds_that_once_failed_pass() {
     let false_alarms = [463, 1331, 1494, 1767, 1793];
     // Heavy loss made a city forget every route but the direct one, which a partition then cut.
     let forgotten_routes = [3459];
-    let seeds = [&unreachable_goal[..], &false_alarms, &forgotten_routes].concat();
+    // Readings that had waited out a pause made purges look late.
+    let late_dates = [310_748];
+    let seeds = [&unreachable_goal[..], &false_alarms, &forgotten_routes, &late_dates].concat();
     let sweep = Sweep::run(&Args::scenario("chaos"), seeds.into_iter(), None).unwrap();
     assert!(
         sweep.is_safe() && ["not-hiding", "catch-up"].iter().all(|check| sweep.checks[check].violations == 0),
         "{sweep}"
     );
+}
+
+#[test]
+fn the_seed_in_which_a_racing_intake_overstated_the_age_of_a_slow_ones_last_reading() {
+    let args = Args { rate: Some(100.0), ..Args::scenario("chaos") };
+    let sweep = Sweep::run(&args, [202_061].into_iter(), None).unwrap();
+    assert!(sweep.is_safe(), "{sweep}");
 }
