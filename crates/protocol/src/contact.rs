@@ -36,6 +36,10 @@ pub(crate) struct Contact {
     last_asked: Option<Time>,
     /// When the first ask since the last answer was sent.
     waiting_since: Option<Time>,
+    /// Asks since the last answer.
+    tries: u32,
+    /// When the last of the tries that it is allowed will be overdue.
+    lost_at: Time,
     samples: ArrayVec<(Time, Duration), 8>,
     round_trip: Duration,
     jitter: Duration,
@@ -47,6 +51,8 @@ impl Contact {
             address,
             last_asked: None,
             waiting_since: None,
+            tries: 0,
+            lost_at: Time::NEVER,
             samples: ArrayVec::new(),
             round_trip: Duration::ZERO,
             jitter: Duration::ZERO,
@@ -79,8 +85,17 @@ impl Contact {
         self.waiting_since.is_some_and(|since| now - since > self.allowance() + by)
     }
 
-    pub fn is_lost(&self, now: Time, cadence: Cadence) -> bool {
-        self.is_overdue(now, self.allowance() + cadence.retry * TRIES_BEFORE_LOST)
+    pub fn is_lost(&self, now: Time) -> bool {
+        now > self.lost_at
+    }
+
+    pub fn last_asked(&self) -> Option<Time> {
+        self.last_asked
+    }
+
+    /// Whether the answer to this ask shows that an earlier one was lost. An ask from before the last answer shows nothing.
+    pub fn shows_loss(&self, asked: Time) -> Option<bool> {
+        self.waiting_since.filter(|&since| since <= asked).map(|since| since < asked)
     }
 
     pub fn ask_soon(&mut self) {
@@ -89,19 +104,23 @@ impl Contact {
 
     /// Whether to ask now. If so, the ask counts as sent.
     pub fn take_turn(&mut self, now: Time, cadence: Cadence) -> bool {
-        let retrying = self.is_overdue(now, cadence.retry / 2) && !self.is_lost(now, cadence);
+        let retrying = self.is_overdue(now, cadence.retry / 2) && self.tries < TRIES_BEFORE_LOST;
         let wait = if retrying { cadence.retry } else { cadence.interval };
         // Ticks are not exact, and a wait that just misses one would take a whole tick longer.
         let is_turn = self.last_asked.is_none_or(|asked| now - asked + cadence.retry / 4 >= wait);
         if is_turn {
             self.last_asked = Some(now);
             self.waiting_since.get_or_insert(now);
+            self.tries = self.tries.saturating_add(1);
+            if self.tries == TRIES_BEFORE_LOST {
+                self.lost_at = now + self.allowance() + cadence.retry;
+            }
         }
         is_turn
     }
 
     pub fn answered(&mut self, now: Time, asked: Time) {
-        self.waiting_since = None;
+        self.excuse();
         self.samples.retain(|(at, _)| now - *at < ROUND_TRIPS_KEPT_FOR);
         if self.samples.is_full() {
             self.samples.remove(0);
@@ -114,7 +133,7 @@ impl Contact {
 
     /// This node was frozen, so the silence is not the contact's fault.
     pub fn excuse(&mut self) {
-        self.waiting_since = None;
+        (self.waiting_since, self.tries, self.lost_at) = (None, 0, Time::NEVER);
     }
 }
 
@@ -128,8 +147,12 @@ mod tests {
         let mut contact = Contact::new(([127, 0, 0, 1], 1).into());
         let woken = Time::ZERO + Duration::from_secs(16);
         contact.answered(woken, Time::ZERO);
-        assert!(contact.take_turn(woken, cadence));
-        assert!(!contact.is_lost(woken + Duration::from_secs(1), cadence));
-        assert!(contact.is_lost(woken + Duration::from_secs(2), cadence));
+        let mut is_lost_after = |ticks: u32| {
+            let now = woken + Duration::from_millis(20) * ticks;
+            contact.take_turn(now, cadence);
+            contact.is_lost(now)
+        };
+        assert!((0..50).all(|ticks| !is_lost_after(ticks)));
+        assert!((50..100).any(is_lost_after));
     }
 }

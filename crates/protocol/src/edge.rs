@@ -62,6 +62,9 @@ impl Edge {
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         let (node, city) = (&mut self.node, &mut self.city);
+        if matches!(body, Body::Push { .. }) {
+            city.hear_parent(now, from);
+        }
         // When traffic is sparse, silence is usual, and a second parent covers the first.
         if let Body::Push { next_ms, .. } = body
             && !node.multicast.is_sparse()
@@ -89,7 +92,7 @@ impl Edge {
             }
             Body::Forward { intake, hops_left } => {
                 if let Some(overlay) = city.overlay() {
-                    forward(now, overlay, (intake, hops_left), tail, &mut node.cx.outbox, host);
+                    forward(overlay, (intake, hops_left), tail, &mut node.cx.outbox, host);
                 }
             }
             Body::TablePiece(piece) => {

@@ -236,8 +236,14 @@ fits!(JOIN_INTERVAL.saturating_mul(3) => HEAD_DESIGNATED_FOR);
 pub(crate) const WIDE_RETRY: Duration = ms(40);
 pub(crate) const ASK_GRANTOR: Cadence = Cadence { interval: ms(60), retry: WIDE_RETRY };
 pub(crate) const ASK_INTAKE: Cadence = Cadence { interval: ms(200), retry: ms(80) };
-/// For a head that is neither a parent, a neighbour nor the grantor.
-pub(crate) const ASK_ANY_HEAD: Cadence = Cadence { interval: secs(2), retry: ms(200) };
+/// For an intake, an advised parent, or a parent whose pushes show that it is alive, while all is well.
+pub(crate) const ASK_CALMLY: Cadence = Cadence { interval: secs(1), retry: ms(200) };
+/// Any other peer is asked when its turn comes, one in each gossip round, so the cost does not grow with the fleet.
+pub(crate) const ASK_IN_TURN: Cadence = Cadence { interval: secs(3600), ..ASK_CALMLY };
+/// After a change of routes or peers, a node watches its parents, its neighbours and the intakes closely.
+pub(crate) const ALERT_FOR: Duration = secs(2);
+/// No route or lease is taken from a peer that has not been heard for this long.
+pub(crate) const PEER_STALE_AFTER: Duration = secs(3);
 pub(crate) const PEER_LIST_INTERVAL: Duration = ms(300);
 pub(crate) const PEER_FORGOTTEN_AFTER: Duration = secs(20);
 /// A node stays subscribed to a parent that it has dropped, so that the change leaves no gap.
@@ -245,13 +251,19 @@ pub(crate) const PARENT_LINGERS_FOR: Duration = ms(400);
 /// As a split begins, cities try each other's stale routes in turn. None of those lasts this long.
 pub(crate) const PARENT_STICKS_AFTER: Duration = secs(1);
 /// How often each head and intake tells every intake some of its round trips, and is given advice in return.
+/// The longer time is for when all is well.
 pub(crate) const LINKS_INTERVAL: Duration = ms(400);
+pub(crate) const CALM_LINKS_INTERVAL: Duration = secs(2);
 pub(crate) const PLAN_INTERVAL: Duration = secs(1);
-/// An intake leaves a site out of its plan.
-pub(crate) const SITE_SILENT_AFTER: Duration = secs(3);
+/// An answer that takes this much longer than the least recent round trip has met a queue, or jitter.
+pub(crate) const ANSWER_LATE_AFTER: Duration = ms(10);
+/// A node whose link has choked takes its traffic back in steps this far apart. The step that choked it waits for
+/// the first of the other two times, which doubles at each failure up to the second.
+pub(crate) const SHEDDING_STEP: Duration = secs(1);
+pub(crate) const CHOKE_REMEMBERED_FOR: [Duration; 2] = [secs(8), secs(64)];
 
-fits!(LINKS_INTERVAL.saturating_mul(6) => SITE_SILENT_AFTER);
-fits!(ASK_ANY_HEAD.interval.saturating_mul(5) => PEER_FORGOTTEN_AFTER);
+fits!(ASK_CALMLY.interval, ASK_CALMLY.retry.saturating_mul(9) => PEER_STALE_AFTER);
+fits!(PEER_STALE_AFTER => PEER_FORGOTTEN_AFTER);
 
 // ---- Multicast: the push and repair ----
 
@@ -309,7 +321,7 @@ pub(crate) const SAME_CITY_ROUND_TRIP: Duration = ms(3);
 pub(crate) const LONGEST_BACKED_OFF_ROUND_TRIP: Duration = secs(2);
 
 // The promise is 30 s from the heal, and catch-up starts a little after that.
-fits!(LAST_RESORT_AFTER, ASK_ANY_HEAD.interval, GAP_NEEDS_CATCH_UP_AFTER => secs(30));
+fits!(LAST_RESORT_AFTER, PEER_STALE_AFTER, GAP_NEEDS_CATCH_UP_AFTER => secs(30));
 fits!(WANTS_INTERVAL.saturating_mul(10) => WANTS_KEPT_FOR);
 fits!(WANTS_KEPT_FOR, FETCHER_KEPT_FOR => CHUNKS_CACHED_FOR);
 fits!(CHUNK_BURST => TARGET_QUEUEING);

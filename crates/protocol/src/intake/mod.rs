@@ -71,6 +71,9 @@ impl Intake {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         self.replication.meet_era(self.node.era());
         let (node, overlay) = (&mut self.node, &mut self.overlay);
+        if matches!(body, Body::Push { .. }) {
+            overlay.hear_push(now, from);
+        }
         match body {
             Body::Report(report) => self.handle_report(now, from, &report),
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
@@ -78,7 +81,7 @@ impl Intake {
                 if let Some(clock) = answer.clock {
                     node.leases.hear_clock(now, answer.nonce.sent, (from, clock), &mut node.cx);
                 }
-                overlay.hear(now, from, answer.profile, Some(answer.nonce.sent));
+                overlay.hear_answer(now, from, answer.profile, answer.nonce.sent);
                 node.read_digest(now, &answer.digest, overlay.source(now, from), host);
             }
             Body::Join(city) => {
@@ -87,12 +90,12 @@ impl Intake {
             }
             Body::Leave { incarnation, has_holders } => node.leases.handle_leave(incarnation, has_holders),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
-            Body::Links(links) => overlay.handle_links(now, (from, &links), &mut node.cx, host),
+            Body::Links(links) => overlay.handle_links((from, &links), &mut node.cx, host),
             Body::Advice(advice) => overlay.handle_advice(advice),
             Body::Queueing { delay_us } => self.capacity.hear(Duration::from_micros(delay_us.into())),
             Body::Cities { rows, hops_left } => self.cities.hear(now, rows, hops_left > 0),
             Body::Forward { intake, hops_left } => {
-                forward(now, overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
+                forward(overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
             }
             Body::TableRequest(request) if request.wants_secrets => {
                 self.table.answer_intake(now, (from, &request), overlay, node, host)
@@ -105,7 +108,7 @@ impl Intake {
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         self.table.hear_rumour(now, ask.table);
-        self.overlay.hear(now, from, ask.profile.clone(), None);
+        self.overlay.hear_ask(now, from, ask);
         let overlay = self.profile(now).map(|profile| (&self.overlay, profile));
         self.node.answer(now, (from, ask), overlay, None, network);
         self.node.read_digest(now, &ask.digest, self.overlay.source(now, from), network);
@@ -257,6 +260,7 @@ impl Intake {
         let node = &mut self.node;
         self.replication.backfill(now, &self.overlay, &node.streams, &mut node.catch_up, &mut node.cx.events);
         self.overlay.revise(now, node.multicast.is_sparse(), &mut node.cx);
+        self.overlay.plan(now, &mut node.cx, host);
         self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_city_rows(now, host);

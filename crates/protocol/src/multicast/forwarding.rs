@@ -20,13 +20,12 @@ pub(crate) fn send_to_intake(
     network.send(&[address], message);
     if overlay.reach(now, address).is_none() {
         let message = message.to_vec();
-        forward(now, overlay, (intake, MAX_TRANSIT_CITIES as u8), &message, outbox, network);
+        forward(overlay, (intake, MAX_TRANSIT_CITIES as u8), &message, outbox, network);
     }
 }
 
-/// Passes a whole message on: straight to the intake if it answers, or else one hop nearer to it.
+/// Passes a whole message one hop nearer to the intake.
 pub(crate) fn forward(
-    now: Time,
     overlay: &Overlay,
     (intake, hops_left): (u8, u8),
     message: &[u8],
@@ -34,9 +33,10 @@ pub(crate) fn forward(
     network: &mut impl Network,
 ) {
     let address = overlay.intake_address(intake);
-    if overlay.reach(now, address).is_some() {
-        network.send(&[address], message);
-    } else if let Some((&next, hops_left)) = overlay.parents(intake).first().zip(hops_left.checked_sub(1)) {
-        outbox.send_with_tail(next, &Body::Forward { intake, hops_left }, message, network);
+    match overlay.parents(intake).first().zip(hops_left.checked_sub(1)) {
+        Some((&next, hops_left)) if next != address => {
+            outbox.send_with_tail(next, &Body::Forward { intake, hops_left }, message, network);
+        }
+        _ => network.send(&[address], message),
     }
 }

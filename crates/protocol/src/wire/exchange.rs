@@ -82,6 +82,8 @@ pub(crate) struct Profile {
     pub routes: PerIntake<Option<Route>>,
     /// How many grantors lie between it and an intake, if it has a fresh confirmation.
     pub depth: Option<u8>,
+    /// Its own link is lossy, jittery or thin.
+    pub is_impaired: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

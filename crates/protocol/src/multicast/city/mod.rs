@@ -244,7 +244,7 @@ impl Membership {
         }
         match &mut self.place {
             Place::Head(head) => {
-                head.overlay_mut().hear(now, from, ask.profile.clone(), None);
+                head.overlay_mut().hear_ask(now, from, ask);
                 head.place(now, from, ask, &mut cx.rng)
             }
             Place::Member(member) => {
@@ -260,13 +260,19 @@ impl Membership {
         let asked = answer.nonce.sent;
         self.parents.hear_answer(now, (from, asked));
         match &mut self.place {
-            Place::Head(head) => head.overlay_mut().hear(now, from, answer.profile.take(), Some(asked)),
+            Place::Head(head) => head.overlay_mut().hear_answer(now, from, answer.profile.take(), asked),
             Place::Member(member) => {
                 if let Some(view) = member.hear(now, (from, asked), answer.placement.take(), cx) {
                     self.neighbours.clone_from(&view.neighbours);
                 }
             }
             Place::Joining { .. } => {}
+        }
+    }
+
+    pub fn hear_parent(&mut self, now: Time, from: SocketAddr) {
+        if let Place::Head(head) = &mut self.place {
+            head.overlay_mut().hear_push(now, from);
         }
     }
 

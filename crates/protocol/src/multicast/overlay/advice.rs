@@ -6,20 +6,34 @@ use std::net::SocketAddr;
 use larkspur_types::Time;
 
 use super::Overlay;
+use super::builder::FanOut;
+use super::health::Shedding;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::timing::LINKS_INTERVAL;
+use crate::timing::{CALM_LINKS_INTERVAL, LINKS_INTERVAL};
 use crate::wire::{Advice, Body, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack, StreamMask};
 
+/// An intake whose link is thin feeds so many cities, and they feed the rest.
+const THIN_ROOT_FAN_OUT: usize = 3;
+
 impl Overlay {
+    /// An intake works on its stream's plan, and sends out a new one.
+    pub fn plan(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
+        let others = cx.tuning().wide_fan_out.max(2).into();
+        let root = if self.health.shedding() >= Shedding::Transit { THIN_ROOT_FAN_OUT } else { others };
+        let fan_out = FanOut { root: root.min(others), others };
+        for (to, advice) in self.planner.iter_mut().flat_map(|planner| planner.revise(now, fan_out)) {
+            cx.outbox.send(to, &Body::Advice(advice), network);
+        }
+    }
+
     pub fn handle_links(
         &mut self,
-        now: Time,
         (from, links): (SocketAddr, &Links),
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        if let Some(advice) = self.planner.as_mut().and_then(|planner| planner.hear(now, links)) {
+        if let Some(advice) = self.planner.as_mut().and_then(|planner| planner.hear(links)) {
             cx.outbox.send(from, &Body::Advice(advice), network);
         }
     }
@@ -31,16 +45,18 @@ impl Overlay {
 
     /// Tells the intakes the next few round trips, if it is time.
     pub fn send_links(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
-        if now < self.next_links {
+        if now - self.links_sent_at
+            < if now < self.alert_until { LINKS_INTERVAL } else { CALM_LINKS_INTERVAL }
+        {
             return;
         }
-        self.next_links = now + LINKS_INTERVAL;
+        self.links_sent_at = now;
         let mut all = BTreeMap::new();
-        for peer in self.peers.values().filter(|peer| peer.contact.last_answered().is_some()) {
+        for peer in self.peers.all.values().filter(|peer| peer.contact.last_answered().is_some()) {
             // A city's former head may linger here beside its successor.
             if let Some(profile) = &peer.profile {
                 let distance = all.entry(profile.site()).or_insert(Distance::UNREACHABLE);
-                if peer.live_profile(now).is_some() {
+                if peer.known_profile(now).is_some() {
                     *distance = Distance::new(peer.contact.round_trip());
                 }
             }

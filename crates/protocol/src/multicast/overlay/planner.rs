@@ -1,12 +1,14 @@
 //! An intake's plan for its own stream. Sites tell it their round trips, and it advises each which parents to take.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use larkspur_types::Time;
 
+use super::builder::{Builder, FanOut};
 use super::tree::{Graph, ROOT, Tree};
-use crate::timing::{PLAN_INTERVAL, SITE_SILENT_AFTER};
-use crate::wire::{Advice, Distance, Links, Site, Slack};
+use crate::timing::{PEER_STALE_AFTER, PLAN_INTERVAL};
+use crate::wire::{Advice, Links, Site, Slack};
 
 /// Further sites get no advice, and choose by speed alone.
 const MAX_SITES: usize = 1024;
@@ -16,74 +18,89 @@ const LEAST_GAIN: u64 = 50;
 const NEAR_PERCENT: usize = 85;
 /// Two thirds of the 150 ms that are promised.
 const FAR_US: u32 = 100_000;
+/// Each tick takes as many of the builder's steps as visit about so many sites.
+const VISITS_IN_A_TICK: usize = 30_000;
 
 pub(super) struct Planner {
     stream: u8,
-    sites: Vec<Site>,
+    graph: Graph,
     indexes: BTreeMap<Site, usize>,
-    /// When each site last sent its links.
-    heard: Vec<Option<Time>>,
-    /// For each site, the distance to those before it, as either end last measured it.
-    distances: Vec<Vec<Distance>>,
+    /// Who last spoke for each site, and when.
+    heard: Vec<Option<(SocketAddr, Time)>>,
+    builder: Option<Builder>,
     tree: Tree,
+    /// What the tree was built for.
+    fan_out: FanOut,
     slack: Vec<Slack>,
     next_plan: Time,
 }
 
 impl Planner {
     pub fn new(now: Time, stream: u8, own: Site) -> Self {
-        let (sites, indexes, heard, distances, tree, slack) = Default::default();
-        let mut planner = Self { stream, sites, indexes, heard, distances, tree, slack, next_plan: now };
+        let (graph, indexes, heard, builder, tree, fan_out, slack) = Default::default();
+        let mut planner =
+            Self { stream, graph, indexes, heard, builder, tree, fan_out, slack, next_plan: now };
         planner.index(own);
         planner
     }
 
     fn index(&mut self, site: Site) -> Option<usize> {
-        if self.sites.len() < MAX_SITES && !self.indexes.contains_key(&site) {
-            self.indexes.insert(site, self.sites.len());
-            self.distances.push(vec![Distance::UNREACHABLE; self.sites.len()]);
-            self.sites.push(site);
+        if self.graph.len() < MAX_SITES && !self.indexes.contains_key(&site) {
+            self.indexes.insert(site, self.graph.len());
+            self.graph.add(site);
             self.heard.push(None);
         }
         self.indexes.get(&site).copied()
     }
 
-    pub fn hear(&mut self, now: Time, links: &Links) -> Option<Advice> {
-        let sender = self.index(links.site)?;
-        self.heard[sender] = Some(now);
-        for &(site, distance) in &links.distances {
-            if let Some(peer) = self.index(site).filter(|&peer| peer != sender) {
-                self.distances[sender.max(peer)][sender.min(peer)] = distance;
-            }
+    /// A site has asked this intake something.
+    pub fn notice(&mut self, now: Time, from: SocketAddr, site: Site, is_impaired: bool) {
+        if let Some(index) = self.index(site) {
+            self.heard[index] = Some((from, now));
+            self.graph.vertices[index].is_impaired = is_impaired;
         }
-        let first = self.tree.first.get(sender)?.as_ref()?;
-        let parents = [first].into_iter().chain(&self.tree.further[sender]).map(|&parent| self.sites[parent]);
-        Some(Advice { stream: self.stream, parents: parents.collect(), slack: self.slack[sender] })
     }
 
-    pub fn revise(&mut self, now: Time, fan_out: usize) {
-        if now < self.next_plan {
-            return;
+    pub fn hear(&mut self, links: &Links) -> Option<Advice> {
+        let sender = self.index(links.site)?;
+        for &(site, distance) in &links.distances {
+            self.index(site).into_iter().for_each(|peer| self.graph.link(sender, peer, distance));
         }
-        self.next_plan = now + PLAN_INTERVAL;
-        let mut is_live: Vec<_> =
-            self.heard.iter().map(|heard| heard.is_some_and(|at| now - at < SITE_SILENT_AFTER)).collect();
-        is_live[ROOT] = true;
-        let one_way_us = |a: usize, b: usize| {
-            self.distances[a.max(b)].get(a.min(b)).filter(|_| is_live[a] && is_live[b])?.one_way_us()
+        self.advice(sender)
+    }
+
+    fn advice(&self, site: usize) -> Option<Advice> {
+        let first = self.tree.first.get(site)?.as_ref()?;
+        let parents = [first].into_iter().chain(&self.tree.further[site]);
+        let parents = parents.map(|&parent| self.graph.vertices[parent].site).collect();
+        Some(Advice { stream: self.stream, parents, slack: self.slack[site] })
+    }
+
+    /// Works on the next plan for a moment. Returns every site's advice if it has adopted one.
+    pub fn revise(&mut self, now: Time, fan_out: FanOut) -> Vec<(SocketAddr, Advice)> {
+        if self.builder.is_none() && (self.next_plan <= now || fan_out != self.fan_out) {
+            self.next_plan = now + PLAN_INTERVAL;
+            for (site, (vertex, heard)) in self.graph.vertices.iter_mut().zip(&self.heard).enumerate() {
+                vertex.is_live = site == ROOT || heard.is_some_and(|(_, at)| now - at < PEER_STALE_AFTER);
+            }
+            self.builder = Some(Builder::new(self.graph.clone(), fan_out));
+        }
+        let steps = VISITS_IN_A_TICK / self.graph.len();
+        let Some(built) = self.builder.take_if(|builder| (0..steps).any(|_| builder.step())) else {
+            return Vec::new();
         };
-        let graph = Graph { sites: &self.sites, one_way_us: &one_way_us };
-        let tree = Tree::build(&graph, fan_out);
-        let total_us = tree.total_us(&graph);
-        if total_us + total_us / LEAST_GAIN < self.tree.total_us(&graph) {
-            (self.slack, self.tree) = (slack(&tree, &graph), tree);
+        let [new_us, old_us] = [&built.tree, &self.tree].map(|tree| tree.total_us(&built.graph, built.fed()));
+        if new_us + new_us / LEAST_GAIN >= old_us && built.fan_out == self.fan_out {
+            return Vec::new();
         }
+        (self.slack, self.fan_out, self.tree) = (slack(&built.tree, &built.graph), built.fan_out, built.tree);
+        (0..self.graph.len()).filter_map(|site| Some((self.heard[site]?.0, self.advice(site)?))).collect()
     }
 }
 
 /// A site is far if the stream reaches most others well before it, or takes most of the promised time to get there.
 fn slack(tree: &Tree, graph: &Graph) -> Vec<Slack> {
-    let costs_us: Vec<_> = (0..graph.sites.len()).map(|site| tree.cost_us(graph, site)).collect();
+    let costs_us: Vec<_> = (0..graph.len()).map(|site| tree.cost_us(graph, site)).collect();
     let mut sorted_us: Vec<_> = costs_us.iter().flatten().copied().collect();
     sorted_us.sort_unstable();
     let far_us = sorted_us[sorted_us.len() * NEAR_PERCENT / 100].min(FAR_US);

@@ -14,17 +14,26 @@ pub(super) const HOP_US: u32 = 1000;
 /// A rival must be this much better than a present parent, or noise would keep swapping them.
 const HYSTERESIS_US: u32 = 700;
 /// A further parent may be this much slower if it shares no transit city with the first.
-pub(super) const DISJOINT_US: u32 = 8000;
+const DISJOINT_US: u32 = 8000;
 /// Added to the cost of a route through an intake, whose link is needed for its own stream.
 pub(super) const INTAKE_TRANSIT_US: u32 = 5000;
 /// The parent that the stream's intake advises may be this much slower than another. So a plan that is out of
 /// date, or wrong, can cost no more than this on a hop. A further parent may be thrice as slow.
 const ADVICE_US: u32 = 20_000;
 
+/// Added to the cost of a hop from an impaired city. It outweighs any advice.
+const IMPAIRED_US: u32 = 4 * ADVICE_US;
+
+/// An impaired city pays none, since its own link may be what ails its peers, and then all routes are alike.
+pub(super) fn toll_us(parent_is_impaired: bool, child_is_impaired: bool) -> u32 {
+    if parent_is_impaired && !child_is_impaired { IMPAIRED_US } else { 0 }
+}
+
 pub(super) struct Candidate<'a> {
     pub address: SocketAddr,
     pub profile: &'a Profile,
     pub one_way_us: u32,
+    pub toll_us: u32,
 }
 
 /// A peer's route for a stream, unless it is too long to extend or passes through `city` already.
@@ -54,7 +63,10 @@ impl Choice {
             .iter()
             .filter_map(|candidate| {
                 let route = usable_route(candidate.profile, stream, city)?;
-                let cost_us = route.cost_us.saturating_add(candidate.one_way_us).saturating_add(HOP_US);
+                // No route avoids the stream's own city.
+                let toll_us = if route.transit.is_empty() { 0 } else { candidate.toll_us };
+                let cost_us =
+                    route.cost_us.saturating_add(candidate.one_way_us).saturating_add(HOP_US + toll_us);
                 Some((candidate, route, cost_us))
             })
             .collect();
@@ -109,6 +121,7 @@ mod tests {
             role: OverlayRole::Head(Rank { term: 0, incarnation: 0 }),
             routes,
             depth: None,
+            is_impaired: false,
         }
     }
 
@@ -119,6 +132,7 @@ mod tests {
                 address: ([127, 0, 0, 1], port).into(),
                 profile,
                 one_way_us: ms * 1000,
+                toll_us: 0,
             })
             .collect();
         Choice::default()

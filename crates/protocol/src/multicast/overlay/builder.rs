@@ -1,0 +1,314 @@
+//! Builds one stream's tree so that no site feeds more than a few others, and no site's death cuts another off.
+//!
+//! It starts from the fastest paths. A site with too many children then gives up those that lose least by moving.
+//! It works in small steps, so that a large plan never holds up the push.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use arrayvec::ArrayVec;
+
+use super::tree::{Graph, ROOT, Tree};
+
+/// How many children a site may have, second parents' included.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct FanOut {
+    pub root: usize,
+    pub others: usize,
+}
+
+/// Each but the first visits the sites in turn, and holds how many are done.
+#[derive(Clone, Copy)]
+enum Stage {
+    FastestPaths,
+    Shedding(usize),
+    SecondParents(usize),
+    ThirdParents(usize),
+}
+
+pub(super) struct Builder {
+    pub graph: Graph,
+    pub tree: Tree,
+    pub fan_out: FanOut,
+    stage: Stage,
+    /// The sites that the fastest paths have reached, nearest first, and the rest.
+    order: Vec<usize>,
+    unreached: Vec<usize>,
+    costs_us: Vec<Option<u32>>,
+    /// What a microsecond more costs each site. Far ones have none to spare.
+    weights: Vec<u64>,
+    children: Vec<Vec<usize>>,
+    /// Children of all kinds.
+    loads: Vec<usize>,
+    has_shed: Vec<bool>,
+    /// The children of the site that is shedding, each with a lower bound of what it would lose by moving.
+    moves: BinaryHeap<Reverse<(u64, usize)>>,
+    /// How much later each site is reached when its first parent is dead.
+    detours_us: Vec<Option<u32>>,
+}
+
+impl Builder {
+    pub fn new(graph: Graph, fan_out: FanOut) -> Self {
+        let count = graph.len();
+        Self {
+            tree: Tree { first: vec![None; count], further: vec![ArrayVec::new(); count] },
+            stage: Stage::FastestPaths,
+            order: Vec::new(),
+            unreached: (0..count).collect(),
+            costs_us: (0..count).map(|site| (site == ROOT).then_some(0)).collect(),
+            weights: Vec::new(),
+            children: vec![Vec::new(); count],
+            loads: vec![0; count],
+            has_shed: vec![false; count],
+            moves: BinaryHeap::new(),
+            detours_us: vec![None; count],
+            graph,
+            fan_out,
+        }
+    }
+
+    /// The sites that the tree reaches, without the root.
+    pub fn fed(&self) -> impl Iterator<Item = usize> {
+        self.order.iter().copied().skip(1)
+    }
+
+    /// Does work in proportion to the number of sites. Returns whether the tree is complete.
+    pub fn step(&mut self) -> bool {
+        let count = self.order.len();
+        // Far sites choose their further parents first, while there is most room.
+        let farthest = |done: usize| count - 1 - done;
+        let stage = self.stage;
+        self.stage = match stage {
+            Stage::FastestPaths if self.reach_nearest() => Stage::FastestPaths,
+            Stage::FastestPaths => {
+                self.weigh();
+                Stage::Shedding(0)
+            }
+            // Children move only to sites with room or to sites further on, which have yet to shed their own.
+            Stage::Shedding(done) if done < count => {
+                Stage::Shedding(done + usize::from(!self.shed_a_child(self.order[done])))
+            }
+            Stage::Shedding(_) => Stage::SecondParents(0),
+            Stage::SecondParents(done) if done < count => {
+                Stage::SecondParents(done + usize::from(!self.guard_a_child(self.order[farthest(done)])))
+            }
+            Stage::SecondParents(_) => Stage::ThirdParents(0),
+            Stage::ThirdParents(done) if done < count => {
+                self.add_third_parent(self.order[farthest(done)]);
+                Stage::ThirdParents(done + 1)
+            }
+            Stage::ThirdParents(_) => return true,
+        };
+        false
+    }
+
+    fn bound(&self, site: usize) -> usize {
+        if site == ROOT { self.fan_out.root } else { self.fan_out.others }
+    }
+
+    /// One step of Dijkstra's algorithm. Returns whether any site was left to reach.
+    fn reach_nearest(&mut self) -> bool {
+        let costs =
+            self.unreached.iter().enumerate().filter_map(|(at, &site)| Some((self.costs_us[site]?, at)));
+        let Some((parent_us, at)) = costs.min() else { return false };
+        let parent = self.unreached.swap_remove(at);
+        self.order.push(parent);
+        for &child in &self.unreached {
+            if let Some(cost_us) = self.graph.hop_us(parent, child).map(|hop_us| parent_us + hop_us)
+                && self.costs_us[child].is_none_or(|best_us| cost_us < best_us)
+                && self.tree.may_feed(&self.graph, parent, child, 0)
+            {
+                (self.costs_us[child], self.tree.first[child]) = (Some(cost_us), Some(parent));
+            }
+        }
+        true
+    }
+
+    fn weigh(&mut self) {
+        let mean_us =
+            self.costs_us.iter().flatten().map(|&us| u64::from(us)).sum::<u64>() / self.order.len() as u64;
+        // It is twice the least at the mean distance, and nine times at double that.
+        let weight =
+            |cost_us: &Option<u32>| 64 + (4 * u64::from(cost_us.unwrap_or(0)) / mean_us.max(1)).pow(3);
+        self.weights = self.costs_us.iter().map(weight).collect();
+        for (child, parent) in self.tree.first.iter().enumerate() {
+            parent.iter().for_each(|&parent| self.children[parent].push(child));
+        }
+        self.loads = self.children.iter().map(Vec::len).collect();
+    }
+
+    /// A site and all that it feeds, each with its depth below that site.
+    fn subtree(&self, site: usize) -> Vec<(usize, usize)> {
+        let (mut found, mut next) = (vec![(site, 0)], 0);
+        while let Some(&(parent, depth)) = found.get(next) {
+            found.extend(self.children[parent].iter().map(|&child| (child, depth + 1)));
+            next += 1;
+        }
+        found
+    }
+
+    /// The parent with the lowest cost, and that cost. `extra_us` adds to a parent's, or rules it out.
+    fn best_parent(&self, child: usize, extra_us: impl Fn(usize) -> Option<u32>) -> Option<(u32, usize)> {
+        let mut best = None;
+        for (parent, cost_us) in self.costs_us.iter().enumerate() {
+            let Some((cost_us, hop_us)) = cost_us.zip(self.graph.hop_us(parent, child)) else { continue };
+            if best.is_none_or(|(best_us, _)| cost_us + hop_us < best_us)
+                && let Some(extra_us) = extra_us(parent)
+            {
+                let offer = (cost_us + hop_us + extra_us, parent);
+                best = Some(best.map_or(offer, |best| offer.min(best)));
+            }
+        }
+        best
+    }
+
+    /// What the subtree of `child` would lose by its best move, and the new parent.
+    fn best_move(&self, child: usize) -> Option<(u64, usize)> {
+        let subtree = self.subtree(child);
+        let below = subtree.last().map_or(0, |&(_, depth)| depth);
+        let is_allowed = |parent: usize| {
+            (!self.has_shed[parent] || self.loads[parent] < self.bound(parent))
+                && self.tree.may_feed(&self.graph, parent, child, below)
+        };
+        let (cost_us, parent) = self.best_parent(child, |parent| is_allowed(parent).then_some(0))?;
+        let weight: u64 = subtree.iter().map(|&(site, _)| self.weights[site]).sum();
+        Some((u64::from(cost_us.saturating_sub(self.costs_us[child]?)) * weight, parent))
+    }
+
+    /// Returns whether there was more to do. A child that has nowhere else to go stays, even beyond the bound.
+    fn shed_a_child(&mut self, site: usize) -> bool {
+        if !std::mem::replace(&mut self.has_shed[site], true) {
+            self.moves = self.children[site].iter().map(|&child| Reverse((0, child))).collect();
+        }
+        let is_over = self.loads[site] > self.bound(site);
+        let Some(Reverse((bound, child))) = self.moves.pop().filter(|_| is_over) else { return false };
+        match self.best_move(child) {
+            // Each move makes others dearer, so a loss holds only if it has just been worked out.
+            Some((loss, _)) if loss > bound => self.moves.push(Reverse((loss, child))),
+            Some((_, parent)) => self.move_child(child, site, parent),
+            None => {}
+        }
+        true
+    }
+
+    fn move_child(&mut self, child: usize, from: usize, to: usize) {
+        self.children[from].retain(|&other| other != child);
+        self.children[to].push(child);
+        self.loads[from] -= 1;
+        self.loads[to] += 1;
+        self.tree.first[child] = Some(to);
+        for (site, _) in self.subtree(child) {
+            self.costs_us[site] = self.tree.cost_us(&self.graph, site);
+        }
+    }
+
+    fn may_also_feed(&self, parent: usize, child: usize, bound: usize) -> bool {
+        let mut parents = self.tree.first[child].iter().chain(&self.tree.further[child]);
+        self.loads[parent] < bound
+            && parents.all(|&other| !self.graph.share_city(other, parent))
+            && self.tree.may_feed(&self.graph, parent, child, 0)
+    }
+
+    /// Gives a second parent to the child that could be reached soonest if `site` died, and returns whether any
+    /// could. It may be fed through a sibling only once that has a way round, or both would starve together.
+    fn guard_a_child(&mut self, site: usize) -> bool {
+        let detour_us = |parent: usize| {
+            let sibling = self.tree.route(parent).find(|&it| self.tree.first[it] == Some(site));
+            sibling.filter(|_| site != ROOT).map_or(Some(0), |sibling| self.detours_us[sibling])
+        };
+        let offer = |&child: &usize| {
+            let (cost_us, parent) = self.best_parent(child, |parent| {
+                self.may_also_feed(parent, child, self.bound(parent)).then(|| detour_us(parent))?
+            })?;
+            Some((cost_us, parent, child))
+        };
+        let unguarded = self.children[site].iter().filter(|&&child| self.detours_us[child].is_none());
+        let Some((cost_us, parent, child)) = unguarded.filter_map(offer).min() else { return false };
+        self.detours_us[child] = self.costs_us[child].map(|usual_us| cost_us.saturating_sub(usual_us));
+        self.add_parent(child, parent);
+        true
+    }
+
+    /// These are bounded too, since a burst may begin while they are in use.
+    fn add_third_parent(&mut self, child: usize) {
+        let is_allowed = |parent| self.may_also_feed(parent, child, self.bound(parent) * 3 / 2).then_some(0);
+        if let Some((_, parent)) = self.best_parent(child, is_allowed).filter(|_| child != ROOT) {
+            self.add_parent(child, parent);
+        }
+    }
+
+    fn add_parent(&mut self, child: usize, parent: usize) {
+        self.loads[parent] += 1;
+        self.tree.further[child].push(parent);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::config::City;
+    use crate::wire::{CityId, Distance, MAX_TRANSIT_CITIES, Site};
+
+    fn built(count: usize, one_way_us: impl Fn(usize, usize) -> Option<u32>) -> Builder {
+        let mut graph = Graph::default();
+        for a in 0..count {
+            let city = CityId::of(&City { name: a.to_string(), location: None });
+            graph.add(Site { city, is_intake: a == ROOT });
+            for (b, us) in (0..a).filter_map(|b| Some((b, one_way_us(a, b)?))) {
+                graph.link(a, b, Distance::new(2 * Duration::from_micros(us.into())));
+            }
+        }
+        let mut builder = Builder::new(graph, FanOut { root: 8, others: 8 });
+        while !builder.step() {}
+        builder
+    }
+
+    fn on_a_plain(seed: u64, count: usize) -> Builder {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let places: Vec<_> = (0..count).map(|_| (rng.f32() * 100_000.0, rng.f32() * 50_000.0)).collect();
+        built(count, |a, b| Some(1000 + (places[a].0 - places[b].0).hypot(places[a].1 - places[b].1) as u32))
+    }
+
+    #[test]
+    fn nobody_feeds_more_than_the_bound_though_every_direct_path_is_the_fastest() {
+        for (seed, count) in [(1, 30), (2, 100), (3, 330)] {
+            let Builder { graph, tree, .. } = on_a_plain(seed, count);
+            let mut loads = vec![0; count];
+            for site in 1..count {
+                loads[tree.first[site].unwrap()] += 1;
+                loads[tree.further[site][0]] += 1;
+                assert!(tree.route(site).count() <= MAX_TRANSIT_CITIES);
+            }
+            assert!(loads.iter().all(|&load| load <= 8), "{loads:?}");
+            let slowest_us = (1..count).map(|site| tree.cost_us(&graph, site).unwrap()).max().unwrap();
+            let farthest_us = (1..count).map(|site| graph.hop_us(ROOT, site).unwrap()).max().unwrap();
+            assert!(slowest_us < farthest_us + 12_000, "{slowest_us} against {farthest_us}");
+        }
+    }
+
+    #[test]
+    fn no_sites_death_cuts_another_off() {
+        for (seed, count) in [(1, 30), (2, 100), (4, 100)] {
+            let tree = on_a_plain(seed, count).tree;
+            for dead in 1..count {
+                let mut is_fed: Vec<_> = (0..count).map(|site| site == ROOT).collect();
+                while let Some(site) = (1..count).find(|&site| {
+                    let has_fed_parent = is_fed[tree.first[site].unwrap()] || is_fed[tree.further[site][0]];
+                    site != dead && !is_fed[site] && has_fed_parent
+                }) {
+                    is_fed[site] = true;
+                }
+                assert_eq!(is_fed.iter().filter(|&&is_fed| !is_fed).count(), 1, "without {dead} of {count}");
+            }
+        }
+    }
+
+    #[test]
+    fn sites_that_reach_only_the_root_all_stay_with_it() {
+        let tree = built(21, |a, b| (b == ROOT && a < 20).then_some(5000)).tree;
+        assert!(tree.first[1..20].iter().all(|&parent| parent == Some(ROOT)));
+        assert_eq!(tree.first[20], None);
+    }
+}

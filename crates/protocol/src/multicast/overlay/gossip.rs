@@ -1,0 +1,132 @@
+//! Which other cities a head or an intake asks, how often, and what it learns from them.
+//!
+//! While all is well it asks at a low rate that does not depend on the number of cities. A change puts it on alert.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use super::Overlay;
+use crate::config::Tuning;
+use crate::contact::Turn;
+use crate::timing::{
+    ALERT_FOR, ASK_CALMLY, ASK_GRANTOR, ASK_IN_TURN, ASK_INTAKE, Cadence, PEER_LIST_INTERVAL, TICK,
+    WIDE_RETRY,
+};
+use crate::wire::{Ask, OverlayRole, Profile};
+
+const PEERS_IN_A_LIST: usize = 64;
+
+impl Overlay {
+    pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
+        let Some(profile) = &ask.profile else { return };
+        self.place(now, from, profile);
+        if let Some(planner) = &mut self.planner {
+            planner.notice(now, from, profile.site(), profile.is_impaired);
+        }
+        let Some(peer) = self.peers.all.get_mut(&from) else { return };
+        if peer.known_profile(now).is_none() {
+            peer.contact.ask_soon();
+        }
+        (peer.profile, peer.heard, peer.is_child) = (Some(profile.clone()), now, ask.subscribe.streams != 0);
+    }
+
+    /// Takes the profile from the answer to an ask that was sent at `asked`.
+    pub fn hear_answer(&mut self, now: Time, from: SocketAddr, profile: Option<Profile>, asked: Time) {
+        profile.iter().for_each(|profile| self.place(now, from, profile));
+        let Some(peer) = self.peers.all.get_mut(&from) else { return };
+        let was_known = peer.known_profile(now).is_some();
+        if let Some(profile) = &profile {
+            peer.heard = now;
+            if profile.city != self.city || profile.intake().is_some() {
+                self.last_answer = now;
+            }
+            if !was_known {
+                self.alert_until = now + ALERT_FOR;
+            } else if profile.city != self.city {
+                let late = (now - asked).saturating_sub(peer.contact.round_trip());
+                self.health.hear(now, late, peer.contact.shows_loss(asked));
+            }
+        }
+        peer.contact.answered(now, asked);
+        peer.news_since.take_if(|since| *since <= asked);
+        peer.profile = profile;
+    }
+
+    /// A push shows that the parent is alive, so it need not be asked.
+    pub fn hear_push(&mut self, now: Time, from: SocketAddr) {
+        if let Some(peer) = self.peers.all.get_mut(&from) {
+            (peer.heard, peer.pushed) = (now, now);
+        }
+    }
+
+    fn place(&mut self, now: Time, address: SocketAddr, profile: &Profile) {
+        self.learn(now, address);
+        if let OverlayRole::Intake { index, epoch: epoch @ 1.. } = profile.role {
+            self.place_intake(now, index, address, epoch);
+        }
+    }
+
+    pub fn list(&self, now: Time, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {
+        let live: Vec<_> = self.peers.live(now).map(|(contact, _)| contact.address).collect();
+        rng.choose_multiple(live, PEERS_IN_A_LIST)
+    }
+
+    /// The asks that are due.
+    pub fn turns(&mut self, now: Time, tuning: &Tuning, grantor: Option<SocketAddr>) -> Vec<Turn> {
+        let round = Duration::from_millis(tuning.gossip_ms);
+        let close = Cadence { interval: round, retry: WIDE_RETRY };
+        self.renew_subscriptions(now, tuning);
+        if self.next_round <= now {
+            self.next_round = now + round.saturating_sub(TICK / 2);
+            self.begin_round(now - round);
+        }
+        // A network's only intake checks its clock against its neighbours', and receipts wait for that.
+        let is_alert = now < self.alert_until || self.own_stream.is_some() && self.peers.intakes.len() == 1;
+        let mut turns = Vec::new();
+        for (&address, peer) in &mut self.peers.all {
+            let profile = peer.known_profile(now);
+            let is_known = profile.is_some();
+            let is_advised = profile
+                .is_some_and(|it| self.advice.iter().any(|advice| advice.parents.contains(&it.site())));
+            let is_intake = self.peers.intakes.iter().any(|&(intake, _)| intake == address);
+            let is_parent = peer.wanted_until.iter().any(|&until| until > now);
+            let is_first = || self.choices.iter().any(|choice| choice.parents.first() == Some(&address));
+            let cadence = match () {
+                () if Some(address) == grantor => ASK_GRANTOR,
+                () if is_parent && now - peer.pushed > round && (is_alert || !is_known || is_first()) => {
+                    close
+                }
+                () if is_known && peer.news_since.is_some() => close,
+                () if is_alert && self.peers.neighbours.contains(&address) => close,
+                // Intakes send their reports round a peer that does not answer, and so must know at once.
+                () if is_intake && (is_alert || !is_known || self.own_stream.is_some()) => ASK_INTAKE,
+                () if is_intake || is_parent || is_advised => ASK_CALMLY,
+                () => ASK_IN_TURN,
+            };
+            if peer.contact.take_turn(now, cadence) {
+                // An intake that comes back into reach knows everyone who came back with it.
+                let wants_peers = if is_known { self.next_list <= now } else { is_intake };
+                if is_known && wants_peers {
+                    self.next_list = now + PEER_LIST_INTERVAL;
+                }
+                turns.push(Turn { wants_peers, ..Turn::plain(address) });
+            }
+        }
+        turns
+    }
+
+    /// Each round asks the neighbour, and the peer of all, that has waited longest, unless even it was asked `lately`.
+    fn begin_round(&mut self, lately: Time) {
+        for is_for_neighbours in [true, false] {
+            let peers = self.peers.all.values_mut().map(|peer| &mut peer.contact);
+            let due = peers.filter(|it| self.peers.neighbours.contains(&it.address) == is_for_neighbours);
+            if let Some(contact) = due.min_by_key(|contact| contact.last_asked())
+                && contact.last_asked() < Some(lately)
+            {
+                contact.ask_soon();
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Which other city a head or an intake turns to for each need, apart from the push.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use super::Overlay;
+use super::peers::MAX_PEERS;
+use crate::contact::Source;
+use crate::timing::{GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR};
+use crate::wire::{CityId, OverlayRole, Rank, log_distance_us};
+
+impl Overlay {
+    /// The best-ranked other head of a city.
+    pub fn head_of(&self, now: Time, city: CityId) -> Option<(Rank, SocketAddr)> {
+        let heads = self.peers.live(now).filter(|(_, profile)| profile.city == city);
+        let ranked = heads.filter_map(|(contact, profile)| match profile.role {
+            OverlayRole::Head(rank) => Some((rank, contact.address)),
+            OverlayRole::Intake { .. } => None,
+        });
+        ranked.max()
+    }
+
+    /// The head that a joiner should follow, which is the joiner itself if its city has none.
+    pub fn welcome(&mut self, now: Time, city: CityId, joiner: SocketAddr) -> SocketAddr {
+        if let Some((_, head)) = self.head_of(now, city) {
+            return head;
+        }
+        self.designated.retain(|_, (_, until)| *until > now);
+        if self.designated.len() >= MAX_PEERS {
+            return joiner;
+        }
+        self.designated.entry(city).or_insert((joiner, now + HEAD_DESIGNATED_FOR)).0
+    }
+
+    /// The peer to ask for confirmations: the nearest of those closest to an intake with a fresh one.
+    pub fn grantor(&self, now: Time, present: Option<SocketAddr>) -> Option<SocketAddr> {
+        let able =
+            self.peers.live(now).filter(|(_, profile)| profile.depth.is_some() || profile.intake().is_some());
+        let best = able.min_by_key(|(contact, profile)| {
+            let handicap = if Some(contact.address) == present { Duration::ZERO } else { GRANTOR_HYSTERESIS };
+            (profile.depth.unwrap_or(u8::MAX), contact.round_trip() + handicap)
+        });
+        best.map(|(contact, _)| contact.address)
+    }
+
+    /// The peer to read chunks from: a near one that is nearer than this node to a complete log.
+    /// Taking near ones makes a tree in which nobody feeds many.
+    pub fn catch_up_source(&self, now: Time, present: Option<SocketAddr>) -> Option<Source> {
+        let routes = self.choices.iter().filter_map(|choice| choice.route.as_ref());
+        let own_us = log_distance_us(routes)?;
+        let nearer = self.peers.live(now).filter_map(|(contact, profile)| {
+            let their_us =
+                log_distance_us(profile.routes.iter().flatten()).filter(|&cost_us| cost_us < own_us)?;
+            let score_us = contact.round_trip().as_micros() + u128::from(their_us / 4);
+            Some((if Some(contact.address) == present { score_us * 7 / 8 } else { score_us }, contact))
+        });
+        nearer.min_by_key(|&(score_us, _)| score_us).map(|(_, contact)| contact.source())
+    }
+
+    /// Whom to ask for a missing frame on each try: a parent, then a neighbour, and so on.
+    pub fn repair_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
+        let turn = usize::from(tries);
+        let pool = if turn % 2 == 0 { self.parents(stream) } else { &self.peers.neighbours };
+        let address = pool.get(turn / 2).or(self.peers.neighbours.first())?;
+        self.source(now, *address)
+    }
+}

@@ -1,0 +1,166 @@
+//! Turns each stream's choice of parents into subscriptions, and into the routes that other cities are shown.
+
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+use larkspur_types::Time;
+
+use super::Overlay;
+use super::health::Shedding;
+use super::routes::{Candidate, Choice, INTAKE_TRANSIT_US, toll_us, usable_route};
+use crate::config::Tuning;
+use crate::context::Context;
+use crate::event::{Event, RouteCause};
+use crate::position::PerIntake;
+use crate::timing::{ALERT_FOR, PARENT_LINGERS_FOR};
+use crate::wire::{LogStanding, Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
+
+impl Overlay {
+    /// Subscribes to every stream at the nearest neighbours until there are routes, which saves a new head a round trip.
+    pub fn inherit_neighbours(&mut self, now: Time, neighbours: &Neighbours, tuning: &Tuning) {
+        neighbours.iter().for_each(|&address| self.learn(now, address));
+        self.peers.neighbours.clone_from(neighbours);
+        for &address in neighbours.iter().take(tuning.parents.into()) {
+            self.peers.all.entry(address).and_modify(|peer| peer.wanted_until.fill(now + PARENT_LINGERS_FOR));
+        }
+    }
+
+    pub fn parents(&self, stream: u8) -> &[SocketAddr] {
+        &self.choices[usize::from(stream)].parents
+    }
+
+    pub fn subscription(&self, address: SocketAddr) -> Subscription {
+        self.peers.all.get(&address).map(|peer| peer.subscription).unwrap_or_default()
+    }
+
+    pub fn all_parents(&self) -> Vec<SocketAddr> {
+        let parents = self.peers.all.values().filter(|peer| peer.subscription.streams != 0);
+        parents.map(|peer| peer.contact.address).collect()
+    }
+
+    pub fn profile(&self, role: OverlayRole, depth: Option<u8>, log: Option<LogStanding>) -> Profile {
+        let routes = (0..).zip(&self.choices).map(|(stream, choice)| match self.own_stream {
+            None => choice.route.clone(),
+            Some(own) if own == stream => Some(Route { cost_us: 0, transit: ArrayVec::new(), log }),
+            Some(_) => {
+                let route = choice.route.clone()?;
+                Some(Route { cost_us: route.cost_us.saturating_add(INTAKE_TRANSIT_US), ..route })
+            }
+        });
+        Profile { city: self.city, role, routes: routes.collect(), depth, is_impaired: self.is_impaired }
+    }
+
+    /// Chooses parents and neighbours afresh.
+    pub fn revise(&mut self, now: Time, is_sparse: bool, cx: &mut Context) {
+        self.health.review(now);
+        self.peers.review(now);
+        let is_thin = self.health.shedding() >= Shedding::FurtherParents;
+        let usual_parents = usize::from(cx.tuning().parents.max(1));
+        let choices = self.choose(now, if is_thin { 1 } else { usual_parents + usize::from(is_sparse) });
+        self.announce(now, &choices, cx);
+        self.choices = choices;
+
+        for (stream, choice) in self.choices.iter().enumerate() {
+            // A parent that is avoided for its health must be rid of this city's traffic.
+            let sticky = self.sticky_parents[stream].revise(now, choice).filter(|&usual| {
+                let profile = self.peers.all.get(&usual).and_then(|peer| peer.profile.as_ref());
+                !is_thin && profile.is_none_or(|profile| !profile.is_impaired)
+            });
+            for parent in choice.parents.iter().chain(&sticky) {
+                let is_spare = choice.parents.get(usual_parents) == Some(parent);
+                self.peers.all.entry(*parent).and_modify(|peer| {
+                    peer.wanted_until[stream] = now + PARENT_LINGERS_FOR;
+                    peer.spare = peer.spare & !(1 << stream) | StreamMask::from(is_spare) << stream;
+                });
+            }
+        }
+    }
+
+    fn choose(&self, now: Time, parents: usize) -> PerIntake<Choice> {
+        let candidates: Vec<_> = (self.peers.live(now))
+            .map(|(contact, profile)| Candidate {
+                address: contact.address,
+                profile,
+                one_way_us: u32::try_from(contact.round_trip().as_micros() / 2).unwrap_or(u32::MAX),
+                toll_us: toll_us(profile.is_impaired, self.health.is_impaired()),
+            })
+            .collect();
+        let choose = |(stream, choice): (u8, &Choice)| match self.own_stream == Some(stream) {
+            true => Choice::default(),
+            false => {
+                let advised = &self.advice[usize::from(stream)].parents;
+                choice.revise(stream, self.city, parents, advised, &candidates)
+            }
+        };
+        (0..).zip(&self.choices).map(choose).collect()
+    }
+
+    /// Logs each change of route, and tells the cities that this one feeds, since they seldom ask.
+    fn announce(&mut self, now: Time, choices: &[Choice], cx: &mut Context) {
+        let mut has_news = self.is_impaired != self.health.is_impaired();
+        self.is_impaired = self.health.is_impaired();
+        for (stream, (new, old)) in (0..).zip(choices.iter().zip(&self.choices)) {
+            has_news |= new.route.as_ref().map(|it| &it.transit) != old.route.as_ref().map(|it| &it.transit);
+            let (parent, former) = (new.parents.first().copied(), old.parents.first().copied());
+            if parent != former {
+                let cause = self.route_cause(now, stream, former);
+                cx.counters.route_changes += 1;
+                cx.events.emit(now, Event::RouteChanged { stream, parent, cause });
+            }
+        }
+        if has_news {
+            self.alert_until = now + ALERT_FOR;
+            self.peers.all.values_mut().filter(|peer| peer.is_child).for_each(|child| child.tell(now));
+        }
+    }
+
+    /// Why `former` is no longer a stream's first parent.
+    fn route_cause(&self, now: Time, stream: u8, former: Option<SocketAddr>) -> RouteCause {
+        match former.map(|former| self.reach(now, former)) {
+            None => RouteCause::Found,
+            Some(None) => RouteCause::ParentGone,
+            Some(Some((_, profile))) if usable_route(profile, stream, self.city).is_none() => {
+                RouteCause::Withdrawn
+            }
+            Some(Some(_)) => RouteCause::Faster,
+        }
+    }
+
+    /// Works out what to ask each peer to push.
+    pub(super) fn renew_subscriptions(&mut self, now: Time, tuning: &Tuning) {
+        let slack = self.streams_with(Slack::Everywhere);
+        for peer in self.peers.all.values_mut().filter(|_| tuning.push) {
+            let wanted = (0..).zip(peer.wanted_until).filter(|&(_, until)| until > now);
+            let streams = wanted.fold(0, |mask, (stream, _)| mask | 1 << stream);
+            let subscription = Subscription { streams, slack: streams & slack, spare: streams & peer.spare };
+            if std::mem::replace(&mut peer.subscription, subscription) != subscription {
+                peer.tell(now);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{City, Config};
+
+    #[test]
+    fn a_new_head_subscribes_to_its_nearest_neighbours_before_any_has_answered() {
+        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let config = Config {
+            address: address(0),
+            city: City { name: "here".into(), location: None },
+            intakes: vec![address(9)],
+            seeds: Vec::new(),
+            incarnation: 0,
+            tuning: Tuning::default(),
+        };
+        let mut overlay = Overlay::new(Time::ZERO, &config, None);
+        overlay.inherit_neighbours(Time::ZERO, &(1..=3).map(address).collect(), &config.tuning);
+        overlay.turns(Time::ZERO, &config.tuning, None);
+        assert_eq!(overlay.all_parents(), [address(1), address(2)]);
+        overlay.turns(Time::ZERO + PARENT_LINGERS_FOR, &config.tuning, None);
+        assert_eq!(overlay.all_parents(), []);
+    }
+}
