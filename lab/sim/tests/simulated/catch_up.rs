@@ -73,7 +73,7 @@ fn slow_edges_do_not_drag_the_rest_down() {
 #[test]
 fn an_edge_that_is_reading_well_finishes_late_rather_than_empty_its_cache() {
     let trial = Trial::lasting(130).args(|args| args.servers = Some(12)).burst(60_000);
-    let slow = "where = 'oc', role = 'edge', mbit_s = 28";
+    let slow = "where = 'oc', role = 'edge', mbit_s = 22";
     let run = trial.cut_off(1.0..100.0, &["oc"]).fault("slow_cpu", 100.0..160.0, slow).run();
     assert_eq!(run.is_safe().report.last_resorts, 0);
     assert!((25.0..60.0).contains(&run.report.catch_up_s.0), "{}", run.report);
