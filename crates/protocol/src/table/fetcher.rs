@@ -103,7 +103,11 @@ impl Fetcher {
         }
         let session = session?;
         (session.has_answered, session.waiting_since, session.silences) = (true, None, 0);
-        self.assembly.take_if(|assembly| assembly.parcel != parcel);
+        if let Some(assembly) = self.assembly.as_ref().filter(|assembly| assembly.parcel != parcel) {
+            // Otherwise the answers to two runs of requests could undo each other's work for ever.
+            piece.timing.filter(|&(asked, _)| asked >= assembly.began)?;
+            self.assembly = None;
+        }
         let assembly = self.assembly.get_or_insert_with(|| Assembly::new(now, parcel));
         if let Some((asked, read_us)) = piece.timing {
             let sample = Sample { round_trip: now - asked, way_back_us: stamp_us(now).wrapping_sub(read_us) };
@@ -167,6 +171,7 @@ enum State {
 
 struct Assembly {
     parcel: Parcel,
+    began: Time,
     bytes: Vec<u8>,
     states: Vec<State>,
     missing: usize,
@@ -182,6 +187,7 @@ impl Assembly {
         let pieces = parcel.pieces() as usize;
         let mut assembly = Self {
             parcel,
+            began: now,
             bytes: vec![0; parcel.bytes()],
             states: vec![State::Wanted; pieces],
             missing: pieces,
