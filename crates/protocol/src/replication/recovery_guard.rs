@@ -73,7 +73,11 @@ impl RecoveryGuard {
         let prefixes = quorum.in_touch(now).map(|report| &report.synced).chain([quorum.synced()]);
         let mended =
             prefixes.flat_map(|synced| synced.iter()).fold(0, |sum, prefix| prefix.0.wrapping_add(sum));
-        if std::mem::replace(&mut self.mended, mended) != mended || !is_stuck {
+        // Once one log has given up, the wait is over for all, or each would restart the others' timers.
+        let has_ended = quorum
+            .in_touch(now)
+            .any(|report| !report.recovered && !quorum.synced().covers(&report.discarded));
+        if std::mem::replace(&mut self.mended, mended) != mended && !has_ended || !is_stuck {
             self.mending_until = now + MENDING_ENDS_AFTER;
         }
         let lost = |(&once, &held): (&Position, &Position)| if once > held { once } else { Position(0) };
