@@ -87,34 +87,39 @@ fn talk(machine: usize, peers: &[usize], peers_sync: bool) -> Vec<Action> {
 const OPENING: u16 = 0b01;
 const SECOND_FRAME: u16 = 0b10;
 const THIRD_FRAME: u16 = 0b100;
+const FOURTH_FRAME: u16 = 0b1000;
 
-fn save(frame: u16, voters: &[usize]) -> Vec<Action> {
+fn save(owner: usize, frame: u16, voters: &[usize]) -> Vec<Action> {
     let vote = |&machine: &usize| {
         [
             Action::Receive { machine, frame },
             Action::Sync { machine },
-            Action::Report { from: machine, to: 0 },
+            Action::Report { from: machine, to: owner },
         ]
     };
-    [Action::Seal { machine: 0 }, Action::Sync { machine: 0 }]
+    [Action::Seal { machine: owner }, Action::Sync { machine: owner }]
         .into_iter()
         .chain(voters.iter().flat_map(vote))
         .collect()
 }
 
-/// This run and the next are too deep for a quick search, so they are written out.
+/// This run and the next are too deep for a quick search, so they are written out. In this one a replaced
+/// machine takes its seat back, and the replacement goes on.
 #[test]
 fn a_claim_that_peers_have_not_synced_fences_nobody() {
     let actions = [
         vec![Action::Restart { machine: 0, disk: Disk::Replaced }],
         vec![Action::Receive { machine: 3, frame: OPENING }],
-        talk(3, &[1, 2], false),
+        talk(3, &[1, 2], true),
+        (0..3).map(|machine| Action::Receive { machine, frame: SECOND_FRAME }).collect(),
+        vec![Action::Sync { machine: 1 }, Action::Sync { machine: 2 }],
+        talk(0, &[1, 2], false),
         vec![
             Action::Restart { machine: 1, disk: Disk::Kept },
             Action::Restart { machine: 2, disk: Disk::Kept },
         ],
-        talk(1, &[0, 2], true),
-        save(THIRD_FRAME, &[1]),
+        talk(1, &[3, 2], true),
+        save(3, FOURTH_FRAME, &[1]),
     ];
     assert_breaks(NEVER_SKIPPED, Rule::ClaimSyncedFirst, Bounds::wide(3), actions.concat());
 }
@@ -128,7 +133,7 @@ fn bad_disks_add_up_over_one_recovery() {
         vec![Action::Receive { machine, frame: OPENING }, Action::Receive { machine, frame: SECOND_FRAME }]
     };
     let actions = [
-        save(SECOND_FRAME, &[1, 2]),
+        save(0, SECOND_FRAME, &[1, 2]),
         wipe(0),
         vec![Action::Receive { machine: 0, frame: OPENING }],
         talk(0, &[3, 4], true),
@@ -176,7 +181,7 @@ fn everyone_together_can_go_back_to_an_era_that_lacks_a_later_frame() {
         [restart(1, Disk::Kept), draw(1), draw(1), converse(&[1, 2])].concat(),
         [restart(1, Disk::Wiped), draw(1), converse(&[1, 0])].concat(),
         vec![Action::Receive { machine: 1, frame: SECOND_FRAME }],
-        save(THIRD_FRAME, &[1]),
+        save(0, THIRD_FRAME, &[1]),
         converse(&[0, 1, 2]),
     ];
     assert_breaks(IN_EVERY_MAJORITY, Rule::Strays, Bounds::with_eras(3), actions.concat());
