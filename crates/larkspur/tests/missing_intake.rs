@@ -1,4 +1,4 @@
-//! On real processes: a majority of intakes crashes, and one of them stays down.
+//! On real processes: one of three intakes stays down, and another comes back with an empty disk.
 
 mod common;
 
@@ -8,7 +8,7 @@ use serde_json::json;
 
 #[test]
 fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
-    let intakes = "london,paris,frankfurt,amsterdam,washington";
+    let intakes = "london,paris,washington";
     let testbed = Testbed::start(LARKSPUR, &["--servers", "1", "--intakes", intakes]).unwrap();
     let cluster = testbed.manifest().unwrap();
     let edge = cluster.edges().next().unwrap();
@@ -21,9 +21,9 @@ fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
     change("old");
     eventually("the page is a hit", || read() == ("old".into(), true));
 
-    // All three are down together, or each would recover from the rest.
-    for (city, for_ms) in [("washington", 600_000), ("paris", 8000), ("london", 8000)] {
-        let fault = json!({"fault": "kill", "where": city, "role": "intake", "for_ms": for_ms});
+    change("unpurged");
+    for (kind, city, for_ms) in [("kill", "washington", 600_000), ("wipe", "london", 2000)] {
+        let fault = json!({"fault": kind, "where": city, "role": "intake", "for_ms": for_ms});
         testbed.fault(&fault.to_string()).unwrap();
     }
     eventually("an intake counts a refetch", || {
@@ -33,7 +33,8 @@ fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
             metrics.is_ok_and(|metrics| metrics.contains("larkspur_fleet_refetches_total 1"))
         })
     });
-    eventually("the page is a hit again", || read() == ("old".into(), true));
+    // Nobody purges it, so only an emptied cache can bring this version.
+    eventually("the page has been refetched", || read() == ("unpurged".into(), true));
 
     change("new");
     let intake = cluster.intakes().find(|intake| intake.name.starts_with("london")).unwrap();

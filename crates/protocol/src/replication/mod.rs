@@ -351,7 +351,7 @@ impl Replication {
                 recovered: self.is_recovered(),
                 nonce: cx.nonce(now),
                 echo,
-                has_majority: self.has_majority && self.is_recovered(),
+                has_majority: self.quorum.can_recover(now, index),
                 standing,
                 index_taken: theirs
                     .is_some_and(|report| self.quorum.answers_within(now, report, INDEX_FREE_AFTER)),

@@ -460,6 +460,15 @@ impl Quorum {
         report.echo.is_some_and(|echo| echo.incarnation == self.incarnation && now - echo.sent < limit)
     }
 
+    /// Whether a majority of recovered intakes is in touch and has synced a peer's claim, so that it needs no era.
+    pub fn can_recover(&self, now: Time, index: u8) -> bool {
+        let has_claim = |fences: &[Fence]| fences[usize::from(index)] == self.fences[usize::from(index)];
+        let helpers = self.in_touch(now).filter(|report| report.recovered && has_claim(&report.fences));
+        self.phase == Phase::Recovered
+            && has_claim(&self.synced_fences)
+            && helpers.count() + 1 >= self.majority()
+    }
+
     pub fn has_majority(&self, now: Time) -> bool {
         self.in_touch(now).filter(|report| report.recovered).count() + 1 >= self.majority()
     }

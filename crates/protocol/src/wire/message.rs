@@ -119,7 +119,7 @@ pub(crate) struct Report {
     pub nonce: Nonce,
     /// The newest nonce heard from the receiver.
     pub echo: Option<Nonce>,
-    /// Whether the sender is recovered, and in touch with a majority that is.
+    /// Whether the sender is recovered, and in touch with a majority that is and has synced the receiver's claim.
     pub has_majority: bool,
     pub standing: EraStanding,
     /// Whether the process that holds the receiver's index is in touch.

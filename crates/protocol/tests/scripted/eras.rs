@@ -143,6 +143,15 @@ fn an_intake_that_hears_too_few_of_a_working_majority_founds_no_era() {
 }
 
 #[test]
+fn an_intake_whose_disk_is_stuck_counts_as_missing() {
+    let mut net = Net::new(3);
+    net[2].host.disk.is_held = true;
+    net.restart(0);
+    net.run(secs(23));
+    net.acknowledged_purge(0);
+}
+
+#[test]
 fn an_intake_that_has_used_its_eras_last_epoch_takes_everyone_to_the_next_unless_there_is_none() {
     for (number, goes_on) in [(1, true), (u32::MAX, false)] {
         let (mut net, next) = (Net::new(3), Era::new(number, 0));
