@@ -32,6 +32,7 @@ pub fn tally(
                         meter.applied(edge, stream, position.0, at_us)
                     }
                     (TraceEvent::Skipped(Skip::FreshStart), at_us) => fresh_starts_us.push(at_us),
+                    (TraceEvent::Skipped(Skip::NewEra), at_us) => meter.new_era(edge, at_us),
                     (TraceEvent::Skipped(_), _) => {}
                     (TraceEvent::Installed(version), at_us) => {
                         sightings.push(Sighting { node: edge, at_us, version, content: None })

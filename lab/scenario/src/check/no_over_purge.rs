@@ -130,7 +130,7 @@ fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
 
 /// Whether an era can have begun before the read, and the server has not been settled ever since it fetched
 /// the copy.
-fn may_span_new_era(evidence: &Evidence, reread: &Reread) -> bool {
+pub(super) fn may_span_new_era(evidence: &Evidence, reread: &Reread) -> bool {
     let (schedule, read) = (&evidence.plan.schedule, reread.read);
     schedule.first_era_us.is_some_and(|era_us| era_us <= read.ended_us)
         && !schedule.standing(read.server).is_settled(reread.body_fetched_us, read.ended_us)

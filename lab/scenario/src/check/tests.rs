@@ -168,9 +168,14 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
         ("one is dead", 5, vec![restart_all(), away(40)], true),
         ("one is cut off", 5, vec![restart_all(), cut_off()], true),
         ("it returns in time", 5, vec![restart_all(), away(20)], false),
-        ("there are only four", 4, vec![restart_all(), away(40)], false),
-        ("one is dead and one cut off", 5, vec![restart_all(), away(40), cut_off()], false),
-        ("a pause breaks the wait", 5, vec![restart_all(), away(40), stop("pause", "tokyo", 25, 10)], false),
+        ("one is dead and one cut off", 5, vec![restart_all(), away(40), cut_off()], true),
+        ("half are left", 4, vec![restart_all(), away(40), cut_off()], false),
+        (
+            "a pause breaks the wait",
+            3,
+            vec![restart_all(), away(40), stop("pause", "frankfurt", 25, 10)],
+            false,
+        ),
         ("an isolated one restarts", 5, vec![cut_off(), stop("kill", "frankfurt", 10, 1)], false),
     ] {
         let faults: Vec<&str> = faults.iter().map(String::as_str).collect();

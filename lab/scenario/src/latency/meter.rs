@@ -41,6 +41,7 @@ pub struct Meter {
     servers: Vec<Server>,
     physics: Arc<Physics>,
     has_heavy_publishers: bool,
+    first_era_us: Option<Micros>,
     end_us: Micros,
     fresh: Vec<Application>,
     waiting: VecDeque<Application>,
@@ -73,6 +74,7 @@ impl Meter {
             servers,
             physics: plan.physics.clone(),
             has_heavy_publishers: plan.scenario.has_heavy_publishers(),
+            first_era_us: plan.schedule.first_era_us,
             end_us: plan.end_us,
             fresh: Vec::new(),
             waiting: VecDeque::new(),
@@ -95,6 +97,14 @@ impl Meter {
         if server.stops_us.front().is_some_and(|&stop_us| stop_us <= at_us) {
             server.stops_us.retain(|&stop_us| stop_us > at_us);
             server.fresh_starts_us.push(at_us);
+        }
+    }
+
+    /// The server emptied its cache for a new era, which applies every earlier purge. It is believed only if
+    /// the schedule allows an era by then.
+    pub fn new_era(&mut self, server: usize, at_us: Micros) {
+        if self.first_era_us.is_some_and(|era_us| era_us <= at_us) {
+            self.servers[self.slots[server - self.first_node] as usize].fresh_starts_us.push(at_us);
         }
     }
 

@@ -1,22 +1,26 @@
 //! Works out, from the faults alone, who can reach a majority of intakes at each moment.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anyhow::Result;
 use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 
 use super::clocks::is_wild;
 use super::groups::Groups;
-use super::{ScheduledFault, Standing, Timeline};
+use super::{CATCH_UP_US, ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
 
 /// A restarted edge counts as connected after this long. Its cache is empty meanwhile.
 const JOIN_US: Micros = 2 * SECOND;
 /// A restarted intake counts as recovered once it has been able to reach enough others for this long.
 const RECOVERY_US: Micros = 3 * SECOND;
-/// How long a restarted intake waits for its one missing peer, before it begins an era.
-const LAST_PEER_WAIT_US: Micros = 20 * SECOND;
-const LEAST_INTAKES_FOR_AN_ERA: usize = 5;
+/// How long a bare majority of intakes waits for the rest, before it may found an era.
+const MISSING_INTAKES_WAIT_US: Micros = 20 * SECOND;
+/// It does not notice a break in that wait that is shorter than this.
+const UNNOTICED_US: Micros = 3 * SECOND / 2;
+/// By when it must have. With the time for catching up, servers then serve from cache within a minute.
+const ERA_US: Micros = 60 * SECOND - CATCH_UP_US;
 
 /// The speed promise covers this much loss.
 pub(super) const FAIR_LOSS: f64 = 0.1001;
@@ -81,6 +85,8 @@ impl Condition {
 #[derive(Clone, Copy, PartialEq)]
 enum Recovery {
     Waiting,
+    /// With a bare majority, which must have founded an era by then.
+    FoundingBy(Micros),
     DoneAt(Micros),
 }
 
@@ -93,7 +99,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         isolation: vec![Timeline::default(); intakes],
         first_era_us: None,
     };
-    let mut era_due_us: Vec<Option<Micros>> = vec![None; intakes];
+    let mut waits: Vec<Option<Range<Micros>>> = vec![None; intakes];
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
     let mut changes: BTreeSet<Micros> =
         faults.iter().flat_map(|fault| [fault.start_us, fault.end_us, fault.end_us + JOIN_US]).collect();
@@ -121,31 +127,65 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             (0..intakes).filter(|&intake| side.is_some() && sides[intake] == side && counts(intake)).count()
         };
 
+        for state in recovery.iter_mut().filter(|state| **state == Recovery::FoundingBy(now)) {
+            *state = Recovery::DoneAt(now);
+        }
         let recovered: Vec<bool> =
             recovery.iter().map(|state| matches!(*state, Recovery::DoneAt(at) if at <= now)).collect();
+        // A replacement has another address than the configured one, and founds no era.
+        let is_at_home = |intake: usize| {
+            let replaces = |fault: &ScheduledFault| fault.action() == Some(NodeFault::Replace);
+            !faults
+                .iter()
+                .any(|fault| replaces(fault) && fault.start_us <= now && fault.victims.contains(&intake))
+        };
         let has_majority = |side| count(side, &|intake| recovered[intake]) >= majority;
         for intake in (0..intakes).filter(|&intake| !recovered[intake]) {
-            if !has_majority(sides[intake]) && count(sides[intake], &|_| true) < intakes {
-                recovery[intake] = Recovery::Waiting;
-            } else if recovery[intake] == Recovery::Waiting {
-                recovery[intake] = Recovery::DoneAt(now + RECOVERY_US);
-                changes.insert(now + RECOVERY_US);
+            let side = sides[intake];
+            recovery[intake] = match recovery[intake] {
+                state @ Recovery::DoneAt(_) if has_majority(side) || count(side, &|_| true) == intakes => {
+                    state
+                }
+                _ if has_majority(side) || count(side, &|_| true) == intakes => {
+                    Recovery::DoneAt(now + RECOVERY_US)
+                }
+                _ if !is_at_home(intake) || count(side, &is_at_home) < majority => Recovery::Waiting,
+                state @ Recovery::FoundingBy(_) => state,
+                _ => Recovery::FoundingBy(now + ERA_US),
+            };
+            if let Recovery::FoundingBy(at) | Recovery::DoneAt(at) = recovery[intake] {
+                changes.insert(at);
             }
         }
 
         let Some(&until) = changes.first() else { break };
         // Links too poor to count on may still carry enough for an era.
         let in_touch = groups.sides(intakes, &links, now_ns, |node| !halted[node]);
-        for (intake, due_us) in era_due_us.iter_mut().enumerate() {
-            let side = (0..intakes).filter(|&peer| !halted[peer] && in_touch[peer] == in_touch[intake]);
-            let awaits_last_peer = intakes >= LEAST_INTAKES_FOR_AN_ERA
-                && recovery[intake] == Recovery::Waiting
-                && side.clone().count() + 1 >= intakes
-                && side.filter(|&peer| recovered[peer]).count() < majority;
-            *due_us = awaits_last_peer.then(|| due_us.unwrap_or(now + LAST_PEER_WAIT_US));
+        for (intake, wait) in waits.iter_mut().enumerate() {
+            let side = || (0..intakes).filter(|&peer| !halted[peer] && in_touch[peer] == in_touch[intake]);
+            let is_stuck = !halted[intake]
+                && matches!(recovery[intake], Recovery::Waiting | Recovery::FoundingBy(_))
+                && side().count() >= majority
+                && side().filter(|&peer| recovered[peer]).count() < majority;
+            if !is_stuck {
+                continue;
+            }
+            let since =
+                wait.take().filter(|wait| now - wait.end < UNNOTICED_US).map_or(now, |wait| wait.start);
+            *wait = Some(since..until);
+            let is_hurried = faults.iter().any(|fault| {
+                matches!(fault.action(), Some(NodeFault::ClockRate { ppm }) if ppm > 0.0)
+                    && fault.affected.contains(&intake)
+                    && fault.overlaps(since, until)
+            });
+            let due_us = if is_hurried { now } else { since + MISSING_INTAKES_WAIT_US };
+            if due_us <= until {
+                result.first_era_us = result.first_era_us.or(Some(due_us)).min(Some(due_us));
+                // An era ends every epoch, so an intake that is cut off from it recovers again when it returns.
+                let away = (0..intakes).filter(|&peer| side().all(|near| near != peer));
+                away.for_each(|peer| recovery[peer] = Recovery::Waiting);
+            }
         }
-        let era_us = era_due_us.iter().flatten().copied().filter(|&due_us| due_us <= until).min();
-        result.first_era_us = result.first_era_us.or(era_us);
 
         let leading = sides[..intakes].iter().copied().find(|&side| has_majority(side)).flatten();
         for (node, timeline) in result.standing.iter_mut().enumerate() {
