@@ -1,4 +1,4 @@
-"""An origin, readers and an edge to start, for `memory.py` and `origins.py`."""
+"""An origin, readers and an edge to start, for `memory.py`, `origins.py` and `shields.py`."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,7 @@ async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> 
             await asyncio.sleep(int(delay_ms) / 1000)
             if FAILURE.value:
                 writer.write(b"HTTP/1.1 %d No\r\nContent-Length: 3\r\n\r\nno\n" % FAILURE.value)
-            elif b"if-none-match" in head:
+            elif b"if-none-match" in head.lower():
                 writer.write(b"HTTP/1.1 304 Same\r\n\r\n")
             else:
                 address = writer.get_extra_info("sockname")[0].encode()
@@ -73,20 +73,25 @@ class Reader:
     async def ask(self, path: str, host: str = "127.0.0.1", headers: str = "") -> Got:
         """Leaves the body unread."""
         self.writer.write(f"GET {path} HTTP/1.1\r\nHost: {host}\r\n{headers}\r\n".encode())
+        return await self.read_head()
+
+    async def read_head(self) -> Got:
         head = (await self.stream.readuntil(b"\r\n\r\n")).decode()
         return Got(int(head[9:12]), head)
 
     async def get(self, path: str, host: str = "127.0.0.1", headers: str = "") -> Got:
-        got = await self.ask(path, host, headers)
-        left = int(got.head.split("content-length: ")[1].split()[0])
+        return await self.skip_body(await self.ask(path, host, headers))
+
+    async def skip_body(self, got: Got) -> Got:
+        left = int(got.head.lower().split("content-length: ")[1].split()[0])
         while left:
             left -= len(await self.stream.readexactly(min(left, len(BLOCK))))
         return got
 
 
 @contextlib.asynccontextmanager
-async def connect() -> AsyncIterator[Reader]:
-    stream, writer = await asyncio.open_connection("127.0.0.1", 8080, family=socket.AF_INET)
+async def connect(port: int = 8080) -> AsyncIterator[Reader]:
+    stream, writer = await asyncio.open_connection("127.0.0.1", port, family=socket.AF_INET)
     try:
         yield Reader(stream, writer)
     finally:

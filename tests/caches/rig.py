@@ -148,7 +148,10 @@ class Cluster:
         # Alone in its city, so that a fault can be aimed at it.
         cities = [edge["city"] for edge in self.edges]
         self.edge = next(edge for edge in self.edges if cities.count(edge["city"]) == 1)
-        self.gate = self.folder / "nodes" / self.edge["name"] / "gate"
+        self.gate = self.gate_of(self.edge)
+
+    def gate_of(self, edge: dict[str, Any]) -> Path:
+        return self.folder / "nodes" / str(edge["name"]) / "gate"
 
     def purge(self, publisher: str = "p0", wait: bool = True, **request: object) -> str:
         headers = {"Authorization": f"Bearer {self.tokens[publisher]}", "Content-Type": "application/json"}
