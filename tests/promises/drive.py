@@ -32,6 +32,7 @@ async def local_cluster(args: argparse.Namespace, origin_url: str) -> AsyncItera
     options = ["--servers", str(args.servers), "--publishers", str(TABLE_SIZE)]
     options += ["--dir", str(folder), "--origin", origin_url]
     options += ["--cache", args.cache] if args.cache else []
+    options += ["--shield", args.shield] if args.shield else []
     with (args.dir / "up.log").open("w") as log:
         up = await asyncio.create_subprocess_exec(
             args.binary, "up", *options, stdout=asyncio.subprocess.PIPE, stderr=log
@@ -165,7 +166,8 @@ def main() -> None:
     target.add_argument("--upgrade", choices=upgrade.ORDERS, help="upgrade a local network from --released")
     target.add_argument("--cluster", type=Path, help="only load a running one, listed as in cluster.json")
     local = parser.add_argument_group("with --binary")
-    local.add_argument("--cache", choices=["varnish", "nginx"], help="in place of the built-in one")
+    local.add_argument("--cache", choices=["varnish", "nginx", "mixed"], help="in place of the built-in one")
+    local.add_argument("--shield", metavar="CITIES", help="whose edges all others fetch through")
     local.add_argument("--servers", type=int, default=18)
     local.add_argument(
         "--topics", nargs="*", choices=TOPICS, default=TOPICS, help="load besides reads and purges"

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -16,6 +17,7 @@ from record import Fault
 # Nodes follow a change of link or clock faults within 50 ms on an idle machine. This leaves room for a busy one.
 LINK_FAULT_LAG_S = 0.5
 LINK_FAULTS = ("partition", "loss", "delay", "mtu")
+STOPS = ("kill", "leave", "pause")
 
 
 class Faults:
@@ -23,6 +25,8 @@ class Faults:
         self.binary, self.folder, self.clients = binary, folder, clients
         self.recorder = clients.recorder
         self.city_of = {node["name"]: node["city"] for node in clients.nodes}
+        # Where an edge has a real cache, every other fault spares it.
+        self.strikes = itertools.cycle(["both", "agent"])
 
     def cities(self, selectors: list[str]) -> list[str]:
         chosen = (
@@ -38,7 +42,8 @@ class Faults:
         """Runs `larkspur fault`, and returns when the fault is over."""
         called = self.recorder.now()
         text = json.dumps({"fault": kind, "for_ms": int(seconds * 1000), **fields})
-        failed, output, errors = await self.clients.execute(self.binary, "fault", "--dir", self.folder, text)
+        options = ["--dir", str(self.folder), "--strike", next(self.strikes) if kind in STOPS else "agent"]
+        failed, output, errors = await self.clients.execute(self.binary, "fault", *options, text)
         if failed:
             raise RuntimeError(f"larkspur fault refused {text}: {errors}")
         returned, lag_s = self.recorder.now(), LINK_FAULT_LAG_S * (kind in (*LINK_FAULTS, "clock_rate"))

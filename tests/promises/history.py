@@ -86,6 +86,7 @@ class History:
         self.answered = [read for read in self.reads if read.status == 200]
         self.faults = self.all(Fault)
         self.run = self.all(Run)[0]
+        self.shields_of = {node["name"]: node.get("shields", []) for node in self.run.nodes}
         self.reach = Reach(self.run, self.faults)
         self.clocks = ClockErrors(self.faults, self.reach)
         self.commands: dict[tuple[str, str], list[Command]] = defaultdict(list)

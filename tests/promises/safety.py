@@ -73,13 +73,20 @@ def receipt(history: History) -> Finding:
     return judge_floors(history, Floors(history, done), history.answered)
 
 
+def is_cut_off(history: History, edge: str, read: Read, until: float) -> bool:
+    lease_s = history.clocks.longest_lease_s(edge, read.start, bound_of(history, read))
+    return history.reach.had_no_news(edge, read.start - lease_s, until)
+
+
 def unsure_never_serves(history: History) -> Finding:
     """An edge that is unconfirmed, by the faults or by its own word, gives only what it fetched since the read came."""
     finding, refusals = Finding(), 0
     for read in history.reads:
-        lease_s = history.clocks.longest_lease_s(read.edge, read.start, bound_of(history, read))
-        cut_off = history.reach.had_no_news(read.edge, read.start - lease_s, read.start)
-        if read.status == NO_REPLY or not (cut_off or "unconfirmed" in read.cache_status):
+        unsure = is_cut_off(history, read.edge, read, read.start) or "unconfirmed" in read.cache_status
+        if read.status == NO_REPLY or not unsure:
+            continue
+        # A shield that is confirmed may answer for it, and the other checks judge that answer.
+        if not read.hit and not all(is_cut_off(history, it, read, read.end) for it in history.shields_of[read.edge]):
             continue
         fetch = history.fetches.get(read.fetch)
         refusals += read.status != 200
@@ -188,7 +195,11 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
             if fault.kind in RESTARTS and (intakes := history.reach.intakes & set(fault.nodes)):
                 restarted |= intakes
                 outage_s = max(outage_s, history.first_hit(read.edge, fault.latest) - fault.earliest)
-    return purge.end + doubt_s + (outage_s if restarted == history.reach.intakes else 0)
+    latest = purge.end + doubt_s + (outage_s if restarted == history.reach.intakes else 0)
+    if history.shields_of[read.edge] and not history.reach.connected.throughout(read.edge, purge.sent, latest):
+        # Behind a shield a late purge counts from its arrival, which a hit past the bound shows to be over.
+        return max(latest, history.first_hit(read.edge, purge.end + STALENESS_BOUND_S))
+    return latest
 
 
 def right_page(history: History) -> Finding:
@@ -199,7 +210,8 @@ def right_page(history: History) -> Finding:
         fetch = history.fetches.get(read.fetch)
         genuine = bool(fetch and fetch.url == read.url and read.body == f"{fetch.url} {fetch.version}")
         fetched = read.number in fetching_reads
-        truthful = not fetched if read.hit else fetched or "collapsed" in read.cache_status
+        shared = "collapsed" in read.cache_status or bool(history.shields_of[read.edge])
+        truthful = not fetched if read.hit else fetched or shared
         finding.judge(genuine and truthful, read, fetch)
     return finding
 
