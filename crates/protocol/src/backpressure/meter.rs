@@ -10,9 +10,9 @@ use crate::timing::{BASE_DELAY_WINDOW, FRAME_FRESH_FOR, LOAD_INTERVAL, QUEUEING_
 /// What the streams brought in one interval.
 pub(crate) struct Load {
     pub purges_per_s: PerIntake<u32>,
-    /// For each stream, the shortest time that a frame spent in queues or waiting for an earlier one, averaged
-    /// over the purges. Jitter and repaired losses let some frames through promptly, so only a standing queue or
-    /// a standing gap raises it. `None` if the load was too light to matter.
+    /// For each stream, the shortest time that a frame spent in queues, averaged over the purges. Jitter and
+    /// repaired losses let some frames through promptly, so only a standing queue raises it. `None` if the load
+    /// was too light to matter.
     pub delay: Option<Duration>,
 }
 
@@ -24,6 +24,8 @@ struct StreamMeter {
     transit_us: i64,
     /// In this window and the last, so that a longer route or a drifting clock is soon forgiven.
     base_us: [i64; 2],
+    /// When a frame last left no gap.
+    whole_at: Time,
 }
 
 pub(crate) struct Meter {
@@ -34,7 +36,7 @@ pub(crate) struct Meter {
 
 impl Meter {
     pub fn new(now: Time, intakes: usize) -> Self {
-        let idle = StreamMeter { purges: 0, transit_us: i64::MAX, base_us: [i64::MAX; 2] };
+        let idle = StreamMeter { purges: 0, transit_us: i64::MAX, base_us: [i64::MAX; 2], whole_at: now };
         Self { streams: (0..intakes).map(|_| idle).collect(), interval_began: now, window_began: now }
     }
 
@@ -47,7 +49,13 @@ impl Meter {
         let transit_us = (now.as_nanos() / 1_000).wrapping_sub(frame.stamp_us) as i64;
         meter.purges += frame.borrowed().purges().len() as u64;
         meter.base_us[0] = meter.base_us[0].min(transit_us);
-        if streams.get(frame.stream).held.prefix() >= frame.position {
+        let held = &streams.get(frame.stream).held;
+        if held.prefix() == held.highest() {
+            meter.whole_at = now;
+        }
+        // A link with no room to queue drops frames instead. That shows as gaps that repair never clears, and
+        // counts as the longest delay.
+        if now - meter.whole_at < BASE_DELAY_WINDOW / 2 {
             meter.transit_us = meter.transit_us.min(transit_us);
         }
     }
@@ -75,5 +83,39 @@ impl Meter {
         }
         let delay = (rate(purges) >= LEAST_CAPACITY).then(|| Duration::from_micros(waited_us / purges));
         Some(Load { purges_per_s, delay })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Stored;
+    use crate::frame::Frame;
+    use crate::position::Position;
+    use crate::wire::Lateness;
+
+    /// The delay reported in each interval of 4 s, while a full frame is sent each millisecond.
+    fn delays_ms(transit_ms: impl Fn(u64) -> Option<u64>) -> Vec<u128> {
+        let at = |ms| Time::from_nanos(1_000_000_000_000) + Duration::from_millis(ms);
+        let (mut streams, mut meter) = (Streams::new(&Stored::empty(1), at(0)), Meter::new(at(0), 1));
+        let mut arrivals = Vec::from_iter((1..4_000).filter_map(|ms| Some((ms + transit_ms(ms)?, ms))));
+        arrivals.sort_unstable();
+        let arrive = |(arrived_ms, ms)| {
+            let (position, payload) = (Position(ms), [0; 800][..].into());
+            let frame = Frame { stream: 0, position, skipped: 0, stamp_us: ms * 1_000, payload };
+            let arrival = streams.accept(at(arrived_ms), frame.borrowed(), Lateness::default())?;
+            meter.count(at(arrived_ms), &arrival, &streams);
+            Some(meter.take_load(at(arrived_ms))?.delay?.as_millis())
+        };
+        arrivals.into_iter().filter_map(arrive).collect()
+    }
+
+    #[test]
+    fn only_a_standing_queue_or_a_lasting_gap_is_reported() {
+        let jitter_and_repairs = delays_ms(|ms| Some(if ms % 500 == 0 { 150 } else { 30 + ms % 20 }));
+        assert!(jitter_and_repairs.len() > 30 && jitter_and_repairs[..38].iter().all(|&delay| delay == 0));
+        assert_eq!(delays_ms(|ms| Some(if ms < 1_000 { 30 } else { 42 }))[20], 12);
+        let policed = delays_ms(|ms| (ms < 500 || ms % 4 != 0).then_some(30));
+        assert_eq!((policed[20], policed[35]), (0, QUEUEING_SEVERE.as_millis()));
     }
 }
