@@ -166,6 +166,11 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         self.server.bookmark = None;
         if cause == Skip::FreshStart {
             self.server.skipped_us = Some(self.host.env.timebase.harness_us(self.host.env.now_ns));
+        } else if cause == Skip::NewEra {
+            self.host
+                .env
+                .meter
+                .new_era(self.host.nic.node, self.host.env.timebase.harness_us(self.host.env.now_ns));
         }
     }
 
