@@ -65,7 +65,7 @@ impl Contact {
     }
 
     /// How much longer than the least the slowest recent round trip took. It shows a busy machine.
-    pub fn jitter(&self) -> Duration {
+    fn jitter(&self) -> Duration {
         self.jitter
     }
 

@@ -62,15 +62,6 @@ impl Edge {
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         let (node, city) = (&mut self.node, &mut self.city);
-        if matches!(body, Body::Push { .. }) {
-            city.hear_parent(now, from);
-        }
-        // When traffic is sparse, silence is usual, and a second parent covers the first.
-        if let Body::Push { next_ms, .. } = body
-            && !node.multicast.is_sparse()
-        {
-            city.hear_push(now, next_ms);
-        }
         if let Body::Push { next_ms, .. } = body {
             city.hear_promise(now, from, next_ms);
         }
@@ -126,7 +117,7 @@ impl Edge {
         let source = self.city.source(now, from, ask.profile.is_some() || ask.is_far);
         self.review_bookmark(now, &ask.digest, None, host);
         self.hear_first_word(now, &ask.digest, ask.profile.as_ref(), host);
-        self.read_offers(now, (&ask.digest, ask.table), source, host);
+        self.read_offers(now, (&ask.digest, ask.table), source);
     }
 
     fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
@@ -159,7 +150,7 @@ impl Edge {
             self.node.leases.handle_grant(now, clock, grant);
         }
         let source = self.city.source(now, from, is_far);
-        self.read_offers(now, (&answer.digest, answer.table), source, host);
+        self.read_offers(now, (&answer.digest, answer.table), source);
     }
 
     fn review_bookmark(
@@ -197,17 +188,11 @@ impl Edge {
     }
 
     /// The table is fetched even before the first confirmation, since no request can be served without it.
-    fn read_offers(
-        &mut self,
-        now: Time,
-        (digest, table): (&Digest, u64),
-        source: Option<Source>,
-        host: &mut impl EdgeHost,
-    ) {
+    fn read_offers(&mut self, now: Time, (digest, table): (&Digest, u64), source: Option<Source>) {
         if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
             self.node.table.follow(now, source, table);
         }
-        self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()), host);
+        self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()));
     }
 
     /// Until its first confirmation an edge has served nothing from cache, so it skips all earlier frames. A head
@@ -271,16 +256,13 @@ impl Edge {
             self.next_tick = now + TICK;
             self.tick(now, host);
         }
-        let (node, city) = (&mut self.node, &mut self.city);
-        if let Some(peer) = city.take_tail_probe(now) {
-            node.multicast.pull_newer(now, peer, &node.streams, &mut node.cx, host);
-        }
+        let (node, city) = (&mut self.node, &self.city);
         let node_due = node.poll(now, |stream, tries| city.repair_source(now, stream, tries), host);
         let (request, table_due) = node.table.fetch(now);
         if let Some((to, request)) = request {
             node.cx.outbox.send(to, &Body::TableRequest(Box::new(request)), host);
         }
-        node_due.min(table_due).min(self.next_tick).min(city.due())
+        node_due.min(table_due).min(self.next_tick)
     }
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {

@@ -125,10 +125,16 @@ impl Node {
     pub fn handle_transfer(&mut self, now: Time, message: Message, network: &mut impl Network) {
         let (from, tail, intakes) = (message.from, message.tail, self.streams.count());
         match message.body {
-            Body::Push { stream, newest, .. } => {
+            Body::Push { stream, newest, next_ms } => {
                 let first = self.arrivals.len();
                 self.cx.counters.frames_pushed += self.accept_all(now, prefixed_frames(tail, intakes));
-                self.multicast.notice_push(now, &self.arrivals[first..], (stream, newest), &self.streams);
+                self.multicast.notice_push(
+                    now,
+                    &self.arrivals[first..],
+                    (stream, newest),
+                    next_ms,
+                    &self.streams,
+                );
             }
             Body::Parity(parity) => {
                 let late = parity.late;
@@ -138,9 +144,10 @@ impl Node {
                 }
             }
             Body::Repair => {
+                let duplicated = self.cx.counters.frames_duplicated;
                 let repaired = self.accept_all(now, prefixed_frames(tail, intakes));
                 self.cx.counters.frames_repaired += repaired;
-                self.multicast.notice_repair(now, repaired, tail.len());
+                self.multicast.notice_repair(now, repaired, self.cx.counters.frames_duplicated - duplicated);
             }
             Body::Pull(pull) => {
                 self.multicast.handle_pull(now, (from, &pull), &self.streams, &mut self.cx, network)
@@ -267,17 +274,10 @@ impl Node {
     }
 
     /// Learns the streams' clocks from a digest, and pulls what it offers if there is a `source` to pull from.
-    pub fn read_digest(
-        &mut self,
-        now: Time,
-        digest: &Digest,
-        source: Option<Source>,
-        network: &mut impl Network,
-    ) {
+    pub fn read_digest(&mut self, now: Time, digest: &Digest, source: Option<Source>) {
         self.streams.observe_clocks(now, digest.iter().map(|stream| stream.clock));
         if let Some(source) = source {
-            let goal = self.catch_up.backlog().first_goal();
-            self.multicast.pull_offered(now, (source, digest), goal, &self.streams, &mut self.cx, network);
+            self.multicast.notice_digest(now, source, digest, &self.streams);
         }
     }
 

@@ -256,7 +256,7 @@ pub(crate) const LINKS_INTERVAL: Duration = ms(400);
 pub(crate) const CALM_LINKS_INTERVAL: Duration = secs(2);
 pub(crate) const PLAN_INTERVAL: Duration = secs(1);
 /// An answer that takes this much longer than the least recent round trip has met a queue, or jitter.
-pub(crate) const ANSWER_LATE_AFTER: Duration = ms(10);
+pub(crate) const ANSWER_LATE_AFTER: Duration = ms(20);
 /// A node whose link has choked takes its traffic back in steps this far apart. The step that choked it waits for
 /// the first of the other two times, which doubles at each failure up to the second.
 pub(crate) const SHEDDING_STEP: Duration = secs(1);
@@ -275,15 +275,8 @@ pub(crate) const TREE_OUTLASTS_SPLIT_FOR: Duration = secs(60);
 pub(crate) const PARITY_WAIT: Duration = ms(6);
 /// A stream that was pushed this lately is flowing, so newer frames in a digest are merely on their way.
 pub(crate) const PUSH_FLOWING_FOR: Duration = ms(30);
-/// A pull for a few frames moves on to the next source after this, times the number of tries.
-pub(crate) const NEXT_REPAIR_SOURCE_AFTER: Duration = ms(12);
-pub(crate) const STALE_PULL_AFTER: Duration = secs(1);
-/// How long every wait is stretched once repairs arrive as duplicates.
-pub(crate) const REPAIR_BACKOFF_FOR: Duration = secs(1);
-/// How far ahead of their rates repairs may run, in all and for one asker, and how far tail-loss probes may.
+/// How far ahead of their rate repairs may run.
 pub(crate) const REPAIR_BURST: Duration = ms(20);
-pub(crate) const REPAIR_BURST_PER_ASKER: Duration = ms(40);
-pub(crate) const TAIL_PROBE_BURST: Duration = secs(1);
 
 fits!(ASK_RELAY.interval.saturating_mul(4) => SUBSCRIPTION_LASTS_FOR);
 

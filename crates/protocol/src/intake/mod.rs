@@ -82,7 +82,7 @@ impl Intake {
                     node.leases.hear_clock(now, answer.nonce.sent, (from, clock), &mut node.cx);
                 }
                 overlay.hear_answer(now, from, answer.profile, answer.nonce.sent);
-                node.read_digest(now, &answer.digest, overlay.source(now, from), host);
+                node.read_digest(now, &answer.digest, overlay.source(now, from));
             }
             Body::Join(city) => {
                 node.cx.events.emit(now, crate::Event::EdgeJoined { edge: from });
@@ -111,7 +111,7 @@ impl Intake {
         self.overlay.hear_ask(now, from, ask);
         let overlay = self.profile(now).map(|profile| (&self.overlay, profile));
         self.node.answer(now, (from, ask), overlay, None, network);
-        self.node.read_digest(now, &ask.digest, self.overlay.source(now, from), network);
+        self.node.read_digest(now, &ask.digest, self.overlay.source(now, from));
     }
 
     fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {

@@ -8,6 +8,7 @@ mod forwarding;
 mod overlay;
 mod push;
 mod repair;
+mod responder;
 mod send_queue;
 
 use std::net::SocketAddr;
@@ -23,17 +24,16 @@ use crate::config::Tuning;
 use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::position::{Position, Positions};
+use crate::position::Position;
 use crate::span::Span;
 use crate::streams::{Arrival, Streams};
 use crate::timing::FRAME_FRESH_FOR;
 use crate::wire::{Ask, Body, Digest, Lateness, Pull};
 use push::Push;
-use repair::{Puller, Responder};
+use repair::Puller;
+use responder::Responder;
 use send_queue::Pace;
 
-/// How many frames of each stream a tail-loss probe asks for.
-const PROBED_FRAMES: u64 = 32;
 /// In judging whether traffic is sparse, a frame counts once more for each so many purges. A few large frames
 /// from one more parent can fill a thin link.
 const SMALL_FRAME_PURGES: usize = 16;
@@ -104,22 +104,27 @@ impl Multicast {
         now: Time,
         new: &[Arrival],
         (stream, newest): (u8, Position),
+        next_ms: u8,
         streams: &Streams,
     ) {
         self.frames_pushed +=
             new.iter().map(|arrival| 1 + arrival.frame.purges().len() / SMALL_FRAME_PURGES).sum::<usize>();
-        for arrival in new {
-            self.puller.notice_push(now, arrival.frame.stream, arrival.overtook);
+        // When traffic is sparse, a spare parent covers the first.
+        let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()));
+        self.puller.hear_push(now, new, next, streams);
+        let named = Span { after: streams.get(stream).held.highest(), through: newest };
+        if repair::knob("HINT", 1) == 1 {
+            self.puller.notice(now, stream, named, None, streams);
         }
-        self.puller.notice_gap(
-            now,
-            stream,
-            Span { after: streams.get(stream).held.highest(), through: newest },
-        );
     }
 
-    pub fn notice_repair(&mut self, now: Time, new_frames: u64, bytes: usize) {
-        self.puller.notice_waste(now, if new_frames == 0 { bytes } else { 0 });
+    pub fn notice_repair(&mut self, now: Time, new_frames: u64, known_frames: u64) {
+        self.puller.hear_repair(now, new_frames as usize, known_frames as usize);
+    }
+
+    /// What it offers and this node lacks is pulled at the next poll.
+    pub fn notice_digest(&mut self, now: Time, holder: Source, digest: &Digest, streams: &Streams) {
+        self.puller.hear_digest(now, holder, digest, streams);
     }
 
     pub fn handle_pull(
@@ -130,38 +135,7 @@ impl Multicast {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        self.responder.answer(now, pull, streams, &mut cx.outbox, &mut cx.counters, network);
-    }
-
-    /// Pulls what a peer's digest offers, except a long gap below `goal`, which is left to catch-up.
-    pub fn pull_offered(
-        &mut self,
-        now: Time,
-        (source, digest): (Source, &Digest),
-        goal: Option<&Positions>,
-        streams: &Streams,
-        cx: &mut Context,
-        network: &mut impl Network,
-    ) {
-        let wanted = self.puller.compare(now, streams, digest, goal, source);
-        send_pull(source.address, wanted, streams, cx, network);
-    }
-
-    /// The tail-loss probe: asks for whatever a peer has beyond the newest frames held.
-    pub fn pull_newer(
-        &self,
-        now: Time,
-        peer: SocketAddr,
-        streams: &Streams,
-        cx: &mut Context,
-        network: &mut impl Network,
-    ) {
-        if !self.puller.is_backing_off(now) {
-            let beyond =
-                |after: Position| Span { after, through: Position(after.0.saturating_add(PROBED_FRAMES)) };
-            let wanted = streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));
-            send_pull(peer, wanted.collect(), streams, cx, network);
-        }
+        self.responder.answer(now, pull, streams, cx, network);
     }
 
     /// Sends the pushes and then the pulls that are due, and returns how many bytes it pushed. `repair_source`
@@ -175,10 +149,9 @@ impl Multicast {
         network: &mut impl Network,
     ) -> usize {
         let pushed_bytes = self.push.send(now, &mut cx.outbox, network);
-        if self.puller.due() <= now {
-            for (source, wanted) in self.puller.take_due(now, streams, repair_source) {
-                send_pull(source, wanted, streams, cx, network);
-            }
+        for (source, wanted) in self.puller.take_due(now, streams, repair_source) {
+            cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
+            cx.counters.repair_requests_sent += 1;
         }
         pushed_bytes
     }
@@ -193,20 +166,6 @@ impl Multicast {
         let limit = f64::from(tuning.sparse_frames_per_s);
         self.is_sparse = frames_per_s < if self.is_sparse { limit } else { limit / 2.0 };
         self.push.expire(now);
-        self.responder.expire(now);
-    }
-}
-
-fn send_pull(
-    to: SocketAddr,
-    wanted: Vec<(u8, Span)>,
-    streams: &Streams,
-    cx: &mut Context,
-    network: &mut impl Network,
-) {
-    if let Some(&(stream, _)) = wanted.first() {
-        let clock = streams.get(stream).clock.reading();
-        cx.outbox.send(to, &Body::Pull(Pull { wanted, clock }), network);
-        cx.counters.repair_requests_sent += 1;
+        self.puller.review();
     }
 }

@@ -1,148 +1,163 @@
-//! Pull repair: asks for recent frames that the push missed, and answers such requests within a budget.
+//! Pull repair: decides when a frame is lost, and asks for it. It follows QUIC's loss detection (RFC 9002).
+//!
+//! A frame is lost once it has been known to exist for the loss delay. Each source is then given its own round
+//! trip to supply it, and the waits back off. A parent that misses the time it named is probed in the same way.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::{Time, TokenBucket};
+use larkspur_types::Time;
 
 use crate::config::Tuning;
 use crate::contact::Source;
-use crate::datagram::Network;
-use crate::position::{MAX_INTAKES, Position, Positions};
+use crate::position::{MAX_INTAKES, Position};
 use crate::span::{Span, SpanSet};
-use crate::status::Counters;
-use crate::streams::Streams;
-use crate::timing::{
-    NEXT_REPAIR_SOURCE_AFTER, PUSH_FLOWING_FOR, REPAIR_BACKOFF_FOR, REPAIR_BURST, REPAIR_BURST_PER_ASKER,
-    STALE_PULL_AFTER,
-};
-use crate::wire::{Body, Digest, Outbox, Pull};
+use crate::streams::{Arrival, LONG_GAP_FRAMES, Stream, Streams};
+use crate::timing::PUSH_FLOWING_FOR;
+use crate::wire::Digest;
 
 const MAX_WANTS: usize = 512;
 const MAX_SPANS_IN_A_PULL: usize = 48;
-/// A pull takes so many from each end of a stream's gaps. The newest cut latency, and the oldest advance the prefix.
-const FRAMES_FROM_EACH_END: u64 = 128;
 /// After that, only a digest that offers the frame starts another try.
 const MAX_TRIES: u8 = 8;
-const FEW_FRAMES: u64 = 8;
-/// So many of a long gap's newest frames are pulled although chunks will bring them too. They may have been
-/// issued since the heal, or open an epoch.
-const NEWEST_OF_A_LONG_GAP: u64 = 512;
-const MAX_REPLY_BYTES: usize = 128 << 10;
-/// Repairs that arrive as duplicates mean that nodes are slow, and not that frames are lost. Asking more
-/// would only slow them further, so beyond this rate every wait is stretched.
-const WASTE_BYTES_PER_S: u64 = 48 << 10;
-const BACKOFF_FACTOR: u32 = 10;
-const MAX_ASKERS: usize = 1024;
+/// The most bytes on order, usually and on a link that has choked.
+const WINDOW_BYTES: usize = 256 << 10;
+const LEAN_WINDOW_BYTES: usize = 12 << 10;
+/// Every wait doubles while repairs that were not needed come to more than one part in so many of all new frames.
+const WASTE_PARTS: usize = 4;
+const MAX_BACKOFF: u32 = 4;
+
+pub fn knob(name: &str, default: u32) -> u32 {
+    static K: std::sync::LazyLock<BTreeMap<String, u32>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
+    K.get(name).copied().unwrap_or(default)
+}
+
+pub(super) type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
 
 struct Want {
     stream: u8,
     span: Span,
+    /// Who offered it, and so is asked first.
+    holder: Option<Source>,
     tries: u8,
     due: Time,
+    /// About how much the last try asked for.
+    ordered_bytes: usize,
 }
 
 pub(super) struct Puller {
+    /// Oldest first.
     wants: Vec<Want>,
-    due: Time,
-    /// How long a gap is left for a repeated push to fill.
-    grace: Duration,
+    least_loss_delay: Duration,
+    backoff: u32,
+    /// Since the last review.
+    new_frames: usize,
+    wasted_frames: usize,
+    pub is_lean: bool,
     last_pushed: [Time; MAX_INTAKES],
-    waste: TokenBucket,
-    backoff_until: Time,
+    /// When the next push is overdue, and how many probes have brought nothing since.
+    probe_due: Time,
+    probes: u8,
 }
 
 impl Puller {
     pub fn new(tuning: &Tuning) -> Self {
-        let grace = Duration::from_micros(tuning.repair_grace_us);
         Self {
             wants: Vec::new(),
-            due: Time::NEVER,
-            grace,
+            least_loss_delay: Duration::from_micros(tuning.repair_grace_us),
+            backoff: 0,
+            new_frames: 0,
+            wasted_frames: 0,
+            is_lean: false,
             last_pushed: [Time::ZERO; MAX_INTAKES],
-            waste: TokenBucket::new(WASTE_BYTES_PER_S, REPAIR_BACKOFF_FOR / 2),
-            backoff_until: Time::ZERO,
+            probe_due: Time::NEVER,
+            probes: 0,
         }
     }
 
-    pub fn notice_waste(&mut self, now: Time, bytes: usize) {
-        if self.waste.is_ready(now) {
-            self.waste.spend(now, bytes);
-        } else if bytes > 0 {
-            self.backoff_until = now + REPAIR_BACKOFF_FOR;
+    /// How long a repeat, a parity or another parent is given to fill a gap.
+    fn loss_delay(&self) -> Duration {
+        self.least_loss_delay * (1 << self.backoff)
+    }
+
+    /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
+    fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
+        round_trip * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / knob("DOUBLE", 2)))
+    }
+
+    /// Takes a push's new frames. Another push follows within `next`, if that is given.
+    pub fn hear_push(&mut self, now: Time, new: &[Arrival], next: Option<Duration>, streams: &Streams) {
+        for arrival in new {
+            self.last_pushed[usize::from(arrival.frame.stream)] = now;
+            self.notice(now, arrival.frame.stream, arrival.overtook, None, streams);
+        }
+        self.new_frames += new.len();
+        self.probes = 0;
+        self.probe_due = next
+            .filter(|_| knob("PROBE", 1) == 1)
+            .map_or(Time::NEVER, |next| now + next + self.loss_delay() * knob("PD", 2) / 2);
+    }
+
+    pub fn hear_repair(&mut self, now: Time, new_frames: usize, known_frames: usize) {
+        self.new_frames += new_frames;
+        self.wasted_frames += known_frames;
+        // While probes bring frames, they stand in for the parent.
+        if self.probes > 0 && new_frames > 0 {
+            self.probes = 1;
+            self.probe_due = self.probe_due.min(now + self.timeout(Duration::ZERO, 2));
         }
     }
 
-    pub fn is_backing_off(&self, now: Time) -> bool {
-        now < self.backoff_until
-    }
-
-    fn stretch(&self, now: Time, wait: Duration) -> Duration {
-        if self.is_backing_off(now) { wait * BACKOFF_FACTOR } else { wait }
-    }
-
-    /// A pushed frame has arrived, and has overtaken `span`, which is mostly empty.
-    pub fn notice_push(&mut self, now: Time, stream: u8, span: Span) {
-        self.last_pushed[usize::from(stream)] = now;
-        self.notice_gap(now, stream, span);
-    }
-
-    pub fn notice_gap(&mut self, now: Time, stream: u8, span: Span) {
-        if (1..=2 * FRAMES_FROM_EACH_END).contains(&span.len()) {
-            self.want(Want { stream, span, tries: 0, due: now + self.stretch(now, self.grace) });
-        }
-    }
-
-    /// What to pull from a peer with this digest, of the frames that are neither on order nor part of
-    /// a long gap below `goal`.
-    pub fn compare(
-        &mut self,
-        now: Time,
-        streams: &Streams,
-        digest: &Digest,
-        goal: Option<&Positions>,
-        source: Source,
-    ) -> Vec<(u8, Span)> {
-        let mut wanted = Vec::new();
+    pub fn hear_digest(&mut self, now: Time, holder: Source, digest: &Digest, streams: &Streams) {
         for ((index, stream), theirs) in streams.iter().zip(digest) {
             // While the push is flowing, frames beyond the newest are merely on their way.
-            let flowing = self.last_pushed[usize::from(index)] + self.stretch(now, PUSH_FLOWING_FOR) > now;
-            let tip = if flowing { stream.held.highest() } else { Position(u64::MAX) };
-            let offered =
-                theirs.offered().into_iter().map(|span| Span { through: span.through.min(tip), ..span });
-            let mut missing: Vec<Span> = offered.flat_map(|span| stream.held.gaps(span)).collect();
-            if missing.is_empty() {
-                continue;
+            let flowing_until = self.last_pushed[usize::from(index)] + PUSH_FLOWING_FOR * (1 << self.backoff);
+            let tip = if now < flowing_until && knob("FLOW", 1) == 1 {
+                stream.held.highest()
+            } else {
+                Position(u64::MAX)
+            };
+            for span in theirs.offered().into_iter().rev() {
+                self.notice(
+                    now,
+                    index,
+                    Span { through: span.through.min(tip), ..span },
+                    Some(holder),
+                    streams,
+                );
             }
-            let goal = goal.map(|goal| goal[usize::from(index)]).filter(|&goal| stream.is_far_behind(goal));
-            let chunked = goal.map_or(0, |goal| goal.0.saturating_sub(NEWEST_OF_A_LONG_GAP));
-            let mut excluded = SpanSet::through(Position(chunked));
-            let on_order = self.wants.iter().filter(|want| want.stream == index && want.tries > 0);
-            on_order.for_each(|want| excluded.insert(want.span));
-            missing = missing.into_iter().flat_map(|span| excluded.gaps(span)).collect();
-            wanted.extend(both_ends(&missing).into_iter().map(|span| (index, span)));
-        }
-        wanted.truncate(MAX_SPANS_IN_A_PULL);
-        for &(stream, span) in &wanted {
-            self.want(Want { stream, span, tries: 1, due: now + self.patience(now, source, 1) });
-        }
-        wanted
-    }
-
-    fn want(&mut self, want: Want) {
-        if self.wants.len() < MAX_WANTS {
-            self.due = self.due.min(want.due);
-            self.wants.push(want);
         }
     }
 
-    fn patience(&self, now: Time, source: Source, tries: u8) -> Duration {
-        source.round_trip * 5 / 4 + self.stretch(now, self.grace) * (u32::from(tries) + 1) / 2
+    /// These frames exist.
+    pub fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, streams: &Streams) {
+        let stream = streams.get(index);
+        if span.is_empty() || stream.held.contains(span) {
+            return;
+        }
+        let mut settled = SpanSet::through(left_to_catch_up(stream, span.through));
+        self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
+        let due = if holder.is_some() { now } else { now + self.loss_delay() };
+        let lacking = settled.gaps(span).flat_map(|span| stream.held.gaps(span));
+        let wants = lacking.map(|span| Want { stream: index, span, holder, tries: 0, due, ordered_bytes: 0 });
+        self.wants.extend(wants.take(MAX_WANTS - self.wants.len()));
+    }
+
+    /// Duplicates mean that nodes are slow, and not that frames are lost. Asking more would only slow them further.
+    pub fn review(&mut self) {
+        let (new, wasted) = (std::mem::take(&mut self.new_frames), std::mem::take(&mut self.wasted_frames));
+        let is_wasteful = wasted > usize::from(MAX_TRIES) + new / WASTE_PARTS && knob("WASTE", 1) == 1;
+        self.backoff =
+            if is_wasteful { MAX_BACKOFF.min(self.backoff + 2) } else { self.backoff.saturating_sub(1) };
     }
 
     pub fn due(&self) -> Time {
-        self.due
+        self.wants.iter().map(|want| want.due).fold(self.probe_due, Time::min)
     }
 
     /// The pulls that are due. `source` names whom to ask for a stream on each try.
@@ -151,110 +166,75 @@ impl Puller {
         now: Time,
         streams: &Streams,
         source: impl Fn(u8, u8) -> Option<Source>,
-    ) -> BTreeMap<SocketAddr, Vec<(u8, Span)>> {
-        let mut pulls = BTreeMap::<_, Vec<_>>::new();
-        let mut wants = std::mem::take(&mut self.wants);
-        wants.retain_mut(|want| {
-            let held = &streams.get(want.stream).held;
-            if held.contains(want.span) {
-                return false;
-            }
-            // Taking those nearly due as well lets them share a request.
-            if want.due > now + self.grace / 3 {
-                return true;
-            }
-            let Some(source) = source(want.stream, want.tries).filter(|_| want.tries < MAX_TRIES) else {
-                return false;
-            };
-            let wanted = pulls.entry(source.address).or_default();
-            let room = MAX_SPANS_IN_A_PULL - wanted.len();
-            wanted.extend(held.gaps(want.span).take(room).map(|gap| (want.stream, gap)));
-            want.tries += 1;
-            let mut wait = self.patience(now, source, want.tries);
-            // For a frame or two, a far source is not waited for while nearer ones are untried.
-            if want.span.len() <= FEW_FRAMES && want.tries < MAX_TRIES {
-                wait = wait.min(self.stretch(now, NEXT_REPAIR_SOURCE_AFTER) * u32::from(want.tries));
-            }
-            want.due = now + wait;
-            true
+    ) -> Pulls {
+        let mut pulls = Pulls::new();
+        self.wants.retain(|want| {
+            !streams.get(want.stream).held.contains(want.span) && (want.tries < MAX_TRIES || want.due > now)
         });
-        self.due = wants.iter().map(|want| want.due).min().unwrap_or(Time::NEVER);
-        self.wants = wants;
+        if self.probe_due <= now {
+            self.probe(now, streams, source(0, self.probes + 1), &mut pulls);
+        }
+        if self.due() > now {
+            return pulls;
+        }
+        // Taking those nearly due as well lets them share a request.
+        let soon = now + self.loss_delay() / 3;
+        let on_order = self.wants.iter().filter(|want| want.due > soon).map(|want| want.ordered_bytes).sum();
+        let mut room = if self.is_lean { LEAN_WINDOW_BYTES } else { WINDOW_BYTES }.saturating_sub(on_order);
+        let mut wants = std::mem::take(&mut self.wants);
+        let mut remainders = Vec::new();
+        // The newest can still be on time.
+        for want in wants.iter_mut().rev().filter(|want| want.due <= soon && want.tries < MAX_TRIES) {
+            let stream = streams.get(want.stream);
+            let frames = (room / stream.history.mean_frame_bytes()) as u64;
+            (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
+            if frames == 0 {
+                continue;
+            }
+            if want.span.len() > frames {
+                let cut = Position(want.span.through.0 - frames);
+                remainders.push(Want { span: Span { through: cut, ..want.span }, ..*want });
+                want.span.after = cut;
+            }
+            let asked = want.holder.take().or_else(|| source(want.stream, want.tries));
+            want.tries += 1;
+            let Some(asked) = asked else { continue };
+            let wanted = pulls.entry(asked.address).or_default();
+            for gap in stream.held.gaps(want.span).take(MAX_SPANS_IN_A_PULL.saturating_sub(wanted.len())) {
+                want.ordered_bytes += gap.len() as usize * stream.history.mean_frame_bytes();
+                wanted.push((want.stream, gap));
+            }
+            room -= want.ordered_bytes;
+            // A far source is not waited for if the next is nearer, unless the link has no room for both replies.
+            let next = source(want.stream, want.tries).filter(|_| !self.is_lean && knob("HEDGE", 1) == 1);
+            let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
+            want.due = now + self.timeout(round_trip, want.tries - 1);
+        }
+        remainders.append(&mut wants);
+        self.wants = remainders.split_off(remainders.len().saturating_sub(MAX_WANTS));
         pulls
     }
+
+    /// The tail-loss probe. In a spell of loss, or when a parent dies, nothing comes that could reveal a gap.
+    fn probe(&mut self, now: Time, streams: &Streams, source: Option<Source>, pulls: &mut Pulls) {
+        self.probe_due = Time::NEVER;
+        let Some(source) = source.filter(|_| self.probes < MAX_TRIES && !self.is_lean) else { return };
+        self.probe_due = now + self.timeout(source.round_trip, self.probes);
+        self.probes += 1;
+        let beyond =
+            |after: Position| Span { after, through: Position(after.0.saturating_add(LONG_GAP_FRAMES)) };
+        let wanted = streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));
+        pulls.entry(source.address).or_default().extend(wanted);
+    }
 }
 
-/// At most [`FRAMES_FROM_EACH_END`] positions from each end of `spans`, newest first.
-fn both_ends(spans: &[Span]) -> Vec<Span> {
-    let mut taken = SpanSet::default();
-    let mut left = FRAMES_FROM_EACH_END;
-    for span in spans {
-        let length = span.len().min(left);
-        taken.insert(Span { through: Position(span.after.0 + length), ..*span });
-        left -= length;
-    }
-    left = FRAMES_FROM_EACH_END;
-    for span in spans.iter().rev() {
-        let length = span.len().min(left);
-        taken.insert(Span { after: Position(span.through.0 - length), ..*span });
-        left -= length;
-    }
-    taken.spans().rev().collect()
-}
-
-/// Answers pulls from the history. A request over budget is dropped, and the asker tries elsewhere.
-pub(super) struct Responder {
-    total: TokenBucket,
-    per_asker: TokenBucket,
-    askers: BTreeMap<SocketAddr, TokenBucket>,
-}
-
-impl Responder {
-    pub fn new(tuning: &Tuning) -> Self {
-        let bytes_per_s = u64::from(tuning.repair_mbit_s) * 125_000;
-        Self {
-            total: TokenBucket::new(bytes_per_s, REPAIR_BURST),
-            per_asker: TokenBucket::new(bytes_per_s / 4, REPAIR_BURST_PER_ASKER),
-            askers: BTreeMap::new(),
-        }
-    }
-
-    pub fn expire(&mut self, now: Time) {
-        self.askers.retain(|_, budget| !budget.is_unused(now));
-    }
-
-    pub fn answer(
-        &mut self,
-        now: Time,
-        (asker, pull): (SocketAddr, &Pull),
-        streams: &Streams,
-        outbox: &mut Outbox,
-        counters: &mut Counters,
-        network: &mut impl Network,
-    ) {
-        let Some(&(first_stream, _)) = pull.wanted.first() else { return };
-        let clock = streams.get(first_stream).clock.reading();
-        let stale = clock.epoch == pull.clock.epoch
-            && Duration::from_micros(clock.micros.saturating_sub(pull.clock.micros)) > STALE_PULL_AFTER;
-        let mut budget = self.askers.get(&asker).copied().unwrap_or(self.per_asker);
-        if stale || !self.total.is_ready(now) || !budget.is_ready(now) || self.askers.len() >= MAX_ASKERS {
-            counters.repair_requests_dropped += 1;
-            return;
-        }
-        let to = [asker];
-        let mut packer = outbox.pack(&to, &Body::Repair, network);
-        for frame in
-            pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).history.overlapping(span))
-        {
-            if packer.total_bytes() >= MAX_REPLY_BYTES {
-                break;
-            }
-            packer.add(frame, streams.get(frame.stream).clock.lateness(now, frame.stamp_us));
-        }
-        let bytes = packer.finish();
-        self.total.spend(now, bytes);
-        budget.spend(now, bytes);
-        self.askers.insert(asker, budget);
-        counters.repair_bytes_sent += bytes as u64;
-    }
+/// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
+fn left_to_catch_up(stream: &Stream, known: Position) -> Position {
+    let newest = known.max(stream.held.highest());
+    let mut missing = 0;
+    let is_long = stream.held.gaps(Span { after: Position(0), through: newest }).any(|gap| {
+        missing += gap.len();
+        missing > LONG_GAP_FRAMES
+    });
+    Position(if is_long { newest.0 - LONG_GAP_FRAMES / 2 } else { 0 })
 }

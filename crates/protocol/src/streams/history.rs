@@ -29,6 +29,10 @@ impl History {
         self.frames.len()
     }
 
+    pub fn mean_frame_bytes(&self) -> usize {
+        self.bytes.checked_div(self.frames.len()).unwrap_or(FRAME_OVERHEAD_BYTES)
+    }
+
     pub fn oldest(&self) -> Option<&Frame> {
         self.frames.front()
     }

@@ -21,7 +21,7 @@ const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
 const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 
-const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
+pub(crate) const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
 
 /// Past this many holes a frame that would make another is ignored, to be fetched again later.
 const MAX_HOLES: usize = 1 << 16;

@@ -196,7 +196,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let (mut parity, mut payloads) = (Parity::default(), Vec::new());
     parity.add(&FRAME.owned(), Lateness::new(Duration::from_millis(700)), &mut payloads);
     let plain = [
-        ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)], clock: READING })),
+        ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)] })),
         ("ask", ask()),
         ("answer_with_view", answer(view())),
         ("answer_with_redirect", answer(Placement::Redirect(address(2)))),

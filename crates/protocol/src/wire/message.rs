@@ -12,7 +12,7 @@ use super::exchange::{Answer, Ask, Nonce};
 use super::parity::Parity;
 use super::plan::{Advice, Links};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
-use crate::disk::{ClockReading, Fence};
+use crate::disk::Fence;
 use crate::era::Era;
 use crate::position::{PerIntake, Position, Positions, Progress};
 use crate::span::Span;
@@ -89,8 +89,6 @@ pub(crate) enum Body {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Pull {
     pub wanted: Vec<(u8, Span)>,
-    /// The newest reading of the first wanted stream's clock, by which the receiver can tell a stale request.
-    pub clock: ClockReading,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,7 +166,7 @@ impl Body {
     fn fits(&self, intakes: usize) -> bool {
         let exists = |stream: u8| usize::from(stream) < intakes;
         match self {
-            Self::Pull(Pull { wanted: spans, .. }) | Self::ChunkWants(ChunkWants { spans, .. }) => {
+            Self::Pull(Pull { wanted: spans }) | Self::ChunkWants(ChunkWants { spans, .. }) => {
                 spans.iter().all(|&(stream, _)| exists(stream))
             }
             Self::Ask(ask) => ask.fits(intakes),

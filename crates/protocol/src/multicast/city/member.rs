@@ -91,10 +91,6 @@ impl Member {
         Source { address, ..self.head.source() }
     }
 
-    pub fn jitter(&self) -> Duration {
-        self.head.jitter()
-    }
-
     pub fn catch_up_source(&self) -> Option<Source> {
         self.view.as_ref().map(|view| self.source(view.catch_up_source))
     }
@@ -107,12 +103,6 @@ impl Member {
         let far = far.cycle().nth(turn).map(|&(far, _)| parents.far_source(far).unwrap_or(self.source(far)));
         let turn = if self.needs_spare { 1 + turn % 2 } else { turn % 3 };
         Some(far.unwrap_or(self.source(*view.parents.get(turn).unwrap_or(&view.gossip_peer))))
-    }
-
-    /// Whom to ask while the first parent is silent: the spare parent and the gossip peer, in turn.
-    pub fn tail_probe_target(&self, tries: u32) -> Option<SocketAddr> {
-        let view = self.view.as_ref()?;
-        Some(*view.parents.get(1).filter(|_| tries.is_multiple_of(2)).unwrap_or(&view.gossip_peer))
     }
 
     pub fn excuse_silence(&mut self) {

@@ -6,7 +6,6 @@ mod member;
 mod parents;
 mod roster;
 mod suspicion;
-mod tail_loss_probe;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -29,7 +28,6 @@ use head::Head;
 use health::Health;
 use member::{Change, Member};
 use parents::Parents;
-use tail_loss_probe::TailLossProbe;
 
 enum Place {
     Joining { next_try: Time, acquaintances: Vec<SocketAddr> },
@@ -50,7 +48,6 @@ pub(crate) struct Membership {
     /// They outlast a change of place too, so the push flows meanwhile.
     parents: Parents,
     is_leaving: bool,
-    tail_probe: TailLossProbe,
 }
 
 impl Membership {
@@ -60,7 +57,6 @@ impl Membership {
             neighbours: Neighbours::new(),
             parents: Parents::default(),
             is_leaving: false,
-            tail_probe: TailLossProbe::new(),
         }
     }
 
@@ -270,30 +266,10 @@ impl Membership {
         }
     }
 
-    pub fn hear_parent(&mut self, now: Time, from: SocketAddr) {
+    pub fn hear_promise(&mut self, now: Time, from: SocketAddr, next_ms: u8) {
         if let Place::Head(head) = &mut self.place {
             head.overlay_mut().hear_push(now, from);
         }
-    }
-
-    pub fn hear_push(&mut self, now: Time, next_ms: u8) {
-        if let Place::Member(member) = &self.place {
-            self.tail_probe.hear_push(now, next_ms, member.jitter());
-        }
-    }
-
-    /// Whom to ask for newer frames, if a busy parent has fallen silent.
-    pub fn take_tail_probe(&mut self, now: Time) -> Option<SocketAddr> {
-        let tries = self.tail_probe.take(now)?;
-        self.member()?.tail_probe_target(tries)
-    }
-
-    /// When the next tail-loss probe is due. All else waits for a tick.
-    pub fn due(&self) -> Time {
-        self.tail_probe.due()
-    }
-
-    pub fn hear_promise(&mut self, now: Time, from: SocketAddr, next_ms: u8) {
         self.parents.hear_push(now, from, (next_ms > 0).then(|| Duration::from_millis(next_ms.into())));
     }
 

@@ -1,0 +1,47 @@
+//! Answers pulls from the history, within a budget, so that repair can never crowd out the push.
+
+use std::net::SocketAddr;
+
+use larkspur_types::{Time, TokenBucket};
+
+use crate::config::Tuning;
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::streams::Streams;
+use crate::timing::REPAIR_BURST;
+use crate::wire::{Body, Pull};
+
+pub(super) struct Responder {
+    budget: TokenBucket,
+}
+
+impl Responder {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { budget: TokenBucket::new(u64::from(tuning.repair_mbit_s) * 125_000, REPAIR_BURST) }
+    }
+
+    /// What is over budget is dropped, and the asker tries elsewhere.
+    pub fn answer(
+        &mut self,
+        now: Time,
+        (asker, pull): (SocketAddr, &Pull),
+        streams: &Streams,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        let to = [asker];
+        let mut packer = cx.outbox.pack(&to, &Body::Repair, network);
+        for frame in
+            pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).history.overlapping(span))
+        {
+            if !self.budget.is_ready(now) {
+                cx.counters.repair_requests_dropped += 1;
+                break;
+            }
+            let before = packer.total_bytes();
+            packer.add(frame, streams.get(frame.stream).clock.lateness(now, frame.stamp_us));
+            self.budget.spend(now, packer.total_bytes() - before);
+        }
+        cx.counters.repair_bytes_sent += packer.finish() as u64;
+    }
+}
