@@ -125,16 +125,10 @@ impl Node {
     pub fn handle_transfer(&mut self, now: Time, message: Message, network: &mut impl Network) {
         let (from, tail, intakes) = (message.from, message.tail, self.streams.count());
         match message.body {
-            Body::Push { stream, newest, next_ms } => {
+            Body::Push { next_ms, .. } => {
                 let first = self.arrivals.len();
                 self.cx.counters.frames_pushed += self.accept_all(now, prefixed_frames(tail, intakes));
-                self.multicast.notice_push(
-                    now,
-                    &self.arrivals[first..],
-                    (stream, newest),
-                    next_ms,
-                    &self.streams,
-                );
+                self.multicast.notice_push(now, &self.arrivals[first..], next_ms, &self.streams);
             }
             Body::Parity(parity) => {
                 let late = parity.late;

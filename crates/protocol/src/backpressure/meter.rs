@@ -102,7 +102,7 @@ mod tests {
         arrivals.sort_unstable();
         let arrive = |(arrived_ms, ms)| {
             let (position, payload) = (Position(ms), [0; 800][..].into());
-            let frame = Frame { stream: 0, position, skipped: 0, stamp_us: ms * 1_000, payload };
+            let frame: Frame = Frame { stream: 0, position, skipped: 0, stamp_us: ms * 1_000, payload };
             let arrival = streams.accept(at(arrived_ms), frame.borrowed(), Lateness::default())?;
             meter.count(at(arrived_ms), &arrival, &streams);
             Some(meter.take_load(at(arrived_ms))?.delay?.as_millis())

@@ -24,8 +24,6 @@ use crate::config::Tuning;
 use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::position::Position;
-use crate::span::Span;
 use crate::streams::{Arrival, Streams};
 use crate::timing::FRAME_FRESH_FOR;
 use crate::wire::{Ask, Body, Digest, Lateness, Pull};
@@ -98,24 +96,13 @@ impl Multicast {
         }
     }
 
-    /// A push has brought these new frames, and has named the newest that the parent has sent of one stream.
-    pub fn notice_push(
-        &mut self,
-        now: Time,
-        new: &[Arrival],
-        (stream, newest): (u8, Position),
-        next_ms: u8,
-        streams: &Streams,
-    ) {
+    /// A push has brought these new frames, and has said when the next is due.
+    pub fn notice_push(&mut self, now: Time, new: &[Arrival], next_ms: u8, streams: &Streams) {
         self.frames_pushed +=
             new.iter().map(|arrival| 1 + arrival.frame.purges().len() / SMALL_FRAME_PURGES).sum::<usize>();
         // When traffic is sparse, a spare parent covers the first.
         let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()));
         self.puller.hear_push(now, new, next, streams);
-        let named = Span { after: streams.get(stream).held.highest(), through: newest };
-        if repair::knob("HINT", 1) == 1 {
-            self.puller.notice(now, stream, named, None, streams);
-        }
     }
 
     pub fn notice_repair(&mut self, now: Time, new_frames: u64, known_frames: u64) {

@@ -28,15 +28,6 @@ const LEAN_WINDOW_BYTES: usize = 12 << 10;
 const WASTE_PARTS: usize = 4;
 const MAX_BACKOFF: u32 = 4;
 
-pub fn knob(name: &str, default: u32) -> u32 {
-    static K: std::sync::LazyLock<BTreeMap<String, u32>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    K.get(name).copied().unwrap_or(default)
-}
-
 pub(super) type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
 
 struct Want {
@@ -87,7 +78,7 @@ impl Puller {
 
     /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
     fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
-        round_trip * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / knob("DOUBLE", 2)))
+        round_trip * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
     }
 
     /// Takes a push's new frames. Another push follows within `next`, if that is given.
@@ -98,9 +89,7 @@ impl Puller {
         }
         self.new_frames += new.len();
         self.probes = 0;
-        self.probe_due = next
-            .filter(|_| knob("PROBE", 1) == 1)
-            .map_or(Time::NEVER, |next| now + next + self.loss_delay() * knob("PD", 2) / 2);
+        self.probe_due = next.map_or(Time::NEVER, |next| now + next + self.loss_delay());
     }
 
     pub fn hear_repair(&mut self, now: Time, new_frames: usize, known_frames: usize) {
@@ -117,11 +106,7 @@ impl Puller {
         for ((index, stream), theirs) in streams.iter().zip(digest) {
             // While the push is flowing, frames beyond the newest are merely on their way.
             let flowing_until = self.last_pushed[usize::from(index)] + PUSH_FLOWING_FOR * (1 << self.backoff);
-            let tip = if now < flowing_until && knob("FLOW", 1) == 1 {
-                stream.held.highest()
-            } else {
-                Position(u64::MAX)
-            };
+            let tip = if now < flowing_until { stream.held.highest() } else { Position(u64::MAX) };
             for span in theirs.offered().into_iter().rev() {
                 self.notice(
                     now,
@@ -135,7 +120,7 @@ impl Puller {
     }
 
     /// These frames exist.
-    pub fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, streams: &Streams) {
+    fn notice(&mut self, now: Time, index: u8, span: Span, holder: Option<Source>, streams: &Streams) {
         let stream = streams.get(index);
         if span.is_empty() || stream.held.contains(span) {
             return;
@@ -151,7 +136,7 @@ impl Puller {
     /// Duplicates mean that nodes are slow, and not that frames are lost. Asking more would only slow them further.
     pub fn review(&mut self) {
         let (new, wasted) = (std::mem::take(&mut self.new_frames), std::mem::take(&mut self.wasted_frames));
-        let is_wasteful = wasted > usize::from(MAX_TRIES) + new / WASTE_PARTS && knob("WASTE", 1) == 1;
+        let is_wasteful = wasted > usize::from(MAX_TRIES) + new / WASTE_PARTS;
         self.backoff =
             if is_wasteful { MAX_BACKOFF.min(self.backoff + 2) } else { self.backoff.saturating_sub(1) };
     }
@@ -206,7 +191,7 @@ impl Puller {
             }
             room -= want.ordered_bytes;
             // A far source is not waited for if the next is nearer, unless the link has no room for both replies.
-            let next = source(want.stream, want.tries).filter(|_| !self.is_lean && knob("HEDGE", 1) == 1);
+            let next = source(want.stream, want.tries).filter(|_| !self.is_lean);
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
             want.due = now + self.timeout(round_trip, want.tries - 1);
         }
