@@ -400,9 +400,11 @@ impl Edge {
         self.grantors.say_goodbye(self.node.leases.has_holders(), &mut self.node.cx, network);
     }
 
-    /// What it has applied or skipped of each stream, once it knows where to start.
+    /// What it has applied or skipped of each stream, once it knows where to start. A new era's positions
+    /// pass over lost purges, so they count only when the cache has been emptied.
     pub fn held(&self) -> Option<impl Iterator<Item = (u8, &SpanSet)>> {
-        self.started.map(|_| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
+        let is_known = self.started.is_some() && !self.awaits_era();
+        is_known.then(|| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
     }
 
     /// Where a later process may resume, for a cache that keeps all that it has been told so far.
