@@ -265,7 +265,7 @@ class Outages(TierTest):
         self.cluster.purge(tags=["healed"])
 
     def test_the_benchmarks_checker_finds_no_fault(self) -> None:
-        options = "bench tiers --cache mixed --shield london --seed 1 --json"
+        options = f"bench {Path(__file__).with_name('tiers.toml')} --cache mixed --shield london --seed 1 --json"
         outcome = subprocess.run([LARKSPUR, *options.split()], capture_output=True, text=True, check=False)
         self.assertEqual(outcome.returncode, 0, outcome.stdout + outcome.stderr)
         self.assertGreater(json.loads(outcome.stdout)["bystander_hit_ratio"], 0.5, "the cache must be in use")

@@ -19,6 +19,8 @@ pub struct Record {
     pub tally: Tally,
     /// The servers whose caches outlive a `kill` or a `leave`.
     pub agents: Vec<usize>,
+    /// The servers that fetch through shields.
+    pub children: Vec<usize>,
     /// The most by which two times in this record can be out with respect to each other.
     pub clock_error_us: Micros,
 }
@@ -34,6 +36,7 @@ impl Record {
         self.nodes.extend(other.nodes);
         self.traffic.extend(other.traffic);
         self.agents.extend(other.agents);
+        self.children.extend(other.children);
         self.tally.merge(other.tally);
         self.clock_error_us = self.clock_error_us.max(other.clock_error_us);
     }

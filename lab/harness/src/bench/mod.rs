@@ -234,6 +234,7 @@ async fn perform(
         reads,
         nodes: census.nodes,
         traffic: census.traffic,
+        children: fleet.blueprint.edges.children.clone(),
         // Two machines can err in opposite directions.
         clock_error_us: 2 * machine.clock_error_worst_us,
         ..operated.unwrap_or_default()

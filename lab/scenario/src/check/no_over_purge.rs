@@ -1,10 +1,12 @@
 //! A purge leaves unmatched copies alone, and copies fetched after it, even if it arrives twice or late.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 
 use super::copies::Reread;
 use super::{Evidence, Verdict};
-use crate::schedule::Standing;
+use crate::schedule::{CATCH_UP_US, Standing};
 use crate::{ATTEMPT_TIMEOUT_US, Attempt, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
 
 /// A request that its publisher gave up on may sit this much longer in an overloaded intake's queues.
@@ -16,7 +18,9 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         (0..evidence.plan.readers.objects.len()).map(|it| latest_issues(evidence, it)).collect();
     let mut verdict = Verdict::default();
     for (reread, is_kept) in evidence.rereads.iter().filter_map(|reread| Some((reread, is_kept(reread)?))) {
-        if !may_be_purged(evidence, reread, &latest[reread.read.object]) && !may_be_given_up(evidence, reread)
+        if !may_be_purged(evidence, reread, &latest[reread.read.object])
+            && !may_be_given_up(evidence, reread)
+            && !may_be_dated_on_arrival(evidence, reread)
         {
             verdict.judge(
                 is_kept,
@@ -118,6 +122,23 @@ fn may_be_dated_late(evidence: &Evidence, reread: &Reread) -> bool {
             more_us > 0 && schedule.own_time_us(read.server, issued_us + doubt_us..fetched_us) <= more_us
         })
     })
+}
+
+/// Behind a shield, a purge that a split has kept away also removes what was fetched before it came.
+fn may_be_dated_on_arrival(evidence: &Evidence, reread: &Reread) -> bool {
+    let (read, purges) = (reread.read, &evidence.plan.readers.objects[reread.read.object].purges);
+    let standing = evidence.plan.schedule.standing(read.server);
+    let may_be_awaited = |&(due_us, _): &(Micros, u64)| {
+        [reread.body_fetched_us, reread.fetched_us].into_iter().any(|fetched_us| {
+            let kept_away = |gap: &Range<Micros>| {
+                gap.start <= fetched_us
+                    && due_us + LONGEST_REQUEST_US >= gap.start
+                    && fetched_us < gap.end + CATCH_UP_US
+            };
+            due_us <= fetched_us && standing.absences().any(kept_away)
+        })
+    };
+    evidence.record.children.contains(&read.server) && purges.iter().any(may_be_awaited)
 }
 
 /// The last resort is allowed only where the plan forces it, and the server has owned up to it.

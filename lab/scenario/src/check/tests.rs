@@ -200,6 +200,18 @@ fn a_late_purge_spares_a_copy_fetched_after_it_but_not_one_in_doubt() {
 }
 
 #[test]
+fn behind_a_shield_only_a_purge_that_a_split_kept_away_counts_from_its_arrival() {
+    for (faults, violations) in [(&[SPLIT][..], 0), (&[], 1)] {
+        let mut story = Story::new(faults);
+        story.record.children = story.plan.world.select(FAR).unwrap();
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, 23.0);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations);
+    }
+}
+
+#[test]
 fn a_late_purge_may_remove_a_body_that_was_only_revalidated_after_it() {
     for (fetched_s, expected) in [(19.0, (1, 1)), (20.001, (0, 0))] {
         let mut story = Story::new(&[SPLIT]);
