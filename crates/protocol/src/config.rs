@@ -52,9 +52,9 @@ pub struct Tuning {
     pub wide_fan_out: u8,
     /// The least time between an intake's frames.
     pub frame_spacing_us: u64,
-    /// The least time between datagrams on a link between cities. A frame bound for a far city never waits.
+    /// The time between datagrams from a second parent in another city, for frames that have slack.
     pub wide_spacing_us: u64,
-    /// The least time between datagrams inside a city, or a quarter of that for a frame that has come far.
+    /// The time between datagrams inside a city, which frames that have come far divide by their number.
     /// It sets most of an edge's protocol CPU.
     pub city_spacing_us: u64,
     /// How many successive datagrams carry a small frame, room permitting.
@@ -63,7 +63,7 @@ pub struct Tuning {
     pub wide_sure_copies: u8,
     /// How often the last frames before a lull are sent, at doubling intervals.
     pub tail_copies: u8,
-    /// The first of those intervals.
+    /// The first of those intervals when traffic is sparse. Otherwise it is three times as long.
     pub repeat_after_us: u64,
     /// How long a gap is left for a repeat to fill before it is pulled.
     pub repair_grace_us: u64,
@@ -86,7 +86,7 @@ impl Default for Tuning {
             fan_out: 8,
             wide_fan_out: 8,
             frame_spacing_us: 2000,
-            wide_spacing_us: 4000,
+            wide_spacing_us: 16_000,
             city_spacing_us: 8000,
             copies: 3,
             wide_sure_copies: 2,

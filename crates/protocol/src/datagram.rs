@@ -9,6 +9,13 @@ pub const TAG_BYTES: usize = 16;
 /// The longest message that fits one datagram.
 pub(crate) const MAX_WHOLE_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 
+/// Begins a message that can wait for its receiver's next beat, in place of the version.
+pub const PATIENT_MARK: u8 = 0x82;
+
+pub fn is_patient(datagram: &[u8]) -> bool {
+    datagram.first() == Some(&PATIENT_MARK)
+}
+
 pub trait Network {
     /// Sends the same message to each address. The host cuts it into fragments if it is too large for a
     /// datagram or a path, and authenticates each.

@@ -35,7 +35,7 @@ mod window;
 mod wire;
 
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
-pub use datagram::{MAX_DATAGRAM_BYTES, Network, TAG_BYTES};
+pub use datagram::{MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_patient};
 pub use disk::{Batch, CHUNK_FRAMES, ClockReading, EraMarks, Fence, Marks, Read, Stored};
 pub use edge::Edge;
 pub use era::Era;
@@ -53,3 +53,4 @@ pub use status::{
 pub use table::{
     MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
 };
+pub use timing::{BEAT, next_beat};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, lease_term, lease_wait};
+use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term, lease_wait};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -42,6 +42,18 @@ pub(crate) const ROUND_TRIPS_KEPT_FOR: Duration = ms(1500);
 /// The most that a measured round trip adds to a timeout. An answer that lay in a frozen process's queue shows a
 /// round trip as long as the freeze, and allowing that long for the next would keep a dead node alive.
 pub(crate) const LONGEST_ROUND_TRIP_ALLOWANCE: Duration = ms(500);
+
+/// A busy node does all that can wait together, at whole multiples of this on its clock, and sleeps in between.
+pub const BEAT: Duration = ms(4);
+
+/// The first beat after `now`.
+pub fn next_beat(now: Time) -> Time {
+    now + (BEAT - Duration::from_nanos(now.as_nanos() % BEAT.as_nanos() as u64))
+}
+
+pub(crate) fn nearest_beat(time: Time) -> Time {
+    next_beat(time - BEAT / 2)
+}
 
 fits!(TICK, TICK => FROZEN_AFTER);
 
@@ -83,13 +95,17 @@ fits!(SAVE_TIMEOUT => DATES_KEPT_FOR);
 // ---- Replication: reports ----
 
 pub(crate) const REPORT_INTERVAL: Duration = ms(25);
-/// The least time before a report that holds a new vote, and then between its repeats.
+/// The least time before a report that holds a new vote.
 pub(crate) const VOTE_SPACING: Duration = ms(2);
-pub(crate) const VOTE_REPEAT_INTERVAL: Duration = ms(5);
+/// Commits are spaced by a share of the round trip to a majority, up to this.
+pub(crate) const LONGEST_COMMIT_SPACING: Duration = ms(12);
+/// Beside a round trip this long, a wait for the receiver's beat is small.
+pub(crate) const PATIENT_ROUND_TRIP: Duration = BEAT.saturating_mul(4);
 /// How often the streams' clocks are saved when nothing else in the marks has changed.
 pub(crate) const MARKS_INTERVAL: Duration = ms(500);
 
-fits!(VOTE_SPACING, VOTE_REPEAT_INTERVAL, VOTE_REPEAT_INTERVAL => REPORT_INTERVAL);
+// Under load every report holds a new vote.
+fits!(LONGEST_COMMIT_SPACING, BEAT => REPORT_INTERVAL);
 
 // ---- Replication: the ways in which an intake can be silent ----
 

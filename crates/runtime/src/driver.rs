@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 
-use larkspur_protocol::Events;
+use larkspur_protocol::{Events, is_patient};
 use larkspur_types::Time;
 
+use crate::batch::Inbox;
 use crate::outbox::{Outbox, Traffic};
 use crate::report::Report;
+use crate::rest::Rest;
 use crate::seal::Keyring;
-use crate::socket::Inbox;
+use crate::socket::Lane;
 use larkspur_clock::{Clock, boot_time};
 
 /// One role's protocol core, with whatever it needs to act as the core's host. No method may block.
@@ -40,6 +42,7 @@ pub struct Driver<M> {
     pub machine: M,
     pub clock: Clock,
     pub(crate) outbox: Outbox,
+    pub(crate) rest: Rest,
 }
 
 impl<M: Machine> Driver<M> {
@@ -57,12 +60,18 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Takes one batch, so that a flood cannot hold up timers and commands.
-    pub(crate) fn receive(&mut self, inbox: &mut Inbox) {
-        self.outbox.wire.socket.receive(inbox);
+    pub(crate) fn receive(&mut self, lane: Lane, inbox: &mut Inbox) {
+        self.outbox.wire.socket.receive(lane, inbox);
         let real = boot_time();
-        for datagram in inbox.datagrams() {
+        if matches!(lane, Lane::Patient) && inbox.count > 0 {
+            self.rest.took_patient_datagram(real, self.clock.at(real));
+        }
+        for (datagram, arrived) in inbox.datagrams() {
             let datagram = match &mut self.outbox.wire.transport {
-                Some(transport) => transport.receive(real, datagram),
+                Some(transport) => {
+                    let age = arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default();
+                    transport.receive(boot_time() - age, datagram)
+                }
                 None => Some(datagram),
             };
             if let Some(datagram) = datagram {
@@ -72,12 +81,13 @@ impl<M: Machine> Driver<M> {
     }
 
     pub(crate) fn deliver_delayed(&mut self) {
-        let Some(transport) = &mut self.outbox.wire.transport else { return };
         let real = boot_time();
-        transport.poll(real);
         while let Some(datagram) =
             self.outbox.wire.transport.as_mut().and_then(|transport| transport.release_incoming(real))
         {
+            if is_patient(&datagram) {
+                self.rest.took_patient_datagram(real, self.clock.at(real));
+            }
             self.deliver(real, &datagram);
         }
     }

@@ -2,22 +2,28 @@
 //!
 //! Test equipment reaches a node only through its [`Seams`].
 
+mod batch;
 mod driver;
 mod event_log;
 mod mailbox;
 mod outbox;
 mod report;
+mod rest;
 mod seal;
 mod seams;
 mod socket;
 mod thread;
+mod trains;
 
+pub use batch::{Batch, RECEIVE_BATCH};
 pub use driver::{Driver, Machine};
 pub use larkspur_clock::{Clock, ClockSource, boot_time, process_cpu_ns, thread_cpu_ns};
 pub use mailbox::Protocol;
 pub use outbox::{Outbox, Traffic};
 pub use report::Report;
+pub use rest::Rest;
 pub use seal::Keyring;
 pub use seams::{Observer, Seams, Transport};
-pub use socket::{Batch, RECEIVE_BATCH, Socket, WANTED_BUFFER_BYTES};
-pub use thread::{NAP, Wiring, spawn};
+pub use socket::{Socket, WANTED_BUFFER_BYTES};
+pub use thread::{Wiring, spawn};
+pub use trains::Trains;

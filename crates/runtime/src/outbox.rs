@@ -4,13 +4,11 @@ use larkspur_path::{PathCounters, Paths};
 use larkspur_protocol::Network;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::Batch;
 use crate::seal::Keyring;
 use crate::seams::Transport;
-use crate::socket::{Batch, Socket};
+use crate::socket::Socket;
 use larkspur_clock::boot_time;
-
-/// A longer batch saves no more, and makes its first datagram wait.
-const SEND_BATCH: usize = 64;
 
 /// Totals since the process started. Bytes are of UDP payload.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -87,7 +85,7 @@ impl Wire {
             self.batch.bytes.extend_from_slice(&self.sealed);
             to.iter().for_each(|&peer| self.batch.push(peer, start..start + self.sealed.len()));
         }
-        if self.batch.len() >= SEND_BATCH {
+        if self.batch.trains.is_full() {
             self.flush();
         }
     }

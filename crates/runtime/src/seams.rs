@@ -6,7 +6,7 @@ use std::sync::Arc;
 use larkspur_protocol::{Position, Skip};
 use larkspur_types::Time;
 
-use crate::socket::Batch;
+use crate::batch::Batch;
 use larkspur_clock::Clock;
 
 /// The default is the machine's own clock and network, and no observer.
@@ -24,10 +24,10 @@ pub trait Transport: Send {
     /// Takes a datagram from the node. Copies that may leave at once go into `batch`.
     fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch);
 
-    /// Takes a datagram from the socket, and returns what the node may have at once.
-    fn receive<'a>(&mut self, real: Time, datagram: &'a [u8]) -> Option<&'a [u8]>;
+    /// Takes a datagram that reached the socket at `arrived`, and returns what the node may have at once.
+    fn receive<'a>(&mut self, arrived: Time, datagram: &'a [u8]) -> Option<&'a [u8]>;
 
-    /// Called once in each turn of the loop, before [`Transport::release_incoming`].
+    /// Begins each turn of the loop.
     fn poll(&mut self, real: Time);
 
     /// Moves held datagrams that are due to leave into `batch`.
@@ -36,8 +36,8 @@ pub trait Transport: Send {
     /// The next held datagram that is due to arrive.
     fn release_incoming(&mut self, real: Time) -> Option<Vec<u8>>;
 
-    /// When the loop must next turn, at the latest.
-    fn deadline(&self) -> Time;
+    /// When the loop must next turn, at the latest. A resting thread is not woken for patient datagrams.
+    fn deadline(&self, is_resting: bool) -> Time;
 
     /// The node is stopping, so all of its held datagrams are now due to leave.
     fn stop_holding(&mut self);

@@ -1,78 +1,80 @@
-//! A non-blocking UDP socket that moves many datagrams in each system call.
+//! A non-blocking UDP port that moves many datagrams in each system call.
+//!
+//! The kernel sorts what arrives into two lanes by its first byte, so that a resting thread can be woken by
+//! prompt datagrams alone.
 
 use std::ffi::c_int;
 use std::io;
-use std::mem::zeroed;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr::null_mut;
 
-use socket2::{Domain, SockAddr, Type};
+use larkspur_protocol::PATIENT_MARK;
+use socket2::{Domain, Type};
+
+use crate::batch::{Batch, Inbox, RECEIVE_BATCH, header_for};
 
 /// About 100 ms of catch-up traffic, so that a thread that was not scheduled loses nothing.
 pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
-pub const RECEIVE_BATCH: usize = 32;
-/// More than any genuine datagram, so one that is cut short here fails authentication.
-const SLOT_BYTES: usize = 1472;
-/// So that a train of full datagrams stays under 64 KiB.
-const LONGEST_TRAIN: usize = 44;
 
-pub struct Socket(socket2::Socket);
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    Prompt,
+    Patient,
+}
+
+/// One socket for each [`Lane`], on the same port. The first one sends.
+pub struct Socket([socket2::Socket; 2]);
 
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-        socket.set_recv_buffer_size(WANTED_BUFFER_BYTES)?;
-        socket.set_send_buffer_size(WANTED_BUFFER_BYTES)?;
-        socket.bind(&address.into())?;
-        let socket = Self(socket);
+        let open = || socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None);
+        let [prompt, patient] = [open()?, open()?];
+        // It asks to share the port only once it has it, so a port that another node holds is still refused.
+        prompt.bind(&address.into())?;
+        for socket in [&prompt, &patient] {
+            socket.set_recv_buffer_size(WANTED_BUFFER_BYTES)?;
+            socket.set_reuse_port(true)?;
+        }
+        patient.bind(&prompt.local_addr()?)?;
+        sort_into_lanes(&prompt)?;
+        prompt.set_send_buffer_size(WANTED_BUFFER_BYTES)?;
         // "Don't fragment" on every IPv4 packet, whatever ICMP has said. By default Linux leaves it off a train,
         // so probes that left as one would cross a path on which single datagrams are lost.
-        socket.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
-        Ok(socket)
+        set_option(&prompt, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        Ok(Self([prompt, patient]))
     }
 
-    fn set_option(&self, level: c_int, name: c_int, value: c_int) -> io::Result<()> {
-        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as _);
-        // SAFETY: the kernel reads `length` bytes of `value`.
-        match unsafe { libc::setsockopt(self.0.as_raw_fd(), level, name, pointer, length) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+    pub(crate) fn note_arrival_times(&self) -> io::Result<()> {
+        self.0.iter().try_for_each(|socket| set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1))
+    }
+
+    pub(crate) fn lane(&self, lane: Lane) -> BorrowedFd<'_> {
+        self.0[lane as usize].as_fd()
     }
 
     /// Linux reports twice what it granted, the rest being for its own records.
     pub fn receive_buffer_bytes(&self) -> usize {
-        self.0.recv_buffer_size().unwrap_or(0) / 2
+        self.0[0].recv_buffer_size().unwrap_or(0) / 2
     }
 
-    /// How many datagrams the kernel has dropped for want of room in the receive buffer.
+    /// How many datagrams the kernel has dropped for want of room in a receive buffer.
     pub fn kernel_drops(&self) -> u64 {
-        let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
-        let mut length = size_of_val(&values) as libc::socklen_t;
-        // SAFETY: the kernel writes at most `length` bytes to `values`.
-        unsafe {
-            let pointer = values.as_mut_ptr().cast();
-            libc::getsockopt(self.0.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length);
-        }
-        values[libc::SK_MEMINFO_DROPS as usize].into()
+        self.0.iter().map(drops).sum()
     }
 
     /// Fills `inbox` with what is waiting, which may be nothing.
-    pub(crate) fn receive(&self, inbox: &mut Inbox) {
+    pub(crate) fn receive(&self, lane: Lane, inbox: &mut Inbox) {
+        let (socket, headers) = (self.lane(lane).as_raw_fd(), inbox.headers.as_mut_ptr());
         // SAFETY: each header points to its own slot on the heap, and `inbox` is borrowed exclusively.
-        let count = unsafe {
-            libc::recvmmsg(self.0.as_raw_fd(), inbox.headers.as_mut_ptr(), RECEIVE_BATCH as _, 0, null_mut())
-        };
+        let count = unsafe { libc::recvmmsg(socket, headers, RECEIVE_BATCH as _, 0, null_mut()) };
         inbox.count = count.max(0) as usize;
     }
 
     /// Sends and empties `batch`. Returns how many datagrams the kernel refused; they are lost like any other.
     pub fn send(&self, batch: &mut Batch) -> u64 {
-        batch.write_headers();
         // SAFETY: the headers point into the batch's other lists, which stay untouched until it returns.
-        let refused = unsafe { self.send_all(&mut batch.headers) };
+        let refused = unsafe { self.send_all(batch.headers()) };
         batch.clear();
         refused
     }
@@ -85,7 +87,8 @@ impl Socket {
         while done < headers.len() {
             let rest = &mut headers[done..];
             // SAFETY: the caller vouches for the headers.
-            let sent = unsafe { libc::sendmmsg(self.0.as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0) };
+            let sent =
+                unsafe { libc::sendmmsg(self.0[0].as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0) };
             if sent > 0 {
                 done += sent as usize;
                 continue;
@@ -112,130 +115,38 @@ impl Socket {
     }
 }
 
-impl AsFd for Socket {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+fn set_option<T>(socket: &socket2::Socket, level: c_int, name: c_int, value: T) -> io::Result<()> {
+    let (pointer, length) = ((&raw const value).cast(), size_of::<T>() as _);
+    // SAFETY: the kernel reads `length` bytes of `value`, and checks any pointer in them.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 
-fn header_for(pieces: &mut [libc::iovec]) -> libc::mmsghdr {
-    // SAFETY: all zeroes is a valid, empty header.
-    let mut header: libc::mmsghdr = unsafe { zeroed() };
-    header.msg_hdr.msg_iov = pieces.as_mut_ptr();
-    header.msg_hdr.msg_iovlen = pieces.len() as _;
-    header
+/// The program sees a datagram's payload, and returns a socket's place in the order of binding.
+fn sort_into_lanes(socket: &socket2::Socket) -> io::Result<()> {
+    let step =
+        |code: u32, k, skip_if_true| libc::sock_filter { code: code as u16, jt: skip_if_true, jf: 0, k };
+    let mut steps = [
+        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, 0),
+        step(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, PATIENT_MARK.into(), 1),
+        step(libc::BPF_RET | libc::BPF_K, Lane::Prompt as u32, 0),
+        step(libc::BPF_RET | libc::BPF_K, Lane::Patient as u32, 0),
+    ];
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
 }
 
-/// The datagrams of one [`Socket::receive`].
-pub(crate) struct Inbox {
-    slots: Vec<[u8; SLOT_BYTES]>,
-    _pieces: Vec<libc::iovec>,
-    headers: Vec<libc::mmsghdr>,
-    count: usize,
-}
-
-impl Inbox {
-    pub fn new() -> Self {
-        let mut slots = vec![[0; SLOT_BYTES]; RECEIVE_BATCH];
-        let piece = |slot: &mut [u8; SLOT_BYTES]| libc::iovec {
-            iov_base: slot.as_mut_ptr().cast(),
-            iov_len: SLOT_BYTES,
-        };
-        let mut pieces: Vec<_> = slots.iter_mut().map(piece).collect();
-        let headers = pieces.chunks_mut(1).map(header_for).collect();
-        Self { slots, _pieces: pieces, headers, count: 0 }
+fn drops(socket: &socket2::Socket) -> u64 {
+    let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&values) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `values`.
+    unsafe {
+        let pointer = values.as_mut_ptr().cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length);
     }
-
-    pub fn datagrams(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.slots[..self.count]
-            .iter()
-            .zip(&self.headers)
-            .map(|(slot, header)| &slot[..header.msg_len as usize])
-    }
-}
-
-/// Datagrams waiting for [`Socket::send`]. Several may share one run of bytes.
-///
-/// A run of datagrams of one size to one peer, of which the last may be shorter, goes down the network
-/// stack once, as a train that is cut up at the far end of it (UDP segmentation offload).
-#[derive(Default)]
-pub struct Batch {
-    pub bytes: Vec<u8>,
-    pieces: Vec<Range<usize>>,
-    trains: Vec<Train>,
-    vectors: Vec<libc::iovec>,
-    headers: Vec<libc::mmsghdr>,
-}
-
-struct Train {
-    to: SocketAddr,
-    raw_address: SockAddr,
-    datagrams: usize,
-    control: SegmentSize,
-}
-
-/// A control message. Its payload follows the header with no padding, as `CMSG_DATA` expects.
-#[repr(C)]
-struct SegmentSize {
-    header: libc::cmsghdr,
-    bytes: u16,
-}
-
-impl Batch {
-    pub fn push(&mut self, to: SocketAddr, bytes: Range<usize>) {
-        let last_bytes = self.pieces.last().map_or(0, Range::len);
-        match self.trains.last_mut() {
-            Some(train)
-                if train.to == to
-                    && usize::from(train.control.bytes) == last_bytes
-                    && bytes.len() <= last_bytes
-                    && train.datagrams < LONGEST_TRAIN =>
-            {
-                train.datagrams += 1;
-            }
-            _ => {
-                // SAFETY: all zeroes is a valid header, and `CMSG_LEN` only adds.
-                let (mut header, length) = unsafe { (zeroed::<libc::cmsghdr>(), libc::CMSG_LEN(2)) };
-                (header.cmsg_len, header.cmsg_level, header.cmsg_type) =
-                    (length as _, libc::SOL_UDP, libc::UDP_SEGMENT);
-                let control = SegmentSize { header, bytes: bytes.len() as u16 };
-                self.trains.push(Train { to, raw_address: to.into(), datagrams: 1, control });
-            }
-        }
-        self.pieces.push(bytes);
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.pieces.len()
-    }
-
-    fn write_headers(&mut self) {
-        self.vectors.extend(self.pieces.iter().map(|piece| libc::iovec {
-            iov_base: self.bytes[piece.clone()].as_ptr().cast_mut().cast(),
-            iov_len: piece.len(),
-        }));
-        let mut rest = &mut self.vectors[..];
-        for train in &mut self.trains {
-            let vectors;
-            (vectors, rest) = rest.split_at_mut(train.datagrams);
-            let mut header = header_for(vectors);
-            header.msg_hdr.msg_name = train.raw_address.as_ptr().cast_mut().cast();
-            header.msg_hdr.msg_namelen = train.raw_address.len();
-            if train.datagrams > 1 {
-                header.msg_hdr.msg_control = (&raw mut train.control).cast();
-                header.msg_hdr.msg_controllen = size_of::<SegmentSize>() as _;
-            }
-            self.headers.push(header);
-        }
-    }
-
-    fn clear(&mut self) {
-        self.bytes.clear();
-        self.pieces.clear();
-        self.trains.clear();
-        self.vectors.clear();
-        self.headers.clear();
-    }
+    values[libc::SK_MEMINFO_DROPS as usize].into()
 }
 
 #[cfg(test)]
@@ -243,7 +154,38 @@ mod tests {
     use std::net::UdpSocket;
     use std::time::Duration;
 
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
     use super::*;
+
+    fn address_of(socket: &Socket) -> SocketAddr {
+        socket.0[0].local_addr().unwrap().as_socket().unwrap()
+    }
+
+    #[test]
+    fn the_first_byte_chooses_the_lane() {
+        let socket = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let mut inbox = Inbox::new();
+        // Without the program, each sender's port would hash to one lane.
+        for (lane, datagram) in
+            [(Lane::Patient, [PATIENT_MARK, 1]), (Lane::Prompt, [1, PATIENT_MARK])].repeat(20)
+        {
+            UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&datagram, address_of(&socket)).unwrap();
+            let source = PollFd::from_borrowed_fd(socket.lane(lane), PollFlags::IN);
+            poll(&mut [source], Some(&Timespec { tv_sec: 10, tv_nsec: 0 })).unwrap();
+            socket.receive(lane, &mut inbox);
+            assert_eq!(inbox.datagrams().collect::<Vec<_>>(), [(&datagram[..], None)]);
+        }
+    }
+
+    #[test]
+    fn a_second_node_cannot_share_the_port() {
+        let first = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        assert_eq!(
+            Socket::bind(address_of(&first)).err().map(|it| it.kind()),
+            Some(io::ErrorKind::AddrInUse)
+        );
+    }
 
     #[test]
     fn a_train_that_the_kernel_refuses_goes_as_single_datagrams() {
@@ -251,11 +193,12 @@ mod tests {
         receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
         let sender = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         // Without checksums the kernel refuses trains, as it does on a route through IPsec.
-        sender.set_option(libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
+        set_option(&sender.0[0], libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
 
-        let mut batch = Batch { bytes: (0..9).collect(), ..Batch::default() };
+        let mut batch = Batch::default();
+        batch.bytes.extend(0..9);
         [0..3, 3..6, 6..9].into_iter().for_each(|bytes| batch.push(receiver.local_addr().unwrap(), bytes));
-        assert_eq!((batch.trains.len(), sender.send(&mut batch)), (1, 0));
+        assert_eq!((batch.trains.all.len(), sender.send(&mut batch)), (1, 0));
         for expected in [[0, 1, 2], [3, 4, 5], [6, 7, 8]] {
             let mut datagram = [0; 9];
             let length = receiver.recv(&mut datagram).unwrap();

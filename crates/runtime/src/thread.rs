@@ -1,5 +1,6 @@
 //! The protocol thread: it owns the UDP socket and the state machine, and nothing else runs on it.
 
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use larkspur_path::Paths;
@@ -7,17 +8,17 @@ use larkspur_types::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
+use crate::batch::{Inbox, RECEIVE_BATCH};
 use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
 use crate::mailbox::{Job, Protocol, Sleep};
 use crate::outbox::{Outbox, Wire};
+use crate::rest::Rest;
 use crate::seal::Keyring;
 use crate::seams::Seams;
-use crate::socket::{Inbox, Socket};
+use crate::socket::{Lane, Socket};
 use larkspur_clock::boot_time;
 
-/// After a command, further ones wait up to this long, and so share one wake-up.
-pub const NAP: Duration = Duration::from_micros(150);
 /// The kernel's timers stop while the machine is suspended, so no sleep is left to run for long.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
@@ -47,11 +48,14 @@ pub fn spawn<M: Machine>(
     shutdown: CancellationToken,
 ) -> std::io::Result<()> {
     let Seams { clock, transport, observer } = seams;
+    if transport.is_some() {
+        socket.note_arrival_times()?;
+    }
     let thread = std::thread::Builder::new().name("protocol".into());
     let work = move || {
         let closer = Closer(protocol, shutdown);
         let outbox = Outbox { paths, wire: Wire::new(socket, keyring, transport) };
-        run(Driver { machine, clock, outbox }, &closer.0);
+        run(Driver { machine, clock, outbox, rest: Rest::default() }, &closer.0);
         observer.inspect(|observer| observer.flush());
     };
     thread.spawn(work).map(drop)
@@ -59,12 +63,21 @@ pub fn spawn<M: Machine>(
 
 fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
     let (mut inbox, mut jobs, mut event_log) = (Inbox::new(), Vec::new(), EventLog::default());
-    let (mut readable, mut nap_until) = (false, Time::ZERO);
+    let mut ready = Ready::default();
     loop {
         driver.outbox.wire.traffic.protocol_wakeups += 1;
         protocol.take(&mut jobs);
-        if readable {
-            driver.receive(&mut inbox);
+        if let Some(transport) = &mut driver.outbox.wire.transport {
+            transport.poll(boot_time());
+        }
+        // Patient datagrams are the older ones, and a prompt one that overtook them would show false gaps.
+        let mut has_more = false;
+        if ready.patient {
+            driver.receive(Lane::Patient, &mut inbox);
+            has_more = inbox.count == RECEIVE_BATCH;
+        }
+        if ready.prompt {
+            driver.receive(Lane::Prompt, &mut inbox);
         }
         driver.deliver_delayed();
         let real = boot_time();
@@ -72,7 +85,7 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         for job in jobs.drain(..) {
             match job {
                 Job::Command(command) => {
-                    nap_until = real + NAP;
+                    driver.rest.took_command(real);
                     driver.machine.handle_command(now, command, &mut driver.outbox);
                 }
                 Job::Call(call) => call(&mut driver),
@@ -84,29 +97,39 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         if let Some(events) = driver.machine.events() {
             event_log.write_new(now, events);
         }
-        readable = wait(&driver, protocol, deadline, nap_until);
+        ready = wait(&driver, protocol, if has_more { now } else { deadline });
     }
 }
 
-/// Sleeps until there is something to do, and tells whether datagrams are waiting.
-fn wait<M: Machine>(driver: &Driver<M>, protocol: &Protocol<M>, deadline: Time, nap_until: Time) -> bool {
-    let real = boot_time();
-    let transport_deadline =
-        driver.outbox.wire.transport.as_ref().map_or(Time::NEVER, |transport| transport.deadline());
-    let (sleep, longest) =
-        if real < nap_until { (Sleep::Nap, nap_until - real) } else { (Sleep::Deep, LONGEST_SLEEP) };
-    let timeout = if protocol.begin_sleep(sleep) {
-        longest.min(driver.clock.sleep_for(real, deadline)).min(transport_deadline - real)
+/// Which lanes may hold datagrams.
+#[derive(Default)]
+struct Ready {
+    prompt: bool,
+    patient: bool,
+}
+
+/// Sleeps until there is something to do.
+fn wait<M: Machine>(driver: &Driver<M>, protocol: &Protocol<M>, deadline: Time) -> Ready {
+    let (real, wire) = (boot_time(), &driver.outbox.wire);
+    let [rest_ends, nap_ends] = [driver.rest.datagrams_wait_until, driver.rest.commands_wait_until]
+        .map(|until| Some(until).filter(|&until| real < until));
+    let is_resting = rest_ends.is_some();
+    let timeout = if protocol.begin_sleep(if nap_ends.is_some() { Sleep::Nap } else { Sleep::Deep }) {
+        let held = wire.transport.as_ref().map(|transport| transport.deadline(is_resting));
+        let longest = LONGEST_SLEEP.min(driver.clock.sleep_for(real, deadline));
+        [rest_ends, nap_ends, held].into_iter().flatten().map(|at| at - real).fold(longest, Duration::min)
     } else {
         Duration::ZERO
     };
     let mut sources =
-        [PollFd::new(&driver.outbox.wire.socket, PollFlags::IN), PollFd::new(protocol.bell(), PollFlags::IN)];
+        [protocol.bell().as_fd(), wire.socket.lane(Lane::Prompt), wire.socket.lane(Lane::Patient)]
+            .map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
+    let watched = &mut sources[..if is_resting { 2 } else { 3 }];
     // An interruption is one more early wake-up.
-    let _ = poll(&mut sources, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));
-    let [readable, rung] = sources.map(|source| !source.revents().is_empty());
+    let _ = poll(watched, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));
+    let [rung, prompt, patient] = sources.map(|source| !source.revents().is_empty());
     if rung {
         let _ = rustix::io::read(protocol.bell(), &mut [0; 8]);
     }
-    readable
+    Ready { prompt, patient: patient || is_resting }
 }

@@ -1,7 +1,8 @@
 //! Puts the world's link model between a node and its socket.
 //!
 //! The sender decides each datagram's fate. One for another city leaves at once, with its delay in a
-//! trailer, and waits in the receiver: so it outlives its sender, and no two clocks are compared.
+//! header, and waits in the receiver: so it outlives its sender, and no two clocks are compared. It takes the
+//! patient lane if its delay outlasts a rest, so that a busy receiver is woken only when it is due.
 //! One for the same city waits in the sender, where a single wake-up serves a relay's whole fan-out.
 
 use std::net::SocketAddr;
@@ -9,6 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use larkspur_protocol::{BEAT, PATIENT_MARK, is_patient};
 use larkspur_runtime::{Batch, Transport};
 use larkspur_service::files::Watch;
 use larkspur_types::Time;
@@ -28,8 +30,8 @@ const IPV6_EXTRA_BYTES: usize = 20;
 /// other nodes have queued since would look like a backlog, and its datagrams would be dropped.
 const LONGEST_BACKDATING_NS: u64 = 1_000_000;
 
-/// Microseconds still to wait.
-type Trailer = [u8; 4];
+/// A byte that chooses the receiver's lane, and the microseconds still to wait.
+type Header = [u8; 5];
 
 enum Stage {
     OnTheWire,
@@ -50,7 +52,9 @@ pub(crate) struct EmulatedLinks {
     own_link: Queue,
     city_link: CityLink,
     outgoing: DelayLine<SocketAddr>,
-    incoming: DelayLine<Stage>,
+    /// What is coming in, by whether it wakes a resting thread.
+    prompt: DelayLine<Stage>,
+    patient: DelayLine<Stage>,
     holding: bool,
 }
 
@@ -78,7 +82,8 @@ impl EmulatedLinks {
             own_link: Queue::default(),
             city_link: CityLink::open(map, world.nodes()[node].city, world.cities().len())?,
             outgoing: DelayLine::new(),
-            incoming: DelayLine::new(),
+            prompt: DelayLine::new(),
+            patient: DelayLine::new(),
             holding: true,
         };
         emulator.adopt(faults)?;
@@ -116,6 +121,10 @@ impl EmulatedLinks {
         Some(Duration::from_nanos(sent_ns - real.as_nanos() + transit_ns))
     }
 
+    fn incoming(&mut self, datagram: &[u8]) -> &mut DelayLine<Stage> {
+        if is_patient(datagram) { &mut self.patient } else { &mut self.prompt }
+    }
+
     fn city_mbit_s(&self, real: Time) -> f64 {
         self.links.wide_area_mbit_s(self.links.city_of(self.node), self.model_ns(real))
     }
@@ -136,8 +145,9 @@ impl Transport for EmulatedLinks {
         self.links.forget_ended(self.model_ns(real));
     }
 
-    fn deadline(&self) -> Time {
-        self.outgoing.deadline().min(self.incoming.deadline()).min(self.next_follow)
+    fn deadline(&self, is_resting: bool) -> Time {
+        let patient = if is_resting { Time::NEVER } else { self.patient.deadline() };
+        self.outgoing.deadline().min(self.prompt.deadline()).min(patient)
     }
 
     fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch) {
@@ -172,20 +182,24 @@ impl Transport for EmulatedLinks {
         self.holding = false;
     }
 
-    /// The datagram without its trailer, unless it has yet to wait.
-    fn receive<'a>(&mut self, real: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
-        let Some((datagram, &trailer)) = datagram.split_last_chunk() else { return Some(datagram) };
-        let delay = Duration::from_micros(u32::from_le_bytes(trailer).into());
+    /// The datagram without its header, unless it has yet to wait.
+    fn receive<'a>(&mut self, arrived: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        let Some((&[_, delay_us @ ..], datagram)): Option<(&Header, _)> = datagram.split_first_chunk() else {
+            return Some(datagram);
+        };
+        let delay = Duration::from_micros(u32::from_le_bytes(delay_us).into());
         if delay.is_zero() {
             return Some(datagram);
         }
-        self.incoming.push(real + delay, Stage::OnTheWire, datagram.to_vec());
+        self.incoming(datagram).push(arrived + delay, Stage::OnTheWire, datagram.to_vec());
         None
     }
 
     fn release_incoming(&mut self, real: Time) -> Option<Vec<u8>> {
         loop {
-            let (due, stage, datagram) = self.incoming.pop(real)?;
+            let is_patient_first = self.patient.deadline() <= self.prompt.deadline();
+            let line = if is_patient_first { &mut self.patient } else { &mut self.prompt };
+            let (due, stage, datagram) = line.pop(real)?;
             let Stage::OnTheWire = stage else { return Some(datagram) };
             let entered_ns = due.as_nanos().max(real.as_nanos().saturating_sub(LONGEST_BACKDATING_NS));
             match self
@@ -194,7 +208,7 @@ impl Transport for EmulatedLinks {
                 .map(Time::from_nanos)
             {
                 Some(through) if through <= real => return Some(datagram),
-                Some(through) => self.incoming.push(through, Stage::InCityQueue, datagram),
+                Some(through) => self.incoming(&datagram).push(through, Stage::InCityQueue, datagram),
                 None => {}
             }
         }
@@ -202,9 +216,9 @@ impl Transport for EmulatedLinks {
 }
 
 fn enqueue(batch: &mut Batch, to: SocketAddr, datagram: &[u8], delay: Duration) {
-    let trailer: Trailer = u32::try_from(delay.as_micros()).unwrap_or(u32::MAX).to_le_bytes();
     let start = batch.bytes.len();
+    batch.bytes.push(if is_patient(datagram) || delay > BEAT { PATIENT_MARK } else { 0 });
+    batch.bytes.extend_from_slice(&u32::try_from(delay.as_micros()).unwrap_or(u32::MAX).to_le_bytes());
     batch.bytes.extend_from_slice(datagram);
-    batch.bytes.extend_from_slice(&trailer);
     batch.push(to, start..batch.bytes.len());
 }

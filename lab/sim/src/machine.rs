@@ -1,8 +1,8 @@
 //! One node's machine: its processor, clock, network interface and disk, the process on it, and what faults do to them.
 
 use larkspur_path::Paths;
-use larkspur_protocol::{City, Config, Events, NodeStatus};
-use larkspur_runtime::NAP;
+use larkspur_protocol::{City, Config, Events, NodeStatus, is_patient};
+use larkspur_runtime::Rest;
 use larkspur_types::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate, mix};
 
@@ -31,8 +31,7 @@ pub struct Machine {
     due_ns: u64,
     /// When the timer event fires, which may be sooner. Timer events at other times are stale, and ignored.
     timer_ns: u64,
-    /// Until then requests do not wake the thread, so that several share a turn.
-    nap_until_ns: u64,
+    rest: Rest,
     faults: Vec<(u32, NodeFault)>,
     is_paused: bool,
     disk: Disk,
@@ -62,7 +61,7 @@ impl Machine {
             backlog: Backlog::default(),
             due_ns: u64::MAX,
             timer_ns: u64::MAX,
-            nap_until_ns: 0,
+            rest: Rest::default(),
             faults: Vec::new(),
             is_paused: false,
             disk: Disk::default(),
@@ -108,7 +107,11 @@ impl Machine {
             return process.handle(now, input, &self.disk, &mut self.platform.host(env));
         }
         let (bytes, traffic) = (socket_bytes(&input), &mut self.platform.nic.traffic);
-        let at_ns = if matches!(input, Input::Admitted(_)) { self.nap_until_ns } else { env.now_ns };
+        let at_ns = match &input {
+            Input::Admitted(_) => self.rest.commands_wait_until.as_nanos(),
+            Input::Message(datagram) if is_patient(datagram) => self.rest.datagrams_wait_until.as_nanos(),
+            _ => env.now_ns,
+        };
         if !self.backlog.push(input) {
             traffic.queue_drops += 1;
             return;
@@ -155,9 +158,15 @@ impl Machine {
         let host = &mut self.platform.host(env);
         host.cpu.charge(now_ns, TURN_NS);
         for input in inputs.drain(..) {
-            if matches!(input, Input::Admitted(_)) {
-                host.cpu.charge(now_ns, REQUEST_NS);
-                self.nap_until_ns = now_ns + NAP.as_nanos() as u64;
+            match &input {
+                Input::Admitted(_) => {
+                    host.cpu.charge(now_ns, REQUEST_NS);
+                    self.rest.took_command(Time::from_nanos(now_ns));
+                }
+                Input::Message(datagram) if is_patient(datagram) => {
+                    self.rest.took_patient_datagram(Time::from_nanos(now_ns), now);
+                }
+                _ => {}
             }
             if let Some(input) = host.receive(now, input) {
                 process.handle(now, input, &self.disk, host);
@@ -166,8 +175,12 @@ impl Machine {
         let deadline = process.poll(now, &self.disk, host);
         if !self.backlog.is_empty() {
             self.wake_at(now_ns, env);
-        } else if deadline != Time::NEVER {
-            self.wake_at(self.platform.clock.reaches(deadline).max(now_ns + TIMER_SLACK_NS), env);
+            return;
+        }
+        let rests = [self.rest.datagrams_wait_until, self.rest.commands_wait_until].map(Time::as_nanos);
+        let timer_ns = (deadline != Time::NEVER).then(|| self.platform.clock.reaches(deadline));
+        if let Some(at_ns) = rests.into_iter().filter(|&at_ns| at_ns > now_ns).chain(timer_ns).min() {
+            self.wake_at(at_ns.max(now_ns + TIMER_SLACK_NS), env);
         }
     }
 

@@ -239,7 +239,7 @@ impl Intake {
             self.table.poll(now, (&self.replication, self.receipts.done().table), overlay, node, host);
         let applied = (self.receipts.progress(), self.receipts.settled());
         self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
-        seal_due.min(table_due).min(node_due).min(self.replication.reports_due()).min(self.next_tick)
+        seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
     }
 
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {
@@ -256,6 +256,7 @@ impl Intake {
         self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
         self.node.meet_era(self.replication.era());
         self.replication.announce(now, &mut self.node.cx.events);
+        self.replication.pace_commits(now, &self.overlay);
         self.renew_leases(now, host);
         let node = &mut self.node;
         self.replication.backfill(now, &self.overlay, &node.streams, &mut node.catch_up, &mut node.cx.events);

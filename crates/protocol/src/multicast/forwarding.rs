@@ -4,9 +4,11 @@ use larkspur_types::Time;
 
 use super::overlay::Overlay;
 use crate::datagram::Network;
+use crate::timing::PATIENT_ROUND_TRIP;
 use crate::wire::{Body, MAX_TRANSIT_CITIES, Outbox};
 
-/// Sends directly, and through other cities as well if the direct path does not answer.
+/// Sends directly, and through other cities as well if the direct path does not answer. On a long path the
+/// message is patient.
 pub(crate) fn send_to_intake(
     now: Time,
     overlay: &Overlay,
@@ -16,9 +18,10 @@ pub(crate) fn send_to_intake(
     network: &mut impl Network,
 ) {
     let address = overlay.intake_address(intake);
-    let message = outbox.encode(body, tail);
+    let round_trip = overlay.source(now, address).map(|source| source.round_trip);
+    let message = outbox.encode_as(round_trip >= Some(PATIENT_ROUND_TRIP), body, tail);
     network.send(&[address], message);
-    if overlay.reach(now, address).is_none() {
+    if round_trip.is_none() {
         let message = message.to_vec();
         forward(overlay, (intake, MAX_TRANSIT_CITIES as u8), &message, outbox, network);
     }

@@ -6,6 +6,7 @@
 mod city;
 mod forwarding;
 mod overlay;
+mod pace;
 mod push;
 mod repair;
 mod responder;
@@ -27,10 +28,10 @@ use crate::datagram::Network;
 use crate::streams::{Arrival, Streams};
 use crate::timing::FRAME_FRESH_FOR;
 use crate::wire::{Ask, Body, Digest, Lateness, Pull};
+use pace::Pace;
 use push::Push;
 use repair::Puller;
 use responder::Responder;
-use send_queue::Pace;
 
 /// In judging whether traffic is sparse, a frame counts once more for each so many purges. A few large frames
 /// from one more parent can fill a thin link.
@@ -135,7 +136,7 @@ impl Multicast {
         cx: &mut Context,
         network: &mut impl Network,
     ) -> usize {
-        let pushed_bytes = self.push.send(now, &mut cx.outbox, network);
+        let pushed_bytes = self.push.send(now, self.is_sparse, &mut cx.outbox, network);
         for (source, wanted) in self.puller.take_due(now, streams, repair_source) {
             cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
             cx.counters.repair_requests_sent += 1;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use larkspur_types::{Time, TokenBucket};
 
-use super::send_queue::{Pace, SendQueue};
+use super::pace::{Pace, Urgency};
+use super::send_queue::SendQueue;
 use crate::datagram::Network;
 use crate::frame::Frame;
 use crate::timing::{SUBSCRIPTION_LASTS_FOR, TREE_OUTLASTS_SPLIT_FOR};
@@ -81,6 +82,7 @@ impl Push {
     pub fn subscribe(&mut self, now: Time, address: SocketAddr, ask: &Ask, pace: Pace) {
         let (wants, speaks_for) =
             (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
+        let pace = if wants.lean { pace.lean() } else { pace };
         if speaks_for.is_some() {
             let all = self.groups.iter_mut().flat_map(|group| &mut group.subscribers);
             all.filter(|earlier| earlier.speaks_for == speaks_for)
@@ -125,7 +127,7 @@ impl Push {
         let fed =
             |wants: Subscription| if feeds_spares { wants.streams } else { wants.streams & !wants.spare };
         for group in self.groups.iter_mut().filter(|group| fed(group.wants) >> frame.stream & 1 == 1) {
-            group.queue.push(frame, late, group.wants.slack >> frame.stream & 1 == 1);
+            group.queue.push(now, frame, late, urgency(group.wants, frame.stream));
             self.due = self.due.min(group.queue.due());
         }
     }
@@ -135,17 +137,31 @@ impl Push {
     }
 
     /// Returns how many bytes it sent.
-    pub fn send(&mut self, now: Time, outbox: &mut Outbox, network: &mut impl Network) -> usize {
+    pub fn send(
+        &mut self,
+        now: Time,
+        is_sparse: bool,
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) -> usize {
         let mut bytes = 0;
         if self.due <= now {
             self.due = Time::NEVER;
             for group in &mut self.groups {
                 if group.queue.due() <= now {
-                    bytes += group.queue.send(now, &group.addresses, outbox, network);
+                    bytes += group.queue.send((now, is_sparse), &group.addresses, outbox, network);
                 }
                 self.due = self.due.min(group.queue.due());
             }
         }
         bytes
+    }
+}
+
+fn urgency(wants: Subscription, stream: u8) -> Urgency {
+    match [wants.slack, wants.backup].map(|mask| wants.lean || mask >> stream & 1 == 1) {
+        [false, false] => Urgency::Urgent,
+        [true, true] => Urgency::Backup,
+        _ => Urgency::Patient,
     }
 }

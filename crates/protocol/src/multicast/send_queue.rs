@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::config::Tuning;
+use super::pace::{Pace, Urgency};
 use crate::datagram::Network;
 use crate::frame::Frame;
 use crate::position::Position;
@@ -19,71 +19,9 @@ use crate::wire::{Body, Lateness, Outbox, Parity};
 /// A frame this large is worth a datagram of its own, so it never waits.
 const LARGE_FRAME_BYTES: usize = 256;
 
-#[derive(Clone, Copy, PartialEq)]
-struct Waits {
-    /// The least time between sends of new frames. A frame that finds the link idle leaves at once.
-    spacing: Duration,
-    /// How long the link may be idle before the newest frames go again. It doubles each time.
-    repeat_after: Duration,
-}
-
-impl Waits {
-    /// A repeat waits a little longer than new frames would, so that it can ride with them.
-    fn new(spacing_us: u64, tuning: &Tuning) -> Self {
-        let spacing = Duration::from_micros(spacing_us);
-        Self { spacing, repeat_after: Duration::from_micros(tuning.repeat_after_us).max(spacing * 9 / 8) }
-    }
-}
-
-/// How a class of link is fed.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Pace {
-    urgent: Waits,
-    with_slack: Waits,
-    /// Copies that get a datagram of their own if need be.
-    sure_copies: u8,
-    /// Copies in all, room permitting.
-    copies: u8,
-    /// Copies in all when no newer frame follows, whose arrival would reveal a loss.
-    tail_copies: u8,
-}
-
-impl Pace {
-    pub fn between_cities(tuning: &Tuning) -> Self {
-        Self::new((0, tuning.wide_spacing_us), tuning.wide_sure_copies, tuning)
-    }
-
-    pub fn from_head(tuning: &Tuning) -> Self {
-        Self::new((tuning.city_spacing_us / 4, tuning.city_spacing_us), 1, tuning)
-    }
-
-    /// The head has batched already, so a relay only waits to merge what arrives close together.
-    pub fn from_relay(tuning: &Tuning) -> Self {
-        let mut pace = Self::from_head(tuning);
-        pace.urgent.spacing /= 2;
-        pace.with_slack.spacing = pace.urgent.spacing;
-        pace
-    }
-
-    fn new((urgent_us, with_slack_us): (u64, u64), sure_copies: u8, tuning: &Tuning) -> Self {
-        Self {
-            urgent: Waits::new(urgent_us, tuning),
-            with_slack: Waits::new(with_slack_us, tuning),
-            sure_copies: sure_copies.clamp(1, tuning.copies.max(1)),
-            copies: tuning.copies,
-            tail_copies: tuning.tail_copies.min(10),
-        }
-    }
-
-    fn waits(&self, has_slack: bool) -> Waits {
-        if has_slack { self.with_slack } else { self.urgent }
-    }
-}
-
 struct Queued {
     frame: Frame,
     late: Lateness,
-    has_slack: bool,
     /// Sends since it was queued, whether or not they had room for it.
     sends: u8,
 }
@@ -110,13 +48,25 @@ pub(super) struct SendQueue {
     parity: Option<OpenParity>,
     /// When new frames were last sent. Repeats do not make a link busy.
     last_sent: Time,
+    /// Both are of the newest frames, which leave or have left together.
+    urgency: Urgency,
+    urgent_frames: u32,
     due: Time,
 }
 
 impl SendQueue {
     pub fn new(pace: Pace) -> Self {
         let (queue, newest) = Default::default();
-        Self { pace, queue, newest, parity: None, last_sent: Time::ZERO, due: Time::NEVER }
+        Self {
+            pace,
+            queue,
+            newest,
+            parity: None,
+            last_sent: Time::ZERO,
+            urgency: Urgency::Urgent,
+            urgent_frames: 0,
+            due: Time::NEVER,
+        }
     }
 
     pub fn pace(&self) -> Pace {
@@ -127,21 +77,26 @@ impl SendQueue {
         self.due
     }
 
-    pub fn push(&mut self, frame: &Frame, late: Lateness, has_slack: bool) {
+    pub fn push(&mut self, now: Time, frame: &Frame, late: Lateness, urgency: Urgency) {
         match self.newest.iter_mut().find(|(stream, _)| *stream == frame.stream) {
             Some((_, newest)) => *newest = frame.position.max(*newest),
             None => self.newest.push_back((frame.stream, frame.position)),
         }
-        let queued = Queued { frame: frame.clone(), late, has_slack, sends: 0 };
-        let spacing = if queued.is_large() { Duration::ZERO } else { self.pace.waits(has_slack).spacing };
-        self.due = self.due.min(self.last_sent + spacing);
+        if self.queue.back().is_none_or(|newest| newest.sends > 0) {
+            (self.urgency, self.urgent_frames) = (urgency, 0);
+        }
+        self.urgency = self.urgency.min(urgency);
+        self.urgent_frames += u32::from(urgency == Urgency::Urgent);
+        let queued = Queued { frame: frame.clone(), late, sends: 0 };
+        let due = self.pace.due(now, self.last_sent, urgency, self.urgent_frames);
+        self.due = self.due.min(if queued.is_large() { now } else { due });
         self.queue.push_back(queued);
     }
 
     /// Returns how many bytes it sent in all.
     pub fn send(
         &mut self,
-        now: Time,
+        (now, is_sparse): (Time, bool),
         to: &[SocketAddr],
         outbox: &mut Outbox,
         network: &mut impl Network,
@@ -149,27 +104,37 @@ impl SendQueue {
         let repeats = self.queue.back().map_or(0, |newest| newest.sends);
         if repeats == 0 {
             self.last_sent = now;
-            while self.queue.pop_front_if(|oldest| oldest.sends >= self.pace.copies.max(1)).is_some() {}
+            while self.queue.pop_front_if(|oldest| oldest.sends >= self.pace.copies).is_some() {}
         }
-        let mut last_batch = self.queue.iter().rev().take_while(|queued| queued.sends == repeats);
-        let waits = self.pace.waits(last_batch.all(|queued| queued.has_slack));
-        let next = (repeats + 1 < self.pace.tail_copies).then(|| waits.repeat_after * (1 << repeats));
+        let next = self.pace.next_repeat(now, self.urgency, repeats, is_sparse);
+        let is_urgent = self.urgency == Urgency::Urgent && repeats == 0;
+        let is_patient = self.pace.is_between_cities && !is_urgent && !is_sparse;
+        // A loss between cities delays a whole subtree, and a twin right behind a datagram wakes nobody.
+        let has_twin = self.pace.is_between_cities && is_urgent && !is_sparse && !self.has_new_large_frames();
+        let twice = has_twin.then(|| to.repeat(2));
+        let frames_to = twice.as_deref().unwrap_or(to);
 
-        let bytes = self.send_frames((repeats > 0, next), to, outbox, network)
-            + self.send_parity(now, to, outbox, network);
+        let next_in = next.map(|next| next - now);
+        let bytes = self.send_frames((repeats > 0, next_in), (frames_to, is_patient), outbox, network)
+            * frames_to.len()
+            + self.send_parity(now, (to, is_patient), outbox, network) * to.len();
         self.queue.iter_mut().for_each(|queued| queued.sends = queued.sends.saturating_add(1));
-        self.due = next.map_or(Time::NEVER, |next| now + next);
+        self.due = next.unwrap_or(Time::NEVER);
         if next.is_none() {
             self.queue.clear();
         }
-        bytes * to.len()
+        bytes
+    }
+
+    fn has_new_large_frames(&self) -> bool {
+        self.queue.iter().rev().take_while(|queued| queued.sends == 0).any(Queued::is_large)
     }
 
     /// Large frames are repeated only in a lull, when the link has room and no later frame would reveal their loss.
     fn send_frames(
         &mut self,
         (is_lull, next): (bool, Option<Duration>),
-        to: &[SocketAddr],
+        (to, is_patient): (&[SocketAddr], bool),
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) -> usize {
@@ -177,6 +142,9 @@ impl SendQueue {
         self.newest.rotate_left(1);
         let next_ms = next.and_then(|next| next.as_micros().div_ceil(1000).try_into().ok()).unwrap_or(0);
         let mut packer = outbox.pack(to, &Body::Push { stream, newest, next_ms }, network);
+        if is_patient {
+            packer.mark_patient();
+        }
         let goes = |queued: &&Queued| queued.sends == 0 || is_lull || !queued.is_large();
         let sure = self.queue.partition_point(|queued| queued.sends >= self.pace.sure_copies);
         self.queue.range(sure..).filter(goes).for_each(|queued| packer.add(&queued.frame, queued.late));
@@ -190,14 +158,17 @@ impl SendQueue {
     fn send_parity(
         &mut self,
         now: Time,
-        to: &[SocketAddr],
+        (to, is_patient): (&[SocketAddr], bool),
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) -> usize {
+        if self.pace.is_lean {
+            return 0;
+        }
         let mut bytes = 0;
         let mut send = |closed: Option<OpenParity>| {
             if let Some(OpenParity { parity, payloads, .. }) = closed.filter(|_| !to.is_empty()) {
-                let message = outbox.encode(&Body::Parity(parity), &payloads);
+                let message = outbox.encode_as(is_patient, &Body::Parity(parity), &payloads);
                 network.send(to, message);
                 bytes += message.len();
             }

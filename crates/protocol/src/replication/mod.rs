@@ -328,8 +328,19 @@ impl Replication {
         }
     }
 
-    pub fn reports_due(&self) -> Time {
-        self.reporter.due()
+    /// A peer that does not answer counts as near, so that nothing is slowed for it.
+    pub fn pace_commits(&mut self, now: Time, overlay: &Overlay) {
+        let source = |index| overlay.source(now, overlay.intake_address(index));
+        let round_trip = |index| source(index).map_or(Duration::ZERO, |source| source.round_trip);
+        let mut round_trips: Vec<_> =
+            overlay.other_intakes().map(round_trip).chain([Duration::ZERO]).collect();
+        round_trips.sort_unstable();
+        self.writer.pace(round_trips[round_trips.len() / 2]);
+    }
+
+    /// When a report or a commit is next due.
+    pub fn due(&self) -> Time {
+        self.reporter.due().min(self.writer.due())
     }
 
     /// Sends the reports that are due. `progress` and `settled` are what receipts have to tell.

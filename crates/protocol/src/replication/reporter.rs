@@ -3,15 +3,12 @@ use std::net::SocketAddr;
 use larkspur_types::Time;
 
 use crate::position::{PerIntake, Positions};
-use crate::timing::{REPORT_INTERVAL, VOTE_REPEAT_INTERVAL, VOTE_SPACING};
-
-/// Repeating a vote costs a few milliseconds when it is lost, where asking again would cost a round trip.
-const VOTE_COPIES: u8 = 3;
+use crate::timing::{REPORT_INTERVAL, VOTE_SPACING, nearest_beat};
 
 #[derive(Default)]
 struct Link {
     last_sent: Time,
-    copies_left: u8,
+    has_news: bool,
     /// A process that speaks for this index without holding it, and needs a report to learn so.
     stranger: Option<SocketAddr>,
 }
@@ -33,16 +30,18 @@ impl Reporter {
             .iter_mut()
             .zip(before.iter().zip(after.iter()))
             .filter(|(_, (before, after))| after > before);
-        advanced.for_each(|(link, _)| link.copies_left = VOTE_COPIES);
+        advanced.for_each(|(link, _)| link.has_news = true);
     }
 
     /// Sends every intake a report promptly, since all of them count votes on the table.
     pub fn hurry(&mut self) {
-        self.links.iter_mut().for_each(|link| link.copies_left = VOTE_COPIES);
+        self.links.iter_mut().for_each(|link| link.has_news = true);
     }
 
+    /// It must hear that the index is held before it claims a higher epoch.
     pub fn notice_stranger(&mut self, index: u8, address: SocketAddr) {
-        self.links[usize::from(index)].stranger = Some(address);
+        let link = &mut self.links[usize::from(index)];
+        (link.stranger, link.has_news) = (Some(address), true);
     }
 
     fn others(&self) -> impl Iterator<Item = (u8, &Link)> {
@@ -57,18 +56,18 @@ impl Reporter {
     pub fn take_turn(&mut self, now: Time) -> Option<(u8, Option<SocketAddr>)> {
         let (index, _) = self.others().find(|(_, link)| link.due() <= now)?;
         let link = &mut self.links[usize::from(index)];
-        (link.last_sent, link.copies_left) = (now, link.copies_left.saturating_sub(1));
+        (link.last_sent, link.has_news) = (now, false);
         Some((index, link.stranger.take()))
     }
 }
 
 impl Link {
+    /// A lost vote is not repeated early. The next report holds it too, and other intakes' votes may do instead.
     fn due(&self) -> Time {
-        self.last_sent
-            + match self.copies_left {
-                0 => REPORT_INTERVAL,
-                VOTE_COPIES => VOTE_SPACING,
-                _ => VOTE_REPEAT_INTERVAL,
-            }
+        if self.has_news {
+            self.last_sent + VOTE_SPACING
+        } else {
+            nearest_beat(self.last_sent + REPORT_INTERVAL)
+        }
     }
 }

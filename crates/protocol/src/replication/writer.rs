@@ -1,13 +1,18 @@
+use std::time::Duration;
+
 use larkspur_types::Time;
 
 use crate::disk::{Batch, ClockReading, EraMarks, Fence, Marks, Stored};
 use crate::frame::Frame;
 use crate::position::{PerIntake, Position, Positions};
 use crate::span::{Span, SpanSet};
-use crate::timing::MARKS_INTERVAL;
+use crate::timing::{BEAT, LONGEST_COMMIT_SPACING, MARKS_INTERVAL, nearest_beat};
 
 /// Past this the intake takes no frames, from publishers or peers, until its disk has caught up.
 const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+/// A commit costs the same whatever it holds, so commits are this many to a round trip, which every
+/// acknowledgement takes anyway.
+const COMMITS_IN_A_ROUND_TRIP: u32 = 6;
 
 /// Gathers frames and marks into one group commit at a time, and knows what is synced.
 pub(super) struct Writer {
@@ -15,6 +20,8 @@ pub(super) struct Writer {
     unwritten_bytes: usize,
     /// The spans of the commit in progress.
     writing: Option<Vec<(u8, Span)>>,
+    spacing: Duration,
+    next_commit: Time,
     /// As last handed to the disk.
     marks: Marks,
     marks_written: Time,
@@ -27,6 +34,8 @@ impl Writer {
             unwritten: Vec::new(),
             unwritten_bytes: 0,
             writing: None,
+            spacing: Duration::ZERO,
+            next_commit: now,
             marks: stored.marks,
             marks_written: now,
             synced: stored.held,
@@ -42,6 +51,14 @@ impl Writer {
         self.unwritten.push(frame);
     }
 
+    pub fn pace(&mut self, majority_round_trip: Duration) {
+        self.spacing = (majority_round_trip / COMMITS_IN_A_ROUND_TRIP).min(LONGEST_COMMIT_SPACING);
+    }
+
+    pub fn due(&self) -> Time {
+        if self.writing.is_none() && !self.unwritten.is_empty() { self.next_commit } else { Time::NEVER }
+    }
+
     pub fn next_batch(
         &mut self,
         now: Time,
@@ -49,7 +66,7 @@ impl Writer {
         clocks: PerIntake<ClockReading>,
         discarded: &Positions,
     ) -> Option<Batch> {
-        if self.writing.is_some() {
+        if self.writing.is_some() || now < self.next_commit {
             return None;
         }
         // A clock from an earlier epoch must never be found on disk beside frames of a later one.
@@ -71,6 +88,7 @@ impl Writer {
         }
         self.writing = Some(self.unwritten.iter().map(|frame| (frame.stream, frame.span())).collect());
         self.unwritten_bytes = 0;
+        self.next_commit = if self.spacing < BEAT { now } else { nearest_beat(now + self.spacing) };
         Some(Batch { frames: std::mem::take(&mut self.unwritten), marks })
     }
 

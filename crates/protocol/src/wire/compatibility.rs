@@ -90,7 +90,7 @@ fn ask() -> Body {
         nonce: NONCE,
         digest: digest(),
         table: 21,
-        subscribe: Subscription { streams: 3, slack: 1, spare: 2 },
+        subscribe: Subscription { streams: 3, slack: 1, spare: 2, backup: 2, lean: true },
         is_far: true,
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
         wants_peers: true,
@@ -254,7 +254,7 @@ fn message(body: impl Serialize, appended: &[u8], tail: &[u8]) -> Vec<u8> {
 /// What this release makes of a message, written out again.
 fn understood(bytes: &[u8]) -> Result<Vec<u8>, Undecodable> {
     let (Message { from, body, tail }, _) = Message::decode(bytes, INTAKES)?;
-    Ok(Outbox::new(from).encode(&body, tail).to_vec())
+    Ok(Outbox::new(from).encode_as(false, &body, tail).to_vec())
 }
 
 fn kind(body: &Body) -> u8 {
@@ -265,7 +265,9 @@ fn kind(body: &Body) -> u8 {
 fn every_message_has_its_golden_bytes() {
     let mut lines = String::new();
     for (name, body, tail) in messages() {
-        let bytes = Outbox::new(address(1)).encode(&body, &tail).to_vec();
+        let bytes = Outbox::new(address(1)).encode_as(false, &body, &tail).to_vec();
+        let patient = [&[0x82], &bytes[1..]].concat();
+        assert_eq!(understood(&patient).as_ref(), Ok(&bytes), "{name}");
         lines += &format!("{name} {}\n", bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>());
         assert_eq!(understood(&bytes), Ok(bytes), "{name}");
     }

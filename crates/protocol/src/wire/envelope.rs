@@ -4,6 +4,8 @@
 //! version | sender | era | kind | the kind's fields | length | appended fields | tail of raw bytes
 //! ```
 //!
+//! The top bit of the version marks a message as patient.
+//!
 //! Releases with the same version run side by side, so a later one changes the wire only in these ways:
 //!
 //! - It adds a kind, after all others. Older nodes ignore it.
@@ -17,9 +19,11 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::datagram::PATIENT_MARK;
 use crate::era::Era;
 
 const VERSION: u8 = 2;
+const _: () = assert!(PATIENT_MARK == VERSION | 0x80);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Undecodable {
@@ -46,7 +50,7 @@ impl<Body: Serialize> Envelope<'_, Body> {
 
 impl<'a, Body: Deserialize<'a>> Envelope<'a, Body> {
     pub fn decode(bytes: &'a [u8], is_known: impl Fn(&Body) -> bool) -> Result<Self, Undecodable> {
-        let bytes = bytes.strip_prefix(&[VERSION]).ok_or(Undecodable::Malformed)?;
+        let [VERSION | PATIENT_MARK, bytes @ ..] = bytes else { return Err(Undecodable::Malformed) };
         let ((from, era, body), rest) =
             postcard::take_from_bytes(bytes).map_err(|_| Undecodable::Malformed)?;
         if !is_known(&body) {

@@ -40,6 +40,10 @@ pub(crate) struct Subscription {
     pub slack: StreamMask,
     /// Those that it takes here only because traffic is sparse. A parent leaves them out as soon as a burst begins.
     pub spare: StreamMask,
+    /// Those for which another node is its first parent.
+    pub backup: StreamMask,
+    /// Its link is thin, so it wants each frame once, in few datagrams.
+    pub lean: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use super::envelope::{Envelope, append};
 use super::frames::Lateness;
 use super::message::Body;
-use crate::datagram::{MAX_WHOLE_BYTES, Network};
+use crate::datagram::{MAX_WHOLE_BYTES, Network, PATIENT_MARK};
 use crate::era::Era;
 use crate::frame::Frame;
 
@@ -21,8 +21,19 @@ impl Outbox {
     }
 
     pub fn encode(&mut self, body: &Body, tail: &[u8]) -> &[u8] {
+        // Nothing times these, and no purge waits for them.
+        let is_patient =
+            matches!(body, Body::Cities { .. } | Body::Links(_) | Body::Advice(_) | Body::Peers(_));
+        self.encode_as(is_patient, body, tail)
+    }
+
+    /// A patient message may wait for its receiver's next beat.
+    pub fn encode_as(&mut self, is_patient: bool, body: &Body, tail: &[u8]) -> &[u8] {
         self.bytes.clear();
         Envelope { from: self.from, era: self.era, body, appended: &[], tail }.encode(&mut self.bytes);
+        if is_patient {
+            self.bytes[0] = PATIENT_MARK;
+        }
         &self.bytes
     }
 
@@ -64,6 +75,11 @@ pub(crate) struct FramePacker<'a, N: Network> {
 }
 
 impl<N: Network> FramePacker<'_, N> {
+    /// Lets its datagrams wait for the receivers' next beat.
+    pub fn mark_patient(&mut self) {
+        self.bytes[0] = PATIENT_MARK;
+    }
+
     /// Adds the frame only if the open datagram has room.
     pub fn offer(&mut self, frame: &Frame, late: Lateness) -> bool {
         let before = self.bytes.len();

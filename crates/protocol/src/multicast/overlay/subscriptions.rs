@@ -132,7 +132,16 @@ impl Overlay {
         for peer in self.peers.all.values_mut().filter(|_| tuning.push) {
             let wanted = (0..).zip(peer.wanted_until).filter(|&(_, until)| until > now);
             let streams = wanted.fold(0, |mask, (stream, _)| mask | 1 << stream);
-            let subscription = Subscription { streams, slack: streams & slack, spare: streams & peer.spare };
+            let is_backup =
+                |choice: &Choice| choice.parents.first().is_some_and(|&it| it != peer.contact.address);
+            let backup = (0..).zip(&self.choices).filter(|(_, choice)| is_backup(choice));
+            let subscription = Subscription {
+                streams,
+                slack: streams & slack,
+                spare: streams & peer.spare,
+                backup: streams & backup.fold(0, |mask, (stream, _)| mask | 1 << stream),
+                lean: self.health.shedding() == Shedding::Copies,
+            };
             if std::mem::replace(&mut peer.subscription, subscription) != subscription {
                 peer.tell(now);
             }

@@ -1,0 +1,99 @@
+//! How long frames wait on each class of link, and how often they are repeated.
+
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use crate::config::Tuning;
+use crate::timing::{BEAT, nearest_beat};
+
+/// On a busy link new frames carry the repeats, so a lull must be this many times longer to get its own.
+const BUSY_LULL_FACTOR: u32 = 3;
+
+/// How soon a subscriber needs a frame from this node, the soonest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// It is bound for a far city, and this is its fastest way.
+    Urgent,
+    /// It has slack, or comes faster from another parent.
+    Patient,
+    /// Both.
+    Backup,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Pace {
+    /// The time between sends of frames that can wait. A frame that finds the link idle leaves at once.
+    spacing: Duration,
+    /// How long the link may be idle before the newest frames go again.
+    repeat_after: Duration,
+    pub is_between_cities: bool,
+    /// The subscriber's link is thin, so bytes count for more than time or loss.
+    pub is_lean: bool,
+    /// Copies that get a datagram of their own if need be.
+    pub sure_copies: u8,
+    /// Copies in all, room permitting.
+    pub copies: u8,
+    /// Copies in all when no newer frame follows, whose arrival would reveal a loss.
+    tail_copies: u8,
+}
+
+impl Pace {
+    pub fn between_cities(tuning: &Tuning) -> Self {
+        Self {
+            spacing: Duration::from_micros(tuning.wide_spacing_us),
+            is_between_cities: true,
+            sure_copies: tuning.wide_sure_copies.clamp(1, tuning.copies.max(1)),
+            ..Self::from_relay(tuning)
+        }
+    }
+
+    pub fn from_head(tuning: &Tuning) -> Self {
+        Self { spacing: Duration::from_micros(tuning.city_spacing_us), ..Self::from_relay(tuning) }
+    }
+
+    /// The head has batched already.
+    pub fn from_relay(tuning: &Tuning) -> Self {
+        Self {
+            spacing: Duration::ZERO,
+            repeat_after: Duration::from_micros(tuning.repeat_after_us),
+            is_between_cities: false,
+            is_lean: false,
+            sure_copies: 1,
+            copies: tuning.copies.max(1),
+            tail_copies: tuning.tail_copies.min(10),
+        }
+    }
+
+    pub fn lean(self) -> Self {
+        Self { is_lean: true, sure_copies: 1, copies: 1, tail_copies: self.tail_copies.min(2), ..self }
+    }
+
+    fn spacing(&self, urgency: Urgency) -> Duration {
+        match urgency {
+            Urgency::Urgent if self.is_between_cities => Duration::ZERO,
+            Urgency::Patient if self.is_between_cities => self.spacing.min(BEAT),
+            _ => self.spacing,
+        }
+    }
+
+    /// When a small frame that comes now must leave. `urgent` counts such frames since the link was last used.
+    ///
+    /// Urgent frames divide the spacing by their number, so datagrams go where they save most waiting. They
+    /// leave only as one arrives, or on the beat, and so need no wake-up of their own.
+    pub fn due(&self, now: Time, last_sent: Time, urgency: Urgency, urgent: u32) -> Time {
+        let spacing = self.spacing(urgency);
+        if now - last_sent >= spacing / urgent.max(1) { now } else { nearest_beat(last_sent + spacing) }
+    }
+
+    /// When frames that have been repeated so often go again, unless newer ones have come. The wait doubles.
+    pub fn next_repeat(&self, now: Time, urgency: Urgency, repeats: u8, is_sparse: bool) -> Option<Time> {
+        (repeats + 1 < self.tail_copies).then(|| {
+            if is_sparse {
+                return now + self.repeat_after * (1 << repeats);
+            }
+            let lull = (self.repeat_after * BUSY_LULL_FACTOR).max(self.spacing(urgency) * 2);
+            nearest_beat(now + lull * (1 << repeats)).max(now + self.repeat_after)
+        })
+    }
+}
