@@ -161,6 +161,16 @@ impl Quorum {
         Fence { epoch: self.epoch, claimant: Some(self.incarnation) }
     }
 
+    /// Keeps two processes that have spoiled each other's claim from trying again together.
+    fn back_off(&self) -> Duration {
+        let sixteenths = fastrand::Rng::with_seed(self.incarnation ^ u64::from(self.epoch)).u32(..16);
+        if self.fences[self.own].claimant.is_none() {
+            RIVAL_CLAIM_WAIT * sixteenths / 16
+        } else {
+            Duration::ZERO
+        }
+    }
+
     pub fn claim_if_free(&mut self, now: Time) {
         if self.phase != Phase::Superseded || now < self.index_taken_until {
             return;
@@ -258,6 +268,7 @@ impl Quorum {
             return false;
         }
         let is_fenced_for_me = self.phase == Phase::Recovered || report.fences[self.own] == self.claim();
+        let taken_for = INDEX_TAKEN_FOR + self.back_off();
         let peer = &mut self.peers[index];
         match &peer.latest {
             Some((latest, _)) if latest.nonce.incarnation != report.nonce.incarnation => {
@@ -273,7 +284,7 @@ impl Quorum {
             self.era_marks.moved &= !(1 << index);
         }
         if report.index_taken && echo.is_none() {
-            self.index_taken_until = self.index_taken_until.max(now + INDEX_TAKEN_FOR);
+            self.index_taken_until = self.index_taken_until.max(now + taken_for);
         }
         if let Some(echo) = echo.filter(|_| is_fenced_for_me) {
             let answer = Answer {
@@ -314,16 +325,8 @@ impl Quorum {
             Phase::Superseded | Phase::DiskFailed => false,
         };
         if is_superseded {
-            // A rival gets time to be heard, and two that spoiled each other's claim do not try again together.
-            let wait = match (self.phase, self.fences[self.own].claimant) {
-                (Phase::Recovered, _) => RIVAL_CLAIM_WAIT,
-                (_, None) => {
-                    RIVAL_CLAIM_WAIT
-                        * fastrand::Rng::with_seed(self.incarnation ^ u64::from(self.epoch)).u32(..16)
-                        / 16
-                }
-                (_, Some(_)) => Duration::ZERO,
-            };
+            // A rival gets time to be heard.
+            let wait = if self.phase == Phase::Recovered { RIVAL_CLAIM_WAIT } else { self.back_off() };
             (self.phase, self.index_taken_until) =
                 (Phase::Superseded, self.index_taken_until.max(now + wait));
         }
