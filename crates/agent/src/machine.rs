@@ -9,7 +9,7 @@ use larkspur_protocol::{
 use larkspur_runtime::{Machine, Observer, Outbox, Report};
 use larkspur_service::Installer;
 use larkspur_tier::Holdings;
-use larkspur_types::Time;
+use larkspur_types::{HeldKeys, Time};
 
 use crate::holdings::Holder;
 use crate::sink::Sink;
@@ -79,8 +79,18 @@ impl EdgeHost for Host<'_> {
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
         self.0.gate.apply(&frame, self.0.holder.expect(&frame, issued_by));
         if let Some(observer) = &self.0.observer {
-            observer.applied(frame.stream, frame.position);
+            frame.positions().for_each(|position| observer.applied(frame.stream, position));
         }
+    }
+
+    /// A shield's copy may be older than its fetch. So no more are asked for, and those on their way are given up.
+    fn held_keys(&mut self, now: Time) -> Option<HeldKeys> {
+        let mut last_shield_fetch = Time::ZERO;
+        self.0.holder.update(&mut |holdings| {
+            holdings.unsettle();
+            last_shield_fetch = holdings.date_floor();
+        });
+        self.0.gate.held_keys(now, last_shield_fetch)
     }
 
     fn invalidate_all(&mut self, cause: Skip) {

@@ -39,7 +39,7 @@ impl Page {
 pub(crate) struct Recent {
     pages: VecDeque<Arc<Page>>,
     bytes: usize,
-    /// The latest time of any purge dropped for want of room.
+    /// The latest time of any purge that may be missing.
     forgotten: Option<Time>,
 }
 
@@ -73,8 +73,13 @@ impl Recent {
         }
         while let Some(page) = self.pages.pop_front_if(|_| self.bytes > MAX_RECENT_BYTES) {
             self.bytes -= page.bytes();
-            self.forgotten = self.forgotten.max(Some(page.latest));
+            self.forget_until(page.latest);
         }
+    }
+
+    /// Says that purges up to this time may be missing.
+    pub fn forget_until(&mut self, time: Time) {
+        self.forgotten = self.forgotten.max(Some(time));
     }
 
     /// Drops what no fetch begun at `oldest` or later can need. With no fetch, that is everything.

@@ -96,7 +96,7 @@ impl Default for Tuning {
             gossip_ms: 100,
             repair_mbit_s: 100,
             catch_up_mbit_s: 850,
-            catch_up_root_mbit_s: 200,
+            catch_up_root_mbit_s: 280,
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::node::Node;
 use crate::position::{Positions, Progress};
 use crate::span::SpanSet;
 use crate::start::{Bookmark, Resumption, Start};
-use crate::status::NodeStatus;
+use crate::status::{Counters, NodeStatus};
 use crate::table::TableContent;
 use crate::timing::{FROZEN_AFTER, HAND_OVER_TIMEOUT, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
 use crate::wire::{
@@ -286,6 +286,9 @@ impl Edge {
         let node = &mut self.node;
         node.catch_up.review(now, &node.streams, &mut node.cx.events);
         let is_confirmed = node.leases.own().is_valid(now);
+        if !is_confirmed {
+            node.catch_up.make_sieve(&node.streams, &mut node.cx, || host.held_keys(now));
+        }
         if let Some((target, cause)) = node.catch_up.last_resort(now, &node.streams, is_confirmed) {
             self.take_last_resort(now, cause, host);
             self.node.streams.skip_to(&target);
@@ -298,11 +301,15 @@ impl Edge {
         let catch_up = &mut self.node.catch_up;
         let grantor = match self.city.overlay() {
             Some(overlay) => {
-                catch_up.suggest_source(now, overlay.catch_up_source(now, catch_up.source()));
+                catch_up.suggest_source(
+                    now,
+                    overlay.catch_up_source(now, catch_up.source(), catch_up.busy_sources()),
+                    false,
+                );
                 overlay.grantor(now, self.grantors.present())
             }
             None => {
-                catch_up.set_source(self.city.assigned_catch_up_source());
+                catch_up.suggest_source(now, self.city.assigned_catch_up_source(), true);
                 self.city.assigned_grantor(now)
             }
         };
@@ -401,9 +408,10 @@ impl Edge {
     }
 
     /// What it has applied or skipped of each stream, once it knows where to start. A new era's positions
-    /// pass over lost purges, so they count only when the cache has been emptied.
+    /// pass over lost purges, so they count only when the cache has been emptied. For a sieve, see
+    /// [`EdgeHost::held_keys`].
     pub fn held(&self) -> Option<impl Iterator<Item = (u8, &SpanSet)>> {
-        let is_known = self.started.is_some() && !self.awaits_era();
+        let is_known = self.started.is_some() && !self.awaits_era() && !self.node.catch_up.has_sieve();
         is_known.then(|| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
     }
 
@@ -420,6 +428,10 @@ impl Edge {
     /// The other live edges of its city, if this edge is the head.
     pub fn city_members(&self) -> Vec<SocketAddr> {
         self.city.members().to_vec()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.node.cx.counters
     }
 
     pub fn events(&self) -> &Events {

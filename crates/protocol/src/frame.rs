@@ -3,6 +3,7 @@ use std::sync::Arc;
 use larkspur_types::Purge;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::{CHUNK_FRAMES, ClockReading};
 use crate::position::{Position, Positions};
 use crate::span::Span;
 
@@ -14,7 +15,8 @@ pub const MAX_STORED_FRAME_PURGES: usize = 160;
 /// The purges that one intake took in a millisecond or two.
 ///
 /// A frame stands for a span of its stream. That is one position, except that an empty frame can also
-/// cover positions below it of which none was acknowledged, as the one that opens an epoch does.
+/// cover positions below it of which none was acknowledged, as the one that opens an epoch does. In a
+/// sifted chunk, which never leaves the edge that it is for, a frame covers those that the sieve left empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame<Payload = Arc<[u8]>> {
     pub stream: u8,
@@ -51,6 +53,17 @@ impl<P: AsRef<[u8]>> Frame<P> {
             after: Position(self.position.0.saturating_sub(self.skipped)).previous(),
             through: self.position,
         }
+    }
+
+    /// The positions that it accounts for and that may have held purges. Catch-up folds frames that cannot concern
+    /// a cache into the next one, a chunk's worth at most.
+    pub fn positions(&self) -> impl Iterator<Item = Position> + use<P> {
+        let skipped = if self.skipped < CHUNK_FRAMES { self.skipped } else { 0 };
+        (self.position.0.saturating_sub(skipped)..=self.position.0).map(Position)
+    }
+
+    pub fn stamp(&self) -> ClockReading {
+        ClockReading { epoch: self.position.epoch(), micros: self.stamp_us }
     }
 
     pub fn purges(&self) -> impl ExactSizeIterator<Item = Purge> + Clone {

@@ -1,6 +1,6 @@
 //! What a daemon or the simulator does for the protocol. No call may block.
 
-use larkspur_types::Time;
+use larkspur_types::{HeldKeys, Time};
 use serde::Serialize;
 
 use crate::datagram::Network;
@@ -20,6 +20,10 @@ pub trait EdgeHost: TableHost {
     /// Kills each matching copy whose fetch began at or before `issued_by`. It must have taken
     /// effect when it returns. A frame is applied once.
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time);
+
+    /// The keys in the cache, unless they are too many. A long catch-up then leaves out earlier purges of all
+    /// others. So until [`crate::Edge::held`] answers again, new copies may come only from their origins.
+    fn held_keys(&mut self, now: Time) -> Option<HeldKeys>;
 
     /// Kills every copy and every fetch in flight, because frames are being skipped.
     fn invalidate_all(&mut self, cause: Skip);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::backpressure::Meter;
-use crate::catch_up::CatchUp;
+use crate::catch_up::{CatchUp, Received};
 use crate::config::Config;
 use crate::contact::Source;
 use crate::context::Context;
@@ -27,7 +27,7 @@ use crate::table::{Replica, TableContent};
 use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::wire::{
     Answer, Ask, Body, Digest, Lateness, Message, Placement, Profile, Subscription, Undecodable,
-    chunk_frames, prefixed_frames,
+    prefixed_frames,
 };
 
 pub(crate) struct Node {
@@ -153,20 +153,33 @@ impl Node {
                 }
             }
             _ => {
-                let outbox = &mut self.cx.outbox;
                 if let Some(chunk) =
-                    self.catch_up.handle_message(now, message, &self.streams, outbox, network)
+                    self.catch_up.handle_message(now, message, &self.streams, &mut self.cx, network)
                 {
+                    self.accept_chunk(now, chunk);
+                }
+            }
+        }
+    }
+
+    fn accept_chunk(&mut self, now: Time, chunk: Received) {
+        match chunk {
+            Received::Whole(chunk) => {
+                for frame in chunk.frames() {
                     // A log can hold stamps that no running node has heard, so an intake works out how late they
                     // are. An edge must not trust its own clock for that, and has heard the intake's reading.
-                    let late = |frame: &FrameRef| match self.catch_up.has_log() {
+                    let late = match self.catch_up.has_log() {
                         true => self.streams.get(frame.stream).clock.lateness(now, frame.stamp_us),
                         false => Lateness::default(),
                     };
-                    let frames = chunk_frames(&chunk.bytes, intakes)
-                        .map(|frame| frame.map(|frame| (late(&frame), frame)));
-                    let frames = frames.collect::<Vec<_>>().into_iter();
-                    self.cx.counters.frames_caught_up += self.accept_all(now, frames);
+                    self.cx.counters.frames_caught_up += u64::from(self.accept(now, frame, late));
+                }
+            }
+            Received::Sifted(chunk) => {
+                for arrival in chunk.frames().filter_map(|frame| self.streams.accept_sifted(now, frame)) {
+                    self.cx.counters.frames_caught_up += arrival.frame.positions().count() as u64;
+                    self.cx.counters.purges_received += arrival.frame.purges().len() as u64;
+                    self.arrivals.push(arrival);
                 }
             }
         }

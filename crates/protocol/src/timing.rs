@@ -113,7 +113,7 @@ fits!(LONGEST_COMMIT_SPACING, BEAT => REPORT_INTERVAL);
 pub(crate) const INTAKE_UNHEARD_AFTER: Duration = secs(1);
 /// Reports come, but answer nothing newer than this. The peer cannot hear this intake, and counts no more either.
 pub(crate) const INTAKE_DEAF_AFTER: Duration = secs(3);
-/// It has completed no chunk for this long. An intake that is copying from it turns to another.
+/// It has sent no piece of a chunk for this long. An intake that is copying from it turns to another.
 pub(crate) const INTAKE_STALLED_AFTER: Duration = secs(2);
 /// No report has come for this long. Status and metrics show the peer as down, so a brief pause raises no alarm.
 pub(crate) const INTAKE_SHOWN_DOWN_AFTER: Duration = secs(3);
@@ -307,16 +307,18 @@ pub(crate) const LAST_RESORT_AFTER: Duration = secs(25);
 pub(crate) const LAST_RESORT_AT_LATEST: Duration = secs(60);
 pub(crate) const WANTS_INTERVAL: Duration = ms(20);
 pub(crate) const WANTS_KEPT_FOR: Duration = ms(400);
-pub(crate) const CHUNK_ORDER_INTERVAL: Duration = ms(2);
-pub(crate) const CHUNK_LEAST_RETRY: Duration = ms(8);
-/// How far back a reader looks to judge whether its source is fast enough to keep.
-pub(crate) const SOURCE_JUDGED_OVER: Duration = ms(800);
-/// No source is kept for its speed before this, since the first to be heard after a heal is seldom the nearest.
+/// The longest that a piece waits to be acknowledged.
+pub(crate) const ACK_DELAY: Duration = ms(2);
+/// A sender that has had no ack for a round trip and this long resends one piece.
+pub(crate) const PROBE_AFTER: Duration = ms(8);
+/// A source is kept until it has sent nothing for this long.
+pub(crate) const SOURCE_SILENT_AFTER: Duration = ms(500);
+/// That starts only after this, since the first source to be heard after a heal is seldom the nearest.
 pub(crate) const SOURCE_KEPT_AFTER: Duration = secs(1);
-/// The cache of chunks is kept this long after a reader last asked.
-pub(crate) const CHUNKS_CACHED_FOR: Duration = secs(3);
-/// An idle fetcher is kept for a moment, with the window that it has learned.
-pub(crate) const FETCHER_KEPT_FOR: Duration = secs(1);
+/// A source that has said that it is busy counts as this much further away.
+pub(crate) const BUSY_SOURCE_HANDICAP: Duration = ms(120);
+/// A node that has wanted nothing for this long, and has no readers, frees its chunks.
+pub(crate) const CATCH_UP_IDLE_AFTER: Duration = secs(1);
 /// A chunk that the log could not supply is sought from peers for this long, before the log is tried again.
 pub(crate) const CHUNK_UNREADABLE_FOR: Duration = secs(2);
 /// No more than this much sending goes out in one go, so fresh frames never queue long behind chunks.
@@ -332,7 +334,7 @@ pub(crate) const LONGEST_BACKED_OFF_ROUND_TRIP: Duration = secs(2);
 // The promise is 30 s from the heal, and catch-up starts a little after that.
 fits!(LAST_RESORT_AFTER, PEER_STALE_AFTER, GAP_NEEDS_CATCH_UP_AFTER => secs(30));
 fits!(WANTS_INTERVAL.saturating_mul(10) => WANTS_KEPT_FOR);
-fits!(WANTS_KEPT_FOR, FETCHER_KEPT_FOR => CHUNKS_CACHED_FOR);
+fits!(ACK_DELAY => PROBE_AFTER);
 fits!(CHUNK_BURST => TARGET_QUEUEING);
 
 // ---- The table of publishers ----

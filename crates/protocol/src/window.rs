@@ -11,8 +11,8 @@ const MIN_PIECES: usize = 8;
 const MIN_PIECES_IN_A_CITY: usize = 64;
 const INITIAL_PIECES: usize = 128;
 const MAX_PIECES: usize = 4096;
-/// About 300 Mbit/s. A window with room for more would only let pieces pile up ahead of the push.
-const MAX_PIECES_PER_MS: usize = 32;
+/// About 450 Mbit/s. A window with room for more would only let pieces pile up ahead of the push.
+const MAX_PIECES_PER_MS: usize = 48;
 
 /// How one request began to be answered.
 pub(crate) struct Sample {
@@ -28,9 +28,11 @@ struct Round {
     late: usize,
     prompt: usize,
     most_on_order: usize,
+    delivered: usize,
+    lost: usize,
 }
 
-/// How many pieces may be on order. It follows delay and ignores loss, which here says nothing of congestion.
+/// How many pieces may be on order. It follows delay. Loss here says nothing of congestion, unless most are lost.
 pub(crate) struct Window {
     pieces: usize,
     least_round_trip: Duration,
@@ -60,6 +62,11 @@ impl Window {
         self.round_trip
     }
 
+    /// A link that is far too thin shows in this at once, and in delay only by degrees.
+    pub fn count_piece(&mut self, is_lost: bool) {
+        *(if is_lost { &mut self.round.lost } else { &mut self.round.delivered }) += 1;
+    }
+
     pub fn measure(&mut self, now: Time, sample: Sample, on_order: usize) {
         self.round_trip = (self.round_trip * 3 + sample.round_trip) / 4;
         let is_late = self.queueing(&sample) > TARGET_QUEUEING;
@@ -69,9 +76,11 @@ impl Window {
             return;
         }
         let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
-        if round.late > round.prompt {
-            let least =
-                if self.least_round_trip < SAME_CITY_ROUND_TRIP { MIN_PIECES_IN_A_CITY } else { MIN_PIECES };
+        let least =
+            if self.least_round_trip < SAME_CITY_ROUND_TRIP { MIN_PIECES_IN_A_CITY } else { MIN_PIECES };
+        if round.lost > round.delivered {
+            (self.pieces, self.has_shrunk) = ((self.pieces / 2).min(round.delivered).max(least), true);
+        } else if round.late > round.prompt {
             (self.pieces, self.has_shrunk) = ((self.pieces * 7 / 8).max(least), true);
         } else if 2 * round.most_on_order >= self.pieces {
             let growth = self.pieces.div_ceil(if self.has_shrunk { 8 } else { 2 });

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use larkspur_gate::rule::Purged;
-use larkspur_types::{Fingerprint, Purge, Time};
+use larkspur_types::{Fingerprint, KeyFilter, Purge, Time};
 
 pub const WAYS: usize = 8;
 const GENERATION_MASK: u64 = (1 << 20) - 1;
@@ -71,6 +71,13 @@ impl Slot {
 }
 
 impl<'a> Index<'a> {
+    /// Only as much of each as a [`KeyFilter`] reads.
+    pub fn keys(self) -> impl Iterator<Item = Fingerprint> {
+        const { assert!(GENERATION_MASK >> (64 - KeyFilter::FINGERPRINT_BITS) == 0) };
+        let tenants = self.slots.iter().map(|slot| slot.tenant.load(SeqCst));
+        tenants.filter(|&tenant| tenant != 0).map(Fingerprint::from_hash)
+    }
+
     /// Two workers can index one key at once, so it may be in several slots.
     pub fn record(self, purge: Purge, issued_by: Time) {
         for slot in places(purge.fingerprint(), self.slots.len()).map(|place| &self.slots[place]) {

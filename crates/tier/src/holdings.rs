@@ -70,7 +70,7 @@ impl Holdings {
         set(&held.hash, 0);
         set(&held.highest, held.highest.load(SeqCst).max(position));
         // A fetch raises the floor and then reads the positions, and this does the reverse. So one sees the other.
-        Time::from_nanos(self.date_floor.load(SeqCst))
+        self.date_floor()
     }
 
     /// Says what has taken effect: a prefix, and spans above it, each as the position before it and its last.
@@ -100,8 +100,9 @@ impl Holdings {
         set(&self.is_settled, 1);
     }
 
-    pub fn has_asked_a_shield(&self) -> bool {
-        self.date_floor.load(SeqCst) > 0
+    /// When the latest fetch through a shield began.
+    pub fn date_floor(&self) -> Time {
+        Time::from_nanos(self.date_floor.load(SeqCst))
     }
 
     /// For a fetch that has begun. It is empty if the server cannot say.

@@ -4,10 +4,12 @@ pub struct Fingerprint(u64);
 
 impl Fingerprint {
     /// Drops the lowest bit, which a [`Purge`] uses for its soft flag.
+    #[inline]
     pub const fn from_hash(hash: u64) -> Self {
         Self(hash & !1)
     }
 
+    #[inline]
     pub const fn to_bits(self) -> u64 {
         self.0
     }
@@ -20,22 +22,27 @@ pub struct Purge(u64);
 impl Purge {
     pub const BYTES: usize = 8;
 
+    #[inline]
     pub const fn new(fingerprint: Fingerprint, soft: bool) -> Self {
         Self(fingerprint.0 | soft as u64)
     }
 
+    #[inline]
     pub const fn fingerprint(self) -> Fingerprint {
         Fingerprint::from_hash(self.0)
     }
 
+    #[inline]
     pub const fn is_soft(self) -> bool {
         self.0 & 1 == 1
     }
 
+    #[inline]
     pub const fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
         Self(u64::from_le_bytes(bytes))
     }
 
+    #[inline]
     pub const fn to_bytes(self) -> [u8; Self::BYTES] {
         self.0.to_le_bytes()
     }

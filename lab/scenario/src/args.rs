@@ -44,6 +44,9 @@ pub struct Args {
     /// Changes one of the protocol's settings on every node, as in `--tune push=false`
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
+    /// Fills the edges' caches with this many further keys, which nothing reads or purges
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub cached_keys: u32,
     /// Prints the report as one JSON object
     #[arg(long)]
     pub json: bool,

@@ -28,6 +28,7 @@ pub struct Plan {
     pub world: World,
     pub seed: u64,
     pub tuning: Tuning,
+    pub cached_keys: usize,
     pub schedule: Schedule,
     pub readers: Readers,
     pub table: Table,
@@ -131,6 +132,7 @@ impl Plan {
         Ok(Self {
             seed: args.seed,
             tuning: crate::tuning(&args.tune)?,
+            cached_keys: args.cached_keys as usize,
             schedule,
             readers,
             table: Table::default(),

@@ -155,10 +155,10 @@ impl Host<'_, '_> {
     /// Dates a frame by when the work so far in this turn is done.
     #[inline]
     pub fn applied(&mut self, frame: &FrameRef) {
-        if !frame.payload.0.is_empty() {
-            let at_us = self.env.timebase.harness_us(self.cpu.busy_until_ns);
-            self.env.meter.applied(self.nic.node, frame.stream, frame.position.0, at_us);
-        }
+        let at_us = self.env.timebase.harness_us(self.cpu.busy_until_ns);
+        frame
+            .positions()
+            .for_each(|position| self.env.meter.applied(self.nic.node, frame.stream, position.0, at_us));
     }
 
     /// Passes a datagram through the path layer, as a daemon's driver does. Other inputs come back as they are.

@@ -7,10 +7,11 @@ use larkspur_protocol::{
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::Micros;
-use larkspur_types::Time;
+use larkspur_types::{HeldKeys, Time};
 
 use crate::Bug;
 use crate::cache::Cache;
+use crate::cpu::{FULL_GATE_NS, SIFT_NS};
 use crate::disk::Disk;
 use crate::environment::Host;
 use crate::event::Input;
@@ -26,6 +27,7 @@ pub struct EdgeProcess {
     core: Edge,
     server: Server,
     table: Publishers,
+    sifted_purges_charged: u64,
 }
 
 /// What the protocol's calls act on.
@@ -51,6 +53,7 @@ impl Process {
             core: Edge::resume(config, now, bookmark.clone()),
             server: Server { cache, bookmark, skipped_us: None },
             table: Publishers::default(),
+            sifted_purges_charged: 0,
         }))
     }
 
@@ -65,7 +68,7 @@ impl Process {
     #[inline]
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
         match self {
-            Self::Edge(edge) => edge.core.poll(now, &mut CacheHost { host, server: &mut edge.server }),
+            Self::Edge(edge) => edge.poll(now, host),
             Self::Intake(intake) => intake.poll(now, disk, host),
         }
     }
@@ -109,6 +112,15 @@ impl Process {
 }
 
 impl EdgeProcess {
+    #[inline]
+    fn poll(&mut self, now: Time, host: &mut Host) -> Time {
+        let due = self.core.poll(now, &mut CacheHost { host, server: &mut self.server });
+        let sifted = self.core.counters().purges_sifted;
+        let uncharged = sifted - std::mem::replace(&mut self.sifted_purges_charged, sifted);
+        host.cpu.charge(host.env.now_ns, SIFT_NS * uncharged);
+        due
+    }
+
     #[inline]
     fn handle(&mut self, now: Time, input: Input, host: &mut Host) {
         match (input, &mut self.server.cache) {
@@ -156,7 +168,19 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         if let Some(cache) = &mut self.server.cache {
             cache.apply(&frame, issued_by, self.host);
         }
+        if self.host.env.shared.plan.cached_keys > 0 {
+            self.host.cpu.charge(self.host.env.now_ns, FULL_GATE_NS * frame.purges().len() as u64);
+        }
         self.host.applied(&frame);
+    }
+
+    fn held_keys(&mut self, now: Time) -> Option<HeldKeys> {
+        let shared = self.host.env.shared;
+        self.host.cpu.charge(self.host.env.now_ns, SIFT_NS * shared.plan.cached_keys as u64);
+        match &self.server.cache {
+            Some(cache) => cache.held_keys(now, shared),
+            None => Some(HeldKeys { filter: shared.ballast.clone()?, complete_before: now }),
+        }
     }
 
     fn invalidate_all(&mut self, cause: Skip) {

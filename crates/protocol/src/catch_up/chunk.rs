@@ -1,103 +1,126 @@
-use super::ranges::Ranges;
-use crate::disk::CHUNK_FRAMES;
-use crate::frame::Frame;
-use crate::position::Position;
-use crate::span::Span;
-use crate::streams::{Stream, Streams};
-use crate::wire::{ChunkId, ChunkKey, append};
+use std::sync::Arc;
 
-/// Encoded frames laid end to end. Caches pass it on without decoding it.
+use crate::disk::CHUNK_FRAMES;
+use crate::frame::{Frame, FrameRef};
+use crate::span::Span;
+use crate::wire::{Bundle, append, chunk_frames};
+
+/// A bundle of one stream's frames, without a gap. Caches pass it on as it is.
+#[derive(Clone)]
 pub(crate) struct Chunk {
-    pub id: ChunkId,
-    pub bytes: Vec<u8>,
+    pub stream: u8,
+    /// All that it covers. At an epoch's end that is far more than it has frames.
+    pub span: Span,
+    bundle: Arc<Vec<u8>>,
+    header_bytes: usize,
 }
 
 impl Chunk {
-    /// Cuts as much of the chunk as `frames` cover without a gap above `gone`, if that reaches `goal`.
-    pub fn cut<'a>(
-        key: ChunkKey,
-        gone: Position,
-        goal: Position,
-        frames: impl Iterator<Item = &'a Frame>,
-    ) -> Option<Self> {
-        let whole = key.whole();
-        let discarded = u8::try_from(gone.0.saturating_sub(whole.after.0)).ok()?;
-        let mut frames: Vec<&Frame> = frames.collect();
-        frames.sort_by_key(|frame| (frame.span().after, frame.position));
-        let (mut through, mut bytes) = (whole.after.max(gone), Vec::new());
+    /// Covers `span`, if `frames` can. They are in order of position.
+    pub fn cut<'a>(stream: u8, span: Span, frames: impl IntoIterator<Item = &'a Frame>) -> Option<Self> {
+        let mut chunk = Draft::new(stream, &Bundle::Chunk);
         for frame in frames {
-            if through < whole.through && frame.span().after <= through && frame.position > through {
-                append(&frame.borrowed(), &mut bytes);
-                through = frame.position;
+            let through = chunk.span.map_or(span.after, |covered| covered.through);
+            if frame.span().after <= through && frame.position > through {
+                chunk.add(frame.borrowed());
+                if frame.position >= span.through {
+                    return chunk.finish();
+                }
             }
         }
-        let id = ChunkId {
-            key,
-            discarded,
-            through,
-            length: bytes.len() as u32,
-            checksum: crc32fast::hash(&bytes),
-        };
-        (id.is_plausible() && id.reaches(goal)).then_some(Self { id, bytes })
+        None
     }
 
-    /// The parts of `wanted` that a reader gets by asking for this chunk's key.
-    pub(super) fn serves<'a>(&self, wanted: &'a Ranges) -> impl Iterator<Item = Span> + use<'a> {
-        let own = Span { through: self.id.key.span(self.id.through).through, ..self.id.span() };
-        wanted.within(self.id.key.stream, own)
+    /// Takes a bundle whose frames start at `header_bytes`, unless they are malformed or have a gap.
+    pub fn received(bundle: Vec<u8>, header_bytes: usize, intakes: usize) -> Option<Self> {
+        let mut frames = chunk_frames(&bundle[header_bytes..], intakes);
+        let first = frames.next()??;
+        let (stream, mut span) = (first.stream, first.span());
+        for (count, frame) in (2..).zip(frames) {
+            let follows =
+                |frame: &FrameRef| frame.span().after <= span.through && frame.position > span.through;
+            span.through =
+                frame.filter(|it| count <= CHUNK_FRAMES && it.stream == stream && follows(it))?.position;
+        }
+        Some(Self { stream, span, bundle: Arc::new(bundle), header_bytes })
     }
 
-    pub fn assembled(id: ChunkId, bytes: Vec<u8>) -> Option<Self> {
-        (crc32fast::hash(&bytes) == id.checksum).then_some(Self { id, bytes })
+    pub fn frames(&self) -> impl Iterator<Item = FrameRef<'_>> {
+        chunk_frames(&self.bundle[self.header_bytes..], usize::MAX).flatten()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bundle.len()
+    }
+
+    /// Its share of the memory that it has in common with its clones.
+    pub fn shared_bytes(&self) -> usize {
+        self.bytes() / Arc::strong_count(&self.bundle)
     }
 }
 
-/// What can be cut from the frames held above each stream's `floor`. A cut starts where its chunk does.
-pub(super) fn cuttable(
-    streams: &Streams,
-    floor: fn(&Stream) -> Position,
-) -> impl Iterator<Item = (u8, Span)> {
-    streams.iter().flat_map(move |(index, stream)| {
-        stream.held.spans().map(move |held| {
-            let start = held.after.max(floor(stream)).0.checked_next_multiple_of(CHUNK_FRAMES);
-            (index, Span { after: start.map_or(held.through, Position), ..held })
-        })
-    })
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bundle
+    }
+}
+
+/// A chunk that is being written.
+pub(super) struct Draft {
+    stream: u8,
+    span: Option<Span>,
+    bundle: Vec<u8>,
+    header_bytes: usize,
+}
+
+impl Draft {
+    pub fn new(stream: u8, header: &Bundle) -> Self {
+        let mut bundle = Vec::new();
+        append(header, &mut bundle);
+        Self { stream, span: None, header_bytes: bundle.len(), bundle }
+    }
+
+    pub fn add(&mut self, frame: FrameRef<'_>) {
+        append(&frame, &mut self.bundle);
+        self.span.get_or_insert(frame.span()).through = frame.position;
+    }
+
+    pub fn finish(self) -> Option<Chunk> {
+        let Self { stream, span, mut bundle, header_bytes } = self;
+        bundle.shrink_to_fit();
+        Some(Chunk { stream, span: span?, bundle: Arc::new(bundle), header_bytes })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::MAX_STORED_FRAME_PURGES;
+    use crate::position::Position;
 
-    fn frame(position: Position, skipped: u64, purges: usize) -> Frame {
-        Frame { stream: 0, position, skipped, stamp_us: u64::MAX, payload: vec![7; 8 * purges].into() }
+    fn frame(position: Position, skipped: u64) -> Frame {
+        Frame { stream: 0, position, skipped, stamp_us: 0, payload: Vec::new().into() }
     }
 
     #[test]
-    fn the_largest_chunk_fits_its_pieces() {
-        let start = Position::new(1 << 23, 0);
-        let frames: Vec<_> =
-            (1..=CHUNK_FRAMES).map(|n| frame(Position(start.0 + n), 0, MAX_STORED_FRAME_PURGES)).collect();
-        assert!(
-            Chunk::cut(ChunkKey::after(0, start), Position(0), Position(u64::MAX), frames.iter().rev())
-                .is_some()
-        );
+    fn a_gap_stops_a_cut_unless_a_later_frame_covers_it() {
+        let mut frames = [1, 2, 4].map(|sequence| frame(Position::new(1, sequence), 0)).to_vec();
+        let cut = |frames: &[Frame], through| {
+            Chunk::cut(0, Span { after: Position::new(1, 0), through }, frames)
+                .map(|chunk| chunk.span.through)
+        };
+        assert_eq!(cut(&frames, Position::new(1, 2)), Some(Position::new(1, 2)));
+        assert_eq!(cut(&frames, Position::new(1, 3)), None);
+        frames.push(frame(Position::new(2, 0), Position::new(2, 0).0 - Position::new(1, 3).0));
+        assert_eq!(cut(&frames, Position::new(1, 3)), Some(Position::new(2, 0)));
     }
 
     #[test]
-    fn a_chunk_stops_at_a_gap_unless_an_epochs_opening_covers_it() {
-        let key = ChunkKey::after(0, Position::new(1, 0));
-        let mut frames = [1, 2, 4].map(|sequence| frame(Position::new(1, sequence), 0, 1)).to_vec();
-        assert_eq!(
-            Chunk::cut(key, Position(0), Position::new(1, 1), frames.iter()).unwrap().id.through,
-            Position::new(1, 2)
-        );
-        assert!(Chunk::cut(key, Position(0), Position::new(1, 4), frames.iter()).is_none());
-        frames.push(frame(Position::new(2, 0), Position::new(2, 0).0 - Position::new(1, 3).0, 0));
-        assert_eq!(
-            Chunk::cut(key, Position(0), Position::new(2, 9), frames.iter()).unwrap().id.through,
-            Position::new(2, 0)
-        );
+    fn a_bundle_with_a_gap_is_refused() {
+        let received = |sequences: &[u64]| {
+            let mut draft = Draft::new(0, &Bundle::Chunk);
+            sequences.iter().for_each(|&sequence| draft.add(frame(Position(sequence), 0).borrowed()));
+            Chunk::received(draft.bundle, draft.header_bytes, 1).map(|chunk| chunk.span.len())
+        };
+        assert_eq!([&[4, 5][..], &[4, 6], &[5, 4], &[]].map(received), [Some(2), None, None, None]);
     }
 }

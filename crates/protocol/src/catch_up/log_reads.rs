@@ -2,7 +2,6 @@ use std::collections::BTreeMap;
 
 use larkspur_types::Time;
 
-use super::chunk::cuttable;
 use super::ranges::Ranges;
 use crate::position::Position;
 use crate::span::Span;
@@ -23,7 +22,9 @@ pub(super) struct LogReads {
 impl LogReads {
     /// Takes what the log can supply out of `wanted`, and returns the part that has yet to be read.
     pub fn claim(&self, wanted: &mut Ranges, streams: &Streams) -> Ranges {
-        let mut unread = wanted.take(cuttable(streams, |_| Position(0)));
+        let held =
+            streams.iter().flat_map(|(index, stream)| stream.held.spans().map(move |span| (index, span)));
+        let mut unread = wanted.take(held);
         self.under_way.iter().for_each(|key| unread.remove(key.stream, key.whole()));
         wanted.extend(unread.take(self.unreadable.keys().map(|&key| self.lost_with(key))).iter());
         unread

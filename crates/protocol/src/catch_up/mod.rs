@@ -1,24 +1,26 @@
 //! Catch-up beyond the history. Nodes form a tree of caches with the intakes' logs at its root.
 //!
-//! Purges can be applied in any order, so a reader says what it lacks and takes whatever of that its source
+//! Purges can be applied in any order, so a reader says what it lacks and is sent whatever of that its source
 //! has at hand. One that is slow or late skips ahead with the rest, and what it missed comes round again.
 //! So each link carries one stream, however far apart the readers behind it drift.
+//!
+//! Most edges are leaves of that tree. A leaf gives its source a [`Sieve`], and is sent only the purges that pass it.
 
 mod backlog;
 mod cache;
 mod chunk;
-mod fetcher;
 mod log_reads;
-mod offer;
 mod ranges;
+mod reader;
 mod readers;
-mod sender;
+mod sieve;
+mod transport;
+mod upstream;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{HeldKeys, Time};
 
 use crate::config::Tuning;
 use crate::contact::Source;
@@ -31,54 +33,58 @@ use crate::host::Skip;
 use crate::position::{Position, Positions};
 use crate::span::Span;
 use crate::streams::Streams;
-use crate::timing::{CHUNKS_CACHED_FOR, FETCHER_KEPT_FOR};
-use crate::wire::{Body, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Message, Offered, Outbox};
+use crate::timing::{CATCH_UP_IDLE_AFTER, WANTS_INTERVAL};
+use crate::wire::{Body, Bundle, ChunkKey, ChunkPiece, ChunkWants, Message};
 use backlog::Backlog;
 use cache::ChunkCache;
 use chunk::Chunk;
-use fetcher::Fetcher;
 use log_reads::LogReads;
-use offer::Offer;
 use ranges::Ranges;
-use readers::{Reader, Readers};
-use sender::Sender;
+use reader::Sifting;
+use readers::Readers;
+use sieve::Sieve;
+use upstream::Upstream;
 
 const MAX_HOPS: u8 = 48;
+
+pub(crate) enum Received {
+    Whole(Chunk),
+    /// Its frames are good for this node's cache and no other.
+    Sifted(Chunk),
+}
 
 pub(crate) struct CatchUp {
     has_log: bool,
     backlog: Backlog,
-    /// Where chunks come from.
-    source: Option<Source>,
+    /// Where chunks should come from, and whether that is in this node's city.
+    source: Option<(Source, bool)>,
+    upstream: Option<Upstream>,
+    /// Sources that have said that they are busy, since this node began to ask.
+    busy: Vec<SocketAddr>,
+    next_ask: Time,
+    /// Made at most once in each catch-up. The inner `None` is for a cache with too many keys.
+    sieve: Option<Option<Sieve>>,
     cache: ChunkCache,
     readers: Readers,
-    sender: Sender,
-    fetcher: Option<Fetcher>,
     log_reads: LogReads,
     /// Frames up to here are past every log's retention.
     gone: Positions,
-    shared_until: Time,
-    last_progress: Time,
-    due: Time,
 }
 
 impl CatchUp {
     pub fn new(intakes: usize, has_log: bool, tuning: &Tuning) -> Self {
-        // An intake sends more slowly than the nodes behind it can, so that few need a second turn of the carousel.
-        let per_reader = if has_log { tuning.catch_up_root_mbit_s } else { tuning.catch_up_mbit_s };
         Self {
             has_log,
             backlog: Backlog::default(),
             source: None,
+            upstream: None,
+            busy: Vec::new(),
+            next_ask: Time::NEVER,
+            sieve: None,
             cache: ChunkCache::default(),
-            readers: Readers::default(),
-            sender: Sender::new(tuning.catch_up_mbit_s, per_reader),
-            fetcher: None,
+            readers: Readers::new(has_log, tuning),
             log_reads: LogReads::default(),
             gone: Positions::zero(intakes),
-            shared_until: Time::ZERO,
-            last_progress: Time::ZERO,
-            due: Time::NEVER,
         }
     }
 
@@ -87,16 +93,22 @@ impl CatchUp {
     }
 
     pub fn bytes(&self) -> usize {
-        self.cache.bytes() + self.fetcher.as_ref().map_or(0, Fetcher::bytes)
+        self.cache.chunks().map(Chunk::shared_bytes).sum::<usize>()
+            + self.readers.bytes()
+            + self.upstream.as_ref().map_or(0, Upstream::bytes)
+            + self.sieve().map_or(0, Sieve::bytes)
     }
 
-    pub fn cached(&self, key: ChunkKey) -> Option<&Arc<Chunk>> {
-        self.cache.get(key, Position(0))
+    /// A chunk that starts where `key` does, or where retention does within it.
+    pub fn cached(&self, key: ChunkKey) -> Option<&Chunk> {
+        let start = key.whole().after.max(self.gone[usize::from(key.stream)]);
+        let covers = |span: Span| (span.after..span.through).contains(&start);
+        self.cache.chunks().find(|chunk| chunk.stream == key.stream && covers(chunk.span))
     }
 
-    /// How long the present source has been asked without completing a chunk.
+    /// How long the present source has been asked without sending anything.
     pub fn stalled_for(&self, now: Time) -> Duration {
-        self.fetcher.as_ref().map_or(Duration::ZERO, |_| now - self.last_progress)
+        self.upstream.as_ref().map_or(Duration::ZERO, |upstream| now - upstream.last_heard)
     }
 
     pub fn backlog(&self) -> &Backlog {
@@ -109,17 +121,23 @@ impl CatchUp {
     }
 
     pub fn source(&self) -> Option<SocketAddr> {
-        self.source.map(|source| source.address)
+        self.source.map(|(source, _)| source.address)
     }
 
-    pub fn set_source(&mut self, source: Option<Source>) {
-        self.source = source;
+    pub fn busy_sources(&self) -> &[SocketAddr] {
+        &self.busy
     }
 
-    /// A source that is fast enough is kept, since catch-up's own queues lengthen the round trips that rank sources.
-    pub fn suggest_source(&mut self, now: Time, best: Option<Source>) {
-        if !self.fetcher.as_ref().is_some_and(|fetcher| fetcher.is_flowing(now)) {
-            self.source = best;
+    /// It is taken unless the present source is flowing.
+    pub fn suggest_source(&mut self, now: Time, best: Option<Source>, is_in_city: bool) {
+        let is_kept = |it: &Upstream| it.is_flowing(now) && !self.busy_sources().contains(&it.source.address);
+        if !self.upstream.as_ref().is_some_and(is_kept) {
+            self.source = best.map(|source| (source, is_in_city));
+            if let Some((upstream, best)) = self.upstream.as_mut().zip(best)
+                && upstream.source.address != best.address
+            {
+                *upstream = Upstream::new(now, best);
+            }
         }
     }
 
@@ -133,9 +151,31 @@ impl CatchUp {
         if let Some(event) = self.backlog.review(now, streams) {
             events.emit(now, event);
         }
-        if self.backlog.target().is_some() {
-            self.wake(now);
+        match self.backlog.target() {
+            Some(_) => self.start_asking(now),
+            None => self.sieve = None,
         }
+    }
+
+    /// For an edge whose lease has run out. One that still has its lease has missed less than a sieve would cost.
+    pub fn make_sieve(
+        &mut self,
+        streams: &Streams,
+        cx: &mut Context,
+        held_keys: impl FnOnce() -> Option<HeldKeys>,
+    ) {
+        if self.backlog.is_long() {
+            self.sieve
+                .get_or_insert_with(|| held_keys().map(|keys| Sieve::new(cx.rng.u64(..), keys, streams)));
+        }
+    }
+
+    pub fn has_sieve(&self) -> bool {
+        self.sieve().is_some()
+    }
+
+    fn sieve(&self) -> Option<&Sieve> {
+        self.sieve.as_ref()?.as_ref()
     }
 
     /// How far an edge should skip, and why, if it cannot read what it lacks or has tried for too long.
@@ -149,150 +189,167 @@ impl CatchUp {
         }
     }
 
-    /// Handles catch-up's own messages and ignores the rest. Returns the chunk that a piece completes.
+    /// Handles catch-up's own messages and ignores the rest. Returns a chunk that has new frames for this node.
     pub fn handle_message(
         &mut self,
         now: Time,
         Message { from, body, tail }: Message,
         streams: &Streams,
-        outbox: &mut Outbox,
+        cx: &mut Context,
         network: &mut impl Network,
-    ) -> Option<Arc<Chunk>> {
+    ) -> Option<Received> {
+        let upstream = self.upstream.as_mut().filter(|upstream| upstream.source.address == from);
         match body {
-            Body::ChunkWants(wants) => self.handle_wants(now, (from, wants), streams, outbox, network),
-            Body::ChunkOffer(runs) => self.handle_offer(now, from, runs),
-            Body::ChunkRequest(request) => {
-                self.handle_request(now, (from, request), streams, outbox, network)
+            Body::ChunkWants(wants) => self.handle_wants(now, (from, &wants), streams, cx, network),
+            Body::SieveWanted => upstream?.upload(now, self.sieve.as_ref()?.as_ref()?, cx),
+            Body::ChunkPiece(piece) => {
+                let bundle = match upstream {
+                    Some(upstream) => upstream.handle_piece(now, (piece, tail), cx, network),
+                    None => self.handle_sieve_piece(now, (from, piece, tail), cx, network),
+                };
+                return self.handle_bundle(from, bundle?, streams, cx);
             }
-            Body::ChunkPiece(piece) => return self.handle_piece(now, piece, tail),
-            Body::ChunkMissing { request } => self.fetcher.as_mut()?.handle_missing(now, request),
-            Body::ChunkGone { stream, through } => self.handle_gone(stream, through),
+            Body::ChunkAck(ack) => {
+                upstream.into_iter().for_each(|upstream| upstream.handle_ack(now, &ack));
+                self.readers.wake(from)?.sender.handle_ack(now, &ack);
+            }
+            Body::ChunkBusy if upstream.is_some() && !self.busy.contains(&from) => self.busy.push(from),
+            // An intake ignores it, since a third intake's log may reach further back.
+            Body::ChunkGone { stream, through } if !self.has_log => {
+                let gone = &mut self.gone[usize::from(stream)];
+                *gone = through.max(*gone);
+            }
             _ => {}
         }
         None
     }
 
-    /// Offers a reader what is at hand of all that it wants, and notes the rest.
     fn handle_wants(
         &mut self,
         now: Time,
-        (address, ChunkWants { spans, begun, hops }): (SocketAddr, ChunkWants),
+        (from, wants): (SocketAddr, &ChunkWants),
         streams: &Streams,
-        outbox: &mut Outbox,
+        cx: &mut Context,
         network: &mut impl Network,
     ) {
-        self.shared_until = now + CHUNKS_CACHED_FOR;
-        let mut unmet: Ranges = spans.into_iter().collect();
+        let mut wanted: Ranges = wants.spans.iter().copied().collect();
         for (stream, &through) in (0..).zip(self.gone.iter()) {
-            if !unmet.take([(stream, Span { after: Position(0), through })].into_iter()).is_empty() {
-                outbox.send(address, &Body::ChunkGone { stream, through }, network);
+            if !wanted.take([(stream, Span { after: Position(0), through })].into_iter()).is_empty() {
+                cx.outbox.send(from, &Body::ChunkGone { stream, through }, network);
             }
         }
-        let Offer { runs, bytes: waiting_bytes } = Offer::gather(&mut unmet, &self.cache, streams);
-        if !runs.is_empty() {
-            outbox.send(address, &Body::ChunkOffer(runs), network);
+        let Some(reader) = self.readers.hear(now, from, wants, cx) else { return };
+        if matches!(reader.sifting, Sifting::Uploading) {
+            cx.outbox.send(from, &Body::SieveWanted, network);
         }
-        let mut from_source = unmet.clone();
-        let from_log =
-            if self.has_log { self.log_reads.claim(&mut from_source, streams) } else { Ranges::default() };
-        if !from_source.is_empty() {
-            self.wake(now);
+        reader.want(wanted, &self.cache, streams);
+        if self.has_log {
+            reader.from_log = self.log_reads.claim(&mut reader.from_source, streams);
         }
-        let log_cursor = Default::default();
-        self.readers.update(Reader {
-            address,
-            heard: now,
-            hops,
-            begun: begun.into_iter().collect(),
-            unmet,
-            from_log,
-            from_source,
-            waiting_bytes,
-            log_cursor,
-        });
+        if !reader.from_source.is_empty() {
+            self.start_asking(now);
+        }
+        if self.readers.is_one_too_many(from) {
+            cx.outbox.send(from, &Body::ChunkBusy, network);
+        }
     }
 
-    fn handle_request(
+    fn handle_sieve_piece(
         &mut self,
         now: Time,
-        (reader, ChunkRequest { id, key, goal, pieces }): (SocketAddr, ChunkRequest),
-        streams: &Streams,
-        outbox: &mut Outbox,
+        (from, piece, bytes): (SocketAddr, ChunkPiece, &[u8]),
+        cx: &mut Context,
         network: &mut impl Network,
-    ) {
-        self.shared_until = now + CHUNKS_CACHED_FOR;
-        let chunk = self.cache.get(key, goal).cloned().or_else(|| {
-            let recent = streams.get(key.stream).history.overlapping(key.whole());
-            Chunk::cut(key, self.gone[usize::from(key.stream)], goal, recent).map(|cut| self.store(now, cut))
-        });
-        match chunk {
-            Some(chunk) => self.sender.enqueue(now, reader, id, chunk, pieces),
-            None => outbox.send(reader, &Body::ChunkMissing { request: id }, network),
+    ) -> Option<Vec<u8>> {
+        let reader =
+            self.readers.wake(from).filter(|it| matches!(it.sifting, Sifting::Uploading | Sifting::On(_)))?;
+        let bundle = reader.receiver.handle_piece(now, piece, bytes);
+        reader.receiver.acknowledge(now, from, &mut cx.outbox, network);
+        bundle
+    }
+
+    fn handle_bundle(
+        &mut self,
+        from: SocketAddr,
+        bundle: Vec<u8>,
+        streams: &Streams,
+        cx: &mut Context,
+    ) -> Option<Received> {
+        let (header, rest) = postcard::take_from_bytes(&bundle).ok()?;
+        let header_bytes = bundle.len() - rest.len();
+        let sifted_from_bytes = match header {
+            Bundle::Chunk => None,
+            Bundle::Sifted { id, whole_bytes } if self.sieve().is_some_and(|sieve| sieve.id == id) => {
+                Some(whole_bytes)
+            }
+            Bundle::Sifted { .. } => return None,
+            Bundle::Sieve { id, cutoffs } => {
+                self.readers.wake(from)?.sifting = Sifting::On(Sieve::received(id, cutoffs, rest)?);
+                return None;
+            }
+        };
+        let chunk = Chunk::received(bundle, header_bytes, streams.count());
+        cx.counters.malformed_messages += u64::from(chunk.is_none());
+        let chunk = chunk?;
+        if sifted_from_bytes.is_none() {
+            self.store(chunk.clone());
         }
+        if streams.get(chunk.stream).held.contains(chunk.span) {
+            return None;
+        }
+        self.backlog.notice_chunk(sifted_from_bytes.map_or(chunk.bytes(), |bytes| bytes as usize));
+        if sifted_from_bytes.is_some() {
+            return Some(Received::Sifted(chunk));
+        }
+        // A look in the sieve costs a small part of a look in a full cache's gate.
+        let sifted = self.sieve().and_then(|sieve| sieve.sift(&chunk, &mut cx.counters));
+        Some(sifted.map_or(Received::Whole(chunk), Received::Sifted))
     }
 
     /// The next read that an intake should start.
     pub fn take_log_read(&mut self) -> Option<Read> {
-        let key = self.log_reads.has_room().then(|| self.readers.take_log_chunk())??;
+        let key = self.log_reads.has_room().then(|| self.readers.take_log_chunk(&self.cache))??;
         self.log_reads.begin(key);
         Some(Read { stream: key.stream, span: key.whole() })
     }
 
     /// Returns whether the log had all that this node holds of the chunk.
     pub fn handle_log_read(&mut self, now: Time, read: Read, frames: &[Frame], streams: &Streams) -> bool {
-        let (key, stream) = (ChunkKey::after(read.stream, read.span.after), streams.get(read.stream));
-        let held = stream.held.gaps(read.span).next().map_or(read.span.through, |gap| gap.after);
-        let gone = self.gone[usize::from(key.stream)];
-        let chunk = Chunk::cut(key, gone, held, frames.iter().chain(stream.history.overlapping(read.span)));
-        let succeeded = chunk.map(|chunk| self.store(now, chunk)).is_some() || gone >= held;
-        self.log_reads.end(now, key, succeeded);
+        let stream = streams.get(read.stream);
+        let mut frames: Vec<_> = frames.iter().chain(stream.history.overlapping(read.span)).collect();
+        frames.sort_by_key(|frame| frame.position);
+        let kept = Span { after: read.span.after.max(self.gone[usize::from(read.stream)]), ..read.span };
+        let cuts = stream.held.within(kept).map(|span| Chunk::cut(read.stream, span, frames.iter().copied()));
+        let chunks: Option<Vec<_>> = cuts.collect();
+        let succeeded = chunks.is_some();
+        self.log_reads.end(now, ChunkKey::after(read.stream, read.span.after), succeeded);
+        chunks.into_iter().flatten().for_each(|chunk| self.store(chunk));
         succeeded
     }
 
-    fn handle_offer(&mut self, now: Time, from: SocketAddr, runs: Vec<Offered>) {
-        if let Some(fetcher) = self.fetcher.as_mut().filter(|fetcher| fetcher.source.address == from) {
-            fetcher.handle_offer(runs);
-            self.wake(now);
+    fn store(&mut self, chunk: Chunk) {
+        self.cache.push(chunk.clone());
+        self.readers.notice(&chunk, &self.cache);
+    }
+
+    fn start_asking(&mut self, now: Time) {
+        if self.next_ask == Time::NEVER {
+            self.next_ask = now;
         }
-    }
-
-    fn handle_piece(&mut self, now: Time, piece: ChunkPiece, bytes: &[u8]) -> Option<Arc<Chunk>> {
-        let chunk = self.fetcher.as_mut()?.handle_piece(now, piece, bytes)?;
-        self.last_progress = now;
-        self.backlog.notice_chunk(chunk.bytes.len());
-        Some(self.store(now, chunk))
-    }
-
-    /// An intake ignores this, since a third intake's log may reach further back.
-    fn handle_gone(&mut self, stream: u8, through: Position) {
-        if !self.has_log {
-            let gone = &mut self.gone[usize::from(stream)];
-            *gone = through.max(*gone);
-        }
-    }
-
-    fn store(&mut self, now: Time, chunk: Chunk) -> Arc<Chunk> {
-        let chunk = Arc::new(chunk);
-        if now < self.shared_until {
-            self.readers.notice(&chunk);
-            self.cache.insert(chunk.clone(), |key| self.readers.have_begun(key));
-        }
-        chunk
-    }
-
-    fn wake(&mut self, now: Time) {
-        self.due = self.due.min(now);
     }
 
     pub fn expire(&mut self, now: Time) {
         self.readers.expire(now);
         self.log_reads.expire(now);
-        if now >= self.shared_until {
-            self.cache = ChunkCache::default();
+        if self.upstream.take_if(|upstream| now - upstream.last_asked > CATCH_UP_IDLE_AFTER).is_some() {
+            self.busy.clear();
+        }
+        if self.upstream.is_none() && self.readers.is_empty() {
+            self.cache.clear();
         }
     }
 
-    /// Fetches and sends what is due, after a push of `pushed_bytes`. Returns when to call again.
+    /// Asks and sends what is due, after a push of `pushed_bytes`. Returns when to call again.
     pub fn poll(
         &mut self,
         now: Time,
@@ -301,63 +358,45 @@ impl CatchUp {
         cx: &mut Context,
         network: &mut impl Network,
     ) -> Time {
-        let fetch_due = self.fetch(now, streams, &mut cx.outbox, network);
-        self.sender.make_way(now, pushed_bytes);
-        if self.sender.due() <= now {
-            cx.counters.catch_up_bytes_sent += self.sender.send(now, &mut cx.outbox, network) as u64;
+        if self.next_ask <= now {
+            self.next_ask =
+                self.ask(now, streams, cx, network).map_or(Time::NEVER, |()| now + WANTS_INTERVAL);
         }
-        fetch_due.min(self.sender.due())
+        let upstream_due = self.upstream.as_mut().map_or(Time::NEVER, |it| it.poll(now, cx, network));
+        self.readers.make_way(now, pushed_bytes);
+        self.readers.send(now, (&self.cache, streams), cx, network).min(upstream_due).min(self.next_ask)
     }
 
-    /// Fetches this node's own gaps, and what its readers with credit want.
-    fn fetch(
+    /// `None` if there is nothing to ask for, or nobody to ask.
+    fn ask(
         &mut self,
         now: Time,
         streams: &Streams,
-        outbox: &mut Outbox,
+        cx: &mut Context,
         network: &mut impl Network,
-    ) -> Time {
-        if self.due > now {
-            return self.due;
-        }
-        self.due = Time::NEVER;
-        let goal = self.backlog.chunk_goal();
-        let Some(source) = self.source else {
-            // Half-built chunks outlast a change of head.
-            self.fetcher.take_if(|_| goal.is_none() && now - self.last_progress > FETCHER_KEPT_FOR);
-            return self.due;
-        };
-        if self.fetcher.as_ref().is_none_or(|fetcher| fetcher.next_ask <= now) {
-            let (wanted, hops) = self.wanted(goal, streams);
-            if wanted.is_empty() && now - self.last_progress > FETCHER_KEPT_FOR {
-                self.fetcher = None;
-                return self.due;
-            }
-            if self.fetcher.as_ref().is_none_or(|fetcher| fetcher.source.address != source.address) {
-                self.last_progress = now;
-            }
-            let fetcher = self.fetcher.get_or_insert_with(|| Fetcher::new(now, source));
-            fetcher.ask(now, source, (wanted, hops), outbox, network);
-        }
-        if let Some(fetcher) = &mut self.fetcher {
-            self.due = fetcher.order(now, outbox, network);
-        }
-        self.due
+    ) -> Option<()> {
+        let (source, is_in_city) = self.source?;
+        let wants = Some(self.wanted(streams)).filter(|(wanted, _)| !wanted.is_empty())?;
+        // A node with readers needs whole chunks for them. Between cities nearly every node has some.
+        let sieve = self.sieve.iter().flatten().find(|_| is_in_city && self.readers.is_empty());
+        self.upstream.get_or_insert_with(|| Upstream::new(now, source)).ask(now, wants, sieve, cx, network);
+        Some(())
     }
 
-    /// What to ask the source for, and how many caches those wants have passed through.
-    fn wanted(&self, goal: Option<&Positions>, streams: &Streams) -> (Ranges, u8) {
-        let own = streams.iter().zip(goal.into_iter().flat_map(|goal| goal.iter()));
+    /// This node's own gaps and what its readers with credit want, and how many caches that has passed through.
+    fn wanted(&self, streams: &Streams) -> (Ranges, u8) {
+        let own = streams.iter().zip(self.backlog.chunk_goal().into_iter().flat_map(|goal| goal.iter()));
         let mut wanted: Ranges = own
             .flat_map(|((index, stream), &through)| {
                 stream.held.gaps(Span { after: Position(0), through }).map(move |gap| (index, gap))
             })
             .collect();
         let mut hops = 0;
-        for reader in self.readers.with_credit().filter(|it| it.hops < MAX_HOPS && !it.from_source.is_empty())
-        {
-            wanted.extend(reader.from_source.iter());
-            hops = hops.max(reader.hops + 1);
+        for (_, reader) in self.readers.with_credit(&self.cache) {
+            if reader.hops < MAX_HOPS && !reader.from_source.is_empty() {
+                wanted.extend(reader.from_source.iter());
+                hops = hops.max(reader.hops + 1);
+            }
         }
         (wanted, hops)
     }

@@ -1,6 +1,5 @@
 use std::collections::BTreeMap;
 
-use crate::disk::CHUNK_FRAMES;
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
 
@@ -29,15 +28,8 @@ impl Ranges {
         parts.map(|((stream, after), (_, through))| (stream, Span { after, through }))
     }
 
-    /// Joins the ranges that have no whole chunk between them. The same chunks cover it, and it is shorter to list.
-    pub fn bridged(&self) -> Self {
-        let between =
-            self.iter().zip(self.iter().skip(1)).filter_map(|((stream, low), (next_stream, high))| {
-                let has_chunk = low.through.0.div_ceil(CHUNK_FRAMES) < high.after.0 / CHUNK_FRAMES;
-                (stream == next_stream && !has_chunk)
-                    .then_some((stream, Span { after: low.through, through: high.after }))
-            });
-        self.iter().chain(between).collect()
+    pub fn overlaps(&self, stream: u8, span: Span) -> bool {
+        self.within(stream, span).next().is_some()
     }
 
     /// The parts of `span` that are in the set.

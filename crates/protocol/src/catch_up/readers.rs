@@ -1,79 +1,119 @@
-//! What the nodes behind this one lack, and which of them it is worth fetching more for.
+//! All the nodes that read from this one, and what they share: its link, its memory for sieves, and its log.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use larkspur_types::Time;
+use larkspur_types::{KeyFilter, Time, TokenBucket};
 
+use super::cache::ChunkCache;
 use super::chunk::Chunk;
-use super::ranges::{Point, Ranges};
-use crate::timing::WANTS_KEPT_FOR;
-use crate::wire::ChunkKey;
+use super::reader::{Reader, Sifting};
+use crate::config::Tuning;
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::streams::Streams;
+use crate::timing::{CHUNK_BURST, CHUNK_BURST_PER_READER, WANTS_KEPT_FOR};
+use crate::wire::{ChunkKey, ChunkWants};
 
 const MAX_READERS: usize = 256;
-/// Enough for a reader across an ocean to go on at full speed.
-const MOST_WAITING_BYTES: usize = 6 << 20;
-/// Well under what the cache offers, or fetching for one reader would push out what waits for another.
-const ALL_WAITING_BYTES: usize = 8 << 20;
+const MAX_SIEVES_BYTES: usize = 10 * KeyFilter::MAX_BYTES;
+/// Pieces for one reader go out in runs, which the host can send as one train.
+const RUN_PIECES: usize = 8;
+/// About half a millisecond's work, after which the push has its turn.
+const PURGES_SIFTED_AT_ONCE: u64 = 100_000;
 
-pub(super) struct Reader {
-    pub address: SocketAddr,
-    pub heard: Time,
-    pub hops: u8,
-    pub begun: Ranges,
-    /// What it wants and was not offered.
-    pub unmet: Ranges,
-    /// The parts of that which have yet to be read from the log, and which the log lacks.
-    pub from_log: Ranges,
-    pub from_source: Ranges,
-    /// How much of what it wants is in the cache.
-    pub waiting_bytes: usize,
-    pub log_cursor: Point,
+pub(super) struct Readers {
+    /// In the order of their next turns.
+    all: VecDeque<Reader>,
+    total: TokenBucket,
+    share: TokenBucket,
+    /// How many readers of whole chunks the link can feed as fast as an intake does.
+    most_streams: usize,
+    due: Time,
 }
-
-impl Reader {
-    fn next_log_chunk(&self) -> Option<ChunkKey> {
-        self.from_log
-            .carousel(self.log_cursor)
-            .next()
-            .map(|(stream, span)| ChunkKey::after(stream, span.after))
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Readers(Vec<Reader>);
 
 impl Readers {
-    /// A reader that finds no room is still offered what is here, but nothing is fetched for it.
-    pub fn update(&mut self, reader: Reader) {
-        if let Some(known) = self.0.iter_mut().find(|known| known.address == reader.address) {
-            *known = Reader { log_cursor: known.log_cursor, ..reader };
-        } else if self.0.len() < MAX_READERS {
-            self.0.push(reader);
+    pub fn new(has_log: bool, tuning: &Tuning) -> Self {
+        let (total_mbit_s, root_mbit_s) = (tuning.catch_up_mbit_s, tuning.catch_up_root_mbit_s);
+        // An intake sends more slowly than the nodes behind it can, so that few need a second turn of the carousel.
+        let share_mbit_s = if has_log { root_mbit_s } else { total_mbit_s };
+        let budget = |mbit_s, burst| TokenBucket::new(u64::from(mbit_s) * 125_000, burst);
+        Self {
+            all: VecDeque::new(),
+            total: budget(total_mbit_s, CHUNK_BURST),
+            share: budget(share_mbit_s, CHUNK_BURST_PER_READER),
+            most_streams: (total_mbit_s / root_mbit_s.max(1)).max(2) as usize,
+            due: Time::NEVER,
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let chunks = self.all.iter().flat_map(|reader| reader.sender.unfinished());
+        chunks.map(Chunk::shared_bytes).sum::<usize>() + self.sieves_bytes()
+    }
+
+    fn sieves_bytes(&self) -> usize {
+        self.all.iter().map(Reader::sieve_bytes).sum()
+    }
+
+    /// For a change that may let it send.
+    pub fn wake(&mut self, address: SocketAddr) -> Option<&mut Reader> {
+        let reader = self.all.iter_mut().find(|reader| reader.address == address)?;
+        self.due = Time::ZERO;
+        Some(reader)
+    }
+
+    /// A reader that finds no room is ignored, and asks again.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        wants: &ChunkWants,
+        cx: &mut Context,
+    ) -> Option<&mut Reader> {
+        if self.all.len() < MAX_READERS && self.all.iter().all(|reader| reader.address != from) {
+            self.all.push_back(Reader::new(now, from, wants, cx.rng.u32(..), self.share));
+        }
+        let has_room = self.sieves_bytes() + KeyFilter::MAX_BYTES <= MAX_SIEVES_BYTES;
+        let reader = self.wake(from)?;
+        (reader.heard, reader.hops) = (now, wants.hops);
+        match (wants.sieve, &reader.sifting) {
+            (None, _) => (reader.sifting, reader.receiver) = (Sifting::Off, Default::default()),
+            (Some(id), Sifting::On(sieve)) if sieve.id == id => {}
+            (Some(_), Sifting::Uploading) => {}
+            (Some(_), _) => reader.sifting = if has_room { Sifting::Uploading } else { Sifting::Queued },
+        }
+        Some(reader)
+    }
+
+    /// The nearest are kept, since the others have more sources to choose from.
+    pub fn is_one_too_many(&self, address: SocketAddr) -> bool {
+        let streams =
+            self.all.iter().filter(|reader| reader.is_far_behind && matches!(reader.sifting, Sifting::Off));
+        let ranks = streams.map(|reader| (reader.round_trip, reader.address));
+        let own = ranks.clone().find(|&(_, other)| other == address);
+        own.is_some_and(|own| ranks.filter(|&other| other < own).count() >= self.most_streams)
+    }
+
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|reader| now - reader.heard < WANTS_KEPT_FOR);
+        self.all.retain(|reader| now - reader.heard < WANTS_KEPT_FOR);
     }
 
-    pub fn have_begun(&self, key: ChunkKey) -> bool {
-        self.0.iter().any(|reader| reader.begun.within(key.stream, key.whole()).next().is_some())
+    /// Each with how far it is behind in the cache.
+    pub fn with_credit<'a>(&'a self, cache: &'a ChunkCache) -> impl Iterator<Item = (u64, &'a Reader)> {
+        self.all.iter().filter_map(|reader| Some((reader.credit_lag(cache)?, reader)))
     }
 
-    /// A reader has credit while little waits for it in the cache. Fetching for one without would only push out
-    /// chunks that it has yet to take.
-    pub fn with_credit(&self) -> impl Iterator<Item = &Reader> {
-        let enough_bytes = MOST_WAITING_BYTES.min(ALL_WAITING_BYTES / self.0.len().max(1));
-        self.0.iter().filter(move |reader| reader.waiting_bytes < enough_bytes)
-    }
-
-    /// The log is read as a carousel, round and round. This is the next chunk for the reader with the most credit.
+    /// The log is read as a carousel, round and round. This is the next chunk for the reader that is least behind.
     /// Chunks that a reader skips wait for the next turn, so one pass serves all who missed the same ones.
-    pub fn take_log_chunk(&mut self) -> Option<ChunkKey> {
-        let waiting = self.with_credit().filter(|reader| !reader.from_log.is_empty());
-        let neediest = waiting.min_by_key(|reader| reader.waiting_bytes)?;
-        let key = neediest.next_log_chunk()?;
-        for reader in &mut self.0 {
+    pub fn take_log_chunk(&mut self, cache: &ChunkCache) -> Option<ChunkKey> {
+        let waiting = self.with_credit(cache).filter(|(_, reader)| !reader.from_log.is_empty());
+        let key = waiting.min_by_key(|&(lag, _)| lag)?.1.next_log_chunk()?;
+        for reader in &mut self.all {
             if reader.next_log_chunk() == Some(key) {
                 reader.log_cursor = (key.stream, key.whole().through);
             }
@@ -82,13 +122,64 @@ impl Readers {
         Some(key)
     }
 
-    pub fn notice(&mut self, chunk: &Chunk) {
-        let (stream, span) = (chunk.id.key.stream, chunk.id.span());
-        for reader in self.0.iter_mut().filter(|reader| chunk.serves(&reader.unmet).next().is_some()) {
-            reader.waiting_bytes += chunk.bytes.len();
-            for ranges in [&mut reader.unmet, &mut reader.from_log, &mut reader.from_source] {
-                ranges.remove(stream, span);
-            }
+    /// The cache has just gained this chunk.
+    pub fn notice(&mut self, chunk: &Chunk, cache: &ChunkCache) {
+        for reader in &mut self.all {
+            reader.from_log.remove(chunk.stream, chunk.span);
+            reader.from_source.remove(chunk.stream, chunk.span);
+            reader.advance(cache);
+            self.due = Time::ZERO;
         }
+    }
+
+    /// The push shares the link, and comes first. It can slow catch-up, but not stop it.
+    pub fn make_way(&mut self, now: Time, pushed_bytes: usize) {
+        if !self.all.is_empty() && self.total.is_ready(now + CHUNK_BURST) {
+            self.total.spend(now, pushed_bytes);
+        }
+    }
+
+    /// Sends what is due, paced and in turn. Returns when to call again.
+    pub fn send(
+        &mut self,
+        now: Time,
+        (cache, streams): (&ChunkCache, &Streams),
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) -> Time {
+        if self.due > now {
+            return self.due;
+        }
+        let (most_sifted, mut idle_turns) = (cx.counters.purges_sifted + PURGES_SIFTED_AT_ONCE, 0);
+        while idle_turns < self.all.len()
+            && self.total.is_ready(now)
+            && cx.counters.purges_sifted < most_sifted
+        {
+            let reader = &mut self.all[0];
+            let mut bytes = 0;
+            if reader.share.is_ready(now) {
+                reader.start_chunk(cache, streams, &mut cx.counters);
+                bytes = (0..RUN_PIECES)
+                    .map_while(|_| reader.sender.send_piece(now, &mut cx.outbox, network))
+                    .sum();
+                reader.share.spend(now, bytes);
+            }
+            self.total.spend(now, bytes);
+            cx.counters.catch_up_bytes_sent += bytes as u64;
+            idle_turns = if bytes == 0 { idle_turns + 1 } else { 0 };
+            self.all.rotate_left(1);
+        }
+        // Waiting a little beyond a budget's time lets several runs share a turn of the loop.
+        let paced =
+            |budget: &TokenBucket| (!budget.is_ready(now)).then(|| budget.ready_at() + CHUNK_BURST / 2);
+        let was_cut_short = idle_turns < self.all.len();
+        self.due = if was_cut_short { paced(&self.total).unwrap_or(now) } else { Time::NEVER };
+        for reader in &mut self.all {
+            reader.receiver.acknowledge(now, reader.address, &mut cx.outbox, network);
+            let sends = paced(&reader.share).unwrap_or(reader.sender.due());
+            self.due =
+                self.due.min(reader.receiver.due()).min(if was_cut_short { Time::NEVER } else { sends });
+        }
+        self.due
     }
 }

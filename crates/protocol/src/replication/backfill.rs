@@ -14,7 +14,7 @@ use crate::multicast::Overlay;
 use crate::position::{Position, Positions};
 use crate::streams::Streams;
 use crate::timing::{DISCARDED_FRAMES_WAIT, INTAKE_STALLED_AFTER, LOG_SETTLES_AFTER};
-use crate::wire::{ChunkKey, LogStanding, chunk_frames, log_distance_us};
+use crate::wire::{ChunkKey, LogStanding, log_distance_us};
 
 const MAX_DAMAGED_CHUNKS: usize = 1024;
 
@@ -95,7 +95,8 @@ impl Backfill {
         if catch_up.backlog().target().is_some() {
             self.settles = now + LOG_SETTLES_AFTER;
         }
-        catch_up.suggest_source(now, self.best_source(now, quorum, overlay, &streams.prefixes(), catch_up));
+        let best = self.best_source(now, quorum, overlay, &streams.prefixes(), catch_up);
+        catch_up.suggest_source(now, best, false);
     }
 
     /// Gives up the frames that every peer that is ahead has dropped from its log.
@@ -116,7 +117,7 @@ impl Backfill {
         let can_ask_around = quorum.in_touch(now).count() >= intakes / 2;
         self.damaged.retain_mut(|damaged| {
             if let Some(chunk) = catch_up.cached(damaged.key) {
-                chunk_frames(&chunk.bytes, intakes).flatten().for_each(|frame| writer.add(frame.owned()));
+                chunk.frames().for_each(|frame| writer.add(frame.owned()));
                 return false;
             }
             if !can_ask_around {
@@ -154,8 +155,10 @@ impl Backfill {
                 Some((standing_us.unwrap_or(u32::MAX), source))
             })
             .collect();
-        direct.sort_by_key(|&(standing_us, source)| (standing_us, source.round_trip));
-        let indirect = overlay.catch_up_source(now, catch_up.source());
+        direct.sort_by_key(|&(standing_us, source)| {
+            (standing_us, catch_up.busy_sources().contains(&source.address), source.round_trip)
+        });
+        let indirect = overlay.catch_up_source(now, catch_up.source(), catch_up.busy_sources());
         let choices: Vec<Source> = direct.into_iter().map(|(_, source)| source).chain(indirect).collect();
         match catch_up.stalled_for(now) {
             Duration::ZERO if lacking.is_none() => self.stalls = 0,

@@ -19,7 +19,7 @@ use larkspur_types::Time;
 
 use crate::disk::ClockReading;
 use crate::timing::{DATES_KEPT_FOR, DATING_MARGIN, DATING_RESOLUTION};
-use crate::wire::{Lateness, StreamTime};
+use crate::wire::{Cutoff, Lateness, StreamTime};
 
 /// Past this the oldest are merged, which can only make dates later.
 const MAX_INTERVALS: usize = 1024;
@@ -175,6 +175,15 @@ impl StreamClock {
         })
     }
 
+    /// The frames that [`Self::date`] would put before `time`, or most of them.
+    pub fn sealed_before(&self, time: Time) -> Cutoff {
+        let local_us = (time - DATING_MARGIN).as_nanos() / 1000;
+        let heard_since = self.intervals.iter().filter(|interval| interval.heard >= time);
+        let before_us = heard_since.map(|interval| local_us.saturating_sub_signed(interval.offset_us)).min();
+        let newest = self.intervals.back().map_or(ClockReading::default(), |interval| interval.through);
+        Cutoff { newest, before_us: before_us.unwrap_or(u64::MAX) }
+    }
+
     /// Frames whose readings were heard before `time` share one interval from now on. They keep an offset,
     /// because a refused purge can turn up long after a confirmation.
     pub fn forget_before(&mut self, time: Time) {
@@ -320,8 +329,10 @@ mod tests {
                 }
                 kept_us.inspect(|kept_us| clock.forget_before(at(local_us - kept_us)));
             }
-            for (time, stamp) in sealed {
+            for &(time, stamp) in &sealed {
                 prop_assert!(clock.date(at(local_us), stamp) >= time);
+                let cutoff = clock.sealed_before(time);
+                prop_assert!(sealed.iter().all(|&(other, stamp)| other < time || !cutoff.admits(stamp)));
             }
         }
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::disk::{CHUNK_FRAMES, ClockReading, Stored};
-use crate::frame::{Frame, FrameRef};
+use crate::disk::{CHUNK_FRAMES, Stored};
+use crate::frame::{Frame, FrameRef, Payload};
 use crate::position::{PerIntake, Position, Positions};
 use crate::span::{Span, SpanSet};
 use crate::timing::{DATES_KEPT_FOR, FRAME_FRESH_FOR};
@@ -97,7 +97,7 @@ impl Streams {
             return None;
         }
         stream.held.insert(span);
-        let stamp = ClockReading { epoch: frame.position.epoch(), micros: frame.stamp_us };
+        let stamp = frame.stamp();
         stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
         let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
         debug_assert!(issued_by <= now, "a frame is dated in the future");
@@ -108,6 +108,21 @@ impl Streams {
             stream.history.raise_floor(frame.position);
         }
         Some(Arrival { frame, issued_by, late, overtook })
+    }
+
+    /// Takes a frame that has lost the purges which cannot concern this node. It is not kept, since others need those.
+    pub fn accept_sifted(&mut self, now: Time, frame: FrameRef<'_>) -> Option<Arrival> {
+        let Stream { held, history, clock } = &mut self.0[usize::from(frame.stream)];
+        let span = frame.span();
+        if held.contains(span) || span.after > held.highest() && held.above().len() >= MAX_HOLES {
+            return None;
+        }
+        let is_applied = held.contains(Span { after: frame.position.previous(), ..span });
+        let frame = if is_applied { FrameRef { payload: Payload(&[]), ..frame } } else { frame };
+        held.insert(span);
+        history.raise_floor(frame.position);
+        let (issued_by, overtook) = (clock.date(now, frame.stamp()), Span { through: span.after, ..span });
+        Some(Arrival { frame: frame.owned(), issued_by, late: now - issued_by, overtook })
     }
 
     /// Counts everything up to `through` as held, without having it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use super::chunks::{ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, Offered, Pieces};
+use super::chunks::{Bundle, ChunkAck, ChunkPiece, ChunkWants, Cutoff};
 use super::city::{CityId, MemberReport, Score};
 use super::digest::{Digest, StreamDigest, StreamTime};
 use super::envelope::{Envelope, Undecodable};
@@ -36,7 +36,6 @@ const ECHO: Nonce = Nonce { incarnation: 0x0102_0304_0506_0708, sent: Time::from
 const SPAN: Span = Span { after: Position::new(1, 300), through: Position::new(1, 310) };
 const READING: ClockReading = ClockReading { epoch: 3, micros: 4_000_000 };
 const TIME: StreamTime = StreamTime { reading: READING, age_ms: 17 };
-const KEY: ChunkKey = ChunkKey { stream: 1, index: 77 };
 const BALLOT: Ballot = Ballot { round: 9, intake: 1, epoch: 4 };
 const REVISION: Revision = Revision { version: 21, id: 0xa1a2 };
 const NEXT_REVISION: Revision = Revision { version: 22, id: 0xb1b2 };
@@ -178,7 +177,19 @@ fn encoded(value: impl Serialize) -> Vec<u8> {
 /// Every kind with its tail, and every variant of the types inside them.
 fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let (late_frame, frame) = (encoded((Lateness::new(Duration::from_millis(700)), FRAME)), encoded(FRAME));
-    let chunk = ChunkId { key: KEY, discarded: 2, through: SPAN.through, length: 23, checksum: 0xc0ffee };
+    let piece = |header: Bundle, rest: &[u8]| {
+        let bundle = [&encoded(header), rest].concat();
+        let piece =
+            ChunkPiece { channel: 4, first: 300, index: 0, bundle_bytes: bundle.len() as u32, sent_us: 55 };
+        (Body::ChunkPiece(piece), bundle)
+    };
+    let cutoffs = vec![Cutoff { newest: READING, before_us: 900 }];
+    let bundles = [
+        ("chunk_piece", piece(Bundle::Chunk, &frame)),
+        ("sifted_chunk_piece", piece(Bundle::Sifted { id: 0xabc, whole_bytes: 5000 }, &frame)),
+        ("sieve_piece", piece(Bundle::Sieve { id: 0xabc, cutoffs }, &[7; 8])),
+    ]
+    .map(|(name, (body, tail))| (name, body, tail));
     let parcel = |base| Parcel { base, through: NEXT_REVISION, has_secrets: true, bytes: 3000 };
     let table_request = TableRequest {
         held: REVISION,
@@ -209,19 +220,19 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("report_to_a_rival", report(false, true)),
         (
             "chunk_wants",
-            Body::ChunkWants(ChunkWants { spans: vec![(0, SPAN)], begun: vec![(1, SPAN)], hops: 3 }),
-        ),
-        ("chunk_offer", Body::ChunkOffer(vec![Offered { stream: 1, span: SPAN, pieces: 5 }])),
-        (
-            "chunk_request",
-            Body::ChunkRequest(ChunkRequest {
-                id: 4,
-                key: KEY,
-                goal: SPAN.through,
-                pieces: Pieces::first(130),
+            Body::ChunkWants(ChunkWants {
+                spans: vec![(0, SPAN)],
+                hops: 3,
+                sieve: Some(0xabc),
+                round_trip_ms: 80,
             }),
         ),
-        ("chunk_missing", Body::ChunkMissing { request: 4 }),
+        ("sieve_wanted", Body::SieveWanted),
+        (
+            "chunk_ack",
+            Body::ChunkAck(ChunkAck { channel: 4, pieces: vec![300, 302], sent_us: 55, read_us: 99 }),
+        ),
+        ("chunk_busy", Body::ChunkBusy),
         ("chunk_gone", Body::ChunkGone { stream: 1, through: SPAN.through }),
         ("table_request", Body::TableRequest(Box::new(table_request))),
         ("queueing", Body::Queueing { delay_us: 4_500 }),
@@ -234,15 +245,10 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("push", Body::Push { stream: 1, newest: SPAN.through, next_ms: 5 }, late_frame.clone()),
         ("repair", Body::Repair, late_frame),
         ("forward", Body::Forward { intake: 1, hops_left: 6 }, b"a message".to_vec()),
-        (
-            "chunk_piece",
-            Body::ChunkPiece(ChunkPiece { request: 4, asked_us: 55, chunk, piece: 0, last: true }),
-            frame,
-        ),
         ("table_piece", Body::TablePiece(table_piece), b"entries".to_vec()),
         ("parity", Body::Parity(parity), payloads),
     ];
-    plain.into_iter().map(|(name, body)| (name, body, Vec::new())).chain(with_tails).collect()
+    plain.into_iter().map(|(name, body)| (name, body, Vec::new())).chain(with_tails).chain(bundles).collect()
 }
 
 fn message(body: impl Serialize, appended: &[u8], tail: &[u8]) -> Vec<u8> {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::chunks::{ChunkPiece, ChunkRequest, ChunkWants, Offered};
+use super::chunks::{ChunkAck, ChunkPiece, ChunkWants};
 use super::city::CityId;
 use super::digest::StreamTime;
 use super::envelope::{Envelope, Undecodable};
@@ -56,15 +56,13 @@ pub(crate) enum Body {
         hops_left: u8,
     },
     ChunkWants(ChunkWants),
-    /// The parts of what a reader wants that can be had now, in the order to take them.
-    ChunkOffer(Vec<Offered>),
-    ChunkRequest(ChunkRequest),
+    /// A source has room for the sieve that a reader's wants name.
+    SieveWanted,
+    ChunkAck(ChunkAck),
     /// The piece's bytes follow.
     ChunkPiece(ChunkPiece),
-    /// The chunk is no longer here.
-    ChunkMissing {
-        request: u32,
-    },
+    /// The source cannot feed this reader at full speed. It goes on all the same, until the reader has found another.
+    ChunkBusy,
     /// No log holds this stream's frames up to here any longer.
     ChunkGone {
         stream: u8,
@@ -191,9 +189,6 @@ impl Body {
             | Self::Forward { intake: stream, .. }
             | Self::ChunkGone { stream, .. } => exists(*stream),
             Self::Parity(parity) => parity.frames.iter().all(|&(stream, _)| exists(stream)),
-            Self::ChunkOffer(runs) => runs.iter().all(|run| exists(run.stream)),
-            Self::ChunkRequest(request) => exists(request.key.stream),
-            Self::ChunkPiece(piece) => exists(piece.chunk.key.stream),
             _ => true,
         }
     }

@@ -14,8 +14,7 @@ mod parity;
 mod plan;
 
 pub(crate) use chunks::{
-    CHUNK_PIECE_BYTES, ChunkId, ChunkKey, ChunkPiece, ChunkRequest, ChunkWants, MAX_LISTED_SPANS, Offered,
-    Pieces,
+    Bundle, CHUNK_PIECE_BYTES, ChunkAck, ChunkKey, ChunkPiece, ChunkWants, Cutoff, MAX_LISTED_SPANS,
 };
 pub(crate) use city::{CityId, MemberReport, Score};
 pub(crate) use digest::{Digest, StreamDigest, StreamTime};

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use larkspur_protocol::{CHUNK_FRAMES, Era, Position};
+use larkspur_protocol::{Era, Position};
 use serde::Serialize;
 
 use crate::injection::{self, INTAKES, NODES};
 use crate::network::address;
-use crate::network::kind::{CHUNK_GONE, CHUNK_MISSING, CHUNK_OFFER, CHUNK_PIECE, CHUNK_REQUEST, CHUNK_WANTS};
+use crate::network::kind::{CHUNK_ACK, CHUNK_BUSY, CHUNK_GONE, CHUNK_PIECE, CHUNK_WANTS, SIEVE_WANTED};
+
+const SIEVE: u64 = 5;
 
 /// Near the start, an epoch's end or the last position, so that messages often name the same chunks.
 fn position(random: &mut Rng) -> u64 {
@@ -31,17 +33,39 @@ fn body(fields: impl Serialize) -> Vec<u8> {
     encode((fields, 0u8))
 }
 
-/// A chunk of one piece with a true checksum, or the first piece of a longer one.
-fn piece(random: &mut Rng, (stream, after): (u8, u64)) -> Vec<u8> {
-    let length = random.choice([1, 40, 1152]).unwrap();
-    let bytes: Vec<u8> = std::iter::repeat_with(|| random.u8(..4)).take(length).collect();
-    let claimed = random.choice([length as u32, length as u32, 512 * 1152, u32::MAX]).unwrap();
-    let through = random.choice([u64::MAX, after.saturating_add(CHUNK_FRAMES), after]).unwrap();
-    let id = (stream, after / CHUNK_FRAMES, random.u8(..), through, claimed, crc32fast::hash(&bytes));
-    [body((CHUNK_PIECE, random.u32(..8), random.u32(..), id, 0u8, random.bool())), bytes].concat()
+/// A chunk of a few frames, a sifted one, a sieve, or noise.
+fn bundle(random: &mut Rng, (stream, after): (u8, u64)) -> Vec<u8> {
+    let frames = (1..random.u64(1..5)).flat_map(|number| {
+        let skipped = random.choice([0, 0, 0, 255, u64::MAX]).unwrap();
+        encode((
+            stream,
+            after.saturating_add(number),
+            skipped,
+            position(random),
+            vec![7u8; 8 * random.usize(..3)],
+        ))
+    });
+    let frames: Vec<u8> = frames.collect();
+    let cutoffs = vec![(u32::MAX, u64::MAX, position(random)); random.usize(..=INTAKES)];
+    match random.u8(..5) {
+        0 | 1 => [encode(0u8), frames].concat(),
+        2 => [encode((1u8, SIEVE, random.u32(..))), frames].concat(),
+        3 => [encode((2u8, SIEVE, cutoffs)), vec![random.u8(..); random.choice([0, 7, 8, 64]).unwrap()]]
+            .concat(),
+        _ => std::iter::repeat_with(|| random.u8(..4)).take(1152).collect(),
+    }
 }
 
-/// Makes one node want some spans for a reader, and then plays its source.
+/// A whole bundle, or a piece that claims to be part of a longer one.
+fn piece(random: &mut Rng, wanted: (u8, u64)) -> Vec<u8> {
+    let bytes = bundle(random, wanted);
+    let length = bytes.len() as u32;
+    let claimed = random.choice([length, length, length, 512 * 1152, u32::MAX]).unwrap();
+    let index = random.choice([0, 0, 0, 511, u16::MAX]).unwrap();
+    [body((CHUNK_PIECE, random.u32(..2), position(random), index, claimed, position(random))), bytes].concat()
+}
+
+/// Makes one node want some spans for a reader, and then plays both that reader and the node's source.
 fn conversation(random: &mut Rng) -> Vec<u8> {
     let (to, mut input) = (random.u8(..NODES as u8), Vec::new());
     let mut send = |wait: u8, from: usize, body: &[u8]| {
@@ -49,21 +73,25 @@ fn conversation(random: &mut Rng) -> Vec<u8> {
         input.extend([&[to | wait << 5][..], &(message.len() as u16).to_le_bytes(), &message].concat());
     };
     let wanted = spans(random);
-    let hops = random.choice([0, 0, 47, u8::MAX]).unwrap();
-    send(0, random.usize(..NODES), &body((CHUNK_WANTS, &wanted, spans(random), hops)));
-    let runs: Vec<_> = wanted.iter().map(|&span| (span, random.choice([0, 1, u8::MAX]).unwrap())).collect();
-    for from in 0..NODES {
-        send(if from == 0 { 3 } else { 0 }, from, &body((CHUNK_OFFER, &runs)));
+    for reader in 0..random.usize(1..=NODES) {
+        let (hops, sieve) =
+            (random.choice([0, 0, 47, u8::MAX]).unwrap(), (random.u8(..4) == 0).then_some(SIEVE));
+        send(
+            0,
+            reader,
+            &body((CHUNK_WANTS, &wanted, hops, sieve, random.choice([0, 80, u16::MAX]).unwrap())),
+        );
     }
     for (turn, &(stream, after, through)) in wanted.iter().enumerate() {
-        let pieces = [(); 4].map(|()| random.choice([0, 1, u64::MAX]).unwrap());
         let step = match random.u8(..8) {
-            0 => body((CHUNK_MISSING, random.u32(..8))),
+            0 => body(random.choice([SIEVE_WANTED, CHUNK_BUSY]).unwrap()),
             1 => body((CHUNK_GONE, stream, through)),
-            2 | 3 => body((CHUNK_REQUEST, random.u32(..), stream, after / CHUNK_FRAMES, through, pieces)),
+            2 => {
+                body((CHUNK_ACK, random.u32(..2), vec![0, after, through], position(random), random.u32(..)))
+            }
             _ => piece(random, (stream, after)),
         };
-        send(u8::from(turn % 8 == 0), random.usize(..NODES), &step);
+        send(if turn % 8 == 0 { 3 } else { 0 }, random.usize(..NODES), &step);
     }
     input
 }

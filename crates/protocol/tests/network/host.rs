@@ -5,7 +5,7 @@ use larkspur_protocol::{
     Batch, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, MAX_STORED_FRAME_PURGES, Network,
     PurgeId, Read, Refusal, Skip, TAG_BYTES, TableBatch, TableHost, TableRefusal, TableUpdate,
 };
-use larkspur_types::Time;
+use larkspur_types::{HeldKeys, Time};
 
 use super::{Disk, Table, Ticket};
 
@@ -22,6 +22,8 @@ pub enum Told {
 pub struct Host {
     /// What the present process has told its host, with the true time of each.
     pub told: Vec<(Duration, Told)>,
+    /// What an edge says of its cache. Without it nothing is sifted, so the promises can follow every purge.
+    pub held_keys: Option<HeldKeys>,
     pub disk: Disk,
     pub table: Table,
     /// When the present process started, in true time.
@@ -35,6 +37,7 @@ impl Host {
     pub(super) fn new(disk: Disk, now: Duration) -> Self {
         Self {
             told: Vec::new(),
+            held_keys: None,
             disk,
             table: Table::default(),
             started: now,
@@ -85,6 +88,10 @@ impl TableHost for Host {
 impl EdgeHost for Host {
     fn apply(&mut self, frame: FrameRef<'_>, issued_by: Time) {
         self.note(Told::Apply { frame: frame.owned(), issued_by });
+    }
+
+    fn held_keys(&mut self, now: Time) -> Option<HeldKeys> {
+        self.held_keys.clone().map(|keys| HeldKeys { complete_before: keys.complete_before.min(now), ..keys })
     }
 
     fn invalidate_all(&mut self, cause: Skip) {

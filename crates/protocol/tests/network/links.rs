@@ -19,10 +19,10 @@ pub mod kind {
     pub const REPORT: u8 = 10;
     pub const FORWARD: u8 = 11;
     pub const CHUNK_WANTS: u8 = 12;
-    pub const CHUNK_OFFER: u8 = 13;
-    pub const CHUNK_REQUEST: u8 = 14;
+    pub const SIEVE_WANTED: u8 = 13;
+    pub const CHUNK_ACK: u8 = 14;
     pub const CHUNK_PIECE: u8 = 15;
-    pub const CHUNK_MISSING: u8 = 16;
+    pub const CHUNK_BUSY: u8 = 16;
     pub const CHUNK_GONE: u8 = 17;
     pub const PARITY: u8 = 18;
     pub const LINKS: u8 = 19;

@@ -110,6 +110,8 @@ pub(crate) struct Load {
     /// When it starts.
     #[serde(default)]
     pub from_s: u32,
+    /// When it ends, if that is before the others do.
+    pub to_s: Option<u32>,
 }
 
 fn one() -> u32 {
@@ -176,6 +178,12 @@ impl Scenario {
             check_range("`batch`", Some(load.batch.into()), 1.0, 5000.0)?;
             check_range("a load's `publishers`", load.publishers.map(f64::from), 1.0, PUBLISHERS.into())?;
             check_range("a load's `from_s`", Some(load.from_s.into()), 0.0, self.seconds - 1.0)?;
+            check_range(
+                "a load's `to_s`",
+                load.to_s.map(f64::from),
+                f64::from(load.from_s) + 1.0,
+                self.seconds,
+            )?;
         }
         for Phase { name, from_s, to_s } in &self.phases {
             ensure!(
@@ -216,7 +224,8 @@ impl Scenario {
         for load in &self.loads {
             let from_ms = f64::from(load.from_s) * 1e3;
             let load_us = ms_to_us(args.seconds.unwrap_or(self.seconds) * 1e3);
-            let from_us = ms_to_us(self.stretch(from_ms, from_ms, load_us).0);
+            let stretch_us = |at_ms| ms_to_us(self.stretch(at_ms, at_ms, load_us).0);
+            let to_us = load.to_s.map_or(Micros::MAX, |to_s| stretch_us(f64::from(to_s) * 1e3));
             let shares = match &load.from {
                 Some(place) => vec![(world.find_city(&places.resolve(place)?)?, 1.0)],
                 None => world.publisher_shares().into_iter().enumerate().collect(),
@@ -227,7 +236,7 @@ impl Scenario {
                     city,
                     load,
                     load.purges_per_s * scale * share,
-                    from_us,
+                    stretch_us(from_ms)..to_us,
                     args.seed,
                 ));
             }

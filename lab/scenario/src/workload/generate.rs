@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use fastrand::Rng;
 use larkspur_world::mix;
@@ -23,6 +24,7 @@ pub(crate) struct Source {
     random: Rng,
     next_id: u64,
     next_us: f64,
+    end_us: f64,
 }
 
 impl Source {
@@ -32,7 +34,7 @@ impl Source {
         city: usize,
         load: &Load,
         purges_per_s: f64,
-        from_us: Micros,
+        during_us: Range<Micros>,
         seed: u64,
     ) -> Self {
         let mut source = Self {
@@ -41,7 +43,8 @@ impl Source {
             mean_gap_us: 1e6 * f64::from(load.batch) / purges_per_s,
             random: Rng::with_seed(mix(seed, number as u64)),
             next_id: (number as u64) << SEQUENCE_BITS,
-            next_us: from_us as f64,
+            next_us: during_us.start as f64,
+            end_us: during_us.end as f64,
         };
         source.advance();
         source
@@ -49,6 +52,9 @@ impl Source {
 
     fn advance(&mut self) {
         self.next_us -= self.mean_gap_us * (1.0 - self.random.f64()).ln();
+        if self.next_us >= self.end_us {
+            self.next_us = f64::INFINITY;
+        }
     }
 
     fn take(&mut self) -> Request {

@@ -13,7 +13,9 @@ use crate::wire::{CityRow, MemberReport, STANDBYS, Score};
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
 const MAX_MEMBERS: usize = 8192;
 /// Each child takes a whole stream of catch-up, so a node can feed only a few.
-const CATCH_UP_FAN_OUT: usize = 3;
+const CATCH_UP_FAN_OUT: usize = 2;
+/// A relay and those that it sifts for.
+const CATCH_UP_RUN: usize = 11;
 const ROOT: usize = 0;
 
 struct Entry {
@@ -172,18 +174,22 @@ impl Roster {
         parents.map(|parent| self.at(parent)).into()
     }
 
-    /// The head feeds only one, since it feeds other cities too. Each subtree is a run of addresses, so that
-    /// only a few copies of a backlog enter any rack or host.
+    /// The members stand in runs of addresses, so that few copies of a backlog enter any rack. One of each run reads
+    /// whole chunks, and sifts them for the rest. Those relays form a tree, of which the head feeds only the top.
     pub fn catch_up_source(&self, place: usize) -> SocketAddr {
-        let rank = self.rank(self.entries[place].address);
-        let (mut source, mut subtree) = (self.head, 0..self.by_address.len());
-        while subtree.start < rank {
-            source = self.by_address[subtree.start];
-            let (first, size) = (subtree.start + 1, (subtree.len() - 1).div_ceil(CATCH_UP_FAN_OUT));
-            let start = rank - (rank - first) % size;
-            subtree = start..subtree.end.min(start + size);
+        let member = self.entries[place].address;
+        let run = self.rank(member) / CATCH_UP_RUN;
+        match (self.catch_up_relay(run), run.checked_sub(1)) {
+            (relay, _) if relay != member => relay,
+            (_, Some(before)) => self.catch_up_relay(before / CATCH_UP_FAN_OUT),
+            (_, None) => self.head,
         }
-        source
+    }
+
+    fn catch_up_relay(&self, run: usize) -> SocketAddr {
+        let members = &self.by_address[run * CATCH_UP_RUN..];
+        let is_able = |address: &&SocketAddr| self.is_fit(&self.entries[self.places[address]]);
+        *members.iter().take(CATCH_UP_RUN).find(is_able).unwrap_or(&members[0])
     }
 
     fn rank(&self, address: SocketAddr) -> usize {
@@ -243,7 +249,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn catch_up_mostly_stays_on_a_host_whatever_the_order_of_joining() {
+    fn few_copies_of_a_backlog_enter_a_host_whatever_the_order_of_joining() {
         let head = SocketAddr::from(([192, 0, 2, 0], 1));
         let mut members: Vec<_> =
             (0..156).map(|number| SocketAddr::from(([192, 0, 2, 1 + number / 12], number.into()))).collect();
@@ -254,15 +260,15 @@ mod tests {
         }
         members.drain(..20).for_each(|member| roster.remove(member));
 
-        let (mut readers, mut from_outside) = (HashMap::new(), HashMap::new());
-        for member in members {
+        let mut readers = HashMap::new();
+        for &member in &members {
             let source = roster.catch_up_source(roster.places[&member]);
             assert!(source == head || (source < member && roster.places.contains_key(&source)));
             *readers.entry(source).or_insert(0) += 1;
-            *from_outside.entry(member.ip()).or_insert(0) += usize::from(source.ip() != member.ip());
         }
         assert_eq!(readers[&head], 1);
-        assert!(readers.values().all(|&count| count <= CATCH_UP_FAN_OUT));
-        assert!(from_outside.values().sum::<usize>() <= 4 * from_outside.len(), "{from_outside:?}");
+        assert!(readers.values().all(|&count| count < CATCH_UP_RUN + CATCH_UP_FAN_OUT));
+        assert_eq!(readers.len(), 1 + 136_usize.div_ceil(CATCH_UP_RUN), "few read whole chunks");
+        assert!(members.iter().all(|host| readers.keys().filter(|it| it.ip() == host.ip()).count() <= 2));
     }
 }

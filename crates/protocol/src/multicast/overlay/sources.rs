@@ -8,7 +8,7 @@ use larkspur_types::Time;
 use super::Overlay;
 use super::peers::MAX_PEERS;
 use crate::contact::Source;
-use crate::timing::{GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR};
+use crate::timing::{BUSY_SOURCE_HANDICAP, GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR};
 use crate::wire::{CityId, OverlayRole, Rank, log_distance_us};
 
 impl Overlay {
@@ -47,13 +47,19 @@ impl Overlay {
 
     /// The peer to read chunks from: a near one that is nearer than this node to a complete log.
     /// Taking near ones makes a tree in which nobody feeds many.
-    pub fn catch_up_source(&self, now: Time, present: Option<SocketAddr>) -> Option<Source> {
+    pub fn catch_up_source(
+        &self,
+        now: Time,
+        present: Option<SocketAddr>,
+        busy: &[SocketAddr],
+    ) -> Option<Source> {
         let routes = self.choices.iter().filter_map(|choice| choice.route.as_ref());
         let own_us = log_distance_us(routes)?;
         let nearer = self.peers.live(now).filter_map(|(contact, profile)| {
             let their_us =
                 log_distance_us(profile.routes.iter().flatten()).filter(|&cost_us| cost_us < own_us)?;
-            let score_us = contact.round_trip().as_micros() + u128::from(their_us / 4);
+            let handicap = BUSY_SOURCE_HANDICAP * u32::from(busy.contains(&contact.address));
+            let score_us = (contact.round_trip() + handicap).as_micros() + u128::from(their_us / 4);
             Some((if Some(contact.address) == present { score_us * 7 / 8 } else { score_us }, contact))
         });
         nearer.min_by_key(|&(score_us, _)| score_us).map(|(_, contact)| contact.source())

@@ -1,0 +1,154 @@
+//! One node that reads from this one: what it lacks, and the chunks on their way to it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::{KeyFilter, Time, TokenBucket};
+
+use super::cache::{CACHE_BYTES, ChunkCache};
+use super::chunk::Chunk;
+use super::ranges::{Point, Ranges};
+use super::sieve::Sieve;
+use super::transport::{Receiver, Sender};
+use crate::contact::Source;
+use crate::position::Position;
+use crate::span::Span;
+use crate::status::Counters;
+use crate::streams::{LONG_GAP_FRAMES, Streams};
+use crate::wire::{ChunkKey, ChunkWants};
+
+/// More is fetched for a reader only while it is less than this far behind in the cache. Otherwise that would push
+/// out chunks that it has yet to take.
+const CREDIT_BYTES: u64 = CACHE_BYTES / 3;
+
+pub(super) enum Sifting {
+    /// It takes whole chunks.
+    Off,
+    /// There is no room for its sieve until another reader has finished.
+    Queued,
+    Uploading,
+    On(Sieve),
+}
+
+pub(super) struct Reader {
+    pub address: SocketAddr,
+    pub heard: Time,
+    pub hops: u8,
+    pub round_trip: Duration,
+    pub is_far_behind: bool,
+    /// Less what is on its way.
+    wanted: Ranges,
+    /// The parts of that which are not at hand: those that the log has yet to supply, and the rest.
+    pub from_log: Ranges,
+    pub from_source: Ranges,
+    /// The offset in the cache before which it wants nothing, or has skipped.
+    cursor: u64,
+    pub log_cursor: Point,
+    pub sifting: Sifting,
+    pub sender: Sender<Chunk>,
+    /// For its sieve.
+    pub receiver: Receiver,
+    pub share: TokenBucket,
+}
+
+impl Reader {
+    pub fn new(now: Time, address: SocketAddr, wants: &ChunkWants, channel: u32, share: TokenBucket) -> Self {
+        let round_trip = Duration::from_millis(wants.round_trip_ms.into());
+        let (wanted, from_log, from_source, log_cursor, receiver) = Default::default();
+        Self {
+            address,
+            heard: now,
+            hops: wants.hops,
+            round_trip,
+            is_far_behind: false,
+            wanted,
+            from_log,
+            from_source,
+            cursor: u64::MAX,
+            log_cursor,
+            sifting: Sifting::Off,
+            sender: Sender::new(now, Source { address, round_trip }, channel),
+            receiver,
+            share,
+        }
+    }
+
+    /// Leaves all that is not at hand in `from_source`.
+    pub fn want(&mut self, mut wanted: Ranges, cache: &ChunkCache, streams: &Streams) {
+        self.is_far_behind = wanted.iter().any(|(_, span)| span.len() > LONG_GAP_FRAMES);
+        self.sender.unfinished().for_each(|chunk| wanted.remove(chunk.stream, chunk.span));
+        self.from_source = wanted.clone();
+        self.wanted = wanted;
+        cache.chunks().for_each(|chunk| self.from_source.remove(chunk.stream, chunk.span));
+        in_history(streams).for_each(|(stream, span)| self.from_source.remove(stream, span));
+        if self.cursor >= cache.end() {
+            self.cursor = cache.start();
+        }
+        self.advance(cache);
+    }
+
+    /// Moves the cursor to the next chunk that it wants. If the cache has overtaken it, it skips well ahead, and so
+    /// is left with a few long gaps and not many short ones.
+    pub fn advance<'a>(&mut self, cache: &'a ChunkCache) -> Option<&'a Chunk> {
+        if self.cursor < cache.start() {
+            self.cursor = cache.end().saturating_sub(CREDIT_BYTES);
+        }
+        let next = cache.from(self.cursor).find(|(_, chunk)| self.wanted.overlaps(chunk.stream, chunk.span));
+        self.cursor = next.map_or(cache.end(), |&(offset, _)| offset);
+        next.map(|(_, chunk)| chunk)
+    }
+
+    /// How far it is behind in the cache, if it has credit.
+    pub fn credit_lag(&self, cache: &ChunkCache) -> Option<u64> {
+        Some(cache.end().saturating_sub(self.cursor)).filter(|&lag| lag < CREDIT_BYTES && self.is_ready())
+    }
+
+    fn is_ready(&self) -> bool {
+        matches!(self.sifting, Sifting::Off | Sifting::On(_))
+    }
+
+    /// Starts a chunk that is at hand, if there is room for one. Returns whether it did.
+    pub fn start_chunk(&mut self, cache: &ChunkCache, streams: &Streams, counters: &mut Counters) -> bool {
+        if !self.is_ready() || !self.sender.is_starved() {
+            return false;
+        }
+        let Some(chunk) = self.advance(cache).cloned().or_else(|| self.cut_from_history(streams)) else {
+            return false;
+        };
+        self.wanted.remove(chunk.stream, chunk.span);
+        self.advance(cache);
+        let sifted = if let Sifting::On(sieve) = &self.sifting { sieve.sift(&chunk, counters) } else { None };
+        self.sender.push(sifted.unwrap_or(chunk));
+        true
+    }
+
+    fn cut_from_history(&self, streams: &Streams) -> Option<Chunk> {
+        let (stream, span) = in_history(streams)
+            .find_map(|(stream, held)| Some((stream, self.wanted.within(stream, held).next()?)))?;
+        // The frame that covers a position can lie any way beyond it.
+        let frames = streams.get(stream).history.overlapping(Span { through: Position(u64::MAX), ..span });
+        Chunk::cut(stream, span.intersection(ChunkKey::after(stream, span.after).whole())?, frames)
+    }
+
+    pub fn next_log_chunk(&self) -> Option<ChunkKey> {
+        let (stream, span) = self.from_log.carousel(self.log_cursor).next()?;
+        Some(ChunkKey::after(stream, span.after))
+    }
+
+    /// What its sieve takes, or may soon.
+    pub fn sieve_bytes(&self) -> usize {
+        match &self.sifting {
+            Sifting::Off | Sifting::Queued => 0,
+            Sifting::Uploading if self.receiver.bytes() > 0 => self.receiver.bytes(),
+            Sifting::Uploading => KeyFilter::MAX_BYTES,
+            Sifting::On(sieve) => sieve.bytes(),
+        }
+    }
+}
+
+fn in_history(streams: &Streams) -> impl Iterator<Item = (u8, Span)> {
+    streams.iter().flat_map(|(index, stream)| {
+        let kept = Span { after: stream.history.floor(), through: Position(u64::MAX) };
+        stream.held.within(kept).map(move |span| (index, span))
+    })
+}
