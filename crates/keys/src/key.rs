@@ -20,6 +20,13 @@ impl Url {
         Ok(Self::from_request(host, target))
     }
 
+    /// The host, any port, and the rest as it was written.
+    pub fn split(url: &[u8]) -> Result<(Host, Option<u16>, &[u8]), KeyError> {
+        let (authority, target) = split_authority(url)?;
+        let last = authority.rsplit(|&byte| byte == b':').next().filter(|last| last.len() < authority.len());
+        Ok((Host::parse(authority)?, last.and_then(|port| str::from_utf8(port).ok()?.parse().ok()), target))
+    }
+
     /// Takes a request's host, and its path and query as they were sent.
     pub fn from_request(host: Host, target: impl AsRef<[u8]>) -> Self {
         let (target, _fragment) = split_before(target.as_ref(), b"#");
@@ -40,19 +47,21 @@ impl Url {
         Self { host, ..self.clone() }
     }
 
-    pub(crate) fn path(&self) -> &[u8] {
+    /// In its one spelling, which is UTF-8.
+    pub fn path(&self) -> &[u8] {
         &self.target[..self.path_bytes]
     }
 
-    pub(crate) fn has_query(&self) -> bool {
+    pub fn has_query(&self) -> bool {
         self.path_bytes < self.target.len()
     }
 
-    pub(crate) fn target(&self) -> &[u8] {
+    /// The path and the query, in their one spelling.
+    pub fn target(&self) -> &[u8] {
         &self.target
     }
 
-    pub(crate) fn segments(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn segments(&self) -> impl Iterator<Item = &[u8]> {
         self.path().split(|&byte| byte == b'/').filter(|segment| !segment.is_empty())
     }
 }
@@ -82,6 +91,10 @@ impl Prefix {
     pub fn on_host(&self, host: Host) -> Self {
         Self(self.0.on_host(host))
     }
+
+    pub fn segments(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.segments()
+    }
 }
 
 /// One tag, of any length. Letter case and surrounding blanks make no difference.
@@ -101,6 +114,11 @@ impl Tag {
         let mut lower = Buffer::from_slice(tag);
         lower.make_ascii_lowercase();
         Ok(Self(lower))
+    }
+
+    /// In its one spelling, which is UTF-8.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
     }
 
     /// Whether a header of this lower-case name lists tags. Every cache and framework has a name of its own.
@@ -140,6 +158,11 @@ fn split_before<'a>(bytes: &'a [u8], delimiters: &[u8]) -> (&'a [u8], &'a [u8]) 
 }
 
 fn split_host(url: &[u8]) -> Result<(Host, &[u8]), KeyError> {
+    let (authority, target) = split_authority(url)?;
+    Ok((Host::parse(authority)?, target))
+}
+
+fn split_authority(url: &[u8]) -> Result<(&[u8], &[u8]), KeyError> {
     if url.len() > MAX_SPELLING_BYTES {
         return Err(KeyError::TooLong);
     }
@@ -156,5 +179,5 @@ fn split_host(url: &[u8]) -> Result<(Host, &[u8]), KeyError> {
     };
     let (authority, target) = split_before(url, b"/?#");
     let after_user = authority.iter().rposition(|&byte| byte == b'@').map_or(0, |at| at + 1);
-    Ok((Host::parse(&authority[after_user..])?, target))
+    Ok((&authority[after_user..], target))
 }

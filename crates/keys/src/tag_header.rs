@@ -8,16 +8,22 @@ use crate::{PublisherKeys, Tag};
 pub const MAX_TAGS: usize = 16_384;
 
 impl PublisherKeys {
-    /// Adds the tags in one line of a header, if its lower-case name is one of those that list tags.
+    /// Adds the fingerprints of [`Tag::for_each_in_header`].
     pub fn tags_in_header(&self, name: &str, line: &[u8], found: &mut Vec<Fingerprint>) {
+        Tag::for_each_in_header(name, line, |tag| found.push(self.tag(&tag)));
+    }
+}
+
+impl Tag {
+    /// Gives each tag in one line of a header, if its lower-case name is one of those that list tags.
+    pub fn for_each_in_header(name: &str, line: &[u8], mut found: impl FnMut(Self)) {
         // An item of several words also counts whole, since logs may hold a purge of that fingerprint.
         let mut add = |item: &[u8]| {
-            let words = Tag::split(item).filter(|word| word.len() < item.len());
-            found
-                .extend(words.chain([item]).filter_map(|tag| Tag::parse(tag).ok()).map(|tag| self.tag(&tag)));
+            let words = Self::split(item).filter(|word| word.len() < item.len());
+            words.chain([item]).filter_map(|tag| Self::parse(tag).ok()).for_each(&mut found);
         };
         match name {
-            _ if !Tag::is_header(name) => {}
+            _ if !Self::is_header(name) => {}
             "cache-groups" => group_names(line).iter().for_each(|group| add(group)),
             "surrogate-key" | "xkey" => line.split(u8::is_ascii_whitespace).for_each(add),
             _ => line.split(|&byte| byte == b',').for_each(add),

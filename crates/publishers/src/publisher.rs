@@ -50,7 +50,11 @@ impl TokenHash {
 
     /// A short public name, by which an operator lists and revokes the token.
     pub fn id(&self) -> String {
-        hex::encode(&self.0[..TOKEN_ID_BYTES])
+        hex::encode(self.id_bytes())
+    }
+
+    pub fn id_bytes(&self) -> [u8; TOKEN_ID_BYTES] {
+        std::array::from_fn(|index| self.0[index])
     }
 
     /// The first bytes of the hash that an ID names.

@@ -12,6 +12,8 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::{IntakeEntry, files};
 
+const MAX_NAME_BYTES: usize = 160;
+
 /// The section that holds one role's own settings.
 pub trait RoleSettings: Serialize + DeserializeOwned {
     /// `edge`, `agent` or `intake`.
@@ -29,6 +31,8 @@ pub struct Config<S> {
     /// The local UDP address, if it differs, as behind one-to-one NAT.
     pub bind: Option<SocketAddr>,
     pub city: String,
+    /// What an edge calls itself in its replies. The default is its city and a hash of its address.
+    pub name: Option<String>,
     /// Latitude and longitude, for the status map.
     pub location: Option<(f32, f32)>,
     #[serde(default = "default_admin::<S>")]
@@ -80,6 +84,7 @@ impl<S: RoleSettings> Config<S> {
             address,
             bind: None,
             city: city.into(),
+            name: None,
             location: None,
             admin: default_admin::<S>(),
             secrets: default_secrets(),
@@ -168,6 +173,14 @@ impl<S: RoleSettings> Config<S> {
 
     pub fn check(&self) -> Result<()> {
         check_city(&self.city)?;
+        let is_name = |name: &String| {
+            (1..=MAX_NAME_BYTES).contains(&name.len())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.%".contains(&byte))
+        };
+        ensure!(
+            self.name.as_ref().is_none_or(is_name),
+            "`name` must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_' or '.'"
+        );
         ensure!(
             self.threads.is_none_or(|threads| (1..=1024).contains(&threads)),
             "`threads` must be from 1 to 1024"

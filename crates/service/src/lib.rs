@@ -1,12 +1,15 @@
 //! What makes a protocol thread into a daemon: its config, secrets, publishers, HTTP and TLS, and the admin port.
 
 mod admin;
+mod calls;
 mod config;
 pub mod files;
 pub mod http;
+pub mod inquiry;
 mod intake_entry;
 mod logging;
 mod node;
+mod per_publisher;
 pub mod pool;
 mod publishers;
 mod reload;
@@ -14,10 +17,12 @@ mod secrets;
 pub mod tls;
 
 pub use admin::{Admin, Status, Verifier, sign};
+pub use calls::Calls;
 pub use config::{Config, RoleSettings};
 pub use intake_entry::{IntakeEntry, is_dns_name};
 pub use logging::init_logging;
-pub use node::Node;
+pub use node::{Node, city_in_name};
+pub use per_publisher::PerPublisher;
 pub use publishers::{Installer, LivePublishers, file as publishers_file, table_content};
 pub use secrets::{Key, Secrets, new_token, random_u64};
 pub use tls::TlsFiles;

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use aws_lc_rs::hmac;
 use larkspur_path::Paths;
 use larkspur_protocol::City;
 use larkspur_runtime::{
     Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
 };
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -17,6 +19,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::admin::{METRIC_PREFIX, Port};
+use crate::calls::{Calls, Queues};
 use crate::files::Watch;
 use crate::reload::{Loaded, Reloader};
 use crate::{Admin, Config, LivePublishers, RoleSettings, Secrets, Verifier, http};
@@ -28,6 +31,10 @@ const READINESS_INTERVAL: Duration = Duration::from_secs(1);
 /// from the public fields, builds its [`Machine`] and calls [`Node::run`].
 pub struct Node {
     pub clock: Clock,
+    /// As in [`Config::name`]. A header can carry it as it is.
+    pub name: String,
+    /// The role's [`Machine`] must pass messages to and from it.
+    pub calls: Calls,
     pub protocol: larkspur_protocol::Config,
     pub fingerprint_key: [u8; 32],
     /// Empty until the role's [`crate::Installer`] puts the network's table in force.
@@ -40,7 +47,7 @@ pub struct Node {
     /// For the role's own metrics. Their names get the prefix `larkspur_`.
     pub registry: Registry,
     /// Taken by `run`.
-    idle: Option<(Wiring, Reloader, TcpListener)>,
+    idle: Option<(Wiring, Reloader, TcpListener, Queues)>,
 }
 
 impl Node {
@@ -82,7 +89,10 @@ impl Node {
         for warning in &config.warnings {
             tracing::warn!(warning, "this intake's address must be learned from other nodes");
         }
+        let (calls, queues) = Calls::new(config.address, &secrets.fingerprint_key.0);
         Ok(Self {
+            name: config.name.clone().unwrap_or_else(|| default_name(config, &secrets)),
+            calls,
             clock: wiring.seams.clock.clone(),
             protocol,
             fingerprint_key: secrets.fingerprint_key.0,
@@ -91,7 +101,7 @@ impl Node {
             shutdown,
             observer: wiring.seams.observer.clone(),
             registry: Registry::with_prefix(METRIC_PREFIX),
-            idle: Some((wiring, reloader, admin)),
+            idle: Some((wiring, reloader, admin, queues)),
         })
     }
 
@@ -108,7 +118,8 @@ impl Node {
         machine: M,
         admin: Admin,
     ) -> Result<Protocol<M>> {
-        let (wiring, reloader, listener) = self.idle.take().context("this node is already running")?;
+        let (wiring, reloader, listener, queues) =
+            self.idle.take().context("this node is already running")?;
         larkspur_runtime::spawn(protocol.clone(), machine, wiring, self.shutdown.clone())?;
         let port = Port {
             protocol: protocol.clone(),
@@ -123,6 +134,8 @@ impl Node {
             shutdown: self.shutdown.clone(),
         };
         tokio::spawn(port.serve(listener));
+        let calls = self.calls.clone().run(queues, protocol.clone());
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(calls));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(reloader.run(protocol.clone())));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(log_readiness(protocol.clone())));
         if let Some(observer) = self.observer.clone() {
@@ -130,6 +143,19 @@ impl Node {
         }
         Ok(protocol)
     }
+}
+
+/// Readers see it, so it tells the city and hides the address.
+fn default_name<S>(config: &Config<S>, secrets: &Secrets) -> String {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &secrets.fingerprint_key.0);
+    let hash = hmac::sign(&key, format!("larkspur node name {}", config.address).as_bytes());
+    format!("{}-{}", city_in_name(&config.city), hex::encode(&hash.as_ref()[..3]))
+}
+
+/// How a city is spelt at the start of its nodes' names.
+pub fn city_in_name(city: &str) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+    utf8_percent_encode(city, ESCAPED).to_string()
 }
 
 fn bind<S>(config: &Config<S>) -> Result<Socket> {

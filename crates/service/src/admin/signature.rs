@@ -6,6 +6,9 @@
 use std::collections::VecDeque;
 
 use aws_lc_rs::{digest, hmac};
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 
 use crate::Secrets;
@@ -45,6 +48,21 @@ impl Verifier {
         issued.truncate(MAX_CHALLENGES - 1);
         issued.push_front(challenge.clone());
         challenge
+    }
+
+    pub async fn signed_body(
+        &self,
+        headers: &HeaderMap,
+        body: Body,
+        limit: usize,
+    ) -> Result<Bytes, (StatusCode, String)> {
+        let refusal =
+            || (StatusCode::UNAUTHORIZED, "the request is not signed with this intake's secrets".to_owned());
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let permit = header.and_then(|header| self.verify(header)).ok_or_else(refusal)?;
+        let too_large = |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("the limit is {limit} bytes"));
+        let body = to_bytes(body, limit).await.map_err(too_large)?;
+        permit.covers(&body).then_some(body).ok_or_else(refusal)
     }
 
     /// Needs only the header, so a stranger's body is never read.

@@ -1,0 +1,88 @@
+//! Keeps the file within its retention and its cap, a little at a time, so that recording never waits for long.
+
+use anyhow::Result;
+use rusqlite::params;
+
+use crate::row::{Gap, MAX_SPAN_MS, Range, owner};
+use crate::store::Store;
+
+const ROWS_PER_STEP: usize = 4096;
+const PAGES_PER_STEP: usize = 2048;
+
+/// What is still to be evicted: so many bytes of each owner's oldest rows.
+#[derive(Default)]
+pub(crate) struct Eviction(Vec<(String, u64)>);
+
+impl Store {
+    /// The bytes in use, and the size of the file.
+    pub fn size(&self) -> Result<(u64, u64)> {
+        let value = |name| self.0.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
+        let (page_bytes, pages) = (value("page_size")?, value("page_count")?);
+        Ok(((pages - value("freelist_count")?) * page_bytes, pages * page_bytes))
+    }
+
+    pub fn expire(&self, before_ms: u64) -> Result<()> {
+        self.0.execute(
+            "DELETE FROM rows WHERE rowid IN (SELECT rowid FROM rows WHERE last_ms < ? LIMIT ?)",
+            params![before_ms, ROWS_PER_STEP],
+        )?;
+        self.0.execute("DELETE FROM gaps WHERE last_ms < ?", [before_ms])?;
+        self.0.execute("DELETE FROM cursors WHERE last_ms < ?", [before_ms])?;
+        Ok(())
+    }
+}
+
+impl Eviction {
+    /// Once seven eighths of `cap` are in use, it cuts the largest owners down to one level, which leaves three quarters.
+    pub fn step(&mut self, store: &Store, cap: u64, now_ms: u64) -> Result<()> {
+        // The newest tails are about to be filed, and are not any one publisher's to lose.
+        let tails_before_ms = now_ms.saturating_sub(2 * MAX_SPAN_MS);
+        let (used, file) = store.size()?;
+        if self.0.is_empty() && used > cap / 8 * 7 {
+            let mut statement = store.0.prepare(
+                "SELECT owner, sum(bytes) FROM rows INDEXED BY by_owner WHERE owner != ? OR last_ms < ? GROUP BY owner",
+            )?;
+            let sizes = statement.query_map(params![owner::TAIL, tails_before_ms], |row| row.try_into())?;
+            self.0 = cuts(sizes.collect::<Result<_, _>>()?, used - cap / 4 * 3);
+        }
+        if !self.0.is_empty() {
+            self.evict(store)?;
+        }
+        if file > cap {
+            let mut vacuum = store.0.prepare(&format!("PRAGMA incremental_vacuum({PAGES_PER_STEP})"))?;
+            vacuum.query_map([], |_| Ok(()))?.collect::<Result<(), _>>()?;
+        }
+        Ok(())
+    }
+
+    fn evict(&mut self, store: &Store) -> Result<()> {
+        let transaction = store.0.unchecked_transaction()?;
+        let mut remove = store.0.prepare(
+            "DELETE FROM rows WHERE rowid = (SELECT rowid FROM rows WHERE owner = ? ORDER BY last_ms LIMIT 1)
+             RETURNING bytes, first_ms, last_ms",
+        )?;
+        for _ in 0..ROWS_PER_STEP {
+            let Some((owner, excess)) = self.0.last_mut() else { break };
+            let removed = remove.query_map([&*owner], |row| row.try_into())?.next().transpose()?;
+            if let Some((_, first, last)) = removed {
+                store.add_gap(&Gap { owner: owner.clone(), times_ms: Range { first, last } })?;
+            }
+            *excess = removed.map_or(0, |(bytes, ..)| excess.saturating_sub(bytes));
+            self.0.pop_if(|(_, excess)| *excess == 0);
+        }
+        Ok(transaction.commit()?)
+    }
+}
+
+/// What each owner must lose, so that `excess` is freed and none keeps more than one that loses any.
+fn cuts(mut sizes: Vec<(String, u64)>, excess: u64) -> Vec<(String, u64)> {
+    sizes.sort_unstable_by_key(|(_, bytes)| *bytes);
+    let mut room = sizes.iter().map(|(_, bytes)| bytes).sum::<u64>().saturating_sub(excess);
+    let mut spared = 0;
+    while spared < sizes.len() && sizes[spared].1 <= room / (sizes.len() - spared) as u64 {
+        room -= sizes[spared].1;
+        spared += 1;
+    }
+    let level = room / (sizes.len() - spared).max(1) as u64;
+    sizes.drain(spared..).map(|(owner, bytes)| (owner, bytes - level)).collect()
+}

@@ -1,0 +1,190 @@
+//! A request's keys as text, each in its one spelling.
+
+use larkspur_keys::{Host, Prefix, Tag, Url};
+use percent_encoding::percent_encode_byte;
+use serde::{Deserialize, Serialize};
+
+/// Keys past this are counted, but their text is not kept.
+const MAX_LIST_BYTES: usize = 1 << 20;
+/// UTF-8 never has this byte.
+const END: u8 = 0xff;
+
+/// The values are part of the format on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum KeyKind {
+    Url = b'u',
+    /// A path with any query.
+    Queries = b'q',
+    Tag = b't',
+    Prefix = b'p',
+    Host = b'h',
+    Everything = b'e',
+}
+
+/// For each key a byte of [`KeyKind`], its text and [`END`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyList {
+    count: u32,
+    omitted: u32,
+    #[serde(with = "serde_bytes")]
+    packed: Vec<u8>,
+}
+
+/// How a request was understood.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Understood {
+    pub urls: Vec<String>,
+    pub tags: Vec<String>,
+    pub prefixes: Vec<String>,
+    pub hosts: Vec<String>,
+    pub all: bool,
+    pub soft: bool,
+    /// How many more keys there were.
+    pub omitted: u32,
+}
+
+impl KeyList {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { packed: Vec::with_capacity(bytes.min(MAX_LIST_BYTES)), ..Self::default() }
+    }
+
+    pub fn push_url(&mut self, url: &Url) {
+        self.push(KeyKind::Url, [url.host().as_str().as_bytes(), url.target()]);
+    }
+
+    pub fn push_queries(&mut self, url: &Url) {
+        self.push(KeyKind::Queries, [url.host().as_str().as_bytes(), url.path()]);
+    }
+
+    pub fn push_tag(&mut self, tag: &Tag) {
+        self.push(KeyKind::Tag, [tag.as_bytes()]);
+    }
+
+    pub fn push_prefix(&mut self, prefix: &Prefix) {
+        self.push_path(prefix.host(), prefix.segments());
+    }
+
+    pub fn push_host(&mut self, host: &Host) {
+        self.push_path(host, std::iter::empty());
+    }
+
+    pub fn push_everything(&mut self) {
+        self.push(KeyKind::Everything, []);
+    }
+
+    pub(crate) fn push_path<'a>(&mut self, host: &'a Host, segments: impl Iterator<Item = &'a [u8]>) {
+        let mut path = segments.flat_map(|segment| [b"/", segment]).peekable();
+        let kind = if path.peek().is_some() { KeyKind::Prefix } else { KeyKind::Host };
+        self.push(kind, [host.as_str().as_bytes()].into_iter().chain(path));
+    }
+
+    pub(crate) fn push<'a>(&mut self, kind: KeyKind, parts: impl IntoIterator<Item = &'a [u8]>) {
+        self.count += 1;
+        if self.packed.len() >= MAX_LIST_BYTES && kind != KeyKind::Everything {
+            self.omitted += 1;
+            return;
+        }
+        self.packed.push(kind as u8);
+        parts.into_iter().for_each(|part| self.packed.extend_from_slice(part));
+        self.packed.push(END);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.packed.len()
+    }
+
+    /// Whether the text of some keys is missing.
+    pub fn is_abridged(&self) -> bool {
+        self.omitted > 0
+    }
+
+    /// Kinds from a later release are passed over.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (KeyKind, &[u8])> {
+        use KeyKind::{Everything, Host, Prefix, Queries, Tag, Url};
+        let mut start = 0;
+        memchr::memchr_iter(END, &self.packed).filter_map(move |end| {
+            let (&byte, text) = self.packed[std::mem::replace(&mut start, end + 1)..end].split_first()?;
+            let kind =
+                [Url, Tag, Prefix, Queries, Host, Everything].into_iter().find(|&kind| kind as u8 == byte)?;
+            Some((kind, text))
+        })
+    }
+
+    /// The first keys that fit in so many bytes, and whether it is for everything.
+    pub(crate) fn shortened(&self, bytes: usize) -> Self {
+        let mut short = Self::default();
+        self.first(bytes).for_each(|(kind, text)| short.push(kind, [text]));
+        Self { count: self.count, omitted: self.count.saturating_sub(short.count), ..short }
+    }
+
+    fn first(&self, bytes: usize) -> impl Iterator<Item = (KeyKind, &[u8])> {
+        let mut used = 0;
+        let fitting = self.iter().take_while(move |(_, text)| {
+            used += text.len() + 2;
+            used <= bytes
+        });
+        // An order puts it last.
+        let is_for_everything = self.packed.ends_with(&[END, KeyKind::Everything as u8, END])
+            || self.packed.starts_with(&[KeyKind::Everything as u8]);
+        let everything = is_for_everything.then_some((KeyKind::Everything, &[][..]));
+        fitting.filter(|(kind, _)| *kind != KeyKind::Everything).chain(everything)
+    }
+
+    /// Lists the first keys that fit in so many bytes.
+    pub fn understood(&self, soft: bool, bytes: usize) -> Understood {
+        let mut understood = Understood { soft, omitted: self.count, ..Understood::default() };
+        for (kind, text) in self.first(bytes) {
+            understood.omitted = understood.omitted.saturating_sub(1);
+            match kind {
+                KeyKind::Url | KeyKind::Queries => understood.urls.push(show(kind, text)),
+                KeyKind::Tag => understood.tags.push(show(kind, text)),
+                KeyKind::Prefix => understood.prefixes.push(show(kind, text)),
+                KeyKind::Host => understood.hosts.push(show(kind, text)),
+                KeyKind::Everything => understood.all = true,
+            }
+        }
+        understood
+    }
+}
+
+impl KeyKind {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Url | Self::Queries => "url",
+            Self::Tag => "tag",
+            Self::Prefix => "prefix",
+            Self::Host => "host",
+            Self::Everything => "all",
+        }
+    }
+}
+
+/// A key as a publisher would write it. In a path, whatever could be read as a pattern or a separator is escaped.
+pub(crate) fn show(kind: KeyKind, text: &[u8]) -> String {
+    let (before, after) = match kind {
+        KeyKind::Url => ("https://", ""),
+        KeyKind::Queries => ("https://", "?*"),
+        KeyKind::Prefix => ("", ""),
+        KeyKind::Tag | KeyKind::Host | KeyKind::Everything => return String::from_utf8_lossy(text).into(),
+    };
+    let is_plain = |byte: u8| {
+        byte.is_ascii_alphanumeric()
+            | matches!(byte, b'-'..=b':' | b'_' | b'=' | b'?' | b'&' | b'%' | b'~' | b'@')
+    };
+    let (host, path) = text.split_at(memchr::memchr(b'/', text).unwrap_or(text.len()));
+    let mut shown = Vec::with_capacity(before.len() + text.len() + after.len());
+    shown.extend_from_slice(before.as_bytes());
+    shown.extend_from_slice(host);
+    for run in path.split_inclusive(|&byte| !is_plain(byte)) {
+        match run.split_last() {
+            Some((&last, plain)) if !is_plain(last) => {
+                shown.extend_from_slice(plain);
+                shown.extend_from_slice(percent_encode_byte(last).as_bytes());
+            }
+            _ => shown.extend_from_slice(run),
+        }
+    }
+    shown.extend_from_slice(after.as_bytes());
+    String::from_utf8(shown).unwrap_or_default()
+}

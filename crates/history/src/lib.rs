@@ -1,0 +1,24 @@
+//! The history of purges: who purged what, and when. It is apart from the log, which holds only fingerprints.
+//!
+//! A [`Recorder`] packs each acknowledged request into rows of an SQLite file. Rows never change, so another intake
+//! keeps a copy by asking for those that it lacks. A [`Query`] goes to every intake, and their [`Findings`] are
+//! merged into an [`Outcome`]. This crate has no network: the intake carries those messages.
+
+mod eviction;
+mod keys;
+mod merge;
+mod packer;
+mod record;
+mod recorder;
+mod relation;
+mod row;
+mod search;
+mod store;
+
+pub use keys::{KeyKind, KeyList, Understood};
+pub use merge::{Doubt, Outcome};
+pub use record::{Api, Record, Request, Spot, wall_ms};
+pub use recorder::{Options, Recorder};
+pub use relation::{Match, Relation, Subject};
+pub use row::{Lane, Rows, Wanted};
+pub use search::{Findings, Found, Query};

@@ -1,0 +1,201 @@
+//! Packs records into rows. A row for each request would cost the intake more than the purge does.
+//!
+//! Records go to disk within moments, all publishers together, as a tail. Once a minute they are filed again, in
+//! a row for each publisher, and the tails are dropped. A publisher that sends a great deal gets its own rows at once.
+
+use std::time::Duration;
+
+use larkspur_types::{Time, TokenBucket};
+use rustc_hash::FxHashMap;
+
+use crate::record::Record;
+use crate::row::{Lane, MAX_SPAN_MS, Range, Row, Source, owner};
+
+/// About 200 requests a second. Beyond it a publisher's records take the bulk lane.
+const QUIET_BYTES_PER_S: u64 = 16 << 10;
+const QUIET_BURST: Duration = Duration::from_secs(16);
+const FULL_ROW_BYTES: usize = 256 << 10;
+const DONE_INTERVAL_MS: u64 = 1000;
+
+#[derive(Default)]
+struct Block {
+    bytes: Vec<u8>,
+    times_ms: Range,
+    positions: Range,
+}
+
+struct Account {
+    allowance: TokenBucket,
+    unfiled: Block,
+}
+
+pub(crate) struct Packer {
+    out: Sealer,
+    accounts: FxHashMap<String, Account>,
+    bulk: FxHashMap<String, Block>,
+    tail: Block,
+    done: Block,
+    done_through: u64,
+    done_sealed_ms: u64,
+    filed_ms: u64,
+    unfiled_bytes: usize,
+    encoded: Vec<u8>,
+}
+
+struct Sealer {
+    /// With the last number used, by lane.
+    sources: [(Source, u64); 2],
+    rows: Vec<Row>,
+}
+
+impl Block {
+    fn add(&mut self, at_ms: u64, position: u64, item: &[u8]) {
+        (self.times_ms, self.positions) = match self.bytes.is_empty() {
+            true => (Range::at(at_ms), Range::at(position)),
+            false => (self.times_ms.including(at_ms), self.positions.including(position)),
+        };
+        self.bytes.extend_from_slice(item);
+    }
+}
+
+impl Sealer {
+    fn seal(&mut self, lane: Lane, owner: &str, block: &mut Block) {
+        if !block.bytes.is_empty() {
+            let data = lz4_flex::compress_prepend_size(&block.bytes);
+            block.bytes.clear();
+            self.push(lane, owner, block.times_ms, block.positions, data);
+        }
+    }
+
+    fn mark(&mut self, lane: Lane, owner: &str, now_ms: u64) {
+        self.push(lane, owner, Range::at(now_ms), Range::default(), Vec::new());
+    }
+
+    fn push(&mut self, lane: Lane, owner: &str, times_ms: Range, positions: Range, data: Vec<u8>) {
+        let (source, number) = &mut self.sources[lane as usize];
+        *number += 1;
+        self.rows.push(Row {
+            source: *source,
+            number: *number,
+            owner: owner.into(),
+            times_ms,
+            positions,
+            data,
+        });
+    }
+}
+
+impl Packer {
+    pub fn new(now_ms: u64, random: u64, stream: u8) -> Self {
+        let lanes = [Lane::Quiet, Lane::Bulk];
+        let sources = lanes.map(|lane| (Source::new(now_ms, random, stream, lane), 0));
+        let mut out = Sealer { sources, rows: Vec::new() };
+        lanes.into_iter().for_each(|lane| out.mark(lane, owner::START, now_ms));
+        let (accounts, bulk, tail, done, encoded) = Default::default();
+        let (done_through, done_sealed_ms, unfiled_bytes) = (0, 0, 0);
+        Self {
+            out,
+            accounts,
+            bulk,
+            tail,
+            done,
+            done_through,
+            done_sealed_ms,
+            filed_ms: now_ms,
+            unfiled_bytes,
+            encoded,
+        }
+    }
+
+    pub fn run(&self) -> Source {
+        self.out.sources[0].0
+    }
+
+    pub fn add(&mut self, record: &Record) {
+        let (at_ms, position) = (record.spot.at_ms, record.spot.id().position.0);
+        self.file_if_due(at_ms, usize::MAX);
+        self.encoded.clear();
+        postcard::to_io(record, &mut self.encoded).expect("a Vec takes any write");
+        let (publisher, now) = (&record.request.publisher, Time::from_nanos(at_ms * 1_000_000));
+        let account = match self.accounts.get_mut(publisher) {
+            Some(account) => account,
+            None => self.accounts.entry(publisher.clone()).or_insert(Account {
+                allowance: TokenBucket::new(QUIET_BYTES_PER_S, QUIET_BURST),
+                unfiled: Block::default(),
+            }),
+        };
+        let (lane, owner, block) = if account.allowance.is_ready(now) {
+            account.allowance.spend(now, self.encoded.len());
+            account.unfiled.add(at_ms, position, &self.encoded);
+            self.unfiled_bytes += self.encoded.len();
+            (Lane::Quiet, owner::TAIL, &mut self.tail)
+        } else {
+            (Lane::Bulk, &publisher[..], self.bulk.entry(publisher.clone()).or_default())
+        };
+        block.add(at_ms, position, &self.encoded);
+        if block.bytes.len() >= FULL_ROW_BYTES {
+            self.out.seal(lane, owner, block);
+        }
+    }
+
+    /// Notes that this intake's stream is done as far as `position`.
+    pub fn add_done(&mut self, now_ms: u64, position: u64) {
+        if position > self.done_through {
+            self.done_through = position;
+            let item = postcard::to_stdvec(&(position, now_ms)).expect("a Vec takes any write");
+            self.done.add(now_ms, position, &item);
+        }
+    }
+
+    /// Rows for every record so far. With `is_urgent`, they also have every time of being done.
+    pub fn take_rows(&mut self, now_ms: u64, most_unfiled_bytes: usize, is_urgent: bool) -> Vec<Row> {
+        self.file_if_due(now_ms, most_unfiled_bytes);
+        self.seal_newest();
+        if !self.done.bytes.is_empty()
+            && (is_urgent || now_ms.abs_diff(self.done_sealed_ms) >= DONE_INTERVAL_MS)
+        {
+            self.done_sealed_ms = now_ms;
+            self.out.seal(Lane::Quiet, owner::DONE, &mut self.done);
+        }
+        std::mem::take(&mut self.out.rows)
+    }
+
+    /// For rows that could not be written, and are to be tried again.
+    pub fn put_back(&mut self, rows: impl Iterator<Item = Row>) {
+        self.out.rows.extend(rows);
+    }
+
+    /// The last rows of this run.
+    pub fn end(&mut self, now_ms: u64) -> Vec<Row> {
+        self.out.rows = self.take_rows(now_ms, 0, true);
+        [Lane::Quiet, Lane::Bulk].into_iter().for_each(|lane| self.out.mark(lane, owner::END, now_ms));
+        std::mem::take(&mut self.out.rows)
+    }
+
+    fn seal_newest(&mut self) {
+        self.out.seal(Lane::Quiet, owner::TAIL, &mut self.tail);
+        for (publisher, mut block) in self.bulk.drain() {
+            self.out.seal(Lane::Bulk, &publisher, &mut block);
+        }
+    }
+
+    /// The wall clock can step either way.
+    fn file_if_due(&mut self, now_ms: u64, most_unfiled_bytes: usize) {
+        if now_ms.abs_diff(self.filed_ms) < MAX_SPAN_MS / 2 && self.unfiled_bytes <= most_unfiled_bytes {
+            return;
+        }
+        self.filed_ms = now_ms;
+        self.tail.bytes.clear();
+        self.seal_newest();
+        // In the order of the indexes, so that each of their pages is written once.
+        let mut accounts: Vec<_> = self.accounts.iter_mut().collect();
+        accounts.sort_unstable_by_key(|(publisher, _)| *publisher);
+        for (publisher, account) in accounts {
+            self.out.seal(Lane::Quiet, publisher, &mut std::mem::take(&mut account.unfiled));
+        }
+        if std::mem::take(&mut self.unfiled_bytes) > 0 {
+            self.out.mark(Lane::Quiet, owner::FILED, now_ms);
+        }
+        self.accounts.retain(|_, account| !account.allowance.is_unused(Time::from_nanos(now_ms * 1_000_000)));
+    }
+}

@@ -1,0 +1,171 @@
+//! The unit that is stored, copied and evicted. A row never changes.
+
+use std::marker::PhantomData;
+
+use anyhow::Result;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Owners of rows that are not one publisher's. No publisher's ID has a slash.
+pub(crate) mod owner {
+    /// The newest records of all publishers, until they have been filed by publisher.
+    pub const TAIL: &str = "/tail";
+    /// Pairs of a position and the time by which it was done.
+    pub const DONE: &str = "/done";
+    /// Begins a source.
+    pub const START: &str = "/start";
+    /// Says that the source's earlier tails have been filed.
+    pub const FILED: &str = "/filed";
+    /// Says that the source has recorded all that its intake acknowledged.
+    pub const END: &str = "/end";
+
+    pub fn has_records(owner: &str) -> bool {
+        owner == TAIL || !owner.starts_with('/')
+    }
+}
+
+/// No row's records lie further apart in time.
+pub(crate) const MAX_SPAN_MS: u64 = 120_000;
+
+/// The lanes are copied independently, so a flood does not delay the copying of other publishers' records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    Quiet,
+    Bulk,
+}
+
+/// One lane of one run of an intake, whose rows are numbered in order. A restarted intake never goes on
+/// with an old source, so an old or empty disk cannot make it use a number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Source(pub u64);
+
+impl Source {
+    pub fn new(started_ms: u64, random: u64, stream: u8, lane: Lane) -> Self {
+        Self(started_ms << 20 | (random & 0x7fff) << 5 | u64::from(stream) << 1 | lane as u64)
+    }
+
+    pub fn started_ms(self) -> u64 {
+        self.0 >> 20
+    }
+
+    pub fn stream(self) -> u8 {
+        (self.0 >> 1 & 0xf) as u8
+    }
+
+    pub fn lane(self) -> Lane {
+        if self.0 & 1 == 0 { Lane::Quiet } else { Lane::Bulk }
+    }
+
+    /// The same for both lanes.
+    pub fn run(self) -> Self {
+        Self(self.0 & !1)
+    }
+}
+
+/// How far a store has come in one source.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    pub source: Source,
+    pub number: u64,
+    pub last_ms: u64,
+    pub has_ended: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Range {
+    pub first: u64,
+    pub last: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub source: Source,
+    pub number: u64,
+    pub owner: String,
+    pub times_ms: Range,
+    pub positions: Range,
+    /// A run of items in postcard, as one LZ4 block after its length.
+    #[serde(with = "serde_bytes")]
+    pub data: Vec<u8>,
+}
+
+/// A time in which some of an owner's records are missing. The tails' gap is every publisher's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Gap {
+    pub owner: String,
+    pub times_ms: Range,
+}
+
+/// Asks for the rows of one lane of a stream that the asker lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    pub(crate) stream: u8,
+    pub(crate) lane: Lane,
+    pub(crate) held: Vec<Cursor>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Rows {
+    pub(crate) rows: Vec<Row>,
+    pub(crate) gaps: Vec<Gap>,
+}
+
+impl Wanted {
+    /// The last number that the asker has of the cursor's source, if it wants rows beyond that.
+    pub(crate) fn after(&self, cursor: &Cursor) -> Option<u64> {
+        let held = self.held.iter().find(|held| held.source == cursor.source).map_or(0, |held| held.number);
+        let is_asked = (cursor.source.stream(), cursor.source.lane()) == (self.stream, self.lane);
+        (is_asked && held < cursor.number).then_some(held)
+    }
+}
+
+impl Rows {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+}
+
+impl Range {
+    pub fn at(value: u64) -> Self {
+        Self { first: value, last: value }
+    }
+
+    pub fn including(self, value: u64) -> Self {
+        Self { first: self.first.min(value), last: self.last.max(value) }
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+}
+
+/// The items of a row's data.
+pub(crate) struct Items<T> {
+    bytes: Vec<u8>,
+    read: usize,
+    item: PhantomData<T>,
+}
+
+impl<T> Items<T> {
+    pub fn of(data: &[u8]) -> Result<Self> {
+        // Damage must not be able to ask for gigabytes. LZ4 shrinks nothing by more than this.
+        let (length, block) = lz4_flex::block::uncompressed_size(data)?;
+        let bytes = lz4_flex::decompress(block, length.min(block.len() * 256))?;
+        Ok(Self { bytes, read: 0, item: PhantomData })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
+impl<T: DeserializeOwned> Iterator for Items<T> {
+    type Item = postcard::Result<T>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let rest = self.bytes.get(self.read..).filter(|rest| !rest.is_empty())?;
+        let taken = postcard::take_from_bytes(rest);
+        self.read = self.bytes.len() - taken.as_ref().map_or(0, |(_, rest)| rest.len());
+        Some(taken.map(|(item, _)| item))
+    }
+}

@@ -1,0 +1,202 @@
+//! Searches one intake's file, newest first, with a bound on the work and on the answer.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use larkspur_protocol::PurgeId;
+use rusqlite::{OptionalExtension, params};
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Record, Spot};
+use crate::relation::{Match, Matcher, Relation, Subject};
+use crate::row::{Cursor, Gap, Items, MAX_SPAN_MS, Range, Source, owner};
+use crate::store::Store;
+
+/// About a fifth of a second's work. A search that has read this much ends its page early.
+const SCAN_BYTES: usize = 48 << 20;
+/// Opening a row costs as much as reading this many bytes of it.
+const ROW_COST_BYTES: usize = 1 << 10;
+const ANSWER_BYTES: usize = 64 << 10;
+/// Other tags are the weakest of near misses, and must not crowd out the rest.
+const MAX_OTHER_TAGS: usize = 3;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    /// `None` is every publisher.
+    pub publisher: Option<String>,
+    /// `None` is every purge.
+    pub subject: Option<Subject>,
+    pub since_ms: u64,
+    /// Where the previous page ended.
+    pub before: Option<Spot>,
+    pub limit: usize,
+    /// How much of each purge's keys to list.
+    pub key_bytes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    pub record: Record,
+    pub matches: Vec<Match>,
+    /// When its intake knew that it was done.
+    pub done_ms: Option<u64>,
+}
+
+/// One intake's answer to a [`Query`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Findings {
+    /// Newest first.
+    pub(crate) found: Vec<Found>,
+    /// What lies before this has not been searched.
+    pub(crate) floor: Option<Spot>,
+    /// Times of purges whose text was too long to keep, and which may match.
+    pub(crate) abridged_ms: Option<Range>,
+    pub(crate) gaps: Vec<Gap>,
+    pub(crate) cursors: Vec<Cursor>,
+    pub(crate) own_run: Source,
+    pub(crate) expired_ms: u64,
+}
+
+impl Query {
+    pub(crate) fn times_ms(&self, floor: Option<Spot>) -> Range {
+        let first = self.since_ms.max(floor.map_or(0, |floor| floor.at_ms));
+        // SQLite's integers are signed.
+        let latest = i64::MAX as u64 - MAX_SPAN_MS;
+        Range {
+            first: first.min(latest),
+            last: self.before.map_or(latest, |before| before.at_ms.min(latest)),
+        }
+    }
+}
+
+/// The newest matches so far, within the limits of an answer.
+struct Page<'a> {
+    query: &'a Query,
+    matcher: Option<Matcher<'a>>,
+    found: BTreeMap<Spot, Found>,
+    bytes: usize,
+    floor: Option<Spot>,
+    other_tags: Vec<Spot>,
+    abridged_ms: Option<Range>,
+}
+
+impl Page<'_> {
+    fn offer(&mut self, mut record: Record) {
+        let (query, spot) = (self.query, record.spot);
+        let is_wanted = query.publisher.as_ref().is_none_or(|wanted| *wanted == record.request.publisher)
+            && spot.at_ms >= query.since_ms
+            && query.before.is_none_or(|before| spot < before)
+            && Some(spot) >= self.floor
+            && !self.found.contains_key(&spot);
+        if !is_wanted {
+            return;
+        }
+        let matches = self.matcher.as_ref().map(|matcher| matcher.matches(&record.request.keys));
+        match matches.as_deref() {
+            Some([]) if record.request.keys.is_abridged() => {
+                self.abridged_ms =
+                    Some(self.abridged_ms.unwrap_or(Range::at(spot.at_ms)).including(spot.at_ms));
+                return;
+            }
+            Some([]) => return,
+            Some([Match { relation: Relation::OtherTag, .. }, ..]) => {
+                self.other_tags.insert(self.other_tags.partition_point(|&other| other > spot), spot);
+                match self.other_tags.drain(MAX_OTHER_TAGS.min(self.other_tags.len())..).next() {
+                    Some(oldest) if oldest == spot => return,
+                    Some(oldest) => self.bytes -= self.found.remove(&oldest).as_ref().map_or(0, weight),
+                    None => {}
+                }
+            }
+            _ => {}
+        }
+        record.request.keys = record.request.keys.shortened(query.key_bytes);
+        let found = Found { record, matches: matches.unwrap_or_default(), done_ms: None };
+        self.bytes += weight(&found);
+        self.found.insert(spot, found);
+        while self.found.len() > 1 && (self.found.len() > query.limit || self.bytes > ANSWER_BYTES) {
+            self.bytes -= self.found.pop_first().map_or(0, |(_, oldest)| weight(&oldest));
+            self.floor = self.found.keys().next().copied();
+        }
+    }
+}
+
+fn weight(found: &Found) -> usize {
+    64 + found.record.request.keys.bytes() + found.matches.iter().map(|one| one.key.len()).sum::<usize>()
+}
+
+impl Store {
+    pub fn search(&self, query: &Query, own_run: Source, expired_ms: u64) -> Result<Findings> {
+        const IN_TIME: &str = "last_ms BETWEEN ?1 AND ?2 + ?3 AND first_ms <= ?2";
+        let rows_of = |condition| format!("SELECT last_ms, data FROM rows WHERE {IN_TIME} AND {condition}");
+        let rows = match query.publisher {
+            Some(_) => format!("{} UNION ALL {}", rows_of("owner = ?4"), rows_of("owner = ?5")),
+            None => rows_of("(+owner = ?5 OR owner NOT LIKE '/%')"),
+        };
+        let mut statement = self.0.prepare(&format!("{rows} ORDER BY last_ms DESC"))?;
+        let Range { first, last } = query.times_ms(None);
+        let mut rows = statement.query(params![first, last, MAX_SPAN_MS, query.publisher, owner::TAIL])?;
+
+        let (found, bytes, floor, other_tags, abridged_ms) = Default::default();
+        let matcher = query.subject.as_ref().map(Matcher::new);
+        let mut page = Page { query, matcher, found, bytes, floor, other_tags, abridged_ms };
+        let mut scanned = 0;
+        while let Some(row) = rows.next()? {
+            // Every record from here on is older than this.
+            let ceiling = Spot::first_at(row.get::<_, u64>(0)? + 1);
+            let has_moved_on = query.before.is_none_or(|before| ceiling < before);
+            if Some(ceiling) <= page.floor || scanned > SCAN_BYTES && has_moved_on {
+                page.floor = page.floor.max(Some(ceiling));
+                break;
+            }
+            let records = Items::of(row.get_ref(1)?.as_blob()?)?;
+            scanned += if has_moved_on { records.bytes() + ROW_COST_BYTES } else { 0 };
+            for record in records {
+                page.offer(record?);
+            }
+        }
+        let found = page.found.into_values().rev().map(|found| self.with_done_time(found));
+        Ok(Findings {
+            found: found.collect::<Result<_>>()?,
+            floor: page.floor,
+            abridged_ms: page.abridged_ms,
+            gaps: self.gaps(query.publisher.as_deref())?,
+            cursors: self.cursors()?,
+            own_run,
+            expired_ms,
+        })
+    }
+
+    pub fn find(&self, publisher: &str, id: PurgeId, key_bytes: usize) -> Result<Option<Found>> {
+        let mut statement = self.0.prepare(
+            "SELECT data FROM rows INDEXED BY by_position
+             WHERE owner = ?1 AND stream = ?2 AND last_position >= ?3 AND first_position <= ?3",
+        )?;
+        for owner in [owner::TAIL, publisher] {
+            let mut rows = statement.query(params![owner, id.stream, id.position.0])?;
+            while let Some(row) = rows.next()? {
+                for record in Items::<Record>::of(row.get_ref(0)?.as_blob()?)? {
+                    let mut record = record?;
+                    if record.spot.id() == id && record.request.publisher == publisher {
+                        record.request.keys = record.request.keys.shortened(key_bytes);
+                        return self
+                            .with_done_time(Found { record, matches: Vec::new(), done_ms: None })
+                            .map(Some);
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn with_done_time(&self, found: Found) -> Result<Found> {
+        let (id, at_ms) = (found.record.spot.id(), found.record.spot.at_ms);
+        let mut statement = self.0.prepare_cached(
+            "SELECT data FROM rows WHERE owner = ? AND stream = ? AND last_position >= ? ORDER BY last_position LIMIT 1",
+        )?;
+        let data = statement
+            .query_row(params![owner::DONE, id.stream, id.position.0], |row| row.get::<_, Vec<u8>>(0));
+        let Some(data) = data.optional()? else { return Ok(found) };
+        let mark = Items::<(u64, u64)>::of(&data)?.flatten().find(|&(through, _)| through >= id.position.0);
+        Ok(Found { done_ms: mark.map(|(_, done_ms)| done_ms.max(at_ms)), ..found })
+    }
+}

@@ -1,0 +1,152 @@
+//! The SQLite file: its tables, and the rows going in and out.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rusqlite::{Connection, OpenFlags, params};
+
+use crate::row::{Cursor, Gap, Range, Row, Rows, Source, Wanted, owner};
+
+pub(crate) const FILE_NAME: &str = "history.sqlite";
+const FORMAT: u32 = 1;
+/// One reply to [`Wanted`] ends with the row that passes this.
+const COPY_BYTES: usize = 512 << 10;
+/// What a row takes besides its data, with its indexes.
+const ROW_OVERHEAD_BYTES: usize = 200;
+
+const SCHEMA: &str = "
+    CREATE TABLE rows (
+        source INTEGER NOT NULL, number INTEGER NOT NULL, stream INTEGER NOT NULL, owner TEXT NOT NULL,
+        first_ms INTEGER NOT NULL, last_ms INTEGER NOT NULL,
+        first_position INTEGER NOT NULL, last_position INTEGER NOT NULL,
+        bytes INTEGER NOT NULL, data BLOB NOT NULL,
+        UNIQUE (source, number));
+    CREATE INDEX by_time ON rows (last_ms);
+    CREATE INDEX by_owner ON rows (owner, last_ms, bytes);
+    CREATE INDEX by_position ON rows (owner, stream, last_position, first_position);
+    CREATE TABLE cursors (
+        source INTEGER PRIMARY KEY, number INTEGER NOT NULL, last_ms INTEGER NOT NULL, has_ended INTEGER NOT NULL);
+    CREATE TABLE gaps (owner TEXT PRIMARY KEY, first_ms INTEGER NOT NULL, last_ms INTEGER NOT NULL);";
+
+pub(crate) struct Store(pub Connection);
+
+impl Store {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let connection = Connection::open(folder.join(FILE_NAME))?;
+        let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        ensure!(format <= FORMAT, "it has format {format}, which is from a later release");
+        // Commits are not synced. What a power cut loses comes back from the intake that has the copy.
+        connection.execute_batch(
+            "PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+             PRAGMA journal_size_limit = 4194304; PRAGMA cache_size = -16384;",
+        )?;
+        if format == 0 {
+            connection.execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT;"))?;
+        }
+        Ok(Self(connection))
+    }
+
+    /// It sees the file as it was at its first read.
+    pub fn snapshot(folder: &Path) -> Result<Self> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags(folder.join(FILE_NAME), flags)?;
+        connection.execute_batch("BEGIN")?;
+        Ok(Self(connection))
+    }
+
+    pub fn add(&mut self, Rows { rows, gaps }: &Rows) -> Result<()> {
+        let transaction = self.0.unchecked_transaction()?;
+        for of_source in rows.chunk_by(|one, next| one.source == next.source) {
+            of_source.iter().try_for_each(|row| self.add_row(row))?;
+            let last = &of_source[of_source.len() - 1];
+            let last_ms = of_source.iter().map(|row| row.times_ms.last).max();
+            self.0
+                .prepare_cached(
+                    "INSERT INTO cursors VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+                     SET number = max(number, ?2), last_ms = max(last_ms, ?3), has_ended = max(has_ended, ?4)",
+                )?
+                .execute(params![last.source.0, last.number, last_ms, last.owner == owner::END])?;
+        }
+        gaps.iter().try_for_each(|gap| self.add_gap(gap))?;
+        Ok(transaction.commit()?)
+    }
+
+    fn add_row(&self, Row { source, number, owner, times_ms, positions, data }: &Row) -> Result<()> {
+        self.0.prepare_cached("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?.execute(
+            params![
+                source.0,
+                number,
+                source.stream(),
+                owner,
+                times_ms.first,
+                times_ms.last,
+                positions.first,
+                positions.last,
+                data.len() + ROW_OVERHEAD_BYTES,
+                data
+            ],
+        )?;
+        if owner == owner::FILED {
+            self.0.execute(
+                "DELETE FROM rows INDEXED BY by_owner WHERE owner = ? AND source = ? AND number < ?",
+                params![owner::TAIL, source.0, number],
+            )?;
+        }
+        Ok(())
+    }
+
+    pub fn add_gap(&self, Gap { owner, times_ms }: &Gap) -> Result<()> {
+        let mut statement = self.0.prepare_cached(
+            "INSERT INTO gaps VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE
+             SET first_ms = min(first_ms, ?2), last_ms = max(last_ms, ?3)",
+        )?;
+        Ok(statement.execute(params![owner, times_ms.first, times_ms.last]).map(drop)?)
+    }
+
+    pub fn cursors(&self) -> Result<Vec<Cursor>> {
+        let mut statement = self
+            .0
+            .prepare_cached("SELECT source, number, last_ms, has_ended FROM cursors ORDER BY source")?;
+        let cursors = statement.query_map([], |row| {
+            let (source, number, last_ms, has_ended) = row.try_into()?;
+            Ok(Cursor { source: Source(source), number, last_ms, has_ended })
+        })?;
+        Ok(cursors.collect::<Result<_, _>>()?)
+    }
+
+    /// Those that bear on one publisher, or on any.
+    pub fn gaps(&self, publisher: Option<&str>) -> Result<Vec<Gap>> {
+        let mut statement = self.0.prepare(
+            "SELECT owner, first_ms, last_ms FROM gaps WHERE owner IN (?1, ?2) OR ?1 IS NULL AND owner NOT LIKE '/%'",
+        )?;
+        let gaps = statement.query_map(params![publisher, owner::TAIL], |row| {
+            let (owner, first, last) = row.try_into()?;
+            Ok(Gap { owner, times_ms: Range { first, last } })
+        })?;
+        Ok(gaps.collect::<Result<_, _>>()?)
+    }
+
+    pub fn rows_for(&self, wanted: &Wanted) -> Result<Rows> {
+        let mut statement = self.0.prepare(
+            "SELECT number, owner, first_ms, last_ms, first_position, last_position, data FROM rows
+             WHERE source = ? AND number > ? ORDER BY number",
+        )?;
+        let (mut rows, mut bytes, mut skips) = (Vec::new(), 0, false);
+        // The newest run first, since its rows are the ones that have only one copy.
+        for cursor @ Cursor { source, .. } in self.cursors()?.into_iter().rev() {
+            let Some(mut held) = wanted.after(&cursor) else { continue };
+            let mut found = statement.query([source.0, held])?;
+            while bytes < COPY_BYTES
+                && let Some(row) = found.next()?
+            {
+                let (number, owner, first_ms, last_ms, first, last, data) = row.try_into()?;
+                let (times_ms, positions) = (Range { first: first_ms, last: last_ms }, Range { first, last });
+                let row = Row { source, number, owner, times_ms, positions, data };
+                skips |= std::mem::replace(&mut held, number) + 1 != number;
+                bytes += row.data.len() + size_of::<Row>();
+                rows.push(row);
+            }
+        }
+        Ok(Rows { rows, gaps: if skips { self.gaps(None)? } else { Vec::new() } })
+    }
+}

@@ -1,0 +1,255 @@
+//! Real recorders on real files, joined by hand as two intakes join them.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use larkspur_history::{
+    Api, Doubt, KeyList, Lane, Options, Outcome, Query, Recorder, Request, Spot, Subject, Understood,
+};
+use larkspur_keys::{Fingerprinter, Host, Prefix, Tag, Url};
+use larkspur_protocol::{Position, PurgeId};
+use tokio::time::timeout;
+
+const CENTURY: Duration = Duration::from_secs(100 * 366 * 86_400);
+
+fn options(folder: &Path, stream: u8) -> Options {
+    let folder = folder.to_owned();
+    Options { folder, stream, random: fastrand::u64(..), retention: CENTURY, max_disk_bytes: 1 << 30 }
+}
+
+fn start(options: Options) -> Recorder {
+    Recorder::start(options, || Position(2)).unwrap()
+}
+
+fn id(position: u64) -> PurgeId {
+    PurgeId { stream: 0, position: Position(position), frames: 1, index: 0 }
+}
+
+fn request(publisher: &str, fill: impl FnOnce(&mut KeyList)) -> Request {
+    let (mut keys, from) = (KeyList::default(), [192, 0, 2, 1].into());
+    fill(&mut keys);
+    Request { publisher: publisher.into(), token: None, from, api: Api::Larkspur, soft: false, keys }
+}
+
+/// So many bytes of tags that do not compress.
+fn noise(publisher: &str, bytes: usize) -> Request {
+    let tag = || Tag::parse(format!("{:032x}", fastrand::u128(..))).unwrap();
+    request(publisher, |keys| (0..bytes / 32).for_each(|_| keys.push_tag(&tag())))
+}
+
+fn query(publisher: Option<&str>) -> Query {
+    let publisher = publisher.map(Into::into);
+    Query { publisher, subject: None, since_ms: 0, before: None, limit: 1000, key_bytes: 100 }
+}
+
+async fn search(intakes: &[&Recorder], query: &Query) -> Outcome {
+    let mut answers = Vec::new();
+    for intake in intakes {
+        answers.push(intake.search(query.clone()).await.ok());
+    }
+    Outcome::merge(query, answers)
+}
+
+/// The positions on every page, in order of position.
+async fn positions(intakes: &[&Recorder], mut query: Query) -> Vec<u64> {
+    let mut spots: Vec<Spot> = Vec::new();
+    loop {
+        let outcome = search(intakes, &query).await;
+        assert!(outcome.found.len() <= query.limit);
+        spots.extend(outcome.found.iter().map(|found| found.record.spot));
+        query.before = outcome.next;
+        if outcome.next.is_none() {
+            assert!(spots.is_sorted_by(|newer, older| newer > older));
+            return spots.iter().rev().map(|spot| spot.id().position.0).collect();
+        }
+    }
+}
+
+/// Copies stream 0, until nothing more comes.
+async fn copy(from: &Recorder, to: &Recorder, lanes: &[Lane]) {
+    from.search(query(Some("nobody"))).await.unwrap();
+    for &lane in lanes {
+        while let Ok(rows) =
+            timeout(Duration::from_secs(1), from.rows_for(to.wanted(0, lane).await.unwrap())).await
+        {
+            to.keep(rows.unwrap()).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    // A small cap has the tails filed many times.
+    let owner = start(Options { max_disk_bytes: 8 << 20, ..options(folders[0].path(), 0) });
+    let next = start(options(folders[1].path(), 1));
+    for position in 1..=3_000 {
+        owner.record(id(position), noise(&format!("p{}", position % 7), 1_000));
+        if position % 1_000 == 500 {
+            copy(&owner, &next, &[Lane::Quiet, Lane::Bulk]).await;
+        }
+    }
+    let of_p3: Vec<_> = (1..=3_000).filter(|position| position % 7 == 3).collect();
+    assert_eq!(positions(&[&owner, &next], Query { limit: 37, ..query(Some("p3")) }).await, of_p3);
+    assert_eq!(positions(&[&owner, &next], query(None)).await, Vec::from_iter(1..=3_000));
+    copy(&owner, &next, &[Lane::Quiet, Lane::Bulk]).await;
+    assert_eq!(positions(&[&next], query(Some("p3"))).await, of_p3);
+    for position in [3, 1_501, 2_999] {
+        assert!(next.find("p3".into(), id(position), 0).await.unwrap().is_some());
+        assert!(next.find("p4".into(), id(position), 0).await.unwrap().is_none());
+    }
+}
+
+#[tokio::test]
+async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let owner = start(Options { max_disk_bytes: 4 << 20, ..options(folders[0].path(), 0) });
+    (1..=500).for_each(|position| owner.record(id(position), noise(&format!("p{}", position % 50), 64)));
+    for position in 501..=900 {
+        owner.record(id(position), noise("flood", 100_000));
+        owner.find("flood".into(), id(position), 0).await.unwrap().unwrap();
+    }
+    owner.record(id(901), noise("p1", 64));
+    let files = fs::read_dir(folders[0].path()).unwrap();
+    let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!(bytes < 10 << 20, "{bytes} bytes, with the write-ahead log, after 40 MB");
+
+    let of_p1: Vec<_> = (1..=500).step_by(50).chain([901]).collect();
+    assert_eq!(positions(&[&owner], query(Some("p1"))).await, of_p1);
+    assert_eq!(search(&[&owner], &query(Some("p1"))).await.doubts, []);
+    let flood = search(&[&owner], &query(Some("flood"))).await;
+    assert!((10..100).contains(&flood.found.len()) && flood.found[0].record.spot.id() == id(900));
+    assert!(matches!(flood.doubts[..], [Doubt::Dropped { .. }]));
+
+    // The others' copy does not wait behind the flood's.
+    let next = start(options(folders[1].path(), 1));
+    copy(&owner, &next, &[Lane::Quiet]).await;
+    assert_eq!(positions(&[&next], query(Some("p1"))).await, of_p1);
+    copy(&owner, &next, &[Lane::Bulk]).await;
+    let doubts = search(&[&next], &query(Some("flood"))).await.doubts;
+    assert!(doubts.iter().any(|doubt| matches!(doubt, Doubt::Dropped { .. })), "{doubts:?}");
+}
+
+#[tokio::test]
+async fn a_clean_stop_leaves_no_doubt_and_a_damaged_file_is_refilled_from_the_copy() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (first, next) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
+    first.record(id(1), noise("p0", 32));
+    first.end().await.unwrap();
+    let second = start(options(folders[0].path(), 0));
+    let outcome = search(&[&second, &next], &query(None)).await;
+    assert_eq!((outcome.found.len(), outcome.doubts), (1, vec![]));
+    copy(&second, &next, &[Lane::Quiet, Lane::Bulk]).await;
+
+    let damaged = tempfile::tempdir().unwrap();
+    fs::write(damaged.path().join("history.sqlite"), [0x55; 8192]).unwrap();
+    let third = start(options(damaged.path(), 0));
+    third.wanted(0, Lane::Quiet).await.unwrap();
+    copy(&next, &third, &[Lane::Quiet, Lane::Bulk]).await;
+    let outcome = search(&[&third], &query(None)).await;
+    assert!(outcome.found.len() == 1 && matches!(outcome.doubts[..], [Doubt::Crashed { stream: 0, .. }]));
+}
+
+#[tokio::test]
+async fn records_that_cannot_be_written_are_owned_up_to() {
+    let parent = tempfile::tempdir().unwrap();
+    let folder = parent.path().join("history");
+    fs::write(&folder, "in the way").unwrap();
+    let recorder = start(options(&folder, 0));
+    recorder.record(id(1), noise("p0", 32));
+    assert!(matches!(search(&[&recorder], &query(None)).await.doubts[..], [Doubt::Silent { .. }]));
+    fs::remove_file(&folder).unwrap();
+    // A commit that was under way may yet fail.
+    _ = recorder.search(query(None)).await;
+    assert!(matches!(search(&[&recorder], &query(Some("p0"))).await.doubts[..], [Doubt::Dropped { .. }]));
+}
+
+#[tokio::test]
+async fn records_expire() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = start(options(folder.path(), 0));
+    first.record(id(1), noise("p0", 32));
+    first.end().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    let second = start(Options { retention: Duration::from_secs(1), ..options(folder.path(), 0) });
+    assert!(positions(&[&second], query(None)).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_url_finds_exactly_the_purges_whose_fingerprints_its_copy_carries() {
+    let folder = tempfile::tempdir().unwrap();
+    let (recorder, keys) = (start(options(folder.path(), 0)), Fingerprinter::new([1; 32]).publisher("p0"));
+    let paths =
+        ["", "/", "/a", "/A", "/a/", "//a", "/ab", "/a/b", "/a%2Fb", "/a/../b", "/a?x", "/a?y&x", "/a%3Fx"];
+    let urls: Vec<_> = ["a.example", "www.a.example"]
+        .iter()
+        .flat_map(|host| paths.map(|path| format!("{host}{path}")))
+        .collect();
+    let mut purged = Vec::new();
+    let mut purge = |fingerprint, request| {
+        purged.push(fingerprint);
+        recorder.record(id(purged.len() as u64), request);
+    };
+    for text in &urls {
+        let url = Url::parse(text).unwrap();
+        purge(keys.url(&url), request("p0", |list| list.push_url(&url)));
+        purge(keys.queries(&url), request("p0", |list| list.push_queries(&url)));
+        purge(keys.host(url.host()), request("p0", |list| list.push_host(url.host())));
+        if let Ok(prefix) = Prefix::parse(text) {
+            purge(keys.prefix(&prefix), request("p0", |list| list.push_prefix(&prefix)));
+        }
+    }
+    purge(keys.everything(), request("p0", KeyList::push_everything));
+    for url in urls.iter().map(|text| Url::parse(text).unwrap()) {
+        let carried: Vec<_> = keys.implicit(&url).collect();
+        let wanted: Vec<_> =
+            (1..).zip(&purged).filter(|(_, key)| carried.contains(key)).map(|(at, _)| at).collect();
+        let query = Query { subject: Some(Subject::page(&url, true)), ..query(Some("p0")) };
+        assert_eq!(positions(&[&recorder], query).await, wanted, "{url:?}");
+    }
+}
+
+fn golden_requests() -> [Request; 4] {
+    let url = Url::parse("https://news.example/a/b?c").unwrap();
+    let every_kind = request("news", |keys| {
+        keys.push_url(&url);
+        keys.push_queries(&url);
+        keys.push_tag(&Tag::parse("É").unwrap());
+        keys.push_prefix(&Prefix::parse("news.example/a").unwrap());
+        keys.push_host(&Host::parse("news.example").unwrap());
+        keys.push_everything();
+    });
+    let (token, from) = (Some([1, 2, 3, 4, 5, 6]), "2001:db8::1".parse().unwrap());
+    [
+        every_kind.clone(),
+        Request { api: Api::Fastly, soft: true, token, from, ..every_kind.clone() },
+        Request { api: Api::Cloudflare, ..every_kind.clone() },
+        Request { api: Api::Varnish, publisher: "shop".into(), ..every_kind },
+    ]
+}
+
+/// The file holds a run that ended, with the first three requests filed, and one that did not, with the last as a tail.
+#[tokio::test]
+async fn format_1_opens_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1/history.sqlite");
+    fs::copy(golden, folder.path().join("history.sqlite")).unwrap();
+    let recorder = Recorder::start(options(folder.path(), 0), Position::default).unwrap();
+    let Outcome { mut found, doubts, .. } =
+        search(&[&recorder], &Query { key_bytes: 1000, ..query(None) }).await;
+    found.reverse();
+    assert_eq!(found.iter().map(|found| found.record.request.clone()).collect::<Vec<_>>(), golden_requests());
+    let seen: Vec<_> = found.iter().map(|found| (found.record.spot.id(), found.done_ms.is_some())).collect();
+    assert_eq!(seen, [(id(1), true), (id(2), true), (id(3), false), (id(4), false)]);
+    assert!(matches!(doubts[..], [Doubt::Crashed { stream: 0, .. }]));
+    let understood = Understood {
+        urls: vec!["https://news.example/a/b?c".into(), "https://news.example/a/b?*".into()],
+        tags: vec!["é".into()],
+        prefixes: vec!["news.example/a".into()],
+        hosts: vec!["news.example".into()],
+        all: true,
+        ..Understood::default()
+    };
+    assert_eq!(found[0].record.request.keys.understood(false, 1000), understood);
+}

@@ -1,0 +1,69 @@
+//! What an intake asks an edge for `larkspur explain`, and what it is told. Both are JSON, in [`crate::Calls`].
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Inquiry {
+    /// A city's head answers with the addresses of its edges.
+    Members,
+    /// The answer is an [`EdgeView`], or null from an edge that does not have the name.
+    Page { page: Page, name: Option<String> },
+}
+
+/// As a reader asks for it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Page {
+    /// The host, and perhaps a port.
+    pub authority: String,
+    pub target: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EdgeView {
+    pub name: String,
+    pub holding: Holding,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holding {
+    /// The edge's table gives the host to nobody.
+    UnknownHost,
+    Copies(Vec<CopyView>),
+    /// An agent sees only its gate. Its cache does not say what it stores or evicts.
+    Gate {
+        /// If not, the cache has no copy that it may serve.
+        was_fetched: bool,
+        is_confirmed: bool,
+        /// No copy that the cache serves is older than this.
+        purged_ms_ago: Option<u64>,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CopyView {
+    /// Which readers it is for: their scheme, and what the origin varied on. Values are left out.
+    pub variant: Vec<String>,
+    pub status: u16,
+    pub state: CopyState,
+    /// Since the origin was last asked, for the body or to revalidate it.
+    pub fetched_ms_ago: u64,
+    /// The origin's `Age`, which shows that it answered from a cache of its own.
+    pub origin_age_s: u64,
+    pub etag: Option<String>,
+    pub last_modified: Option<String>,
+    pub tags: Vec<String>,
+    pub omitted_tags: usize,
+}
+
+/// What the next read will do with a copy.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyState {
+    Served,
+    Expired,
+    Purged,
+    SoftPurged,
+    Unconfirmed,
+}
