@@ -255,6 +255,7 @@ fn every_file_but_the_oldest_segment_is_missing() {
     lose_everywhere(Place::Newest, |victim| {
         let oldest = segments(&victim.folder).remove(0);
         fs::remove_dir_all(victim.folder.join("table")).unwrap();
+        fs::remove_dir_all(victim.folder.join("history")).unwrap();
         let files = fs::read_dir(&victim.folder).unwrap().map(|entry| entry.unwrap().path());
         files.filter(|path| *path != oldest).for_each(|path| fs::remove_file(path).unwrap());
     });

@@ -70,6 +70,10 @@ fn largest_file(path: &Path) -> io::Result<Option<(u64, PathBuf)>> {
     if !path.is_dir() {
         return Ok(Some((path.metadata()?.len(), path.to_owned())));
     }
+    // The history is often the largest, and no promise rests on it.
+    if path.ends_with("history") {
+        return Ok(None);
+    }
     fs::read_dir(path)?.try_fold(None, |largest, entry| Ok(largest.max(largest_file(&entry?.path())?)))
 }
 
