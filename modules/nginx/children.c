@@ -77,7 +77,7 @@ ngx_int_t ngx_larkspur_admit(ngx_http_request_t *r, const larkspur_gate *gate) {
     return visit->is_admitted ? NGX_DECLINED : standing;
 }
 
-static ngx_table_elt_t *add_header(ngx_http_request_t *r, const char *name, const void *value, size_t length) {
+ngx_table_elt_t *ngx_larkspur_add_header(ngx_http_request_t *r, const char *name, const void *value, size_t length) {
     u_char *copy = ngx_pnalloc(r->pool, length);
     ngx_table_elt_t *line = copy ? ngx_list_push(&r->headers_out.headers) : NULL;
     if (line) {
@@ -91,7 +91,7 @@ static ngx_table_elt_t *add_header(ngx_http_request_t *r, const char *name, cons
 static ngx_int_t tell_age(ngx_http_request_t *r) {
     ngx_table_elt_t *date = r->upstream->headers_in.date;
     if (date && !r->headers_out.date &&
-        !(r->headers_out.date = add_header(r, "Date", date->value.data, date->value.len)))
+        !(r->headers_out.date = ngx_larkspur_add_header(r, "Date", date->value.data, date->value.len)))
         return NGX_ERROR;
     if (!r->cached)
         return NGX_OK;
@@ -103,12 +103,12 @@ static ngx_int_t tell_age(ngx_http_request_t *r) {
         first->hash = 0;
     }
     u_char digits[NGX_TIME_T_LEN];
-    return add_header(r, "Age", digits, ngx_sprintf(digits, "%T", age) - digits) ? NGX_OK : NGX_ERROR;
+    return ngx_larkspur_add_header(r, "Age", digits, ngx_sprintf(digits, "%T", age) - digits) ? NGX_OK : NGX_ERROR;
 }
 
 ngx_int_t ngx_larkspur_label(ngx_http_request_t *r, larkspur_child *child, larkspur_text stamp) {
     larkspur_text label = larkspur_child_label(child, stamp);
-    if (!add_header(r, "Larkspur-Label", label.data, label.length))
+    if (!ngx_larkspur_add_header(r, "Larkspur-Label", label.data, label.length))
         return NGX_ERROR;
     return stamp.length ? tell_age(r) : NGX_OK;
 }

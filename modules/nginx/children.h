@@ -19,5 +19,7 @@ ngx_int_t ngx_larkspur_label(ngx_http_request_t *r, larkspur_child *child, larks
 
 /* The first line with this name, in any case, or NULL. */
 ngx_table_elt_t *ngx_larkspur_header(ngx_list_t *headers, const char *name);
+/* Adds one to the reply. It copies the value, but not the name. */
+ngx_table_elt_t *ngx_larkspur_add_header(ngx_http_request_t *r, const char *name, const void *value, size_t length);
 
 #endif

@@ -317,7 +317,18 @@ static larkspur_text stamp_of_whole_reply(ngx_http_request_t *r) {
     return r->cached ? stored_stamp(r->cache) : reader->fetch ? stamp_reply(r, reader) : (larkspur_text){NULL, 0};
 }
 
+static ngx_int_t name_edge(ngx_http_request_t *r) {
+    for (ngx_table_elt_t *shield; (shield = ngx_larkspur_header(&r->headers_out.headers, "Larkspur-Edge"));)
+        shield->hash = 0;
+    const main_conf_t *conf = ngx_http_get_module_main_conf(r, ngx_http_larkspur_module);
+    char name[LARKSPUR_NAME_BYTES];
+    size_t length = larkspur_name(conf->gate, name, sizeof name);
+    return !length || ngx_larkspur_add_header(r, "Larkspur-Edge", name, length) ? NGX_OK : NGX_ERROR;
+}
+
 static ngx_int_t filter_header(ngx_http_request_t *r) {
+    if (r == r->main && name_edge(r) != NGX_OK)
+        return NGX_ERROR;
     for (ngx_table_elt_t *label; (label = ngx_larkspur_header(&r->headers_out.headers, "Larkspur-Label"));)
         label->hash = 0;
     larkspur_child *child = r == r->main ? ngx_larkspur_child(r) : NULL;

@@ -14,6 +14,7 @@
 #define DEFAULT_GATE "/run/larkspur/gate"
 
 static const char H_STAMP[] = "\017Larkspur-Stamp:";
+static const char H_EDGE[] = "\016Larkspur-Edge:";
 /* "URL HOST" as the reader sent them, since a fetch shares nothing but headers with its request. */
 static const char H_ASKED[] = "\017Larkspur-Asked:";
 static const char H_DEMAND[] = "\020Larkspur-Demand:";
@@ -257,6 +258,11 @@ VCL_VOID vmod_deliver(VRT_CTX) {
         return;
     }
     http_Unset(ctx->http_resp, H_STAMP);
+    http_Unset(ctx->http_resp, H_EDGE);
+    char name[LARKSPUR_NAME_BYTES];
+    int length = reader->gate ? (int)larkspur_name(reader->gate, name, sizeof name) : 0;
+    if (length)
+        http_PrintfHeader(ctx->http_resp, "%s %.*s", H_EDGE + 1, length, name);
     if (reader->child) {
         /* A page that is assembled here has keys that are not known yet. */
         bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);

@@ -98,6 +98,24 @@ class Contract(unittest.TestCase):
         self.change("/everywhere")
         self.assertEqual(versions(), {b"2"})
 
+    def test_a_reply_names_its_edge_and_explain_tells_what_the_gate_knows(self) -> None:
+        def finding() -> dict[str, str]:
+            path = f"/v1/explain?url=p0.example/explained&edge={self.cluster.edge['name']}"
+            headers = {"Authorization": f"Bearer {self.cluster.tokens['p0']}"}
+            answer = json.loads(send(self.cluster.intake_port, "GET", path, headers).body)
+            return dict(answer["edges"][0]["findings"][0])
+
+        self.assertEqual(finding()["verdict"], "no_copy")
+        PAGES["/explained"] = Page(headers={"Larkspur-Edge": "a-shield"})
+        self.warm("/explained")
+        purge = self.cluster.purge(urls=["p0.example/explained?other"])
+        self.assertEqual((finding()["verdict"], finding()["purge"]), ("unknown", purge))
+        reply = self.get("/explained")
+        self.assertTrue(reply.is_hit)
+        self.assertEqual(reply.headers.get_all("Larkspur-Edge"), [self.cluster.edge["name"]])
+        self.cluster.purge(urls=["p0.example/explained"])
+        self.assertIn("revalidated after", finding()["reason"])
+
     def test_a_hard_purge_trusts_no_validator(self) -> None:
         page = PAGES["/hard"] = Page(headers={"ETag": '"stuck"', "Last-Modified": LONG_AGO})
         self.warm("/hard")

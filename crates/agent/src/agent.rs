@@ -6,11 +6,13 @@ use larkspur_gate::Gate;
 use larkspur_keys::Fingerprinter;
 use larkspur_protocol::Edge;
 use larkspur_runtime::{Clock, Protocol, Seams};
+use larkspur_service::inquiry::{Holding, Page};
 use larkspur_service::{Admin, CancellationToken, Config, Installer, LivePublishers, Node, RoleSettings};
 use larkspur_tier::{Holdings, Source};
 use prometheus_client::registry::Registry;
 
 use crate::holdings::Holder;
+use crate::inquiries::{self, Look};
 use crate::machine::{EdgeMachine, Effects, TableInstalled};
 use crate::publishers;
 use crate::sink::Sink;
@@ -28,6 +30,8 @@ pub struct Guard {
     pub fingerprinter: Fingerprinter,
     /// Which purges the gate has applied, for a cache that has a shield or is one.
     pub holdings: Arc<Holdings>,
+    /// For the header `Larkspur-Edge`.
+    pub name: String,
 }
 
 /// An agent whose files are read and whose ports are bound, but which has yet to join the network.
@@ -36,6 +40,7 @@ pub struct Agent {
     gate: Gate,
     holdings: Arc<Holdings>,
     publishers_file: PathBuf,
+    look: Option<Look>,
 }
 
 impl Agent {
@@ -47,6 +52,7 @@ impl Agent {
             gate: Gate::new(),
             holdings: Arc::default(),
             publishers_file: config.publishers.clone(),
+            look: None,
         })
     }
 
@@ -57,12 +63,18 @@ impl Agent {
             publishers: self.node.publishers.clone(),
             fingerprinter: Fingerprinter::new(self.node.fingerprint_key),
             holdings: Arc::clone(&self.holdings),
+            name: self.node.name.clone(),
         }
     }
 
     /// For the cache's own metrics.
     pub fn registry(&mut self) -> &mut Registry {
         &mut self.node.registry
+    }
+
+    /// Lets `larkspur explain` see what the cache holds of a page. Looking must change nothing.
+    pub fn explain_with(&mut self, look: impl Fn(&Page) -> Holding + Send + Sync + 'static) {
+        self.look = Some(Arc::new(look));
     }
 
     /// Fires on SIGINT or SIGTERM, or if the protocol thread ends.
@@ -87,7 +99,12 @@ impl Agent {
         let installer = self.start_installer(Arc::clone(&gate), Arc::clone(&holder), protocol.clone())?;
         let core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), gate.bookmark());
         let effects = Effects { gate, holder, installer, observer: self.node.observer.clone() };
-        let protocol = self.node.run_with(protocol, EdgeMachine { core, effects }, admin)?;
+        let protocol = self.node.run_with(
+            protocol,
+            EdgeMachine { core, effects, calls: self.node.calls.clone() },
+            admin,
+        )?;
+        inquiries::answer(&self.node, protocol.clone(), self.look.take());
         Ok(Running(protocol))
     }
 

@@ -68,7 +68,10 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     let fingerprinter = agent.guard().fingerprinter;
     let writer = open_gate(config, &fingerprinter)?;
     writer.set_tier_key(TierKey::of(&fingerprinter));
+    writer.set_name(&agent.guard().name);
     let gate = Arc::new(Shared::new(writer, fingerprinter));
+    let (seen, guard) = (Arc::clone(&gate), agent.guard());
+    agent.explain_with(move |page| crate::outline::look(&seen.writer.lock(), &guard, page));
     let figures = Figures::new(Arc::clone(&gate));
     agent.registry().register_collector(Box::new(figures.clone()));
     let keeper =

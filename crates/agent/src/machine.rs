@@ -7,7 +7,7 @@ use larkspur_protocol::{
     Edge, EdgeHost, Events, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate,
 };
 use larkspur_runtime::{Machine, Observer, Outbox, Report};
-use larkspur_service::Installer;
+use larkspur_service::{Calls, Installer};
 use larkspur_tier::Holdings;
 use larkspur_types::{HeldKeys, Time};
 
@@ -17,6 +17,7 @@ use crate::sink::Sink;
 pub struct EdgeMachine {
     pub core: Edge,
     pub effects: Effects,
+    pub calls: Calls,
 }
 
 pub struct Effects {
@@ -33,6 +34,9 @@ impl Machine for EdgeMachine {
     type Command = TableInstalled;
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
+        if self.calls.take(message) {
+            return;
+        }
         self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
         self.effects.holder.follow(&self.core);
     }
@@ -45,6 +49,7 @@ impl Machine for EdgeMachine {
         let due = self.core.poll(now, &mut Host(&self.effects, outbox));
         self.effects.holder.follow(&self.core);
         self.core.bookmark().inspect(|bookmark| self.effects.gate.set_bookmark(bookmark));
+        self.calls.send_due(outbox);
         due
     }
 

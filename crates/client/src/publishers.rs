@@ -16,6 +16,8 @@ use larkspur_publishers::PublishersFile;
 use larkspur_runtime::Report;
 use larkspur_service::{Secrets, Status, random_u64, sign};
 use reqwest::blocking::Client;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// Enough to take over a very large file first.
@@ -72,6 +74,19 @@ impl Intakes {
         Ok(self.send(CHANGE_PATH, body)?.map(|reply| serde_json::from_slice(&reply)).transpose()?)
     }
 
+    /// Puts a question to the first intake that answers, with or without a majority.
+    pub fn ask<T: DeserializeOwned>(&self, path: &str, question: &impl Serialize) -> Result<Option<T>> {
+        let body = serde_json::to_vec(question)?;
+        for (index, probe) in self.probe_all() {
+            if let Probe::Answered(Challenge { challenge, .. }) = probe
+                && let Some(reply) = self.post(&self.endpoints[index], path, &challenge, &body)?
+            {
+                return Ok(Some(serde_json::from_slice(&reply)?));
+            }
+        }
+        Ok(None)
+    }
+
     /// Waits until no node can serve a copy or take a token without `version`.
     pub fn await_version(&self, version: u64, patience: Duration) -> Outcome {
         let deadline = Instant::now() + patience;
@@ -99,13 +114,17 @@ impl Intakes {
         }
     }
 
+    fn probe_all(&self) -> mpsc::Receiver<(usize, Probe)> {
+        let (sender, probes) = mpsc::channel();
+        self.for_each_endpoint(move |http, index, admin| _ = sender.send((index, probe(&http, &admin))));
+        probes
+    }
+
     fn send(&self, path: &str, body: Vec<u8>) -> Result<Option<Vec<u8>>> {
         let (began, mut was_sent) = (Instant::now(), false);
         loop {
-            let (sender, probes) = mpsc::channel();
-            self.for_each_endpoint(move |http, index, admin| _ = sender.send((index, probe(&http, &admin))));
             let mut is_running = was_sent;
-            for (index, probe) in probes {
+            for (index, probe) in self.probe_all() {
                 match probe {
                     Probe::Answered(Challenge { challenge, standing: Standing::Ready }) => {
                         (was_sent, is_running) = (true, true);

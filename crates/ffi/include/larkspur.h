@@ -42,6 +42,10 @@ void larkspur_close(larkspur_gate *gate);
 /* If the file cannot be used, writes why as a C string, and returns true. `size` is at least 1. */
 bool larkspur_trouble(const larkspur_gate *gate, char *buffer, size_t size);
 
+/* Writes the edge's name, for the reply header Larkspur-Edge, and returns its length. That is 0 if no agent has run. */
+#define LARKSPUR_NAME_BYTES 160
+size_t larkspur_name(const larkspur_gate *gate, char *buffer, size_t size);
+
 /* Read it once for each request, after the request has arrived. */
 uint64_t larkspur_now(void);
 

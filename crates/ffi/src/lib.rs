@@ -49,6 +49,15 @@ pub unsafe extern "C" fn larkspur_trouble(gate: &Gate, buffer: *mut u8, size: us
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_name(gate: &Gate, buffer: *mut u8, size: usize) -> usize {
+    // SAFETY: the buffer has `size` bytes, which are initialised here.
+    gate.name(unsafe {
+        buffer.write_bytes(0, size);
+        std::slice::from_raw_parts_mut(buffer, size)
+    })
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_now() -> u64 {
     larkspur_clock::boot_time().as_nanos()
 }

@@ -56,6 +56,11 @@ impl Purged {
         [&self.hard_before, &self.soft_before]
     }
 
+    /// Hard or soft.
+    pub fn last(&self) -> Option<Time> {
+        Some(self.hard_before().max(self.soft_before())).filter(|&at| at > Time::ZERO)
+    }
+
     #[inline]
     pub(crate) fn hard_before(&self) -> Time {
         Time::from_nanos(self.hard_before.load(Ordering::Acquire))

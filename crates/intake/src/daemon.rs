@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use larkspur_history::Recorder;
 use larkspur_keys::Fingerprinter;
 use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
@@ -18,6 +19,7 @@ use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
 use crate::disk::DiskFailure;
+use crate::history::{self, History};
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Table};
 use crate::metrics::Metrics;
@@ -31,6 +33,7 @@ use crate::{Limits, Settings};
 const RESERVED_DESCRIPTORS: usize = 512;
 /// Inside the data folder.
 const TABLE_FOLDER: &str = "table";
+const HISTORY_FOLDER: &str = "history";
 const BASELINE_FILE: &str = "last-file";
 
 /// Runs an intake until SIGINT or SIGTERM.
@@ -52,6 +55,7 @@ pub struct Daemon {
     pub shutdown: CancellationToken,
     serving: JoinHandle<()>,
     protocol: Protocol<IntakeMachine>,
+    recorder: Recorder,
 }
 
 impl Daemon {
@@ -82,7 +86,10 @@ impl Daemon {
         let limits = Limits { connections: affordable(settings.limits.connections), ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
         let confirmation = Arc::<Confirmation>::default();
+        let recorder = start_recorder(settings, intake_config.index, &node, Arc::clone(&waiters))?;
+        let cities = config.intakes.iter().map(|intake| intake.city.clone()).collect();
         let service = Arc::new(Service {
+            history: History::start(recorder.clone(), &node, protocol.clone(), cities, intake_config.index),
             limits: limits.clone(),
             capacity: crate::http::capacity(&limits),
             names: settings.parsed_names()?,
@@ -116,6 +123,7 @@ impl Daemon {
                 intake,
                 disk,
                 table,
+                (recorder.clone(), node.calls.clone()),
                 waiters,
                 Arc::clone(&service.admission.allowance),
                 node.clock.now(),
@@ -128,13 +136,15 @@ impl Daemon {
         let shutdown = service.shutdown.clone();
         let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
         let serving = tokio::spawn(http::accept(listener, tls, limits, capacity, shutdown.clone(), serve));
-        Ok(Self { address, shutdown, serving, protocol })
+        Ok(Self { address, shutdown, serving, protocol, recorder })
     }
 
     /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers.
     pub async fn stopped(self) -> Result<()> {
         self.serving.await?;
         self.protocol.stop().await;
+        // It has logged any failure.
+        _ = self.recorder.end().await;
         tracing::info!("stopped");
         Ok(())
     }
@@ -161,7 +171,20 @@ fn take_changes(
     tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(Arc::clone(&watcher).run()));
     let port =
         Port { editor, watcher: Arc::clone(&watcher), verifier: Arc::clone(&node.verifier), started_empty };
-    Admin { routes: port.routes(), file_error: Box::new(move || watcher.error()), ..Admin::default() }
+    let routes =
+        port.routes().merge(history::admin::routes(Arc::clone(&service.history), Arc::clone(&node.verifier)));
+    Admin { routes, file_error: Box::new(move || watcher.error()), ..Admin::default() }
+}
+
+fn start_recorder(settings: &Settings, stream: u8, node: &Node, waiters: Arc<Waiters>) -> Result<Recorder> {
+    let options = larkspur_history::Options {
+        folder: settings.data.join(HISTORY_FOLDER),
+        stream,
+        random: node.protocol.incarnation,
+        retention: Duration::from_secs(settings.history.retention_s.into()),
+        max_disk_bytes: u64::from(settings.history.max_disk_mib) << 20,
+    };
+    Recorder::start(options, move || waiters.common.position(stream))
 }
 
 fn open_table(storage: impl Storage + 'static, settings: &Settings) -> Result<(TableStore, StoredTable)> {
@@ -210,6 +233,7 @@ fn open_log(
 
 async fn sample_metrics(service: Arc<Service>, log: Reader) {
     while service.shutdown.run_until_cancelled(tokio::time::sleep(Duration::from_secs(1))).await.is_some() {
+        service.metrics.sample_history(service.history.recorder.usage());
         service.metrics.sample(service.waiters.count(), &service.admission, &log.stats());
     }
 }

@@ -34,6 +34,8 @@ pub enum Failure {
     OverRate { retry_after: Duration, purges_per_s: u32 },
     #[error("this publisher has too many large requests in progress")]
     TooManyUploads,
+    #[error("this publisher has too many searches in progress")]
+    TooManyQuestions,
     #[error("{0}; try another intake")]
     Unavailable(#[from] Refusal),
     #[error("this intake is shutting down; try another")]
@@ -43,6 +45,10 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// The protocol thread has no room for a question.
+    pub const BUSY: Self = Self::Unavailable(Refusal::Overloaded);
+    pub const NO_SUCH_PURGE: Self = Self::NotFound("this publisher has no such purge");
+
     pub fn status(&self) -> StatusCode {
         self.class().0
     }
@@ -62,7 +68,9 @@ impl Failure {
             Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
             Self::SlowBody(_) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
             Self::BodyTooLarge | Self::TooManyKeys { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-            Self::OverRate { .. } | Self::TooManyUploads => (StatusCode::TOO_MANY_REQUESTS, "rate_limited"),
+            Self::OverRate { .. } | Self::TooManyUploads | Self::TooManyQuestions => {
+                (StatusCode::TOO_MANY_REQUESTS, "rate_limited")
+            }
             Self::Unavailable(_) | Self::ShuttingDown | Self::PublisherChanged => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }
@@ -73,9 +81,11 @@ impl Failure {
     pub fn retry_after_s(&self) -> Option<u64> {
         match self {
             Self::OverRate { retry_after, .. } => Some(retry_after.as_secs_f64().ceil() as u64),
-            Self::TooManyUploads | Self::Unavailable(_) | Self::ShuttingDown | Self::PublisherChanged => {
-                Some(1)
-            }
+            Self::TooManyUploads
+            | Self::TooManyQuestions
+            | Self::Unavailable(_)
+            | Self::ShuttingDown
+            | Self::PublisherChanged => Some(1),
             _ => None,
         }
     }

@@ -2,15 +2,17 @@
 //!
 //! A request passes through `http` (connections), `api` (one translation for each API), `service` (the one
 //! path that they share, with `admission`, `order` and `meaning`) and `machine` (the protocol thread, which
-//! drives `disk`).
+//! drives `disk`). Once it is saved, `history` keeps its text.
 
 mod admission;
 mod api;
 mod body;
+mod caller;
 mod daemon;
 mod disk;
 mod failure;
 mod head;
+pub mod history;
 mod http;
 mod id;
 mod machine;
@@ -28,7 +30,7 @@ pub use daemon::{Daemon, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};
 pub use order::count_readings;
-pub use settings::{Limits, MAX_BODY_BYTES, Settings};
+pub use settings::{HistorySettings, Limits, MAX_BODY_BYTES, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.
 pub const ARRIVAL_HEADER: &str = "larkspur-arrival-ns";

@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use larkspur_history::{Recorder, Request};
 use larkspur_protocol::{
     Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
     Receipt, Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
-use larkspur_service::{Installer, LivePublishers};
+use larkspur_service::{Calls, Installer, LivePublishers};
 use larkspur_types::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -31,6 +32,8 @@ type TableOutcome = oneshot::Sender<Result<u64, TableRefusal>>;
 pub enum Command {
     Submit {
         purges: Vec<Purge>,
+        /// Recorded here once it is saved, even if its sender has hung up.
+        request: Option<Request>,
         outcome: Outcome,
     },
     Synced {
@@ -73,7 +76,9 @@ pub struct IntakeMachine {
     intake: Intake,
     disk: Disk,
     table: Table,
-    unsettled: FxHashMap<u64, Outcome>,
+    recorder: Recorder,
+    calls: Calls,
+    unsettled: FxHashMap<u64, (Option<Request>, Outcome)>,
     proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
     waiters: Arc<Waiters>,
@@ -88,7 +93,8 @@ struct Host<'a> {
     outbox: &'a mut Outbox,
     disk: &'a Disk,
     table: &'a Table,
-    unsettled: &'a mut FxHashMap<u64, Outcome>,
+    recorder: &'a Recorder,
+    unsettled: &'a mut FxHashMap<u64, (Option<Request>, Outcome)>,
     proposals: &'a mut FxHashMap<u64, TableOutcome>,
 }
 
@@ -97,6 +103,7 @@ impl IntakeMachine {
         intake: Intake,
         disk: Disk,
         table: Table,
+        (recorder, calls): (Recorder, Calls),
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -105,6 +112,8 @@ impl IntakeMachine {
             intake,
             disk,
             table,
+            recorder,
+            calls,
             unsettled: FxHashMap::default(),
             proposals: FxHashMap::default(),
             last_ticket: 0,
@@ -118,8 +127,12 @@ impl IntakeMachine {
     }
 
     fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, Host<'a>) {
-        let Self { intake, disk, table, unsettled, proposals, .. } = self;
-        (intake, Host { outbox, disk, table, unsettled, proposals })
+        let Self { intake, disk, table, recorder, unsettled, proposals, .. } = self;
+        (intake, Host { outbox, disk, table, recorder, unsettled, proposals })
+    }
+
+    pub fn core(&self) -> &Intake {
+        &self.intake
     }
 
     pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId) -> Receipt {
@@ -165,16 +178,19 @@ impl Machine for IntakeMachine {
     type Command = Command;
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
+        if self.calls.take(message) {
+            return;
+        }
         let (intake, mut host) = self.with_host(outbox);
         intake.handle_message(now, message, &mut host);
     }
 
     fn handle_command(&mut self, now: Time, command: Command, outbox: &mut Outbox) {
         match command {
-            Command::Submit { purges, outcome } => {
+            Command::Submit { purges, request, outcome } => {
                 self.last_ticket += 1;
                 let ticket = self.last_ticket;
-                self.unsettled.insert(ticket, outcome);
+                self.unsettled.insert(ticket, (request, outcome));
                 let (intake, mut host) = self.with_host(outbox);
                 intake.submit(now, ticket, &purges, &mut host);
             }
@@ -197,6 +213,7 @@ impl Machine for IntakeMachine {
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
+        self.calls.send_due(outbox);
         self.free_waiters(now);
         self.allowance.follow(&self.intake);
         if now >= self.next_state_check {
@@ -238,8 +255,11 @@ impl IntakeHost for Host<'_> {
     }
 
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
-        if let Some(request) = self.unsettled.remove(&ticket) {
-            _ = request.send(outcome);
+        if let Some((request, sender)) = self.unsettled.remove(&ticket) {
+            if let (Ok(id), Some(request)) = (outcome, request) {
+                self.recorder.record(id, request);
+            }
+            _ = sender.send(outcome);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use larkspur_log::Stats;
+use larkspur_service::PerPublisher;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -24,6 +25,23 @@ pub struct Metrics {
     log_bytes: Gauge,
     log_damage: Gauge,
     log_dropped_early: Gauge,
+    history_bytes: Gauge,
+    history_failures: Gauge,
+    publishers: PerPublisher<3>,
+}
+
+/// Counts one purge request for its publisher, however it ends.
+pub struct Tally<'a> {
+    counters: &'a PerPublisher<3>,
+    publisher: &'a str,
+    /// Its keys, once they are saved.
+    pub saved: usize,
+}
+
+impl Drop for Tally<'_> {
+    fn drop(&mut self) {
+        self.counters.add(self.publisher, [1, self.saved as u64, u64::from(self.saved == 0)]);
+    }
 }
 
 /// Counts a connection for as long as it lives.
@@ -39,7 +57,23 @@ impl Metrics {
                 metric
             }};
         }
+        let publishers = PerPublisher::new([
+            ("publisher_requests", "Purge requests, for the busiest publishers"),
+            ("publisher_purges_saved", "Keys acknowledged, for the busiest publishers"),
+            (
+                "publisher_refusals",
+                "Purge requests that were refused or abandoned, for the busiest publishers",
+            ),
+        ]);
+        publishers.register(registry);
         Self {
+            publishers,
+            history_bytes: add!("history_bytes", "The size of the history on disk", Gauge::default()),
+            history_failures: add!(
+                "history_failures",
+                "Writes to the history that have failed since the start",
+                Gauge::default()
+            ),
             connections: add!("connections", "Open connections from publishers", Gauge::default()),
             requests_slowed: add!(
                 "requests_slowed",
@@ -81,6 +115,15 @@ impl Metrics {
     pub fn count_connection(&self) -> Counted<'_> {
         self.connections.inc();
         Counted(&self.connections)
+    }
+
+    pub fn tally<'a>(&'a self, publisher: &'a str) -> Tally<'a> {
+        Tally { counters: &self.publishers, publisher, saved: 0 }
+    }
+
+    pub fn sample_history(&self, (bytes, failures): (u64, u64)) {
+        self.history_bytes.set(bytes as i64);
+        self.history_failures.set(failures as i64);
     }
 
     pub fn count_refusal(&self, failure: &Failure) {

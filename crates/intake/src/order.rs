@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use larkspur_history::KeyList;
 use larkspur_keys::{Host, Prefix, PublisherKeys, Tag, Url};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_publishers::{Publisher, Publishers};
@@ -12,6 +13,13 @@ use crate::meaning::{self, Key, Kind};
 
 /// Some tens of microseconds of work, after which a large batch lets other requests run.
 const KEYS_PER_TURN: usize = 256;
+
+/// An order as it is saved, and as the history keeps it.
+pub struct Purges {
+    pub fingerprints: Vec<Purge>,
+    pub text: KeyList,
+    pub soft: bool,
+}
 
 pub struct Order<'a> {
     keys: Vec<Key<'a>>,
@@ -99,7 +107,8 @@ impl<'a> Order<'a> {
         publisher: &Publisher,
         publishers: &Publishers,
         keys: PublisherKeys,
-    ) -> Result<Vec<Purge>, Failure> {
+    ) -> Result<Purges, Failure> {
+        let mut text = KeyList::with_capacity(self.keys.iter().map(|(_, key)| key.len() + 2).sum());
         let mut purges = Vec::with_capacity(self.size());
         for (index, (kind, key)) in self.keys.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
@@ -109,6 +118,7 @@ impl<'a> Order<'a> {
             let mut push = |key: &Parsed| {
                 if key.host().is_none_or(|host| publishers.is_owner(publisher, host)) {
                     purges.push(Purge::new(key.fingerprint(&keys), self.soft));
+                    key.write(&mut text);
                 }
             };
             push(&parsed);
@@ -123,7 +133,7 @@ impl<'a> Order<'a> {
                 return Err(Failure::Forbidden(message));
             }
         }
-        Ok(purges)
+        Ok(Purges { fingerprints: purges, text, soft: self.soft })
     }
 }
 
@@ -166,6 +176,17 @@ impl Parsed {
             Self::Prefix(prefix) => Self::Prefix(prefix.on_host(twin)),
             _ => Self::Host(twin),
         })
+    }
+
+    fn write(&self, list: &mut KeyList) {
+        match self {
+            Self::Url(url) => list.push_url(url),
+            Self::Queries(url) => list.push_queries(url),
+            Self::Tag(tag) => list.push_tag(tag),
+            Self::Prefix(prefix) => list.push_prefix(prefix),
+            Self::Host(host) => list.push_host(host),
+            Self::Everything => list.push_everything(),
+        }
     }
 
     fn fingerprint(&self, keys: &PublisherKeys) -> Fingerprint {

@@ -4,9 +4,10 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_history::{Api, Request, Understood};
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
-use larkspur_publishers::{Publisher, Publishers};
+use larkspur_publishers::{Publisher, Publishers, TokenHash};
 use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::http::Capacity;
 use larkspur_service::{CancellationToken, LivePublishers};
@@ -17,11 +18,14 @@ use tokio::time::{sleep, timeout};
 use crate::Limits;
 use crate::admission::{Admission, Verdict};
 use crate::body::Body;
+use crate::caller::Caller;
 use crate::failure::Failure;
+use crate::head::Head;
+use crate::history::History;
 use crate::id::IdKey;
 use crate::machine::{Command, IntakeMachine};
 use crate::metrics::Metrics;
-use crate::order::Order;
+use crate::order::{Order, Purges};
 use crate::publishers::{Confirmation, wait_until};
 use crate::waiters::Waiters;
 
@@ -31,6 +35,17 @@ const BODY_BYTES_PER_PURGE: usize = 512;
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
 /// A receipt under a publisher's own bound can fall back while a change to that publisher spreads.
 const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Of a request's keys, a native reply lists so many bytes, and a vendor's header fewer.
+const REPLY_KEY_BYTES: usize = 8 << 10;
+const HEADER_KEY_BYTES: usize = 512;
+
+pub struct Acknowledged {
+    pub id: PurgeId,
+    /// The ID as publishers see it.
+    pub text: String,
+    pub understood: Understood,
+}
 
 pub struct Service {
     pub limits: Limits,
@@ -48,6 +63,7 @@ pub struct Service {
     pub admission: Admission,
     pub protocol: Protocol<IntakeMachine>,
     pub waiters: Arc<Waiters>,
+    pub history: Arc<History>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
 }
@@ -84,39 +100,52 @@ impl Service {
     /// `header` tells a client that sent no token where one goes.
     pub fn authenticate(
         &self,
+        head: &Head,
         token: Option<&[u8]>,
         header: &'static str,
-    ) -> Result<Arc<Publisher>, Failure> {
+    ) -> Result<Caller, Failure> {
         let token = token.filter(|token| !token.is_empty()).ok_or(Failure::NoToken { header })?;
-        self.publishers()?.by_token(token).cloned().ok_or(Failure::WrongToken)
+        let token = TokenHash::of(token);
+        let publisher = self.publishers()?.by_token_hash(&token).cloned().ok_or(Failure::WrongToken)?;
+        Ok(Caller { publisher, token: Some(token), address: head.peer })
     }
 
-    /// Saves what `translate` finds in the body on a majority, and returns its ID, also as text.
+    /// Saves what `translate` finds in the body on a majority.
     pub async fn purge(
         &self,
-        publisher: &Publisher,
+        publisher: &Caller,
+        api: Api,
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
-    ) -> Result<(PurgeId, String), Failure> {
+    ) -> Result<Acknowledged, Failure> {
+        let mut tally = self.metrics.tally(&publisher.id);
         // A body over the limit is refused at once, without waiting for a turn.
         body.length()?;
         let _place = self.admission.screen(publisher).await?;
-        let (mut purges, verdict) = self.admit(publisher, body, translate).await?;
+        let (Purges { fingerprints: mut purges, text: keys, soft }, verdict) =
+            self.admit(publisher, body, translate).await?;
+        let understood =
+            keys.understood(soft, if api == Api::Larkspur { REPLY_KEY_BYTES } else { HEADER_KEY_BYTES });
+        let (token, from) = (publisher.token.map(|token| token.id_bytes()), publisher.address);
+        let request = Request { publisher: publisher.id.clone(), token, from, api, soft, keys };
+        let count = purges.len();
         let admitted = self.clock.now();
         if purges.len() > MAX_REQUEST_PURGES {
             // Aliases can double a request. A stream is applied in order, so the last ID speaks for both parts.
-            Box::pin(self.save(publisher, purges.split_off(MAX_REQUEST_PURGES), &verdict)).await?;
+            Box::pin(self.save(publisher, purges.split_off(MAX_REQUEST_PURGES), None, &verdict)).await?;
         }
-        let id = self.save(publisher, purges, &verdict).await?;
+        let id = self.save(publisher, purges, Some(request), &verdict).await?;
+        tally.saved = count;
         // Slowing the reply paces a client just as well, and the purge itself is not late.
         self.hold_back(admitted, &verdict).await;
-        Ok((id, self.ids.issue(&publisher.id, id)))
+        Ok(Acknowledged { id, text: self.ids.issue(&publisher.id, id), understood })
     }
 
     async fn save(
         &self,
         publisher: &Publisher,
         purges: Vec<Purge>,
+        request: Option<Request>,
         verdict: &Verdict,
     ) -> Result<PurgeId, Failure> {
         let pass = match &verdict.turnstile {
@@ -126,7 +155,9 @@ impl Service {
         self.check_still_allowed(publisher)?;
         let (count, began) = (purges.len(), self.clock.now());
         let (outcome, settled) = oneshot::channel();
-        self.protocol.try_send(Command::Submit { purges, outcome }).map_err(|_| Refusal::Overloaded)?;
+        self.protocol
+            .try_send(Command::Submit { purges, request, outcome })
+            .map_err(|_| Refusal::Overloaded)?;
         if let Some(_pass) = pass {
             // The lap runs behind the purge, and ends before it can have been saved.
             self.protocol.call(|_, _| ()).await;
@@ -141,7 +172,7 @@ impl Service {
         publisher: &Publisher,
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
-    ) -> Result<(Vec<Purge>, Verdict), Failure> {
+    ) -> Result<(Purges, Verdict), Failure> {
         let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
         let order = translate(&bytes);
         let cost =
@@ -153,10 +184,7 @@ impl Service {
 
     /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
     pub async fn look_up(&self, publisher: &Publisher, text: &str) -> Result<PurgeId, Failure> {
-        let id = self
-            .ids
-            .verify(&publisher.id, text)
-            .ok_or(Failure::NotFound("this publisher has no such purge"))?;
+        let id = self.ids.verify(&publisher.id, text).ok_or(Failure::NO_SUCH_PURGE)?;
         self.admit_question(publisher).await.map(|()| id)
     }
 
@@ -165,6 +193,19 @@ impl Service {
         let _place = self.admission.screen(publisher).await?;
         self.hold_back(self.clock.now(), &self.admission.charge(publisher, 1)?).await;
         Ok(())
+    }
+
+    /// A question for the history or the edges also waits until the publisher's last one has been answered.
+    pub async fn admit_search(&self, publisher: &Publisher) -> Result<impl Send, Failure> {
+        self.admit_question(publisher).await?;
+        let _place = self.admission.park(publisher).ok_or(Failure::TooManyQuestions)?;
+        self.history.turn(&publisher.id).await
+    }
+
+    /// `None` if the history cannot tell promptly.
+    pub async fn understood(&self, publisher: &Publisher, id: PurgeId) -> Option<Understood> {
+        let request = self.history.find(&publisher.id, id, REPLY_KEY_BYTES).await?.record.request;
+        Some(request.keys.understood(request.soft, REPLY_KEY_BYTES))
     }
 
     /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.

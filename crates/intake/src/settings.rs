@@ -30,6 +30,28 @@ pub struct Settings {
     pub tls: Option<TlsFiles>,
     #[serde(skip_serializing_if = "Limits::is_default")]
     pub limits: Limits,
+    #[serde(skip_serializing_if = "HistorySettings::is_default")]
+    pub history: HistorySettings,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HistorySettings {
+    pub retention_s: u32,
+    /// Near this, the publishers with the most history lose their oldest.
+    pub max_disk_mib: u32,
+}
+
+impl Default for HistorySettings {
+    fn default() -> Self {
+        Self { retention_s: 7 * 86_400, max_disk_mib: 2048 }
+    }
+}
+
+impl HistorySettings {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +81,7 @@ impl Settings {
             max_disk_mib: (Options::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
             tls: None,
             limits: Limits::default(),
+            history: HistorySettings::default(),
         }
     }
 
@@ -113,6 +136,8 @@ impl RoleSettings for Settings {
         for (name, value, least, most) in [
             ("retention_s", self.retention_s as usize, 1, 30 * 86_400),
             ("max_disk_mib", self.max_disk_mib as usize, 1, 1 << 24),
+            ("history.retention_s", self.history.retention_s as usize, 1, 366 * 86_400),
+            ("history.max_disk_mib", self.history.max_disk_mib as usize, 1, 1 << 24),
             ("limits.publisher_purges_per_s", limits.publisher_purges_per_s as usize, 1, 1_000_000_000),
             ("limits.total_purges_per_s", limits.total_purges_per_s as usize, 1, 1_000_000_000),
             ("limits.longest_delay_ms", limits.longest_delay_ms as usize, 0, 60_000),

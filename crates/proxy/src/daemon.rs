@@ -27,6 +27,8 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
 
     let proxy = Proxy::new(settings, agent.guard())?;
     proxy.register(agent.registry());
+    let seen = Arc::clone(&proxy);
+    agent.explain_with(move |page| seen.look(page));
     crate::memory::govern(Arc::clone(&proxy)).context("cannot measure this process's memory")?;
     let reported = Arc::clone(&proxy);
     let admin = Admin { details: Box::new(move || reported.status()), ..Admin::default() };

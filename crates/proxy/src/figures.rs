@@ -74,6 +74,7 @@ impl Proxy {
     }
 
     pub(crate) fn register(self: &Arc<Self>, registry: &mut Registry) {
+        self.per_publisher.register(registry);
         registry.register_collector(Box::new(Exporter(Arc::clone(self))));
     }
 }

@@ -6,6 +6,7 @@ mod body;
 mod cache;
 mod children;
 mod daemon;
+mod explain;
 mod fetch;
 mod figures;
 mod flight;

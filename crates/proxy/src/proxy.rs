@@ -3,9 +3,10 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
-use http::{Method, Request, StatusCode};
+use http::{HeaderName, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
 use larkspur_service::CancellationToken;
 use larkspur_service::tls::TlsAcceptor;
@@ -17,6 +18,8 @@ use crate::read::{Aim, Read};
 use crate::reply::{self, Refusal, Response};
 use crate::rules::fields::{self, CDN_LOOP, DEMAND};
 use crate::{Proxy, children, miss, pass, relay};
+
+static EDGE: HeaderName = HeaderName::from_static("larkspur-edge");
 
 enum Route {
     Answered(Response),
@@ -34,8 +37,13 @@ impl Proxy {
         shutdown: CancellationToken,
     ) {
         let (is_tls, readers) = (tls.is_some(), Arc::clone(&self.readers));
-        let handler =
-            move |request, address: SocketAddr| Arc::clone(&self).answer(request, address.ip(), is_tls);
+        let name = self.name;
+        let handler = move |request, address: SocketAddr| {
+            Arc::clone(&self).answer(request, address.ip(), is_tls).map(move |mut response| {
+                response.headers_mut().insert(&EDGE, name.clone());
+                response
+            })
+        };
         larkspur_service::http::serve(listener, tls, Default::default(), readers, shutdown, handler).await;
     }
 
@@ -106,8 +114,10 @@ impl Proxy {
             && let Some(response) = reply::from_object(object, method, headers, now, Some(reply::HIT))
         {
             self.metrics.hits.inc();
+            self.per_publisher.add(&site.publisher.id, [1, 1]);
             return Ok(Route::Answered(children::label(peer.child.map(Arc::as_ref), object, response)));
         }
+        self.per_publisher.add(&site.publisher.id, [1, 0]);
         let mut read = Read::new(request, aim, site, peer, &self.fingerprinter)?;
         if is_purge {
             read.headers = relay::headers(request, &read, peer.reader(headers));

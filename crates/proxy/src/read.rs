@@ -44,13 +44,23 @@ impl<'a> Aim<'a> {
     /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
     /// Readers with credentials have their own copies: those that the origin marked as shared.
     pub fn key(&self, site: Site<'_>, peer: Peer<'_>) -> SmallVec<[u8; 256]> {
-        let mut key = SmallVec::from_slice(self.authority);
-        key.make_ascii_lowercase();
-        key.extend_from_slice(&[b'\n', u8::from(peer.is_https), u8::from(self.authorised)]);
-        key.extend_from_slice(&site.generation.to_le_bytes());
-        key.extend_from_slice(self.target.as_bytes());
-        key
+        store_key(self.authority, peer.is_https, self.authorised, site, self.target)
     }
+}
+
+pub fn store_key(
+    authority: &[u8],
+    is_https: bool,
+    is_authorised: bool,
+    site: Site<'_>,
+    target: &str,
+) -> SmallVec<[u8; 256]> {
+    let mut key = SmallVec::from_slice(authority);
+    key.make_ascii_lowercase();
+    key.extend_from_slice(&[b'\n', u8::from(is_https), u8::from(is_authorised)]);
+    key.extend_from_slice(&site.generation.to_le_bytes());
+    key.extend_from_slice(target.as_bytes());
+    key
 }
 
 /// A request that may have to go to the origin.

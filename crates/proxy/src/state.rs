@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use http::HeaderValue;
 use ipnet::IpNet;
 use larkspur_agent::Guard;
 use larkspur_gate::Gate;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::Clock;
-use larkspur_service::LivePublishers;
 use larkspur_service::http::Capacity;
+use larkspur_service::{LivePublishers, PerPublisher};
 use larkspur_tier::{Holdings, Member, TierKey};
 use rustix::process::{Resource, getrlimit};
 
@@ -36,6 +37,9 @@ pub struct Proxy {
     pub(crate) member: Member,
     pub(crate) holdings: Arc<Holdings>,
     pub(crate) metrics: Metrics,
+    /// Requests and hits.
+    pub(crate) per_publisher: PerPublisher<2>,
+    pub(crate) name: &'static HeaderValue,
     pub(crate) default_ttl_s: u64,
     pub(crate) trusted_proxies: Vec<IpNet>,
     pub(crate) purge_intakes: Vec<url::Url>,
@@ -45,7 +49,7 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
-        let Guard { gate, clock, publishers, fingerprinter, holdings } = guard;
+        let Guard { gate, clock, publishers, fingerprinter, holdings, name } = guard;
         let shares = Shares::of(settings.memory_mib);
         // The other half of the descriptors is for origins.
         let max_readers = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
@@ -62,6 +66,12 @@ impl Proxy {
             origins,
             holdings,
             metrics: Metrics::default(),
+            per_publisher: PerPublisher::new([
+                ("publisher_requests", "Requests, for the busiest publishers"),
+                ("publisher_hits", "Reads served at once from a fresh copy, for the busiest publishers"),
+            ]),
+            // Static, so that replies do not contend for a reference count.
+            name: Box::leak(Box::new(HeaderValue::from_static(name.leak()))),
             default_ttl_s: settings.default_ttl_s,
             trusted_proxies: settings.trusted_proxies.clone(),
             purge_intakes: settings.purge_intakes.clone(),

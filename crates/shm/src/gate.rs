@@ -59,6 +59,17 @@ impl Gate {
         Some(format!("cannot use {}: {error}", self.path.display()))
     }
 
+    /// Copies as much of the edge's name as fits, and returns that length. There is none until an agent has run.
+    pub fn name(&self, buffer: &mut [u8]) -> usize {
+        let region = self.region.load();
+        let bytes = region.iter().flat_map(|region| &region.header().name).map(|byte| byte.load(Relaxed));
+        buffer
+            .iter_mut()
+            .zip(bytes.take_while(u8::is_ascii_graphic))
+            .map(|(place, byte)| *place = byte)
+            .count()
+    }
+
     fn reopen(&self) -> io::Result<()> {
         let inode = fs::metadata(&self.path)?.ino();
         if self.region.load().as_ref().is_none_or(|region| region.inode != inode) {

@@ -78,6 +78,11 @@ impl<'a> Index<'a> {
         tenants.filter(|&tenant| tenant != 0).map(Fingerprint::from_hash)
     }
 
+    pub fn holding(self, key: Fingerprint) -> impl Iterator<Item = &'a Slot> {
+        let slots = places(key, self.slots.len()).map(move |place| &self.slots[place]);
+        slots.filter(move |slot| holds(slot.tenant.load(SeqCst), key))
+    }
+
     /// Two workers can index one key at once, so it may be in several slots.
     pub fn record(self, purge: Purge, issued_by: Time) {
         for slot in places(purge.fingerprint(), self.slots.len()).map(|place| &self.slots[place]) {

@@ -6,8 +6,8 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use larkspur_keys::{Host, PublisherKeys};
@@ -24,6 +24,7 @@ use crate::recent::{Recent, RecentEntry};
 /// Its last byte changes with the layout, or with the meaning of anything in it.
 const MAGIC: u64 = u64::from_le_bytes(*b"larkspr2");
 const HEADER_BYTES: usize = 4096;
+pub const MAX_NAME_BYTES: usize = 160;
 
 /// Tells this machine's clock from that of another boot or time namespace, whose times mean nothing here.
 pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
@@ -57,6 +58,8 @@ pub struct Header {
     pub tier_key: [AtomicU64; 2],
     /// Not zero once a child has come. From then on stamps list their keys.
     pub is_shield: AtomicU64,
+    /// The edge's name, and then zeros.
+    pub name: [AtomicU8; MAX_NAME_BYTES],
 }
 
 /// How far the agent has come. No word is ever ahead of the index, so any mix of old and new words is true.

@@ -203,6 +203,18 @@ impl Writer {
         self.region.header().tier_key[1].store((key >> 64) as u64, SeqCst);
     }
 
+    /// For the cache's replies.
+    pub fn set_name(&self, name: &str) {
+        let bytes = name.bytes().chain(std::iter::repeat(0));
+        self.region.header().name.iter().zip(bytes).for_each(|(place, byte)| place.store(byte, Relaxed));
+    }
+
+    /// How long ago a key, or an earlier one in its slot, was last purged. `None` if it is not in the index.
+    pub fn since_purge(&self, key: Fingerprint) -> Option<Option<Duration>> {
+        let last = self.region.index().holding(key).map(|slot| slot.purged.last()).max()?;
+        Some(last.map(|at| self.region.lineage().time(boot_time()) - at))
+    }
+
     pub fn usage(&self) -> Usage {
         let index = self.region.index();
         Usage {

@@ -9,7 +9,9 @@ use aws_lc_rs::hmac;
 use larkspur_emulator::{Faults, LabConfig, Map};
 use larkspur_protocol::Tuning;
 use larkspur_publishers::{Publisher, TokenHash};
-use larkspur_service::{Config, IntakeEntry, Key, RoleSettings, Secrets, files, publishers_file};
+use larkspur_service::{
+    Config, IntakeEntry, Key, RoleSettings, Secrets, city_in_name, files, publishers_file,
+};
 use larkspur_world::{Role, World};
 use url::Url;
 
@@ -226,6 +228,7 @@ impl Blueprint {
             seed: self.seed,
         };
         let config = Config {
+            name: (details.role == Role::Edge).then(|| city_in_name(&details.name)),
             location: Some((city.lat as f32, city.lon as f32)),
             admin: self.addresses[node].admin,
             secrets: secrets.to_owned(),

@@ -1,21 +1,19 @@
 //! `larkspur purge`: sends purges to the first intake that takes them.
 
 mod list;
-mod sender;
 
-use std::io::{Write, stdout};
+use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_service::{files, tls};
-use url::Url;
+use larkspur_intake::Saved;
 
 use self::list::{Key, Kind};
-use self::sender::Sender;
+use crate::Connection;
+use crate::text::key_lines;
 
-const TOKEN_VARIABLE: &str = "LARKSPUR_TOKEN";
+const KEYS_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "The token comes from --token-file, or else from LARKSPUR_TOKEN.\n\
@@ -48,22 +46,12 @@ pub struct Args {
     /// Return only when no server can serve an old copy
     #[arg(long)]
     wait: bool,
-    /// An intake's base URL. Give several, nearest first, to fail over
-    #[arg(long = "intake", value_name = "URL", env = "LARKSPUR_INTAKES", value_delimiter = ',', required = true, value_parser = intake_url)]
-    intakes: Vec<Url>,
-    /// A file that holds the publisher's token
-    #[arg(long, value_name = "FILE", env = "LARKSPUR_TOKEN_FILE")]
-    token_file: Option<PathBuf>,
-    /// Also trust the certificate authorities in this PEM file
-    #[arg(long, value_name = "FILE")]
-    ca: Option<PathBuf>,
-    /// How long to keep trying each request, and how long to wait
-    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
-    timeout: u32,
+    #[command(flatten)]
+    connection: Connection,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let token = token(&args)?;
+    let mut sender = args.connection.open()?;
     let given = [
         (Kind::Url, args.urls),
         (Kind::Tag, args.tags),
@@ -86,14 +74,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     ensure!(args.all || !keys.is_empty(), "there is nothing to purge: {cause}");
 
-    let patience = Duration::from_secs(args.timeout.into());
-    let client = reqwest::blocking::Client::builder()
-        .tls_backend_preconfigured(tls::client_config(args.ca.as_deref())?);
-    let mut sender = Sender::new(client, args.intakes, &token, patience)?;
     let (batches, total) = (list::batches(&keys, args.all, args.soft), keys.len() + usize::from(args.all));
     let (mut ids, mut saved) = (Vec::new(), 0);
     for (body, size) in batches {
-        let id = sender.save(&body).map_err(|error| match saved {
+        let Saved { id, understood } = sender.save(&body).map_err(|error| match saved {
             0 => error,
             _ => error.context(format!(
                 "only the first {saved} of {total} keys were saved; it is safe to send all again"
@@ -101,6 +85,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         })?;
         // A closed pipe must not stop the rest of the list.
         _ = writeln!(stdout(), "saved {id}: {size} {}", if size == 1 { "key" } else { "keys" });
+        for line in understood.iter().flat_map(|understood| key_lines(understood, KEYS_SHOWN)) {
+            _ = writeln!(stderr(), "    {line}");
+        }
         saved += size;
         ids.push(id);
     }
@@ -120,24 +107,4 @@ pub fn run(args: Args) -> Result<ExitCode> {
         all_done &= progress.done;
     }
     Ok(if all_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-/// There is no option for the token itself, since other users can read a command line.
-fn token(args: &Args) -> Result<String> {
-    let text = match &args.token_file {
-        Some(path) => files::read_text(path)?,
-        None => std::env::var(TOKEN_VARIABLE).unwrap_or_default(),
-    };
-    let token = text.trim_start_matches('\u{feff}').trim();
-    ensure!(!token.is_empty(), "there is no token: set {TOKEN_VARIABLE}, or give --token-file");
-    ensure!(
-        token.bytes().all(|byte| byte.is_ascii_graphic()),
-        "the token must be one word, with nothing else beside it"
-    );
-    Ok(token.to_owned())
-}
-
-fn intake_url(text: &str) -> Result<Url, &'static str> {
-    let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    url.ok_or("write it as https://host:port or http://host:port")
 }

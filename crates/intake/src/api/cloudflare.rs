@@ -1,6 +1,7 @@
 //! Cloudflare's purge API. A zone is a publisher.
 
 use http::{Method, StatusCode};
+use larkspur_history::Api;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -53,7 +54,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
     let token = bearer_token(head).or_else(|| head.header("x-auth-key"));
     if let Some(lookup) = Lookup::of(&segments) {
         require_method(head, "GET")?;
-        let publisher = service.authenticate(token, BEARER_HEADER)?;
+        let publisher = service.authenticate(head, token, BEARER_HEADER)?;
         service.admit_question(&publisher).await?;
         let mut body =
             success(lookup.result(token.unwrap_or_default(), &publisher, &*service.publishers()?, query)?);
@@ -74,7 +75,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
     if head.method != Method::DELETE {
         require_method(head, "POST")?;
     }
-    let publisher = service.authenticate(token, BEARER_HEADER)?;
+    let publisher = service.authenticate(head, token, BEARER_HEADER)?;
     require_own_id(&publisher, "zone", zone)?;
     headers::refuse_selectors(head, &[])?;
     if !query.is_empty() {
@@ -83,8 +84,8 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, rest: &[u8]
             quote(query)
         )));
     }
-    let (_, id) = service.purge(&publisher, body, |body| translate(body, soft)).await?;
-    Ok(vendor_reply(&id, &success(json!({"id": id}))))
+    let saved = service.purge(&publisher, Api::Cloudflare, body, |body| translate(body, soft)).await?;
+    Ok(vendor_reply(&saved, &success(json!({"id": saved.text}))))
 }
 
 fn success(result: serde_json::Value) -> serde_json::Value {

@@ -11,11 +11,14 @@ use serde::Serialize;
 
 use crate::failure::{Failure, quote};
 use crate::head::Head;
+use crate::service::Acknowledged;
 
 pub type Reply = Response<Full<Bytes>>;
 
 /// Gives the ID for a receipt, where a vendor's reply has no place for it.
 const ID_HEADER: &str = "larkspur-purge-id";
+/// The JSON of a native reply's `understood`, in ASCII.
+const UNDERSTOOD_HEADER: &str = "larkspur-understood";
 pub const BEARER_HEADER: &str = "Authorization: Bearer TOKEN";
 
 pub fn json_reply(status: StatusCode, body: &impl Serialize) -> Reply {
@@ -27,9 +30,17 @@ pub fn json_reply(status: StatusCode, body: &impl Serialize) -> Reply {
     reply
 }
 
-pub fn vendor_reply(id: &str, body: &impl Serialize) -> Reply {
+pub fn vendor_reply(saved: &Acknowledged, body: &impl Serialize) -> Reply {
     let mut reply = json_reply(StatusCode::OK, body);
-    reply.headers_mut().insert(ID_HEADER, HeaderValue::from_str(id).expect("an ID is hex digits"));
+    reply.headers_mut().insert(ID_HEADER, HeaderValue::from_str(&saved.text).expect("an ID is hex digits"));
+    let mut json = Vec::new();
+    for unit in serde_json::to_string(&saved.understood).expect("it has no maps").encode_utf16() {
+        match unit {
+            0x20..0x7f => json.push(unit as u8),
+            _ => json.extend_from_slice(format!("\\u{unit:04x}").as_bytes()),
+        }
+    }
+    reply.headers_mut().insert(UNDERSTOOD_HEADER, json.try_into().expect("it is printable"));
     reply
 }
 

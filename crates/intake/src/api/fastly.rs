@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
+use http::Method;
+use larkspur_history::Api;
 use larkspur_keys::Tag;
 use larkspur_protocol::MAX_REQUEST_PURGES;
-use larkspur_publishers::Publisher;
 use percent_encoding::percent_decode;
 use serde::Deserialize;
 use serde_json::json;
@@ -15,6 +15,7 @@ use super::common::{Reply, require_method, require_own_id, split_once, vendor_re
 use super::headers;
 use super::json::{List, Text, parse_object};
 use crate::body::Body;
+use crate::caller::Caller;
 use crate::failure::{Failure, quote};
 use crate::head::Head;
 use crate::meaning::Kind;
@@ -73,8 +74,8 @@ pub async fn purge_service(
         None if action == b"purge" => purge_batch(service, &publisher, head, body).await,
         None if action == b"purge_all" => {
             let order = new_order(head)?.with_everything(true);
-            let (_, id) = service.purge(&publisher, body, |_| Ok(order)).await?;
-            Ok(vendor_reply(&id, &json!({"status": "ok"})))
+            let saved = service.purge(&publisher, Api::Fastly, body, |_| Ok(order)).await?;
+            Ok(vendor_reply(&saved, &json!({"status": "ok"})))
         }
         None => Err(NOT_HERE),
     }
@@ -87,7 +88,7 @@ pub fn word(failure: &Failure) -> serde_json::Value {
 /// For a request whose head names all its keys. `select` runs once the publisher's rate allows it.
 pub async fn purge_head(
     service: &Service,
-    publisher: &Publisher,
+    publisher: &Caller,
     head: &Head,
     body: &mut Body,
     select: impl FnOnce(Order<'static>) -> Result<Order<'static>, Failure>,
@@ -99,8 +100,9 @@ pub async fn purge_head(
             "only /v1/purges takes wait=applied; if it is really part of the key, write wait=%61pplied";
         return Err(Failure::BadRequest(message.into()));
     }
-    let (_, id) = service
-        .purge(publisher, body, |body| {
+    let api = if head.method == Method::POST { Api::Fastly } else { Api::Varnish };
+    let saved = service
+        .purge(publisher, api, body, |body| {
             if !is_blank(body) {
                 let message = "this request takes no body; to purge a list of keys, POST it to /v1/purges";
                 return Err(Failure::BadRequest(message.into()));
@@ -108,7 +110,7 @@ pub async fn purge_head(
             select(order)?.within(MAX_REQUEST_PURGES)
         })
         .await?;
-    Ok(vendor_reply(&id, &json!({"status": "ok", "id": id})))
+    Ok(vendor_reply(&saved, &json!({"status": "ok", "id": saved.text})))
 }
 
 /// SDKs send one of these when they have nothing to send.
@@ -118,7 +120,7 @@ fn is_blank(body: &[u8]) -> bool {
 
 async fn purge_batch(
     service: &Service,
-    publisher: &Publisher,
+    publisher: &Caller,
     head: &Head,
     body: &mut Body,
 ) -> Result<Reply, Failure> {
@@ -126,8 +128,8 @@ async fn purge_batch(
     headers::refuse_selectors(head, &["surrogate-key"])?;
     let lines = head.headers.get_all("surrogate-key").into_iter();
     let mut tags: Vec<_> = lines.flat_map(|line| Tag::split(line.as_bytes())).map(<[u8]>::to_vec).collect();
-    let (_, id) = service
-        .purge(publisher, body, |body| {
+    let saved = service
+        .purge(publisher, Api::Fastly, body, |body| {
             if !is_blank(body) {
                 let listed = parse_object::<Batch>(body)?.surrogate_keys.0;
                 tags.extend(listed.iter().map(|tag| tag.0.as_bytes().to_vec()));
@@ -140,12 +142,15 @@ async fn purge_batch(
         String::from_utf8(tag)
             .unwrap_or_else(|raw| raw.as_bytes().iter().map(|&byte| char::from(byte)).collect())
     };
-    Ok(vendor_reply(&id, &tags.into_iter().map(|tag| (as_text(tag), &id)).collect::<BTreeMap<_, _>>()))
+    Ok(vendor_reply(
+        &saved,
+        &tags.into_iter().map(|tag| (as_text(tag), &saved.text)).collect::<BTreeMap<_, _>>(),
+    ))
 }
 
-fn authenticate(service: &Service, head: &Head) -> Result<Arc<Publisher>, Failure> {
+fn authenticate(service: &Service, head: &Head) -> Result<Caller, Failure> {
     require_method(head, "POST")?;
-    service.authenticate(head.header(KEY_HEADER), KEY_HEADER)
+    service.authenticate(head, head.header(KEY_HEADER), KEY_HEADER)
 }
 
 fn new_order(head: &Head) -> Result<Order<'static>, Failure> {

@@ -38,7 +38,7 @@ impl<'a> Lookup<'a> {
     pub async fn answer(self, service: &Service, head: &Head) -> Result<Reply, Failure> {
         require_method(head, "GET")?;
         let token = head.header(KEY_HEADER);
-        let publisher = service.authenticate(token, KEY_HEADER)?;
+        let publisher = service.authenticate(head, token, KEY_HEADER)?;
         service.admit_question(&publisher).await?;
         let id = &publisher.id;
         // Plugins look for an active version of the service's VCL.

@@ -9,6 +9,7 @@ mod headers;
 mod json;
 pub mod native;
 mod plain;
+mod questions;
 mod readiness;
 mod selection;
 

@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
-use http::StatusCode;
+use http::{Method, StatusCode};
+use larkspur_history::{Api, Understood};
 use larkspur_protocol::{MAX_REQUEST_PURGES, Receipt, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::common::{BEARER_HEADER, Reply, bearer_token, json_reply, require_method, split_once};
-use super::headers;
 use super::json::{List, Text, parse_object};
+use super::{headers, questions};
 use crate::body::Body;
 use crate::failure::{Failure, quote};
 use crate::head::Head;
 use crate::meaning::Kind;
 use crate::order::Order;
-use crate::service::Service;
+use crate::service::{Acknowledged, Service};
 
 /// Long enough for a cut-off server to be barred, which takes ten seconds.
 const DEFAULT_WAIT: Duration = Duration::from_secs(20);
@@ -37,6 +38,8 @@ struct Request<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
     pub id: String,
+    /// An earlier release leaves it out.
+    pub understood: Option<Understood>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +48,8 @@ pub struct Progress {
     pub done: bool,
     pub servers: Servers,
     pub lagging: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub understood: Option<Understood>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
 }
@@ -58,25 +63,38 @@ pub struct Servers {
 
 pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]) -> Result<Reply, Failure> {
     let (path, query) = split_once(path, b'?');
-    if path == b"/v1/purges" {
+    // A redirect turns a purge into a bare GET, which must not pass for a success.
+    if path == b"/v1/purges" && head.method == Method::GET && !query.is_empty() {
+        Box::pin(questions::list(service, head, query)).await
+    } else if path == b"/v1/purges" {
         require_method(head, "POST")?;
-        let publisher = service.authenticate(bearer_token(head), BEARER_HEADER)?;
+        let publisher = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
         let wait = parse_wait(query)?;
         headers::refuse_selectors(head, &[])?;
-        let (id, text) = service.purge(&publisher, body, translate).await?;
+        let Acknowledged { id, text, understood } =
+            service.purge(&publisher, Api::Larkspur, body, translate).await?;
         if wait.is_none() {
-            return Ok(json_reply(StatusCode::OK, &Saved { id: text }));
+            return Ok(json_reply(StatusCode::OK, &Saved { id: text, understood: Some(understood) }));
         }
         // The purge is saved, so even with no receipt the reply must give its ID.
         let unknown = Receipt { done: false, applied: 0, barred: 0, pending: 0, lagging: Vec::new() };
-        Ok(progress(text, Box::pin(service.receipt(&publisher, id, wait)).await.unwrap_or(unknown), wait))
+        Ok(progress(
+            text,
+            Some(understood),
+            Box::pin(service.receipt(&publisher, id, wait)).await.unwrap_or(unknown),
+            wait,
+        ))
     } else if let Some(text) = path.strip_prefix(b"/v1/purges/") {
         require_method(head, "GET")?;
-        let publisher = service.authenticate(bearer_token(head), BEARER_HEADER)?;
+        let publisher = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
         let (text, wait) = (String::from_utf8_lossy(text), parse_wait(query)?);
         let id = Box::pin(service.look_up(&publisher, &text)).await?;
+        let understood = Box::pin(service.understood(&publisher, id)).await;
         let receipt = Box::pin(service.receipt(&publisher, id, wait)).await.ok_or(Refusal::Overloaded)?;
-        Ok(progress(text.into(), receipt, wait))
+        Ok(progress(text.into(), understood, receipt, wait))
+    } else if path == b"/v1/explain" {
+        require_method(head, "GET")?;
+        Box::pin(questions::explain(service, head, query)).await
     } else if path == b"/v1/openapi.json" {
         require_method(head, "GET")?;
         Ok(json_reply(StatusCode::OK, &()).map(|_| OPENAPI.into()))
@@ -122,7 +140,7 @@ fn parse_wait(query: &[u8]) -> Result<Option<Duration>, Failure> {
     Ok(wait.then(|| timeout.unwrap_or(DEFAULT_WAIT)))
 }
 
-fn progress(id: String, receipt: Receipt, wait: Option<Duration>) -> Reply {
+fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: Option<Duration>) -> Reply {
     let Receipt { done, applied, barred, pending, lagging } = receipt;
     let gave_up = wait.is_some() && !done;
     let message = gave_up.then(|| {
@@ -133,6 +151,6 @@ fn progress(id: String, receipt: Receipt, wait: Option<Duration>) -> Reply {
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
     json_reply(
         status,
-        &Progress { id, done, servers: Servers { applied, barred, pending }, lagging, message },
+        &Progress { id, done, servers: Servers { applied, barred, pending }, lagging, understood, message },
     )
 }

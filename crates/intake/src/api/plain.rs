@@ -10,6 +10,7 @@ use larkspur_publishers::Publisher;
 use super::common::{BEARER_HEADER, Reply, basic_token, bearer_token};
 use super::{fastly, selection};
 use crate::body::Body;
+use crate::caller::Caller;
 use crate::failure::{Failure, quote};
 use crate::head::Head;
 use crate::service::Service;
@@ -35,9 +36,9 @@ pub async fn answer(
         cause: cause.into(),
     })?;
     let publisher = match head.header(fastly::KEY_HEADER) {
-        Some(token) => service.authenticate(Some(token), fastly::KEY_HEADER)?,
+        Some(token) => service.authenticate(head, Some(token), fastly::KEY_HEADER)?,
         None if head.headers.contains_key(AUTHORIZATION) => {
-            service.authenticate(bearer_token(head).or(basic_token(head).as_deref()), BEARER_HEADER)?
+            service.authenticate(head, bearer_token(head).or(basic_token(head).as_deref()), BEARER_HEADER)?
         }
         None => trusting_publisher(service, head, &host)?,
     };
@@ -54,13 +55,14 @@ pub async fn answer(
 }
 
 /// The publisher that lets this sender purge with no token: the host's owner, or else the only one that does.
-fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Arc<Publisher>, Failure> {
+fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Caller, Failure> {
     let (publishers, method) = (service.publishers()?, &head.method);
     let owner = publishers.by_host(host.as_str()).map(|site| site.publisher);
     let sender = sender(service, head, owner)?;
+    let caller = |publisher| Caller { publisher: Arc::clone(publisher), token: None, address: sender };
     if let Some(owner) = owner {
         let is_trusted = owner.purge_from.iter().any(|network| network.contains(&sender));
-        return is_trusted.then(|| Arc::clone(owner)).ok_or_else(|| {
+        return is_trusted.then(|| caller(owner)).ok_or_else(|| {
             Failure::Forbidden(format!(
                 "{method} needs a token, or {sender} in the purge_from list of the publisher that owns {host}"
             ))
@@ -68,7 +70,7 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Arc
     }
     let mut trusting = publishers.trusting(sender);
     match trusting.next() {
-        Some(first) if trusting.all(|other| other.id == first.id) => Ok(Arc::clone(first)),
+        Some(first) if trusting.all(|other| other.id == first.id) => Ok(caller(first)),
         _ => Err(Failure::Forbidden(format!(
             "no publisher owns {host}, so {method} needs a token, or {sender} in the purge_from list of exactly one \
              publisher; a URL can carry the token, as in https://:TOKEN@{host}"

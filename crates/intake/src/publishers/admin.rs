@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes, to_bytes};
+use axum::body::Body;
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use larkspur_protocol::MAX_TABLE_BYTES;
 use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile, Revision, Update};
@@ -59,7 +58,7 @@ impl Port {
     }
 
     async fn read(State(port): State<Arc<Self>>, headers: HeaderMap, body: Body) -> Result<Vec<u8>, Failure> {
-        port.signed_body(&headers, body).await?;
+        port.verifier.signed_body(&headers, body, MAX_TABLE_BYTES).await?;
         port.watcher.catch_up().await?;
         let table = port.editor.latest().await?;
         blocking(move || {
@@ -74,7 +73,7 @@ impl Port {
         body: Body,
     ) -> Result<Json<Saved>, Failure> {
         let ChangeRequest { request, action, file } =
-            serde_json::from_slice(&port.signed_body(&headers, body).await?)
+            serde_json::from_slice(&port.verifier.signed_body(&headers, body, MAX_TABLE_BYTES).await?)
                 .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
         // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
         let work = tokio::spawn(async move {
@@ -91,16 +90,6 @@ impl Port {
             .await
         });
         work.await.map_err(|_| EditError::Unavailable)?
-    }
-
-    async fn signed_body(&self, headers: &HeaderMap, body: Body) -> Result<Bytes, Failure> {
-        let refusal =
-            || (StatusCode::UNAUTHORIZED, "the request is not signed with this intake's secrets".to_owned());
-        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let permit = header.and_then(|header| self.verifier.verify(header)).ok_or_else(refusal)?;
-        let too_large = |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("the limit is {MAX_TABLE_BYTES} bytes"));
-        let body = to_bytes(body, MAX_TABLE_BYTES).await.map_err(too_large)?;
-        permit.covers(&body).then_some(body).ok_or_else(refusal)
     }
 }
 

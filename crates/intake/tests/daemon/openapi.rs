@@ -48,6 +48,24 @@ fn every_reply_is_as_the_document_says() {
         check(&document, GET, &reply.expect(status, ""));
     }
 
+    for (path, publisher, query, status) in [
+        ("purges", 0, "url=p0.example/news/today&since=1h&limit=1", 200),
+        ("purges", 0, "since=yesterday", 400),
+        ("purges", 0, "url=p0.example/a?b=1&c=2", 400),
+        ("purges", 0, "limit=1001", 400),
+        ("purges", 0, "cursor=ff", 400),
+        ("purges", 0, "publisher=p1", 403),
+        ("purges", 1, &format!("id={}", saved.id()), 404),
+        ("purges", 2, "limit=1", 429),
+        ("explain", 0, "url=p0.example/news/today", 200),
+        ("explain", 0, "", 400),
+        ("explain", 1, "url=p0.example/", 403),
+        ("explain", 0, "url=p0.example/&city=atlantis", 404),
+    ] {
+        let reply = intake.call(format!("GET /v1/{path}?{query}"), &[&intake.bearer(publisher)], "");
+        check(&document, &format!("/paths/~1v1~1{path}/get"), &reply.expect(status, ""));
+    }
+
     let (mut statuses, whole) = (BTreeSet::new(), post(""));
     for reply in [
         saved,

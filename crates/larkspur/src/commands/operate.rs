@@ -1,4 +1,7 @@
+mod asker;
+mod explain;
 mod files;
+mod history;
 mod init;
 mod network;
 mod publisher;
@@ -10,6 +13,10 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// List who purged what, when, with which token, and when it was done
+    History(history::Args),
+    /// Tell what the edges hold of a page, and which purges did or did not match it
+    Explain(explain::Args),
     /// Write the keys and configs for a real deployment
     Init(init::Args),
     /// Check a node's config and the files that it names, without starting the node
@@ -33,6 +40,8 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::History(args) => return history::run(args),
+            Self::Explain(args) => return explain::run(args),
             Self::Init(args) => init::run(args)?,
             Self::Check { config } => files::check(&config)?,
             Self::Status(args) => return status::run(args),

@@ -3,6 +3,8 @@
 mod command;
 #[path = "../common/mod.rs"]
 mod common;
+mod explain;
+mod history;
 mod hosts;
 mod matching;
 mod meaning;

@@ -349,4 +349,8 @@ impl Intake {
     pub fn events(&self) -> &Events {
         &self.node.cx.events
     }
+
+    pub fn head_of(&self, now: Time, city: &str) -> Option<SocketAddr> {
+        self.overlay.head_of(now, crate::wire::CityId::named(city)).map(|(_, head)| head)
+    }
 }

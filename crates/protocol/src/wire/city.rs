@@ -9,7 +9,11 @@ pub(crate) struct CityId(u32);
 
 impl CityId {
     pub fn of(city: &City) -> Self {
-        Self(crc32fast::hash(city.name.as_bytes()))
+        Self::named(&city.name)
+    }
+
+    pub fn named(name: &str) -> Self {
+        Self(crc32fast::hash(name.as_bytes()))
     }
 
     /// A short form for routes, where a collision only costs a candidate.

@@ -104,6 +104,11 @@ impl<V> Fifo<V> {
         Some(Arc::clone(&entry.value))
     }
 
+    /// Does not count as a read.
+    pub fn peek(&self, key: &[u8]) -> Option<Arc<V>> {
+        self.entries.get(key).map(|entry| Arc::clone(&entry.value))
+    }
+
     /// Replaces a value in one step, with one of so many bytes or with none. It does not count as a read.
     pub fn update(&self, key: &Key, change: impl FnOnce(Option<&V>) -> Option<(V, usize)>) {
         let mut order = self.order.lock();

@@ -36,6 +36,10 @@ impl Resource {
         self.objects.iter().find(|object| object.variant.matches(request))
     }
 
+    pub fn objects(&self) -> &[Arc<Object>] {
+        &self.objects
+    }
+
     pub fn newest(&self) -> Option<&Arc<Object>> {
         self.objects.first()
     }
@@ -67,6 +71,11 @@ impl Store {
 
     pub fn get(&self, key: &[u8]) -> Option<Arc<Resource>> {
         self.cache.get(key)
+    }
+
+    /// Has no effect on what is evicted.
+    pub fn peek(&self, key: &[u8]) -> Option<Arc<Resource>> {
+        self.cache.peek(key)
     }
 
     /// Replaces the variants that `request` selects. It returns false and changes nothing if a later fetch

@@ -49,6 +49,10 @@ impl Variant {
         self.is_for_guests
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &HeaderName> {
+        self.selectors.iter().map(|(name, _)| name)
+    }
+
     pub fn matches(&self, request: &HeaderMap) -> bool {
         let selects = |(name, selected): &(HeaderName, Option<Text>)| {
             let value = value(request, name);

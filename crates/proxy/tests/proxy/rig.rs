@@ -73,6 +73,7 @@ impl Rig {
         let table = publishers(&format!("http://{}", origin.local_addr().unwrap()), ["p0", "p1"]);
         let publishers = LivePublishers::new(table);
         let guard = Guard {
+            name: "lima-1".into(),
             gate: gate.clone(),
             clock: Clock::default(),
             publishers: publishers.clone(),

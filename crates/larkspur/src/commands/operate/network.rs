@@ -224,24 +224,29 @@ impl Network {
         if self.file_only {
             return Intakes::new(Vec::new());
         }
-        let folder = files::folder_of(&self.file);
-        if let Some(admin) = &self.admin {
-            let secrets = Secrets::load(&self.secrets.clone().unwrap_or(folder.join("secrets.toml")))?;
-            return Intakes::new(vec![Endpoint { admin: super::status::admin_url(admin), secrets }]);
-        }
-        let configs = entries(folder).flat_map(|path| [path.join("config.toml"), path]);
-        let endpoints = configs
-            .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
-            .filter_map(|path| Config::<Settings>::load(&path).ok())
-            .filter(|config| real_path(&config.publishers) == real_path(&self.file))
-            .map(|config| {
-                Ok(Endpoint {
-                    admin: format!("http://{}", config.admin),
-                    secrets: Secrets::load(&config.secrets)?,
-                })
-            });
-        Intakes::new(endpoints.collect::<Result<_>>()?)
+        find_intakes(&self.file, self.admin.as_deref(), self.secrets.as_deref())
     }
+}
+
+/// The one at `admin`, or else those whose configs name the publishers file.
+pub fn find_intakes(file: &Path, admin: Option<&str>, secrets: Option<&Path>) -> Result<Intakes> {
+    let folder = files::folder_of(file);
+    if let Some(admin) = admin {
+        let secrets = Secrets::load(secrets.unwrap_or(&folder.join("secrets.toml")))?;
+        return Intakes::new(vec![Endpoint { admin: super::status::admin_url(admin), secrets }]);
+    }
+    let configs = entries(folder).flat_map(|path| [path.join("config.toml"), path]);
+    let endpoints = configs
+        .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
+        .filter_map(|path| Config::<Settings>::load(&path).ok())
+        .filter(|config| real_path(&config.publishers) == real_path(file))
+        .map(|config| {
+            Ok(Endpoint {
+                admin: format!("http://{}", config.admin),
+                secrets: Secrets::load(&config.secrets)?,
+            })
+        });
+    Intakes::new(endpoints.collect::<Result<_>>()?)
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> {

@@ -8,6 +8,7 @@ use larkspur_intake::{Progress, Saved};
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
 use reqwest::header::RETRY_AFTER;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use url::Url;
@@ -15,6 +16,8 @@ use url::Url;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An intake answers within about three seconds of having a request.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
+/// A question may wait for its turn, and then for edges and intakes that do not answer.
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Waits are short, so that an intake which is itself cut off is soon passed over.
 const WAIT_S: u64 = 3;
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
@@ -44,9 +47,13 @@ impl Sender {
         Ok(Self { client: client.build()?, intakes, token: token.into(), patience, waiting_until: None })
     }
 
-    pub fn save(&mut self, body: &Value) -> Result<String> {
+    pub fn save(&mut self, body: &Value) -> Result<Saved> {
         self.ask(|client, base| client.post(format!("{base}/v1/purges")).json(body))
-            .map(|saved: Saved| saved.id)
+    }
+
+    pub fn get<T: DeserializeOwned>(&mut self, path: &str, parameters: &impl Serialize) -> Result<T> {
+        let query = serde_urlencoded::to_string(parameters)?;
+        self.ask(|client, base| client.get(format!("{base}{path}?{query}")).timeout(QUESTION_TIMEOUT))
     }
 
     /// All waits share one deadline. After it, this returns what is known.

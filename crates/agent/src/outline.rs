@@ -1,0 +1,22 @@
+//! What the gate in shared memory can tell of a page. The cache never says what it has stored or evicted.
+
+use larkspur_keys::{Host, Url};
+use larkspur_service::inquiry::{Holding, Page};
+use larkspur_shm::Writer;
+
+use crate::agent::Guard;
+
+pub fn look(gate: &Writer, guard: &Guard, Page { authority, target }: &Page) -> Holding {
+    let (publishers, Ok(host)) = (guard.publishers.current(), Host::parse(authority)) else {
+        return Holding::UnknownHost;
+    };
+    let Some(site) = publishers.by_host(host.as_str()) else { return Holding::UnknownHost };
+    let (keys, url) = (guard.fingerprinter.publisher(&site.publisher.id), Url::from_request(host, target));
+    // A copy is dead once any of its keys has left the index.
+    let ages: Option<Vec<_>> = keys.implicit(&url).map(|key| gate.since_purge(key)).collect();
+    Holding::Gate {
+        was_fetched: ages.is_some(),
+        is_confirmed: gate.usage().is_confirmed,
+        purged_ms_ago: ages.into_iter().flatten().flatten().min().map(|age| age.as_millis() as u64),
+    }
+}

@@ -1,0 +1,57 @@
+//! The options by which a publisher reaches the intakes.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use larkspur_service::{files, tls};
+use url::Url;
+
+use crate::sender::Sender;
+
+const TOKEN_VARIABLE: &str = "LARKSPUR_TOKEN";
+
+#[derive(clap::Args)]
+pub struct Connection {
+    /// An intake's base URL. Give several, nearest first, to fail over
+    #[arg(long = "intake", value_name = "URL", env = "LARKSPUR_INTAKES", value_delimiter = ',', value_parser = intake_url)]
+    pub intakes: Vec<Url>,
+    /// A file that holds the publisher's token
+    #[arg(long, value_name = "FILE", env = "LARKSPUR_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+    /// Also trust the certificate authorities in this PEM file
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// How long to keep trying each request, and how long to wait
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
+
+impl Connection {
+    pub fn open(&self) -> Result<Sender> {
+        ensure!(!self.intakes.is_empty(), "there is no intake: give --intake, or set LARKSPUR_INTAKES");
+        let client = reqwest::blocking::Client::builder()
+            .tls_backend_preconfigured(tls::client_config(self.ca.as_deref())?);
+        Sender::new(client, self.intakes.clone(), &self.token()?, Duration::from_secs(self.timeout.into()))
+    }
+
+    /// There is no option for the token itself, since other users can read a command line.
+    fn token(&self) -> Result<String> {
+        let text = match &self.token_file {
+            Some(path) => files::read_text(path)?,
+            None => std::env::var(TOKEN_VARIABLE).unwrap_or_default(),
+        };
+        let token = text.trim_start_matches('\u{feff}').trim();
+        ensure!(!token.is_empty(), "there is no token: set {TOKEN_VARIABLE}, or give --token-file");
+        ensure!(
+            token.bytes().all(|byte| byte.is_ascii_graphic()),
+            "the token must be one word, with nothing else beside it"
+        );
+        Ok(token.to_owned())
+    }
+}
+
+fn intake_url(text: &str) -> Result<Url, &'static str> {
+    let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or("write it as https://host:port or http://host:port")
+}

@@ -1,0 +1,44 @@
+//! The admin port's signed paths, by which an operator sees every publisher's purges and copies.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use http::{HeaderMap, StatusCode};
+use larkspur_service::Verifier;
+use serde::de::DeserializeOwned;
+
+use super::messages::{EXPLAIN_PATH, Explanation, HISTORY_PATH, Listing};
+use super::peers::History;
+use crate::failure::Failure;
+
+const MAX_QUESTION_BYTES: usize = 1 << 20;
+
+type Port = State<(Arc<History>, Arc<Verifier>)>;
+type Reply<T> = Result<Json<T>, (StatusCode, String)>;
+
+pub fn routes(history: Arc<History>, verifier: Arc<Verifier>) -> Router {
+    Router::new()
+        .route(HISTORY_PATH, post(list))
+        .route(EXPLAIN_PATH, post(explain))
+        .with_state((history, verifier))
+}
+
+async fn list(State((history, verifier)): Port, headers: HeaderMap, body: Body) -> Reply<Listing> {
+    reply(history.list(question(&verifier, &headers, body).await?.0).await)
+}
+
+async fn explain(State((history, verifier)): Port, headers: HeaderMap, body: Body) -> Reply<Explanation> {
+    reply(history.explain(question(&verifier, &headers, body).await?.0, None).await)
+}
+
+async fn question<T: DeserializeOwned>(verifier: &Verifier, headers: &HeaderMap, body: Body) -> Reply<T> {
+    let body = verifier.signed_body(headers, body, MAX_QUESTION_BYTES).await?;
+    Json::from_bytes(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
+}
+
+fn reply<T>(outcome: Result<T, Failure>) -> Reply<T> {
+    outcome.map(Json).map_err(|failure| (failure.status(), failure.to_string()))
+}

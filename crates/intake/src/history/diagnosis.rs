@@ -1,0 +1,129 @@
+//! Says why an edge serves a copy, or does not. The edge's gate gives the verdict, and the history the reason.
+
+use larkspur_service::inquiry::{CopyState, CopyView, Holding};
+
+use super::listing::timestamp;
+use super::messages::{Entry, Finding, Listing, Match, Relation, Verdict};
+
+/// `asked_ms` is when the edge answered.
+pub fn diagnose(holding: Holding, history: &Listing, asked_ms: u64) -> Vec<Finding> {
+    let without_copy = |verdict, reason: &str, purge: Option<&Entry>| {
+        let purge = purge.map(|purge| purge.id.clone());
+        vec![Finding { verdict, reason: reason.into(), purge, fetched_at: None, copy: None }]
+    };
+    match holding {
+        Holding::UnknownHost => {
+            without_copy(Verdict::NoCopy, "it has not yet learned who owns this host", None)
+        }
+        Holding::Copies(copies) if copies.is_empty() => without_copy(
+            Verdict::NoCopy,
+            "it holds no copy under this spelling, so the next read goes to the origin",
+            None,
+        ),
+        Holding::Copies(copies) => copies.into_iter().map(|copy| of_copy(copy, history, asked_ms)).collect(),
+        Holding::Gate { was_fetched: false, .. } => {
+            without_copy(Verdict::NoCopy, "its cache has no copy that it may serve", None)
+        }
+        Holding::Gate { is_confirmed: false, .. } => without_copy(Verdict::Unconfirmed, UNCONFIRMED, None),
+        Holding::Gate { purged_ms_ago, .. } => {
+            let cover = newest(history, |one| one.relation == Relation::Covers).map(|(purge, _)| purge);
+            let (mut reason, near) = (String::from(GATE_ONLY), near_miss(history, cover));
+            if let Some(ago) = purged_ms_ago {
+                let at = timestamp(asked_ms.saturating_sub(ago));
+                reason += &format!(". Any copy that it serves was fetched or revalidated after {at}");
+            }
+            let near = near.filter(|(_, one)| one.relation != Relation::OtherTag);
+            reason += &match (near, cover) {
+                (Some((purge, one)), _) => format!(". {}", missed(purge, one)),
+                (_, Some(purge)) => format!(". The last purge to cover the URL was {}", purge.id),
+                _ => ". No purge by URL, prefix or host was found that covers it".into(),
+            };
+            without_copy(Verdict::Unknown, &reason, near.map(|(purge, _)| purge).or(cover))
+        }
+    }
+}
+
+const GATE_ONLY: &str =
+    "its cache has fetched the page, but does not tell the agent if it kept it, or with which tags";
+const UNCONFIRMED: &str = "it cannot confirm that it has every purge, so it asks the origin on every read";
+
+fn of_copy(copy: CopyView, history: &Listing, asked_ms: u64) -> Finding {
+    let fetched_at = timestamp(asked_ms.saturating_sub(copy.fetched_ms_ago));
+    let covers =
+        |one: &Match| one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key));
+    let cover = newest(history, covers);
+    let by = cover.map(|(purge, one)| format!(" by {} ({})", purge.id, describe(one))).unwrap_or_default();
+    let cover = cover.map(|(purge, _)| purge);
+    let (verdict, reason, purge) = match (copy.state, cover, near_miss(history, cover)) {
+        (CopyState::Purged, ..) => {
+            (Verdict::Purged, format!("the copy was purged{by}, and is never served again"), cover)
+        }
+        (CopyState::SoftPurged, ..) => (
+            Verdict::SoftPurged,
+            format!(
+                "the copy was soft purged{by}. The next read revalidates it, and keeps it if the origin says 304"
+            ),
+            cover,
+        ),
+        (CopyState::Unconfirmed, ..) => (Verdict::Unconfirmed, UNCONFIRMED.into(), None),
+        (CopyState::Expired, ..) => {
+            (Verdict::Expired, "the copy has expired, so the next read asks the origin".into(), None)
+        }
+        (_, Some(purge), _) if !purge.done && purge.at > fetched_at => (
+            Verdict::PurgePending,
+            format!("the copy is covered{by}, which has not reached this edge yet"),
+            cover,
+        ),
+        (.., Some((purge, one))) => {
+            (Verdict::NotPurged, format!("it serves the copy. {}", missed(purge, one)), Some(purge))
+        }
+        (_, Some(purge), None) => (Verdict::FetchedAfterPurge, refetched(&by, purge, &copy), cover),
+        (_, None, None) => {
+            let caveat = if copy.omitted_tags > 0 || history.next.is_some() || !history.complete {
+                "No purge that was found covers it, but the search was not complete"
+            } else {
+                "No purge in the history covers it"
+            };
+            (Verdict::NotPurged, format!("it serves the copy. {caveat}"), None)
+        }
+    };
+    Finding {
+        verdict,
+        reason,
+        purge: purge.map(|purge| purge.id.clone()),
+        fetched_at: Some(fetched_at),
+        copy: Some(copy),
+    }
+}
+
+fn refetched(by: &str, purge: &Entry, copy: &CopyView) -> String {
+    let cause = match (purge.understood.soft, copy.origin_age_s) {
+        (_, age @ 1..) => format!("the origin answered from a cache of its own, with an Age of {age} s"),
+        (true, _) => {
+            "the origin either sent it or called it unchanged; a hard purge would fetch it whole".into()
+        }
+        (false, _) => "the origin still sent it then; change the origin first, and purge again".into(),
+    };
+    format!("the page was purged{by}, and the origin has been asked since. If this copy is old, {cause}")
+}
+
+fn newest(history: &Listing, is_wanted: impl Fn(&Match) -> bool) -> Option<(&Entry, &Match)> {
+    history.purges.iter().find_map(|purge| Some((purge, purge.matches.iter().find(|one| is_wanted(one))?)))
+}
+
+/// A purge of another tag is only a hint, so it counts last, and only when nothing has covered the page.
+fn near_miss<'a>(history: &'a Listing, cover: Option<&Entry>) -> Option<(&'a Entry, &'a Match)> {
+    let by_url = newest(history, |one| !matches!(one.relation, Relation::Covers | Relation::OtherTag));
+    match cover {
+        Some(cover) => by_url.filter(|(purge, _)| purge.at > cover.at),
+        None => by_url.or_else(|| newest(history, |one| one.relation == Relation::OtherTag)),
+    }
+}
+
+fn missed(purge: &Entry, one: &Match) -> String {
+    format!("The purge {} ({}) did not match: {}", purge.id, describe(one), one.relation.reason())
+}
+
+fn describe(one: &Match) -> String {
+    if one.key.is_empty() { "everything".into() } else { format!("{} {}", one.kind, one.key) }
+}

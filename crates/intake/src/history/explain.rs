@@ -1,0 +1,171 @@
+//! Asks edges what they hold of a page, and the history what was purged.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use larkspur_history::{KeyList, Query, Subject, wall_ms};
+use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
+use larkspur_service::city_in_name;
+use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
+use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
+use serde::de::DeserializeOwned;
+
+use super::diagnosis::diagnose;
+use super::listing::{LISTED_KEY_BYTES, parse_url};
+use super::messages::{EdgeReport, Explanation, Ticket};
+use super::peers::History;
+use crate::failure::{Failure, quote};
+
+const EDGE_PATIENCE: Duration = Duration::from_secs(2);
+const EDGES_AT_ONCE: usize = 128;
+/// The most that are asked in one city, and in all when no city is named.
+const MAX_EDGES: usize = 512;
+const MAX_SUBJECT_TAG_BYTES: usize = 32 << 10;
+const MAX_PURGES: usize = 20;
+
+impl History {
+    /// `asker` is a publisher, or `None` for an operator.
+    pub async fn explain(&self, ticket: Ticket, asker: Option<&str>) -> Result<Explanation, Failure> {
+        let url = parse_url(&ticket.url)?;
+        let publisher = self.owner_of(&url).filter(|owner| asker.is_none_or(|asker| asker == owner));
+        let publisher = publisher.ok_or_else(|| {
+            Failure::Forbidden(format!(
+                "{} is not one of {}'s hosts",
+                url.host(),
+                asker.unwrap_or("any publisher")
+            ))
+        })?;
+        let inquiry = Inquiry::Page { page: as_read(&ticket.url)?, name: ticket.edge.clone() };
+        let mut warnings = Vec::new();
+        let edges = self.edges(&ticket, &mut warnings).await?;
+        let inquiry = &inquiry;
+        let ask = |(city, address)| async move {
+            let answer = self.inquire::<Option<EdgeView>>(address, inquiry).await;
+            (city, address, wall_ms(), answer)
+        };
+        let answers: Vec<_> = stream::iter(edges).map(ask).buffer_unordered(EDGES_AT_ONCE).collect().await;
+
+        let silent = answers.iter().filter(|(.., answer)| answer.is_none()).count();
+        let mut views: Vec<_> = answers
+            .into_iter()
+            .filter_map(|(city, address, at_ms, view)| Some((city, address, at_ms, view??)))
+            .collect();
+        views.sort_unstable_by(|(.., one), (.., other)| one.name.cmp(&other.name));
+        match &ticket.edge {
+            Some(name) if views.is_empty() => {
+                warnings.push(format!("no edge named {} answered", quote(name)))
+            }
+            None if silent > 0 => {
+                warnings.push(format!("{silent} of {} edges did not answer", silent + views.len()))
+            }
+            _ => {}
+        }
+
+        let tags = carried_tags(views.iter().map(|(.., view)| view));
+        let subject = tags.iter().fold(Subject::page(&url, true).with_near_misses(), Subject::with_tag);
+        let query = Query {
+            publisher: Some(publisher.clone()),
+            subject: Some(subject),
+            since_ms: 0,
+            before: None,
+            limit: MAX_PURGES,
+            key_bytes: LISTED_KEY_BYTES,
+        };
+        let history = self.page(self.search(&query).await?).await?;
+        let report = |(city, address, asked_ms, EdgeView { name, holding })| EdgeReport {
+            name,
+            city,
+            address: asker.is_none().then_some(address),
+            findings: diagnose(holding, &history, asked_ms),
+        };
+        let mut keys = KeyList::default();
+        keys.push_url(&url);
+        let url = keys.understood(false, usize::MAX).urls.concat();
+        Ok(Explanation { url, publisher, edges: views.into_iter().map(report).collect(), warnings, history })
+    }
+
+    async fn inquire<T: DeserializeOwned>(&self, edge: SocketAddr, inquiry: &Inquiry) -> Option<T> {
+        serde_json::from_slice(
+            &self.calls.call(edge, serde_json::to_vec(inquiry).ok()?, EDGE_PATIENCE).await?,
+        )
+        .ok()
+    }
+
+    /// The intake knows each city's head, and the head knows the rest.
+    async fn edges(
+        &self,
+        ticket: &Ticket,
+        warnings: &mut Vec<String>,
+    ) -> Result<Vec<(String, SocketAddr)>, Failure> {
+        let heads = self.protocol.call(|machine, now| {
+            let cities = machine.core().status(now).cities.into_iter();
+            cities.map(|city| (machine.core().head_of(now, &city.name), city.name)).collect::<Vec<_>>()
+        });
+        let mut heads = heads.await.ok_or(Failure::BUSY)?;
+        if let Some(wanted) = &ticket.city {
+            heads.retain(|(_, city)| city.to_lowercase() == wanted.to_lowercase());
+            if heads.is_empty() {
+                return Err(Failure::NotFound("this intake knows of no edges in that city"));
+            }
+        } else if let Some(name) = &ticket.edge {
+            heads.retain(|(_, city)| name.starts_with(&format!("{}-", city_in_name(city))));
+            if heads.is_empty() {
+                return Err(Failure::NotFound(
+                    "that edge's name does not begin with a known city, so give the city too",
+                ));
+            }
+        }
+        let quota = if ticket.edge.is_some() { usize::MAX } else { MAX_EDGES.div_ceil(heads.len().max(1)) };
+        let rosters = heads.iter().map(async |(head, _)| {
+            let members: Vec<SocketAddr> = self.inquire((*head)?, &Inquiry::Members).await?;
+            Some([(*head)?].into_iter().chain(members).collect::<Vec<_>>())
+        });
+        let (mut edges, mut unasked) = (Vec::new(), 0);
+        for (roster, (_, city)) in join_all(rosters).await.into_iter().zip(&heads) {
+            let Some(roster) = roster else {
+                warnings.push(format!("this intake cannot reach the edges in {city}"));
+                continue;
+            };
+            unasked += roster.len().saturating_sub(quota);
+            edges.extend(roster.into_iter().take(quota).map(|address| (city.clone(), address)));
+        }
+        warnings.extend(
+            (unasked > 0).then(|| format!("{unasked} more edges were not asked; name a city or an edge")),
+        );
+        Ok(edges)
+    }
+}
+
+/// Copies are stored by a request's exact spelling. A client escapes only what a request line cannot carry.
+fn as_read(url: &str) -> Result<Page, Failure> {
+    const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'"').add(b'<').add(b'>');
+    let (host, port, target) =
+        Url::split(url.as_bytes()).map_err(|cause| Failure::BadRequest(cause.to_string()))?;
+    let target =
+        percent_encode(target.split(|&byte| byte == b'#').next().unwrap_or_default(), ESCAPED).to_string();
+    if target.len() > MAX_URL_BYTES {
+        return Err(Failure::BadRequest(format!("no edge caches a URL of over {MAX_URL_BYTES} bytes")));
+    }
+    let port =
+        port.filter(|port| ![80, 443].contains(port)).map(|port| format!(":{port}")).unwrap_or_default();
+    let slash = if target.starts_with('/') { "" } else { "/" };
+    Ok(Page { authority: format!("{host}{port}"), target: format!("{slash}{target}") })
+}
+
+fn carried_tags<'a>(views: impl Iterator<Item = &'a EdgeView>) -> Vec<Tag> {
+    let copies = views.flat_map(|view| match &view.holding {
+        Holding::Copies(copies) => &copies[..],
+        _ => &[],
+    });
+    let mut tags: Vec<_> = copies.flat_map(|copy| &copy.tags).collect();
+    tags.sort_unstable();
+    tags.dedup();
+    let mut bytes = 0;
+    let fitting = tags.into_iter().take_while(|tag| {
+        bytes += tag.len();
+        bytes <= MAX_SUBJECT_TAG_BYTES
+    });
+    fitting.filter_map(|tag| Tag::parse(tag).ok()).collect()
+}

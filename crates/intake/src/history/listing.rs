@@ -1,0 +1,168 @@
+//! Turns a search into a query, and its outcome into a page.
+
+use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
+use larkspur_history::{Doubt, Found, Outcome, Query, Subject, wall_ms};
+use larkspur_keys::{Tag, Url};
+
+use super::messages::{Entry, Listing, MAX_PAGE, Search};
+use super::peers::History;
+use crate::failure::{Failure, quote};
+use crate::id::parse_id;
+use crate::meaning::{self, Kind};
+
+const DEFAULT_PAGE: usize = 100;
+/// Of each purge's keys in a list. Asked for by its ID, a purge has them all.
+pub(super) const LISTED_KEY_BYTES: usize = 2 << 10;
+/// A larger number is of milliseconds.
+const MAX_UNIX_SECONDS: f64 = 1e11;
+
+impl History {
+    pub async fn list(&self, search: Search) -> Result<Listing, Failure> {
+        let limit = search.limit.unwrap_or(DEFAULT_PAGE);
+        if !(1..=MAX_PAGE).contains(&limit) {
+            return Err(Failure::BadRequest(format!("limit must be from 1 to {MAX_PAGE}")));
+        }
+        let cursor = |text: &str| {
+            let spot = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+            spot.ok_or_else(|| Failure::BadRequest("cursor must be the `next` of an earlier page".into()))
+        };
+        let mut query = Query {
+            publisher: search.publisher,
+            subject: None,
+            since_ms: search.since.as_deref().map(parse_time).transpose()?.unwrap_or(0),
+            before: search.cursor.as_deref().map(cursor).transpose()?,
+            limit,
+            key_bytes: LISTED_KEY_BYTES,
+        };
+        if let Some(text) = &search.id {
+            return self.list_one(query.publisher, text).await;
+        }
+        if let Some(text) = &search.url {
+            let url = parse_url(text)?;
+            let owner = self.owner_of(&url);
+            query.publisher = query.publisher.or(owner.clone());
+            query.subject = Some(Subject::page(&url, owner.is_some() && owner == query.publisher));
+        }
+        if let Some(text) = &search.tag {
+            let refusal = |cause: &dyn ToString| unreadable("tag", text, cause);
+            for (_, tag) in meaning::readings(Kind::Tag, text.as_bytes()).map_err(|cause| refusal(&cause))? {
+                let tag = Tag::parse(tag).map_err(|cause| refusal(&cause))?;
+                query.subject = Some(query.subject.unwrap_or_default().with_tag(&tag));
+            }
+        }
+        self.page(self.search(&query).await?).await
+    }
+
+    pub(super) fn owner_of(&self, url: &Url) -> Option<String> {
+        self.publishers.current().by_host(url.host().as_str()).map(|site| site.publisher.id.clone())
+    }
+
+    async fn list_one(&self, publisher: Option<String>, text: &str) -> Result<Listing, Failure> {
+        let is_issued = |publisher: &String| self.ids.verify(publisher, text).is_some();
+        let publisher = match publisher {
+            Some(publisher) => Some(publisher).filter(is_issued),
+            None => self.publishers.current().iter().map(|one| &one.id).find(|id| is_issued(id)).cloned(),
+        };
+        let (publisher, id) = publisher.zip(parse_id(text)).ok_or(Failure::NO_SUCH_PURGE)?;
+        let found = self.find(&publisher, id, usize::MAX).await.ok_or(Failure::NotFound(
+            "that purge was saved, but its record has expired, was dropped, or is at intakes that did not answer",
+        ))?;
+        let kept_since_ms = found.record.spot.at_ms;
+        self.page(Outcome { found: vec![found], next: None, kept_since_ms, doubts: Vec::new() }).await
+    }
+
+    pub(super) async fn page(&self, outcome: Outcome) -> Result<Listing, Failure> {
+        let done =
+            self.protocol.call(|machine, _| machine.core().done().clone()).await.ok_or(Failure::BUSY)?;
+        let entry = |Found { record, matches, done_ms }| {
+            let (id, request) = (record.spot.id(), record.request);
+            Entry {
+                id: self.ids.issue(&request.publisher, id),
+                at: timestamp(record.spot.at_ms),
+                done: done_ms.is_some() || id.is_within(&done),
+                done_at: done_ms.map(timestamp),
+                token_id: request.token.map(hex::encode),
+                from: request.from,
+                intake: self.city(id.stream).into(),
+                api: request.api,
+                understood: request.keys.understood(request.soft, usize::MAX),
+                publisher: request.publisher,
+                matches,
+            }
+        };
+        let next = outcome.next.map(|spot| postcard::to_stdvec(&spot).expect("a Vec takes any write"));
+        Ok(Listing {
+            purges: outcome.found.into_iter().map(entry).collect(),
+            next: next.map(hex::encode),
+            kept_since: timestamp(outcome.kept_since_ms),
+            complete: outcome.doubts.is_empty(),
+            warnings: outcome.doubts.into_iter().map(|doubt| self.word(doubt)).collect(),
+        })
+    }
+
+    fn city(&self, stream: u8) -> &str {
+        self.cities.get(usize::from(stream)).map_or("", String::as_str)
+    }
+
+    fn word(&self, doubt: Doubt) -> String {
+        match doubt {
+            Doubt::Silent { stream, has_copy: true } => {
+                format!(
+                    "the intake in {} did not answer, so the latest purges that it took may be missing",
+                    self.city(stream)
+                )
+            }
+            Doubt::Silent { stream, has_copy: false } => format!(
+                "the intake in {} did not answer, and no copy of its history is at hand, so all that it took is missing",
+                self.city(stream)
+            ),
+            Doubt::Crashed { stream, restarted } => format!(
+                "the intake in {} failed, and was back at {}; the last purges that it took before that may be missing",
+                self.city(stream),
+                timestamp(restarted)
+            ),
+            Doubt::Dropped { first, last } => format!(
+                "some purges from {} to {} were dropped from the history for lack of room",
+                timestamp(first),
+                timestamp(last)
+            ),
+            Doubt::Abridged { first, last } => format!(
+                "some requests from {} to {} were too long to keep whole, and may match",
+                timestamp(first),
+                timestamp(last)
+            ),
+        }
+    }
+}
+
+pub(super) fn timestamp(ms: u64) -> Timestamp {
+    Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX)
+}
+
+pub(super) fn parse_url(text: &str) -> Result<Url, Failure> {
+    Url::parse(text).map_err(|cause| unreadable("URL", text, &cause))
+}
+
+fn unreadable(kind: &str, text: &str, cause: &dyn ToString) -> Failure {
+    Failure::BadRequest(format!("cannot look for the {kind} {}: {}", quote(text), cause.to_string()))
+}
+
+fn parse_time(text: &str) -> Result<u64, Failure> {
+    let number = || {
+        let number = text.parse::<f64>().ok().filter(|number| number.is_finite() && *number >= 0.0)?;
+        Some(if number < MAX_UNIX_SECONDS { number * 1e3 } else { number } as i64)
+    };
+    // A query turns the plus of an offset into a space.
+    let time = || {
+        [text.into(), text.replace(' ', "+"), format!("{text}T00:00Z")]
+            .iter()
+            .find_map(|text| text.parse().ok())
+    };
+    let age = || text.parse::<Span>().ok()?.to_duration(SpanRelativeTo::days_are_24_hours()).ok();
+    let ago = |age: SignedDuration| (wall_ms() as i64).saturating_sub(age.abs().as_millis() as i64);
+    let ms = number().or_else(|| time().map(Timestamp::as_millisecond)).or_else(|| age().map(ago));
+    ms.map(|ms| ms.max(0) as u64).ok_or_else(|| {
+        let forms = "2027-01-06T09:30:00Z, a date, seconds since 1970, or an age such as 15m";
+        Failure::BadRequest(format!("cannot read the time {}; write it as {forms}", quote(text)))
+    })
+}

@@ -1,0 +1,110 @@
+//! The JSON of the history and of explanations, which the API, the admin port and the commands share.
+
+use std::net::{IpAddr, SocketAddr};
+
+use jiff::Timestamp;
+pub use larkspur_history::{Api, Match, Relation, Understood};
+use larkspur_service::inquiry::CopyView;
+use serde::{Deserialize, Serialize};
+
+pub const HISTORY_PATH: &str = "/history";
+pub const EXPLAIN_PATH: &str = "/explain";
+pub const MAX_PAGE: usize = 1000;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Search {
+    pub url: Option<String>,
+    pub tag: Option<String>,
+    pub id: Option<String>,
+    pub since: Option<String>,
+    /// The `next` of the previous page.
+    pub cursor: Option<String>,
+    pub limit: Option<usize>,
+    /// A token can give only its own.
+    pub publisher: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Listing {
+    /// Newest first.
+    pub purges: Vec<Entry>,
+    pub next: Option<String>,
+    pub kept_since: Timestamp,
+    /// False if there are warnings.
+    pub complete: bool,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub id: String,
+    pub publisher: String,
+    pub at: Timestamp,
+    pub done: bool,
+    pub done_at: Option<Timestamp>,
+    /// As `larkspur token list` shows it.
+    pub token_id: Option<String>,
+    pub from: IpAddr,
+    pub intake: String,
+    pub api: Api,
+    pub understood: Understood,
+    /// The keys that bear on what was searched for.
+    pub matches: Vec<Match>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ticket {
+    pub url: String,
+    pub city: Option<String>,
+    pub edge: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Explanation {
+    /// As purges see it.
+    pub url: String,
+    pub publisher: String,
+    pub edges: Vec<EdgeReport>,
+    /// Edges and cities that are left out, and why.
+    pub warnings: Vec<String>,
+    /// The purges that cover the page, and those that came close.
+    pub history: Listing,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EdgeReport {
+    pub name: String,
+    pub city: String,
+    /// Only an operator gets it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub address: Option<SocketAddr>,
+    /// One for each copy, or one that says why there is none.
+    pub findings: Vec<Finding>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Finding {
+    pub verdict: Verdict,
+    pub reason: String,
+    /// The purge that the reason speaks of.
+    pub purge: Option<String>,
+    pub fetched_at: Option<Timestamp>,
+    pub copy: Option<CopyView>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    NoCopy,
+    Purged,
+    SoftPurged,
+    Expired,
+    Unconfirmed,
+    PurgePending,
+    FetchedAfterPurge,
+    NotPurged,
+    /// Varnish or nginx may hold a copy.
+    Unknown,
+}

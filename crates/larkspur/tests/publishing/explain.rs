@@ -1,0 +1,79 @@
+//! "I purged it and still see it."
+
+use serde_json::{Value, json};
+
+use crate::site::{Site, page};
+
+#[test]
+fn explain_tells_why_an_edge_serves_a_copy_and_changes_nothing() {
+    let site = Site::start();
+    let edge = site.manifest.edges().last().unwrap();
+    let story =
+        page("/story?b=2").with("x-reply-surrogate-key", "Story-7 <b>").with("x-reply-etag", "\"v1\"");
+    let read = || site.get(&edge.http, &story).headers().clone();
+    let name = read()["larkspur-edge"].to_str().unwrap().to_owned();
+    assert_eq!(name, edge.name);
+    let purge = |body| site.purge_at(0, 0, "wait=applied", body);
+    let explain = |url: &str, verdict: &str, purge: Option<&str>, words: &str| -> Value {
+        let (status, answer) = site.ask(1, 0, "/v1/explain", &[("url", url), ("edge", &name)]);
+        let finding = &answer["edges"][0]["findings"][0];
+        assert_eq!(
+            (status, &finding["verdict"], finding["purge"].as_str()),
+            (200, &json!(verdict), purge),
+            "{answer}"
+        );
+        assert!(
+            finding["reason"].as_str().unwrap().contains(words) && answer["edges"][1].is_null(),
+            "{answer}"
+        );
+        assert!(answer["edges"][0]["address"].is_null());
+        finding["copy"].clone()
+    };
+    let url = "https://P0.example/story?b=2#comments";
+
+    let copy = explain(url, "not_purged", None, "No purge in the history");
+    assert_eq!((&copy["tags"], &copy["etag"]), (&json!(["<b>", "story-7"]), &json!("\"v1\"")));
+    explain("p0.example/unread", "no_copy", None, "no copy");
+    for (body, words) in [
+        (json!({"tags": ["story7"]}), "carries that tag"),
+        (json!({"urls": ["p0.example/story"]}), "another query"),
+        (json!({"urls": ["p0.example/Story/?b=2"]}), "letter case"),
+        (json!({"prefixes": ["p0.example/sto"]}), "whole path segments"),
+    ] {
+        explain(url, "not_purged", Some(&purge(body)), words);
+    }
+    assert_eq!(read()["cache-status"], "larkspur; hit");
+
+    let soft = purge(json!({"tags": ["story-7"], "soft": true}));
+    explain(url, "soft_purged", Some(&soft), "tag story-7");
+    let hard = purge(json!({"urls": ["p0.example/story?*"]}));
+    explain(url, "purged", Some(&hard), "never served");
+    assert!(read()["cache-status"].to_str().unwrap().contains("detail=purged"));
+    explain(url, "fetched_after_purge", Some(&hard), "the origin still sent it");
+
+    let (status, text) = site.command(None, &["explain", url]);
+    assert!(status == 0 && text.contains("tags: <b> story-7") && text.contains(&hard), "{text}");
+    assert!(site.manifest.edges().all(|edge| text.contains(&edge.name)), "{text}");
+    let (_, text) = site.command(Some(0), &["explain", url, "--city", &edge.city]);
+    assert!(
+        site.manifest.edges().all(|other| text.contains(&other.name) == (other.city == edge.city)),
+        "{text}"
+    );
+    let (status, text) = site.command(Some(1), &["explain", url]);
+    assert!(status == 2 && text.contains("not one of p1's"), "{text}");
+
+    let metrics = |admin: &str| site.client.get(format!("{admin}/metrics")).send().unwrap().text().unwrap();
+    let (cache, intake) = (metrics(&edge.admin), metrics(&site.manifest.intakes().next().unwrap().admin));
+    assert!(cache.contains("larkspur_publisher_hits_total{publisher=\"p0\"} 1\n"), "{cache}");
+    assert!(cache.contains("larkspur_publisher_requests_total{publisher=\"p0\"} 3\n"), "{cache}");
+    assert!(
+        intake.contains("larkspur_intake_publisher_purges_saved_total{publisher=\"p0\"} 7\n"),
+        "{intake}"
+    );
+
+    site.testbed
+        .fault(&json!({"fault": "pause", "where": edge.name, "for_ms": 600_000}).to_string())
+        .unwrap();
+    let (status, text) = site.command(None, &["explain", url, "--edge", &name]);
+    assert!(status == 1 && text.contains("warning: no edge named"), "{text}");
+}

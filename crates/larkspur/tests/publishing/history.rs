@@ -1,0 +1,178 @@
+//! The history of purges, through the API and the command.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+
+use crate::common::LARKSPUR;
+use crate::site::Site;
+
+impl Site {
+    pub fn ask(&self, intake: usize, publisher: usize, path: &str, query: &[(&str, &str)]) -> (u16, Value) {
+        let url = url::Url::parse_with_params(&format!("{}{path}", self.intake(intake)), query).unwrap();
+        let reply = self.client.get(url).bearer_auth(&self.manifest.publishers[publisher].token).send();
+        reply.map_or((0, Value::Null), |reply| (reply.status().as_u16(), reply.json().unwrap()))
+    }
+
+    #[track_caller]
+    fn list(&self, intake: usize, query: &[(&str, &str)]) -> Value {
+        let (status, listing) = self.ask(intake, 0, "/v1/purges", query);
+        assert_eq!(status, 200, "{listing}");
+        listing
+    }
+
+    #[track_caller]
+    pub fn purge_at(&self, intake: usize, publisher: usize, query: &str, body: Value) -> String {
+        let request = self.client.post(format!("{}/v1/purges?{query}", self.intake(intake))).json(&body);
+        let reply = request.bearer_auth(&self.manifest.publishers[publisher].token).send().unwrap();
+        assert_eq!(reply.status(), 200, "{body}");
+        reply.json::<Value>().unwrap()["id"].as_str().unwrap().into()
+    }
+
+    /// As an operator, or with a publisher's token. Gives the exit status and all that it printed.
+    pub fn command(&self, publisher: Option<usize>, arguments: &[&str]) -> (i32, String) {
+        let mut command = Command::new(LARKSPUR);
+        command.args(arguments).env_clear();
+        match publisher.map(|index| &self.manifest.publishers[index].token) {
+            Some(token) => command.envs([("LARKSPUR_INTAKES", self.intake(1)), ("LARKSPUR_TOKEN", token)]),
+            None => command.arg("--dir").arg(self.testbed.dir()),
+        };
+        let output = command.output().unwrap();
+        (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    }
+
+    fn break_intake(&self, fault: &str, intake: usize, for_ms: u32) {
+        let name = &self.manifest.intakes().nth(intake).unwrap().name;
+        self.testbed.fault(&json!({"fault": fault, "where": name, "for_ms": for_ms}).to_string()).unwrap();
+    }
+}
+
+fn ids(listing: &Value) -> Vec<String> {
+    let purges = listing["purges"].as_array().map_or(&[][..], Vec::as_slice);
+    purges.iter().map(|purge| purge["id"].as_str().unwrap().into()).collect()
+}
+
+#[track_caller]
+fn eventually(mut holds: impl FnMut() -> Result<(), Value>) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while let Err(last) = holds() {
+        assert!(Instant::now() < deadline, "{last}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn any_intake_tells_a_publisher_its_own_purges_and_an_operator_all() {
+    let site = Site::start();
+    let url = site.purge_at(0, 0, "", json!({"urls": ["HTTP://P0.example:80/news/./caf%c3%a9?b=2&a=1#top"]}));
+    let prefix = site.purge_at(1, 0, "", json!({"prefixes": ["p0.example/news/"], "soft": true}));
+    let tag = site.purge_at(2, 0, "", json!({"tags": ["Sale"], "urls": ["p0.example/newsletter"]}));
+    let foreign = site.purge_at(2, 1, "", json!({"all": true, "tags": ["sale"]}));
+    let host = site.purge_at(0, 0, "", json!({"hosts": ["p0.example"]}));
+    let all = site.purge_at(1, 0, "wait=applied", json!({"all": true}));
+
+    for intake in 0..3 {
+        let listing = site.list(intake, &[("url", "https://p0.example/news/café?a=1&b=2")]);
+        assert_eq!(ids(&listing), [&*all, &host, &prefix, &url]);
+        assert_eq!((&listing["complete"], &listing["next"]), (&json!(true), &Value::Null), "{listing}");
+        let oldest = &listing["purges"][3];
+        assert_eq!(oldest["understood"]["urls"], json!(["https://p0.example/news/caf%C3%A9?a=1&b=2"]));
+        assert_eq!(
+            (&oldest["intake"], &oldest["from"]),
+            (&json!(site.manifest.nodes[0].city), &json!("127.0.0.1"))
+        );
+        assert!(listing["purges"][0]["done_at"].is_string() && !listing.to_string().contains(site.token()));
+        assert_eq!(ids(&site.list(intake, &[("tag", "SALE")])), [&*tag]);
+        let (_, receipt) = site.ask(intake, 0, &format!("/v1/purges/{prefix}"), &[]);
+        assert_eq!(receipt["understood"], listing["purges"][2]["understood"]);
+        assert_eq!(
+            (&receipt["understood"]["prefixes"], &receipt["understood"]["soft"]),
+            (&json!(["p0.example/news"]), &json!(true))
+        );
+    }
+    assert!(ids(&site.list(0, &[("url", "p1.example/")])).is_empty());
+    assert_eq!(site.ask(0, 0, "/v1/purges", &[("publisher", "p1")]).0, 403);
+    assert_eq!(site.ask(0, 0, "/v1/purges", &[("id", &foreign)]).0, 404);
+
+    let first = site.list(2, &[("since", "1h"), ("limit", "3")]);
+    assert_eq!(ids(&first), [&*all, &host, &tag]);
+    assert_eq!(ids(&site.list(0, &[("cursor", first["next"].as_str().unwrap())])), [&*prefix, &url]);
+    assert_eq!(ids(&site.list(1, &[("since", first["purges"][1]["at"].as_str().unwrap())])), [&*all, &host]);
+
+    let file = site.testbed.dir().join("nodes/publishers.jsonl");
+    let tokens =
+        Command::new(LARKSPUR).args(["token", "list", "p0", "--file"]).arg(file).output().unwrap().stdout;
+    assert!(String::from_utf8(tokens).unwrap().contains(first["purges"][0]["token_id"].as_str().unwrap()));
+    let (own, everyones) =
+        (site.command(Some(0), &["history"]), site.command(None, &["history", "--tag", "sale"]));
+    assert!(
+        own.0 == 0 && own.1.contains("prefix p0.example/news (soft)") && !own.1.contains(&foreign),
+        "{own:?}"
+    );
+    assert!(
+        everyones.0 == 0 && everyones.1.contains(&tag) && everyones.1.contains(&foreign),
+        "{everyones:?}"
+    );
+    let admin = &site.manifest.intakes().next().unwrap().admin;
+    assert_eq!(site.client.post(format!("{admin}/history")).body("{}").send().unwrap().status(), 401);
+}
+
+#[test]
+fn hostile_text_stays_text() {
+    let site = Site::start();
+    let (url, tag) = ("p0.example/%1b%5b2J%0d%0a<b>'%22%ff/%2A", "<i>\u{202e}'--\u{9b}2J\\\"x");
+    let (status, printed) = site.command(Some(0), &["purge", url, "--tag", tag]);
+    assert!(
+        status == 0 && printed.contains("url https://p0.example/%1B%5B2J%0D%0A%3Cb%3E%27%22%C3%BF/%2A"),
+        "{printed}"
+    );
+    for arguments in
+        [["history", "--url", url], ["history", "--tag", tag], ["explain", url, "--city=nowhere\x1b"]]
+    {
+        let (_, text) = site.command(None, &arguments);
+        assert_eq!(text.contains("\\u{202e}"), arguments[0] == "history", "{text}");
+        assert!(
+            text.chars().chain(printed.chars()).all(|letter| matches!(letter, '\n' | ' '..='~')),
+            "{text}"
+        );
+    }
+
+    let request =
+        site.client.post(format!("{}/service/p0/purge", site.intake(0))).header("fastly-key", site.token());
+    let reply = request.json(&json!({"surrogate_keys": ["É\u{1f600}"]})).send().unwrap();
+    let understood: Value =
+        serde_json::from_str(reply.headers()["larkspur-understood"].to_str().unwrap()).unwrap();
+    assert_eq!(understood["tags"], json!(["é\u{1f600}"]));
+}
+
+#[test]
+fn the_history_survives_the_wiping_of_each_intake_in_turn_and_says_when_it_may_lack_purges() {
+    let site = Site::start();
+    let purge = |intake| site.purge_at(intake, 0, "wait=applied", json!({"tags": ["kept"]}));
+    let mut purged: Vec<_> = (0..3).map(purge).collect();
+    purged.reverse();
+    let lists_all = |intake, warning: &str| {
+        eventually(|| {
+            let (_, listing) = site.ask(intake, 0, "/v1/purges", &[("tag", "kept")]);
+            let warnings = listing["warnings"].to_string();
+            let is_right =
+                ids(&listing) == purged && listing["complete"] == false && warnings.contains(warning);
+            is_right.then_some(()).ok_or(listing)
+        })
+    };
+    let copied = || std::thread::sleep(Duration::from_secs(3));
+
+    for (intake, city) in site.manifest.intakes().map(|intake| &intake.city).enumerate() {
+        copied();
+        site.break_intake("wipe", intake, 3_000);
+        lists_all((intake + 2) % 3, &format!("{city} did not answer, so the latest"));
+        lists_all(intake, &format!("{city} failed"));
+    }
+    let (status, text) = site.command(None, &["history"]);
+    assert!(status == 1 && purged.iter().all(|id| text.contains(id)), "{text}");
+    let latest = purge(0);
+    let at = site.list(1, &[("id", &latest)])["purges"][0]["at"].clone();
+    let listing = site.list(2, &[("since", at.as_str().unwrap())]);
+    assert_eq!((ids(&listing), &listing["complete"]), (vec![latest], &json!(true)), "{listing}");
+}

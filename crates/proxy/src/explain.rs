@@ -1,0 +1,77 @@
+//! What the cache holds of a page, for `larkspur explain`. Looking does not count as a read.
+
+use std::time::Duration;
+
+use http::header::{ETAG, LAST_MODIFIED};
+use larkspur_gate::{Doubt, Verdict};
+use larkspur_keys::{Host, Tag};
+use larkspur_service::inquiry::{CopyState, CopyView, Holding, Page};
+use larkspur_types::Time;
+
+use crate::Proxy;
+use crate::cache::Object;
+use crate::read::store_key;
+
+const MAX_TAG_BYTES: usize = 4 << 10;
+const MAX_VALIDATOR_BYTES: usize = 200;
+
+impl Proxy {
+    pub(crate) fn look(&self, Page { authority, target }: &Page) -> Holding {
+        let publishers = self.publishers.current();
+        let Some(site) = Host::parse(authority).ok().and_then(|host| publishers.by_host(host.as_str()))
+        else {
+            return Holding::UnknownHost;
+        };
+        let mut copies = Vec::new();
+        for (is_https, is_authorised) in [(true, false), (false, false), (true, true), (false, true)] {
+            let key = store_key(authority.as_bytes(), is_https, is_authorised, site, target);
+            for object in self.store.peek(&key).iter().flat_map(|resource| resource.objects()) {
+                let mut variant = vec![if is_https { "https" } else { "http" }.to_owned()];
+                variant.extend(is_authorised.then(|| "authorization".into()));
+                variant.extend(object.variant.names().map(ToString::to_string));
+                copies.push(view(object, variant, self.clock.now()));
+            }
+        }
+        Holding::Copies(copies)
+    }
+}
+
+fn view(object: &Object, variant: Vec<String>, now: Time) -> CopyView {
+    let elapsed = object.elapsed(now);
+    let state = match object.stamp.check(now) {
+        Verdict::Refetch => CopyState::Purged,
+        Verdict::Revalidate(Doubt::SoftPurged) => CopyState::SoftPurged,
+        Verdict::Revalidate(Doubt::Unconfirmed) => CopyState::Unconfirmed,
+        Verdict::Serve if object.freshness.serves_while_revalidating(elapsed) => CopyState::Served,
+        Verdict::Serve => CopyState::Expired,
+    };
+    let mut tags = Vec::new();
+    for (name, line) in &object.hidden {
+        Tag::for_each_in_header(name.as_str(), line.as_bytes(), |tag| tags.push(text(tag.as_bytes())));
+    }
+    tags.sort_unstable();
+    tags.dedup();
+    let (count, mut bytes) = (tags.len(), 0);
+    tags.retain(|tag| {
+        bytes += tag.len();
+        bytes <= MAX_TAG_BYTES
+    });
+    let validator = |name| {
+        object.headers.get(name).map(|value| text(&value.as_bytes()[..value.len().min(MAX_VALIDATOR_BYTES)]))
+    };
+    CopyView {
+        variant,
+        status: object.status.as_u16(),
+        state,
+        fetched_ms_ago: elapsed.as_millis() as u64,
+        origin_age_s: object.freshness.age(Duration::ZERO),
+        etag: validator(ETAG),
+        last_modified: validator(LAST_MODIFIED),
+        omitted_tags: count - tags.len(),
+        tags,
+    }
+}
+
+fn text(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into()
+}
