@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use larkspur_gate::Gate;
@@ -16,6 +17,8 @@ use crate::inquiries::{self, Look};
 use crate::machine::{EdgeMachine, Effects, TableInstalled};
 use crate::publishers;
 use crate::sink::Sink;
+
+const HAND_OVER_POLL: Duration = Duration::from_millis(20);
 
 /// What a cache consults on each request.
 #[derive(Clone)]
@@ -141,9 +144,22 @@ impl Agent {
 pub struct Running(Protocol<EdgeMachine>);
 
 impl Running {
+    /// Has other servers take over as head, relay and grantor, which takes two seconds at most. The cache may
+    /// serve on meanwhile.
+    pub async fn hand_over(&self) {
+        let is_done = |machine: &mut EdgeMachine, now| {
+            machine.core.hand_over(now);
+            machine.core.has_handed_over(now)
+        };
+        while self.0.call(is_done).await == Some(false) {
+            tokio::time::sleep(HAND_OVER_POLL).await;
+        }
+    }
+
     /// Tells the network that receipts need no longer wait for this server. Call it only when the cache can
     /// serve no more copies. If the process just ends, receipts wait for its lease to run out, which is safe.
     pub async fn leave(self) {
+        self.hand_over().await;
         self.0.stop().await;
     }
 }

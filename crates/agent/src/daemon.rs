@@ -78,6 +78,9 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
         config.role.checkpoint().map(|path| Keeper::start(&gate, path, figures.saving())).transpose()?;
     let running = agent.join(gate.clone(), gate.clone(), figures.admin())?;
     agent.shutdown().run_until_cancelled(gate.overflow.cancelled()).await;
+    if !gate.overflow.is_cancelled() {
+        running.hand_over().await;
+    }
     // The cache runs on, so it must stop serving unchecked before receipts stop waiting for it.
     gate.writer.lock().retire();
     running.leave().await;

@@ -134,6 +134,7 @@ impl Edge {
         }
         self.review_bookmark(now, &answer.digest, answer.goal.as_ref(), host);
         self.hear_first_word(now, &answer.digest, answer.profile.as_ref(), host);
+        self.grantors.hear_answer(from, asked);
         self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
         if let Some(goal) = answer.goal.filter(|_| self.grantors.present() == Some(from)) {
             self.node.catch_up.set_goal(now, asked, goal);
@@ -147,7 +148,7 @@ impl Edge {
                 self.emptied_in = self.node.era();
                 self.node.streams.skip_to(&grant.demand.positions);
             }
-            self.node.leases.handle_grant(now, clock, grant);
+            self.node.leases.handle_grant(now, asked, (from, clock), grant);
         }
         let source = self.city.source(now, from, is_far);
         self.read_offers(now, (&answer.digest, answer.table), source);
@@ -314,6 +315,7 @@ impl Edge {
             }
         };
         self.grantors.choose(now, grantor, &mut self.node.cx.events);
+        self.grantors.release(now, |present| self.node.leases.release_all_but(now, present));
     }
 
     fn send_asks(&mut self, now: Time, network: &mut impl Network) {
@@ -349,7 +351,10 @@ impl Edge {
         let wants_grant = self.grantors.present() == Some(to) && can_use_grant && !self.start.is_resuming();
         self.grantors.all().any(|grantor| grantor == to).then(|| {
             let own = node.progress();
-            node.leases.report(own, to, wants_grant)
+            HolderReport {
+                released_at: self.grantors.released_at(to),
+                ..node.leases.report(own, to, wants_grant)
+            }
         })
     }
 

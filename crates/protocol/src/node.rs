@@ -259,7 +259,7 @@ impl Node {
             profile: profile.filter(|_| ask.profile.is_some()),
             goal: holder.and_then(|_| self.goal_for_holders(now)),
             clock: (holder.is_some() || is_only_intake).then(|| self.cx.nonce(now)),
-            grant: holder.and_then(|report| self.leases.grant(now, (from, ask.nonce.incarnation), report)),
+            grant: holder.and_then(|report| self.leases.grant(now, (from, ask.nonce), report)),
             placement,
         };
         self.send_digest(from, &Body::Answer(Box::new(answer)), network);

@@ -40,6 +40,7 @@ pub struct HolderReport {
     pub progress: Progress,
     pub leaves_out: Option<u64>,
     pub wants_grant: bool,
+    pub released_at: Option<Time>,
 }
 
 pub struct Grant {

@@ -54,6 +54,21 @@ fn delaying(bounds: Bounds) -> Bounds {
     Bounds { lingering: 1, ..bounds }
 }
 
+fn releasing(bounds: Bounds) -> Bounds {
+    Bounds { releases: true, ..bounds }
+}
+
+/// As `chain`, and the member may turn to the intake.
+fn two_grantors() -> Bounds {
+    releasing(Bounds { links: vec![(1, 0), (2, 1), (2, 0)], ..chain() })
+}
+
+/// Head 3 has member 4 and a lease from intake 0, and may turn to intake 1.
+fn moving_head() -> Bounds {
+    let bounds = Bounds::new(3, 2, &[(0, 1), (1, 0), (3, 0), (4, 3)]);
+    releasing(Bounds { links: [&bounds.links[..], &[(3, 1)]].concat(), term: 4, ..bounds })
+}
+
 fn among_edges() -> Vec<Bounds> {
     vec![
         chain(),
@@ -66,6 +81,9 @@ fn among_edges() -> Vec<Bounds> {
         within(4, with_clock(Clock::Stops(0), chain())),
         within(4, with_clock(Clock::Stops(1), chain())),
         within(4, with_clock(Clock::Leaps(1), chain())),
+        within(2, two_grantors()),
+        within(3, brief(delaying(two_grantors()))),
+        within(4, brief(Bounds { term: 4, ..releasing(change_of_head()) })),
     ]
 }
 
@@ -76,6 +94,7 @@ fn among_intakes() -> Vec<Bounds> {
         within(4, with_clock(Clock::Leaps(1), pair_of_intakes())),
         within(4, with_clock(Clock::Stops(0), pair_of_intakes())),
         late_intake(),
+        within(5, brief(moving_head())),
         within(4, brief(delaying(line_of_intakes()))),
         within(5, brief(restarting(&[0, 1], line_of_intakes()))),
         within(7, Bounds { ticks: 0, ..restarting(&[0, 1], triangle()) }),
@@ -123,6 +142,8 @@ fn everything(intakes: u8, seed: u64) -> Bounds {
         clock: [Clock::Sound, Clock::Stops(node), Clock::Leaps(node.max(u8::from(intakes == 1)))]
             [seed as usize % 3],
         slow_disks: true,
+        releases: true,
+        term: 3 + (seed / 2 % 2) as u8,
         ..Bounds::new(intakes, 3, &links)
     }
 }
@@ -188,6 +209,29 @@ fn each_rule_for_answering_for_leaseholders_is_needed() {
         Bounds { lingering: 2, ..restarting(&[1], Bounds::new(1, 1, &[(1, 0)])) },
     );
     assert_needed(Rule::Witness, DONE_IS_TRUE, Bounds { clock: Clock::Leaps(1), ..chain() });
+}
+
+#[test]
+fn each_rule_for_releasing_a_grantor_is_needed() {
+    use Action::*;
+    assert_needed(
+        Rule::ReleaseNeedsSuccessor,
+        DONE_IS_TRUE,
+        releasing(Bounds::new(1, 2, &[(1, 0), (2, 1), (2, 0)])),
+    );
+
+    let reports = [Send(0, 1), Send(1, 0), Send(0, 1)];
+    let moves = [Receive(0), Receive(1), Receive(3), Send(3, 1), Release(3, 1), Inform(3, 0)];
+    let actions = [&[Inform(3, 1), Tick][..], &reports, &moves, &reports].concat();
+    assert_breaks(Rule::ReleaseNeedsHolders, DONE_IS_TRUE, moving_head(), &actions);
+
+    let answer_outlives_release = [Tick, Inform(2, 0), Tick, DelayAnswer(2, 0), Tick, Release(2, 1)];
+    let actions = [&answer_outlives_release[..], &[Inform(2, 0), Receive(0), Deliver(0)]].concat();
+    assert_breaks(Rule::ReleaseVoidsAnswers, DONE_IS_TRUE, delaying(two_grantors()), &actions);
+
+    let returns_to_a_released_grantor =
+        [Tick, Tick, Inform(2, 0), Tick, Release(2, 1), Send(2, 0), Receive(0)];
+    assert_breaks(Rule::ReleaseIsOrdered, DONE_IS_TRUE, two_grantors(), &returns_to_a_released_grantor);
 }
 
 #[test]

@@ -12,13 +12,19 @@ const MAX_FORMER: usize = 8;
 /// A goodbye gets no answer, so it is simply said several times.
 const GOODBYES: usize = 4;
 
-/// Whom an edge asks for confirmations. A former grantor waits for the edge's progress until the lease that it
-/// granted has run out, and would hold up receipts, so the edge goes on reporting to it.
+struct Former {
+    address: SocketAddr,
+    /// By then the lease that it granted has run out.
+    kept_until: Time,
+    released_at: Option<Time>,
+}
+
+/// Whom an edge asks for confirmations. A former grantor waits for the edge's progress, and would hold up receipts.
+/// So the edge goes on reporting to it, until that grantor has heard that it is released.
 #[derive(Default)]
 pub(crate) struct Grantors {
     present: Option<SocketAddr>,
-    /// Each with the time until which it is sent reports.
-    former: Vec<(SocketAddr, Time)>,
+    former: Vec<Former>,
     next_report: Time,
 }
 
@@ -33,18 +39,38 @@ impl Grantors {
     }
 
     fn former(&self) -> impl Iterator<Item = SocketAddr> {
-        self.former.iter().map(|&(former, _)| former)
+        self.former.iter().map(|former| former.address)
     }
 
     pub fn choose(&mut self, now: Time, grantor: Option<SocketAddr>, events: &mut Events) {
         if self.present != grantor {
             events.emit(now, Event::GrantorChanged { grantor });
-            if let Some(former) = std::mem::replace(&mut self.present, grantor) {
-                self.former.insert(0, (former, now + FORMER_GRANTOR_KEPT_FOR));
+            if let Some(address) = std::mem::replace(&mut self.present, grantor) {
+                self.former.insert(
+                    0,
+                    Former { address, kept_until: now + FORMER_GRANTOR_KEPT_FOR, released_at: None },
+                );
                 self.former.truncate(MAX_FORMER);
             }
         }
-        self.former.retain(|&(former, until)| until > now && Some(former) != grantor);
+        self.former.retain(|former| former.kept_until > now && Some(former.address) != grantor);
+    }
+
+    /// Releases the former grantors, if `release_all_but` the present one succeeds.
+    pub fn release(&mut self, now: Time, release_all_but: impl FnOnce(SocketAddr) -> bool) {
+        if self.former.iter().any(|former| former.released_at.is_none())
+            && self.present.is_some_and(release_all_but)
+        {
+            self.former.iter_mut().for_each(|former| former.released_at = Some(now));
+        }
+    }
+
+    pub fn released_at(&self, grantor: SocketAddr) -> Option<Time> {
+        self.former.iter().find(|former| former.address == grantor)?.released_at
+    }
+
+    pub fn hear_answer(&mut self, from: SocketAddr, asked: Time) {
+        self.former.retain(|former| former.address != from || former.released_at.is_none_or(|at| asked < at));
     }
 
     /// The former grantors that are due a report.

@@ -51,7 +51,7 @@ impl Leases {
     }
 
     pub fn forget_own(&mut self) {
-        self.own = Lease::default();
+        self.own.forget();
     }
 
     pub fn clocks(&self) -> &PeerClocks {
@@ -76,16 +76,29 @@ impl Leases {
 
     /// For an intake, whose confirmations come from the quorum.
     pub fn start_confirmation(&mut self, now: Time, demand: Progress, as_of: Time) {
-        self.own.offer(now, Confirmation { demand, as_of, depth: 0 });
+        self.own.offer(now, Confirmation { demand, as_of, depth: 0, grantor: None });
     }
 
     /// Dates a grant by the last ask that the grantor answered before the grantor's confirmation began. So
     /// neither delay nor the grantor's clock can make a confirmation look newer than it is.
-    pub fn handle_grant(&mut self, now: Time, grantor: Nonce, grant: Grant) {
-        if let Some(as_of) = self.clocks.before(Nonce { sent: grant.as_of, ..grantor }) {
+    pub fn handle_grant(
+        &mut self,
+        now: Time,
+        asked: Time,
+        (address, grantor): (SocketAddr, Nonce),
+        grant: Grant,
+    ) {
+        if let Some(as_of) = self.clocks.before(Nonce { sent: grant.as_of, ..grantor })
+            && self.own.counts_answer_to(asked)
+        {
             self.own.offer(
                 now,
-                Confirmation { demand: grant.demand, as_of, depth: grant.depth.saturating_add(1) },
+                Confirmation {
+                    demand: grant.demand,
+                    as_of,
+                    depth: grant.depth.saturating_add(1),
+                    grantor: Some(address),
+                },
             );
         }
     }
@@ -96,8 +109,13 @@ impl Leases {
     }
 
     /// Records a leaseholder's progress, and renews its lease if it wants that.
-    pub fn grant(&mut self, now: Time, holder: (SocketAddr, u64), report: &HolderReport) -> Option<Grant> {
+    pub fn grant(&mut self, now: Time, holder: (SocketAddr, Nonce), report: &HolderReport) -> Option<Grant> {
         self.own.grant(now, holder, report, &mut self.granted)
+    }
+
+    /// Whether no lease rests on another grantor any longer.
+    pub fn release_all_but(&mut self, now: Time, grantor: SocketAddr) -> bool {
+        self.own.release_all_but(now, grantor, &self.granted)
     }
 
     /// A leaver's entry stays if it has leaseholders of its own, since they may still be serving.

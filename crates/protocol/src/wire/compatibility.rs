@@ -93,7 +93,12 @@ fn ask() -> Body {
         is_far: true,
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
         wants_peers: true,
-        holder: Some(HolderReport { progress: progress(30), leaves_out: Some(8), wants_grant: false }),
+        holder: Some(HolderReport {
+            progress: progress(30),
+            leaves_out: Some(8),
+            wants_grant: false,
+            released_at: Some(NONCE.sent),
+        }),
         member: Some(MemberReport {
             confirmed: true,
             table_version: 20,

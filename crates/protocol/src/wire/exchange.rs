@@ -139,6 +139,8 @@ pub(crate) struct HolderReport {
     /// The receiver's incarnation, if the receiver holds a lease from the asker and was left out of `progress`.
     pub leaves_out: Option<u64>,
     pub wants_grant: bool,
+    /// No lease rests on what the receiver granted to asks from before this time.
+    pub released_at: Option<Time>,
 }
 
 /// A confirmation: `demand` includes every purge and every version acknowledged before `as_of`.

@@ -110,7 +110,7 @@ impl Net {
     }
 
     /// Starts edges one by one, until each is confirmed. The first of a new city is its head, and the
-    /// last is the head's first standby.
+    /// second is the head's first standby.
     #[track_caller]
     pub fn add_city<const EDGES: usize>(&mut self, city: &str) -> [NodeId; EDGES] {
         let edges = std::array::from_fn(|_| {
@@ -158,7 +158,18 @@ impl Net {
         self.promises.forget(node);
     }
 
-    /// Stops an edge gracefully.
+    /// Begins an edge's planned stop. No time passes.
+    pub fn hand_over(&mut self, node: NodeId) {
+        let now = self[node].now();
+        let Process::Edge(edge) = &mut self[node].process else { panic!("node {node} is no running edge") };
+        edge.hand_over(now);
+    }
+
+    pub fn has_handed_over(&self, node: NodeId) -> bool {
+        self[node].edge().is_some_and(|edge| edge.has_handed_over(self[node].now()))
+    }
+
+    /// Stops an edge at once, with a goodbye.
     pub fn leave(&mut self, node: NodeId) {
         let machine = &mut self[node];
         let Process::Edge(edge) = std::mem::replace(&mut machine.process, Process::Stopped) else {

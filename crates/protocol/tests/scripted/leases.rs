@@ -40,17 +40,29 @@ fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
     net.run_while(secs(12), |net| net.is_serving(edge));
 }
 
-#[test]
-fn a_former_grantor_is_told_ten_times_a_second_until_its_lease_has_run_out() {
-    let (mut net, head) = with_deposed_head();
-    let asks_in_five_seconds = [(); 4].map(|()| {
+fn asks_to_intakes(net: &mut Net, edge: NodeId) -> [usize; 4] {
+    [(); 4].map(|()| {
         let packets = net.record(|net| net.run(secs(5)));
         packets
             .iter()
-            .filter(|packet| packet.from == head && packet.to < 3 && packet.kind() == kind::ASK)
+            .filter(|packet| packet.from == edge && packet.to < 3 && packet.kind() == kind::ASK)
             .count()
-    });
-    assert!(matches!(asks_in_five_seconds, [45..=50, 45..=50, 0..=2, 0]), "{asks_in_five_seconds:?}");
+    })
+}
+
+#[test]
+fn a_former_grantor_is_told_until_it_has_heard_of_its_release() {
+    let (mut net, head) = with_deposed_head();
+    let asks = asks_to_intakes(&mut net, head);
+    assert!(matches!(asks, [1..=5, 0, 0, 0]), "{asks:?}");
+}
+
+#[test]
+fn a_former_grantor_that_does_not_answer_is_told_ten_times_a_second_until_its_lease_has_run_out() {
+    let (mut net, head) = with_deposed_head();
+    (0..3).for_each(|intake| net.cut_one_way(intake, head));
+    let asks = asks_to_intakes(&mut net, head);
+    assert!(matches!(asks, [45..=50, 45..=50, 0..=2, 0]), "{asks:?}");
 }
 
 #[test]

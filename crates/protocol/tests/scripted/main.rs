@@ -3,6 +3,7 @@
 #[path = "../network/mod.rs"]
 mod network;
 
+mod city;
 mod clocks;
 mod damaged_logs;
 mod eras;

@@ -22,6 +22,14 @@ pub enum Rule {
     Incarnations,
     /// A goodbye ends a lease only if nobody holds one through the leaver.
     LeaveWithoutHolders,
+    /// An edge releases grantors only on a confirmation from the one that it keeps.
+    ReleaseNeedsSuccessor,
+    /// Its leaseholders must have met that confirmation's demand too.
+    ReleaseNeedsHolders,
+    /// After a release, a grant that answers an earlier ask does not count.
+    ReleaseVoidsAnswers,
+    /// A release does not end a lease that was granted to a later ask.
+    ReleaseIsOrdered,
     /// A grantor waits as long as a lease lasts.
     FullWait,
     /// A wait must have passed on a peer's clock too.
@@ -67,6 +75,8 @@ pub enum Action {
     DelayAnswer(Node, Node),
     /// A lingering message arrives, and may again.
     Deliver(usize),
+    /// An edge tries to release every grantor but this one, and tells the others from then on.
+    Release(Node, Node),
     /// An edge stops serving and says goodbye.
     Leave(Node),
     /// A crash and a new process. An intake recovers at once.
@@ -79,9 +89,12 @@ pub struct Bounds {
     pub edges: u8,
     /// Who may send to whom. An edge's links lead to its possible grantors.
     pub links: Vec<(Node, Node)>,
-    /// The links that were in use for three ticks before the run begins, from the intakes down.
+    /// The links that were in use for a term before the run begins, from the intakes down.
     pub warm_links: Vec<(Node, Node)>,
     pub ticks: u8,
+    /// How many ticks a lease lasts, a grantor waits, and the staleness bound is: three or four. A confirmation
+    /// ages by a tick at each hop, so it takes four for a member's lease to outlast its head's change of grantor.
+    pub term: u8,
     /// How many asks and reports are sent or delivered late in all, if that is limited.
     pub messages: Option<u8>,
     pub lingering: usize,
@@ -90,6 +103,8 @@ pub struct Bounds {
     pub victims: Vec<Node>,
     pub clock: Clock,
     pub slow_disks: bool,
+    /// Whether edges release former grantors.
+    pub releases: bool,
     pub without: Option<Rule>,
 }
 
@@ -102,12 +117,14 @@ impl Bounds {
             links: links.to_vec(),
             warm_links: links.to_vec(),
             ticks: 4,
+            term: 3,
             messages: None,
             lingering: 0,
             restarts: 0,
             victims: Vec::new(),
             clock: Clock::Sound,
             slow_disks: false,
+            releases: false,
             without: None,
         }
     }

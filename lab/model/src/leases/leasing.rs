@@ -9,9 +9,6 @@ pub type Tick = u8;
 
 pub type Incarnation = u8;
 
-/// How long a lease lasts, a grantor waits, and the staleness bound is.
-pub const TERM: Tick = 3;
-
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Name {
     pub node: Node,
@@ -22,6 +19,8 @@ pub struct Name {
 pub struct Confirmation {
     pub as_of: Tick,
     pub demand: bool,
+    /// Who passed it on. It is left out where nothing is released, which saves states.
+    pub grantor: Option<Node>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -29,6 +28,7 @@ pub struct HolderReport {
     pub progress: bool,
     pub leaves_out: Option<Incarnation>,
     pub wants_grant: bool,
+    pub released_at: Option<Tick>,
 }
 
 /// What an intake knows from its quorum.
@@ -65,7 +65,11 @@ pub trait Leasing {
 
     fn report(&mut self, has_purge: bool, grantor: Node, wants_grant: bool) -> HolderReport;
 
-    fn grant(&mut self, now: Tick, holder: Name, report: HolderReport) -> Option<Confirmation>;
+    fn grant(&mut self, now: Tick, holder: (Name, Tick), report: HolderReport) -> Option<Confirmation>;
+
+    fn release_all_but(&mut self, now: Tick, grantor: Node) -> bool;
+
+    fn counts_answer_to(&self, asked: Tick) -> bool;
 
     fn has_holders(&self) -> bool;
 

@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 
 use super::bounds::{Bounds, Node, Rule};
-use super::leasing::{Confirmation, HolderReport, Incarnation, Leasing, Name, Standing, TERM, Tick, Votes};
+use super::leasing::{Confirmation, HolderReport, Incarnation, Leasing, Name, Standing, Tick, Votes};
 
 const MAX_PENDING: usize = 8;
 const MAX_INCARNATIONS: usize = 10;
@@ -13,6 +13,7 @@ struct Holder {
     name: Name,
     progress: bool,
     as_of: Tick,
+    asked: Tick,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -27,7 +28,9 @@ impl LeaseTable {
     fn enrol(&mut self, as_of: Tick, name: Name) {
         match self.holders.binary_search_by_key(&name.incarnation, |holder| holder.name.incarnation) {
             Ok(known) => self.holders[known].as_of = as_of,
-            Err(place) => self.holders.insert(place, Holder { name, progress: self.reported, as_of }),
+            Err(place) => {
+                self.holders.insert(place, Holder { name, progress: self.reported, as_of, asked: 0 })
+            }
         }
     }
 
@@ -60,9 +63,13 @@ struct Sample {
 pub struct Miniature {
     incarnation: Incarnation,
     without: Option<Rule>,
+    term: Tick,
     is_alone: bool,
     adopted: Option<Confirmation>,
+    /// The demand of the first confirmation in the latest run from one grantor.
+    first_demand: bool,
     pending: ArrayVec<Confirmation, MAX_PENDING>,
+    released_at: Tick,
     lease_table: LeaseTable,
     /// In order.
     samples: ArrayVec<Sample, { 5 * MAX_INCARNATIONS }>,
@@ -83,7 +90,7 @@ impl Miniature {
 
     /// Every lease on a confirmation from before this tick has run out.
     fn horizon(&self, now: Tick) -> Tick {
-        let wait = if self.has(Rule::FullWait) { TERM } else { 1 };
+        let wait = if self.has(Rule::FullWait) { self.term } else { 1 };
         let is_witnessed =
             |old: &&Sample| self.samples_of(old.peer).any(|newer| newer.reading >= old.reading + wait);
         let witnessed = match self.is_alone || !self.has(Rule::Witness) {
@@ -94,7 +101,7 @@ impl Miniature {
     }
 
     fn is_valid(&self, now: Tick) -> bool {
-        self.adopted.is_some_and(|adopted| now < adopted.as_of + TERM)
+        self.adopted.is_some_and(|adopted| now < adopted.as_of + self.term)
     }
 
     /// Whether two processes at the grantor's address hold equally new leases. The protocol leaves out either.
@@ -114,9 +121,12 @@ impl Leasing for Miniature {
         Self {
             incarnation: name.incarnation,
             without: bounds.without,
+            term: bounds.term,
             is_alone: bounds.intakes == 1 && name.node == 0,
             adopted: None,
+            first_demand: false,
             pending: ArrayVec::new(),
+            released_at: 0,
             lease_table: LeaseTable::default(),
             samples: ArrayVec::new(),
             askers: LeaseTable::default(),
@@ -132,7 +142,7 @@ impl Leasing for Miniature {
             self.samples.push(Sample { peer, reading, asked });
             self.samples.sort_unstable();
         }
-        let is_old = |old: &&Sample| old.asked + TERM <= asked && old.reading + TERM <= reading;
+        let is_old = |old: &&Sample| old.asked + self.term <= asked && old.reading + self.term <= reading;
         let newest_old = self.samples_of(peer).rfind(is_old).copied();
         if let Some(kept) = newest_old {
             self.samples.retain(|sample| sample.peer != peer || *sample >= kept);
@@ -145,7 +155,7 @@ impl Leasing for Miniature {
 
     fn offer(&mut self, now: Tick, confirmation: Confirmation) {
         if self.adopted.is_none_or(|adopted| adopted.as_of < confirmation.as_of) {
-            self.pending.retain(|pending| now < pending.as_of + TERM);
+            self.pending.retain(|pending| now < pending.as_of + self.term);
             self.pending.truncate(MAX_PENDING - 1);
             self.pending.push(confirmation);
         }
@@ -154,6 +164,9 @@ impl Leasing for Miniature {
     fn keep_house(&mut self, now: Tick, has_purge: bool) -> bool {
         let is_met = |pending: &&Confirmation| has_purge || !pending.demand || !self.has(Rule::DemandMet);
         if let Some(&newest) = self.pending.iter().filter(is_met).max_by_key(|pending| pending.as_of) {
+            if self.adopted.and_then(|adopted| adopted.grantor) != newest.grantor {
+                self.first_demand = newest.demand;
+            }
             self.adopted = Some(newest);
             self.pending.retain(|pending| pending.as_of > newest.as_of);
         }
@@ -166,20 +179,49 @@ impl Leasing for Miniature {
         let there = self.lease_table.holders.iter().filter(|holder| holder.name.node == grantor);
         let leaves_out = there.max_by_key(|holder| holder.as_of).map(|holder| holder.name.incarnation);
         let progress = self.lease_table.progress(has_purge, self.has(Rule::HoldersCounted), leaves_out);
-        HolderReport { progress, leaves_out, wants_grant }
+        HolderReport { progress, leaves_out, wants_grant, released_at: None }
     }
 
-    fn grant(&mut self, now: Tick, mut holder: Name, report: HolderReport) -> Option<Confirmation> {
+    fn grant(
+        &mut self,
+        now: Tick,
+        (mut holder, asked): (Name, Tick),
+        report: HolderReport,
+    ) -> Option<Confirmation> {
         if !self.has(Rule::Incarnations) {
             holder.incarnation = holder.node;
         }
         let granted = self.adopted.filter(|_| report.wants_grant && self.is_valid(now));
         granted.inspect(|granted| self.lease_table.enrol(granted.as_of, holder));
+        let is_ordered = self.has(Rule::ReleaseIsOrdered);
+        self.lease_table.holders.retain(|entry| {
+            if entry.name == holder && granted.is_some() {
+                entry.asked = entry.asked.max(asked);
+            }
+            entry.name != holder || report.released_at.is_none_or(|at| is_ordered && at <= entry.asked)
+        });
         if report.leaves_out.is_none_or(|left_out| left_out == self.incarnation) {
             self.lease_table.record(holder, report.progress);
         }
         let demanded = self.lease_table.demanded && self.has(Rule::NewcomerDemand);
-        granted.map(|granted| Confirmation { demand: granted.demand || demanded, ..granted })
+        granted.map(|granted| Confirmation { demand: granted.demand || demanded, grantor: None, ..granted })
+    }
+
+    fn release_all_but(&mut self, now: Tick, grantor: Node) -> bool {
+        let is_free = self.adopted.is_some_and(|adopted| {
+            let is_met = self.lease_table.holders.iter().all(|holder| holder.progress || !self.first_demand);
+            (adopted.grantor == Some(grantor) || !self.has(Rule::ReleaseNeedsSuccessor))
+                && (is_met || !self.has(Rule::ReleaseNeedsHolders))
+        });
+        if is_free {
+            self.released_at = now;
+            self.pending.clear();
+        }
+        is_free
+    }
+
+    fn counts_answer_to(&self, asked: Tick) -> bool {
+        asked >= self.released_at || !self.has(Rule::ReleaseVoidsAnswers)
     }
 
     fn has_holders(&self) -> bool {

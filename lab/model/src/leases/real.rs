@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term, lease_wait};
 
 use super::bounds::{Bounds, Node};
-use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, TERM, Tick, Votes};
+use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, Tick, Votes};
 use crate::grants::{self, Lease, LeaseTable};
 use crate::peer_clocks::{self, PeerClocks};
 use crate::position::Progress;
@@ -20,18 +20,33 @@ use crate::{Position, Positions};
 use quorum::Quorum;
 use receipts::Receipts;
 
-/// Long enough that the protocol's term, its wait and the bound all end in the same tick.
-const TICK_MS: u64 = 3400;
-const _: () = assert!(lease_term(STALENESS_BOUND).as_millis() as u64 > TICK_MS * (TERM as u64 - 1));
-const _: () = assert!(STALENESS_BOUND.as_millis() as u64 <= TICK_MS * TERM as u64);
 const START: Duration = Duration::from_secs(100);
 
-fn time(tick: Tick) -> Time {
-    Time::ZERO + START + Duration::from_millis(TICK_MS * u64::from(tick))
-}
+/// The length of a tick.
+#[derive(Clone, Copy)]
+struct Scale(Duration);
 
-fn tick(time: Time) -> Tick {
-    ((time - Time::ZERO - START).as_millis() as u64 / TICK_MS) as Tick
+impl Scale {
+    /// The protocol's term, its wait and the bound must all end in the same tick.
+    fn new(term: Tick) -> Self {
+        let tick = Duration::from_millis(10_200) / term.into();
+        assert!(
+            lease_term(STALENESS_BOUND) > tick * (term - 1).into() && STALENESS_BOUND <= tick * term.into()
+        );
+        Self(tick)
+    }
+
+    fn time(self, tick: Tick) -> Time {
+        Time::ZERO + START + self.0 * tick.into()
+    }
+
+    fn tick(self, time: Time) -> Tick {
+        ((time - Time::ZERO - START).as_millis() / self.0.as_millis()) as Tick
+    }
+
+    fn nonce(self, name: Name, reading: Tick) -> Nonce {
+        Nonce { incarnation: name.incarnation.into(), sent: self.time(reading) }
+    }
 }
 
 fn positions(has_purge: bool) -> Positions {
@@ -48,10 +63,6 @@ fn has_purge(progress: &Progress) -> bool {
 
 fn address(node: Node) -> SocketAddr {
     ([127, 0, 0, 1], node.into()).into()
-}
-
-fn nonce(name: Name, reading: Tick) -> Nonce {
-    Nonce { incarnation: name.incarnation.into(), sent: time(reading) }
 }
 
 /// Stands in for the quorum, which has a model of its own.
@@ -93,6 +104,7 @@ mod quorum {
 }
 
 pub struct Real {
+    scale: Scale,
     lease: Lease,
     lease_table: LeaseTable,
     clocks: PeerClocks,
@@ -101,9 +113,11 @@ pub struct Real {
 
 impl Leasing for Real {
     fn start(name: Name, took_over: Option<Tick>, bounds: &Bounds) -> Self {
+        let scale = Scale::new(bounds.term);
         let mut receipts = Receipts::new(name.incarnation.into(), 1, false);
-        receipts.recovered(time(took_over.unwrap_or(0)), 1 + u32::from(took_over.is_some()));
+        receipts.recovered(scale.time(took_over.unwrap_or(0)), 1 + u32::from(took_over.is_some()));
         Self {
+            scale,
             lease: Lease::default(),
             lease_table: LeaseTable::new(name.incarnation.into(), 1),
             clocks: PeerClocks::new(bounds.intakes == 1 && name.node == 0),
@@ -112,41 +126,74 @@ impl Leasing for Real {
     }
 
     fn hear_clock(&mut self, now: Tick, asked: Tick, peer: Name, reading: Tick) {
-        self.clocks.hear(time(now), time(asked), address(peer.node), nonce(peer, reading));
+        self.clocks.hear(
+            self.scale.time(now),
+            self.scale.time(asked),
+            address(peer.node),
+            self.scale.nonce(peer, reading),
+        );
     }
 
     fn before(&self, peer: Name, reading: Tick) -> Option<Tick> {
-        self.clocks.before(nonce(peer, reading)).map(tick)
+        self.clocks.before(self.scale.nonce(peer, reading)).map(|time| self.scale.tick(time))
     }
 
-    fn offer(&mut self, now: Tick, Confirmation { as_of, demand }: Confirmation) {
+    fn offer(&mut self, now: Tick, Confirmation { as_of, demand, grantor }: Confirmation) {
         self.lease.offer(
-            time(now),
-            grants::Confirmation { demand: progress(demand), as_of: time(as_of), depth: 0 },
+            self.scale.time(now),
+            grants::Confirmation {
+                demand: progress(demand),
+                as_of: self.scale.time(as_of),
+                depth: 0,
+                grantor: grantor.map(address),
+            },
         );
     }
 
     fn keep_house(&mut self, now: Tick, has_purge: bool) -> bool {
         self.lease.adopt(&Streams(positions(has_purge)), 0);
-        self.lease_table.expire(self.clocks.horizon(time(now), lease_wait(STALENESS_BOUND)));
-        self.lease.is_valid(time(now))
+        self.lease_table.expire(self.clocks.horizon(self.scale.time(now), lease_wait(STALENESS_BOUND)));
+        self.lease.is_valid(self.scale.time(now))
     }
 
     fn report(&mut self, own: bool, grantor: Node, wants_grant: bool) -> HolderReport {
         let report = self.lease_table.report(progress(own), address(grantor), wants_grant);
         let leaves_out = report.leaves_out.map(|incarnation| incarnation as u8);
-        HolderReport { progress: has_purge(&report.progress), leaves_out, wants_grant: report.wants_grant }
+        HolderReport {
+            progress: has_purge(&report.progress),
+            leaves_out,
+            wants_grant: report.wants_grant,
+            released_at: None,
+        }
     }
 
-    fn grant(&mut self, now: Tick, holder: Name, report: HolderReport) -> Option<Confirmation> {
+    fn grant(
+        &mut self,
+        now: Tick,
+        (holder, asked): (Name, Tick),
+        report: HolderReport,
+    ) -> Option<Confirmation> {
         let report = wire::HolderReport {
             progress: progress(report.progress),
             leaves_out: report.leaves_out.map(u64::from),
             wants_grant: report.wants_grant,
+            released_at: report.released_at.map(|at| self.scale.time(at)),
         };
-        let holder = (address(holder.node), holder.incarnation.into());
-        let grant = self.lease.grant(time(now), holder, &report, &mut self.lease_table)?;
-        Some(Confirmation { as_of: tick(grant.as_of), demand: has_purge(&grant.demand) })
+        let holder = (address(holder.node), self.scale.nonce(holder, asked));
+        let grant = self.lease.grant(self.scale.time(now), holder, &report, &mut self.lease_table)?;
+        Some(Confirmation {
+            as_of: self.scale.tick(grant.as_of),
+            demand: has_purge(&grant.demand),
+            grantor: None,
+        })
+    }
+
+    fn release_all_but(&mut self, now: Tick, grantor: Node) -> bool {
+        self.lease.release_all_but(self.scale.time(now), address(grantor), &self.lease_table)
+    }
+
+    fn counts_answer_to(&self, asked: Tick) -> bool {
+        self.lease.counts_answer_to(self.scale.time(asked))
     }
 
     fn has_holders(&self) -> bool {
@@ -158,14 +205,15 @@ impl Leasing for Real {
     }
 
     fn hear_intake(&mut self, now: Tick, intake: Name, theirs: bool, answered: bool) {
-        let report = Report { nonce: nonce(intake, 0), progress: progress(theirs), ..Report::default() };
-        self.receipts.hear(time(now), address(intake.node), &report, answered);
+        let report =
+            Report { nonce: self.scale.nonce(intake, 0), progress: progress(theirs), ..Report::default() };
+        self.receipts.hear(self.scale.time(now), address(intake.node), &report, answered);
     }
 
     fn tick_receipts(&mut self, now: Tick, own: bool, votes: Votes) -> Standing {
         let (progress, quorum) =
             (self.lease_table.progress(progress(own)), Quorum(votes, positions(votes.synced)));
-        self.receipts.tick(time(now), progress.clone(), &quorum, &self.clocks);
+        self.receipts.tick(self.scale.time(now), progress.clone(), &quorum, &self.clocks);
         let (settled, done) = (has_purge(self.receipts.settled()), has_purge(self.receipts.done()));
         Standing { progress: has_purge(&progress), settled, done }
     }

@@ -14,7 +14,7 @@ pub const DONE_IS_TRUE: &str = "no edge serves the old copy once a receipt has s
 const ENDS: &str = "a receipt says done";
 
 fn is_staleness_bounded(bounds: &Bounds, facts: &Facts) -> bool {
-    !(facts.is_past_the_bound() && facts.serves_old_copy(bounds))
+    !(facts.is_past_the_bound(bounds) && facts.serves_old_copy(bounds))
 }
 
 fn is_done_true(bounds: &Bounds, facts: &Facts) -> bool {
@@ -108,7 +108,7 @@ pub fn sample(bounds: &Bounds, steps: usize, seed: u64) -> Outcome {
             Action::Inform(from, to) | Action::Delay(from, to) | Action::DelayAnswer(from, to) => {
                 late * link(from, to)
             }
-            Action::Deliver(_) => late,
+            Action::Deliver(_) | Action::Release(..) => late,
             Action::Leap | Action::Leave(_) | Action::Restart(_) => fault,
         };
         steps.next()?;

@@ -3,12 +3,11 @@
 use arrayvec::ArrayVec;
 
 use super::bounds::{Action, Bounds, Clock, Node, Rule};
-use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, TERM, Tick, Votes};
+use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, Tick, Votes};
 
 const MAX_INTAKES: usize = 3;
 const MAX_NODES: usize = 6;
 const MAX_LINGERING: usize = 4;
-const WARM_TICKS: Tick = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Nonce {
@@ -55,6 +54,9 @@ pub struct Machine {
     has_lease: bool,
     standing: Standing,
     peers: [Peer; MAX_INTAKES],
+    /// When an edge released each grantor. The protocol forgets that once it asks the grantor again, but saying
+    /// it in every ask stands in for reports that are delayed.
+    released_at: [Option<Tick>; MAX_NODES],
 }
 
 /// All but the leasing rules' own state.
@@ -85,8 +87,8 @@ impl Facts {
         self.serving(bounds).any(|edge| !edge.has_purge && !edge.is_excused)
     }
 
-    pub fn is_past_the_bound(&self) -> bool {
-        self.saved_at.is_some_and(|saved| self.now >= saved + TERM)
+    pub fn is_past_the_bound(&self, bounds: &Bounds) -> bool {
+        self.saved_at.is_some_and(|saved| self.now >= saved + bounds.term)
     }
 
     pub fn actions(&self, bounds: &Bounds, actions: &mut Vec<Action>) {
@@ -104,6 +106,9 @@ impl Facts {
                 actions.extend((is_edge && is_up).then_some(Action::Leave(node)));
             }
         }
+        let is_edge_up = |node: Node| bounds.is_edge(node) && !self.machines[usize::from(node)].has_left;
+        let releasing = bounds.links.iter().filter(|link| bounds.releases && is_edge_up(link.0));
+        actions.extend(releasing.map(|&(edge, kept)| Action::Release(edge, kept)));
         if bounds.messages.is_some_and(|most| self.messages >= most) {
             return;
         }
@@ -135,7 +140,7 @@ impl<L: Leasing> World<L> {
         }
         let (asks, reports): (Vec<_>, Vec<_>) =
             bounds.warm_links.iter().partition(|link| bounds.is_edge(link.0));
-        for _ in 0..WARM_TICKS {
+        for _ in 0..bounds.term {
             world.apply(Action::Tick, bounds);
             let round = reports.iter().chain(&reports).chain(&asks);
             round.for_each(|&(from, to)| world.apply(Action::Send(from, to), bounds));
@@ -159,7 +164,7 @@ impl<L: Leasing> World<L> {
             }
             Leap => {
                 let Clock::Leaps(node) = bounds.clock else { unreachable!("no clock leaps") };
-                self.at(node).0.clock += TERM;
+                self.at(node).0.clock += bounds.term;
                 self.facts.has_leapt = true;
             }
             Receive(node) => {
@@ -181,6 +186,13 @@ impl<L: Leasing> World<L> {
             }
             Deliver(slot) => {
                 self.exchange(self.facts.lingering[slot].0, self.facts.lingering[slot].1, bounds)
+            }
+            Release(edge, kept) => {
+                let (machine, process) = self.at(edge);
+                if process.release_all_but(machine.clock, kept) {
+                    let others = bounds.links.iter().filter(|&&(from, to)| from == edge && to != kept);
+                    others.for_each(|&(_, to)| machine.released_at[usize::from(to)] = Some(machine.clock));
+                }
             }
             Leave(node) => {
                 let (machine, process) = self.at(node);
@@ -215,7 +227,9 @@ impl<L: Leasing> World<L> {
         let (machine, process) = self.at(from);
         let nonce = Nonce { name: machine.name, sent: machine.clock };
         if bounds.is_edge(from) {
-            return Message::Ask { nonce, holder: process.report(machine.has_purge, to, wants_grant) };
+            let report = process.report(machine.has_purge, to, wants_grant);
+            let holder = HolderReport { released_at: machine.released_at[usize::from(to)], ..report };
+            return Message::Ask { nonce, holder };
         }
         let (Standing { progress, settled, .. }, echo) =
             (machine.standing, machine.peers[usize::from(to)].latest);
@@ -235,21 +249,27 @@ impl<L: Leasing> World<L> {
         match message {
             _ if machine.has_left => {}
             Message::Ask { nonce, holder } => {
-                let (clock, grant) =
-                    (Nonce { name: machine.name, sent: now }, process.grant(now, nonce.name, holder));
+                let asked = if bounds.releases { nonce.sent } else { 0 };
+                let (clock, grant) = (
+                    Nonce { name: machine.name, sent: now },
+                    process.grant(now, (nonce.name, asked), holder),
+                );
                 return Some((nonce.name.node, Message::Answer { asked: nonce, clock, grant }));
             }
             Message::Answer { asked, .. } if asked.name != machine.name && bounds.has(Rule::OwnNonce) => {}
             Message::Answer { asked, clock, grant } => {
                 process.hear_clock(now, asked.sent, clock.name, clock.sent);
-                let grant = grant?;
+                let grant = grant.filter(|_| process.counts_answer_to(asked.sent))?;
                 let as_of = match bounds.without {
                     Some(Rule::DatedByAsk) => now,
                     Some(Rule::NoAges) => asked.sent.checked_sub(clock.sent - grant.as_of)?,
                     Some(Rule::TiesProveNothing) if clock.sent == grant.as_of => asked.sent,
                     _ => process.before(clock.name, grant.as_of)?,
                 };
-                process.offer(now, Confirmation { as_of, ..grant });
+                process.offer(
+                    now,
+                    Confirmation { as_of, grantor: bounds.releases.then_some(clock.name.node), ..grant },
+                );
             }
             Message::Report(report) => self.hear(to, report),
         }
@@ -307,7 +327,7 @@ impl<L: Leasing> World<L> {
         asked[usize::from(node)] = Some(now);
         asked.sort_unstable();
         if let Some(as_of) = asked[MAX_INTAKES - majority] {
-            process.offer(now, Confirmation { as_of, demand: synced });
+            process.offer(now, Confirmation { as_of, demand: synced, grantor: None });
         }
         machine.has_lease = process.keep_house(now, machine.has_purge);
         let count = |says: fn(&&Peer) -> bool| machine.peers.iter().filter(says).count();
@@ -329,6 +349,7 @@ impl Machine {
             has_lease: false,
             standing: Standing::default(),
             peers: Default::default(),
+            released_at: [None; MAX_NODES],
         }
     }
 }

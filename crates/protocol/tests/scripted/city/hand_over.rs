@@ -1,0 +1,71 @@
+use super::*;
+
+/// Stops `leaver` under load. No purge at `watched` and no receipt may be later than without that.
+fn assert_unnoticed(net: &mut Net, leaver: NodeId, watched: &[NodeId]) {
+    let (mut receipts, mut slowest_receipt, mut left_after_ms) = (Vec::new(), Duration::ZERO, None);
+    let usual = slowest(net, ms(500), watched, |_, _| {});
+    let took = slowest(net, secs(3), watched, |net, elapsed_ms| {
+        if elapsed_ms == 0 {
+            net.hand_over(leaver);
+        } else if net.has_handed_over(leaver) {
+            net.leave(leaver);
+            left_after_ms = Some(elapsed_ms);
+        }
+        if elapsed_ms % 50 == 0 {
+            receipts.push((net.submit(1, 1), net.now()));
+        }
+        receipts.retain(|&(purge, _)| !net.is_done(purge));
+        slowest_receipt =
+            receipts.first().map_or(slowest_receipt, |it| slowest_receipt.max(net.now() - it.1));
+    });
+    assert!(left_after_ms.is_some_and(|elapsed_ms| elapsed_ms < 1500), "{leaver} {left_after_ms:?}");
+    assert!(took < usual + ms(10), "{took:?} against {usual:?}");
+    assert!(slowest_receipt < ms(600), "{slowest_receipt:?}");
+}
+
+#[test]
+fn every_server_of_a_city_can_be_restarted_in_turn_unnoticed() {
+    let (mut net, city) = deep_city::<6>();
+    for leaver in city {
+        assert_unnoticed(&mut net, leaver, &without(&city, &[leaver]));
+        net.restart(leaver);
+        net.settle();
+    }
+}
+
+#[test]
+fn a_lone_head_sends_the_cities_behind_it_elsewhere_before_it_stops() {
+    let mut net = Net::starting(3, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
+    let [[first], [second], [behind]] = ["first", "second", "behind"].map(|city| net.add_city(city));
+    (0..3).for_each(|intake| net.set_delay(behind, intake, ms(60)));
+    net.set_delay(behind, second, ms(4));
+    net.run(secs(12));
+    assert_eq!(net.status(behind).parents.iter().filter(|&&parent| parent == address(first)).count(), 1);
+    assert_unnoticed(&mut net, first, &[behind]);
+}
+
+#[test]
+fn a_city_that_stops_as_a_whole_is_soon_gone_and_delays_no_receipt() {
+    let (mut net, city) = deep_city::<8>();
+    city.iter().for_each(|&edge| net.hand_over(edge));
+    for _ in 0..1000 {
+        city.iter().for_each(|&edge| _ = net.has_handed_over(edge).then(|| net.leave(edge)));
+        net.advance();
+    }
+    assert!(city.iter().all(|&edge| !net[edge].is_running()));
+    let purge = net.acknowledged_purge(0);
+    net.run_until(ms(600), |net| net.is_done(purge));
+}
+
+#[test]
+fn a_member_that_misses_the_hand_over_is_still_waited_for() {
+    let (mut net, [head, _, member]) = deep_city();
+    net.isolate(&[member]);
+    net.hand_over(head);
+    net.run_until(secs(3), |net| net.has_handed_over(head));
+    net.leave(head);
+    let purge = net.acknowledged_purge(0);
+    assert!(net.is_serving(member));
+    net.run_until(secs(11), |net| net.is_done(purge));
+    assert!(!net.is_serving(member));
+}

@@ -1,0 +1,97 @@
+use larkspur_protocol::Role;
+
+use super::*;
+use crate::network::{Fate, Packet};
+
+#[derive(Clone, Copy, Debug)]
+enum Grey {
+    Lossy,
+    Jittery,
+    /// Its socket's queue is full: all that it receives is late, and some is dropped.
+    Slow,
+}
+
+fn afflict(net: &mut Net, node: NodeId, fault: Grey) {
+    let mut random = fastrand::Rng::with_seed(1);
+    net.filter(move |packet: &Packet| match fault {
+        Grey::Lossy if packet.involves(node) && random.f32() < 0.45 => Fate::Drop,
+        Grey::Jittery if packet.involves(node) => Fate::Delay(ms(random.u64(..30))),
+        Grey::Slow if packet.to == node && random.f32() < 0.2 => Fate::Drop,
+        Grey::Slow if packet.to == node => Fate::Delay(ms(50)),
+        _ => Fate::Deliver,
+    });
+}
+
+fn assert_harm_stays_with(victim: impl Fn(&Net, [NodeId; 10]) -> NodeId) {
+    for fault in [Grey::Lossy, Grey::Jittery, Grey::Slow] {
+        let (mut net, city) = deep_city();
+        let victim = victim(&net, city);
+        afflict(&mut net, victim, fault);
+        net.run_with_purges(secs(4), 0, ms(4));
+        let took = slowest(&mut net, secs(2), &without(&city, &[victim]), |_, _| {});
+        assert!(took < FAR + ms(15), "{fault:?}: {took:?}");
+        assert_eq!(net.status(victim).role, Role::Leaf, "{fault:?}");
+
+        let head = city.into_iter().find(|&edge| net.is_head(edge)).unwrap();
+        net.crash(head);
+        net.run_while(secs(1), |net| !net.is_head(victim));
+    }
+}
+
+#[test]
+fn a_grey_head_hands_over() {
+    assert_harm_stays_with(|_, [head, ..]| head);
+}
+
+#[test]
+fn a_grey_standby_loses_its_place() {
+    assert_harm_stays_with(|_, [_, root, ..]| root);
+}
+
+#[test]
+fn a_grey_relay_becomes_a_leaf() {
+    assert_harm_stays_with(|net, [.., leaf]| parent(net, leaf));
+}
+
+#[test]
+fn the_root_turns_to_other_cities_before_a_slow_head_may_hand_over() {
+    let (mut net, [old, head, root, other]) = deep_city();
+    net.crash(old);
+    net.run(secs(1));
+    let [root, _] = if net.status(root).parents[0] == address(head) { [root, other] } else { [other, root] };
+    afflict(&mut net, head, Grey::Slow);
+    net.run_with_purges(secs(2), 0, ms(4));
+    let took = [root, other].map(|edge| slowest(&mut net, secs(1), &[edge], |_, _| {}));
+    assert!(net.is_head(head), "a successor is kept for a while");
+    assert!(took.iter().all(|&took| took < FAR + ms(15)), "{took:?}");
+}
+
+#[test]
+fn no_role_changes_when_the_whole_city_is_lossy_or_slow() {
+    for (percent, delay) in [(10, ms(0)), (30, ms(0)), (10, ms(20))] {
+        let (mut net, city @ [head, root, ..]) = deep_city::<10>();
+        let mut random = fastrand::Rng::with_seed(percent);
+        net.filter(move |packet| match city.iter().any(|&edge| packet.involves(edge)) {
+            true if random.u64(..100) < percent => Fate::Drop,
+            true => Fate::Delay(delay),
+            false => Fate::Deliver,
+        });
+        let before = city.map(|edge| net.status(edge).parents[0]);
+        // A member's first parent is its oldest, so spares that come and go do not show here.
+        let is_unchanged =
+            |net: &Net| (1..10).all(|place| net.status(city[place]).parents[0] == before[place]);
+        net.run_while(secs(30), |net| net.is_head(head) && !net.is_head(root) && is_unchanged(net));
+    }
+}
+
+#[test]
+fn a_head_that_stalls_for_a_moment_stays() {
+    let (mut net, city @ [head, ..]) = deep_city::<4>();
+    for _ in 0..2 {
+        net[head].is_paused = true;
+        net.run(ms(180));
+        net[head].is_paused = false;
+        net.run(ms(100));
+    }
+    net.run_while(secs(2), |net| head_changes(net, &city) == 0);
+}

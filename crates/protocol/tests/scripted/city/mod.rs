@@ -1,0 +1,61 @@
+//! Roles inside a city: who takes over, who is passed over, and how little anyone else notices.
+
+mod failures;
+mod hand_over;
+mod health;
+
+use std::time::Duration;
+
+use larkspur_protocol::Tuning;
+
+use crate::network::{Net, NodeId, Ticket, address, ms, secs};
+
+/// One way between a city and the intakes.
+const FAR: Duration = ms(20);
+
+/// A city whose tree has two children to a node: the head, the root, two relays, and leaves. Traffic counts as
+/// busy, so nobody has a spare parent to begin with.
+fn deep_city<const EDGES: usize>() -> (Net, [NodeId; EDGES]) {
+    let mut net = Net::starting(3, Tuning { fan_out: 2, sparse_frames_per_s: 0, ..Tuning::default() });
+    let city = net.add_city("north");
+    city.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, FAR)));
+    net.run(secs(3));
+    (net, city)
+}
+
+fn parent(net: &Net, member: NodeId) -> NodeId {
+    let parents = net.status(member).parents;
+    net.ids().find(|&node| parents.last() == Some(&address(node))).expect("a member has a parent")
+}
+
+fn head_changes(net: &Net, city: &[NodeId]) -> u64 {
+    city.iter()
+        .filter(|&&edge| net[edge].is_running())
+        .map(|&edge| net.status(edge).counters.head_changes)
+        .sum()
+}
+
+/// Sends a purge every 4 ms, with a `step` of the script each millisecond. Returns the longest that any of `edges`
+/// took to apply one.
+fn slowest(
+    net: &mut Net,
+    duration: Duration,
+    edges: &[NodeId],
+    mut step: impl FnMut(&mut Net, u64),
+) -> Duration {
+    let (mut waiting, mut slowest) = (Vec::<(Ticket, Duration)>::new(), Duration::ZERO);
+    for elapsed_ms in 0..duration.as_millis() as u64 {
+        step(net, elapsed_ms);
+        if elapsed_ms % 4 == 0 {
+            waiting.push((net.submit(0, 1), net.now()));
+        }
+        net.advance();
+        waiting.retain(|&(purge, _)| edges.iter().any(|&edge| net.lacks(edge, purge)));
+        slowest = waiting.first().map_or(slowest, |&(_, sent)| slowest.max(net.now() - sent));
+    }
+    slowest
+}
+
+fn without(edges: &[NodeId], left_out: &[NodeId]) -> Vec<NodeId> {
+    edges.iter().copied().filter(|edge| !left_out.contains(edge)).collect()
+}
