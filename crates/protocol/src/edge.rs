@@ -68,7 +68,7 @@ impl Edge {
         match body {
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
             Body::Answer(answer) => self.handle_answer(now, from, *answer, host),
-            Body::Join(id) => city.handle_join(now, (from, id), message, &mut node.cx, host),
+            Body::Join(join) => city.handle_join(now, (from, join), message, &mut node.cx, host),
             Body::Welcome(head) => city.handle_welcome(now, from, head, &mut node.cx),
             Body::Leave { incarnation, has_holders } => {
                 node.leases.handle_leave(incarnation, has_holders);

@@ -84,9 +84,9 @@ impl Intake {
                 overlay.hear_answer(now, from, answer.profile, answer.nonce.sent);
                 node.read_digest(now, &answer.digest, overlay.source(now, from));
             }
-            Body::Join(city) => {
+            Body::Join(join) => {
                 node.cx.events.emit(now, crate::Event::EdgeJoined { edge: from });
-                node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, city, from)), host)
+                node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, join, from)), host)
             }
             Body::Leave { incarnation, has_holders } => node.leases.handle_leave(incarnation, has_holders),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),

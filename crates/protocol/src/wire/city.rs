@@ -1,5 +1,7 @@
 //! How a city is named on the wire, and what its members say of themselves.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::config::City;
@@ -39,9 +41,18 @@ pub(crate) struct MemberReport {
     pub frames_repaired: u64,
     /// The receiver is a standby, and is asked whether it hears the head or has taken over.
     pub is_probe: bool,
+    /// The sender was head, and asks the receiver to take over.
+    pub hands_over: bool,
     pub is_leaving: bool,
     /// Of its asks to the head.
     pub misses: Score,
     /// How many more the head missed than peers that were asked at the same time.
     pub head_blame: Score,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub city: CityId,
+    /// A head that the joiner has given up on. Other cities take seconds longer to miss it.
+    pub dead_head: Option<SocketAddr>,
 }

@@ -7,7 +7,7 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{Bundle, ChunkAck, ChunkPiece, ChunkWants, Cutoff};
-use super::city::{CityId, MemberReport, Score};
+use super::city::{CityId, Join, MemberReport, Score};
 use super::digest::{Digest, StreamDigest, StreamTime};
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{
@@ -104,6 +104,7 @@ fn ask() -> Body {
             table_version: 20,
             frames_repaired: 12,
             is_probe: false,
+            hands_over: false,
             is_leaving: true,
             misses: Score(9),
             head_blame: Score(4),
@@ -216,7 +217,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("ask", ask()),
         ("answer_with_view", answer(view())),
         ("answer_with_redirect", answer(Placement::Redirect(address(2)))),
-        ("join", Body::Join(CityId::of(&city()))),
+        ("join", Body::Join(Join { city: CityId::of(&city()), dead_head: Some(address(2)) })),
         ("welcome", Body::Welcome(address(2))),
         ("leave", Body::Leave { incarnation: 7, has_holders: true }),
         ("peers", Body::Peers(vec![address(2), ipv6])),

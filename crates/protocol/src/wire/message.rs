@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{ChunkAck, ChunkPiece, ChunkWants};
-use super::city::CityId;
+use super::city::Join;
 use super::digest::StreamTime;
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce};
@@ -34,7 +34,7 @@ pub(crate) enum Body {
     Ask(Box<Ask>),
     Answer(Box<Answer>),
     /// A new edge looks for its city's head.
-    Join(CityId),
+    Join(Join),
     /// Names the head, which may be the joiner itself.
     Welcome(SocketAddr),
     /// An edge has stopped serving for good.

@@ -16,7 +16,7 @@ mod plan;
 pub(crate) use chunks::{
     Bundle, CHUNK_PIECE_BYTES, ChunkAck, ChunkKey, ChunkPiece, ChunkWants, Cutoff, MAX_LISTED_SPANS,
 };
-pub(crate) use city::{CityId, MemberReport, Score};
+pub(crate) use city::{CityId, Join, MemberReport, Score};
 pub(crate) use digest::{Digest, StreamDigest, StreamTime};
 pub(crate) use envelope::{Undecodable, append};
 pub(crate) use exchange::{

@@ -78,6 +78,8 @@ impl Head {
     ) -> Option<Placement> {
         let progress = ask.holder.as_ref().map(|holder| holder.progress.clone());
         let place = self.roster.hear(now, from, ask.member?, progress)?;
+        // It outranks a joiner that has made itself head for want of an answer.
+        self.rank.term = self.rank.term.max(1);
         let is_root = self.roster.root() == Some(from);
         Some(Placement::View(Box::new(CityView {
             far_parents: self.far_parents(if is_root { ask.digest.len() as u8 } else { 0 }),
@@ -132,7 +134,7 @@ impl Head {
         if !self.roster.blames_head() {
             self.resigns_at = self.resigns_at.max(now + HEAD_BLAMED_FOR);
         }
-        let cause = match self.overlay.head_of(now, CityId::of(&config.city)) {
+        let cause = match self.overlay.heads_of(now, CityId::of(&config.city)).max() {
             Some((rank, rival)) if rank > self.rank => return Some((rival, HeadCause::Outranked)),
             _ if is_leaving => HeadCause::Leaving,
             _ if self.overlay.silent_for(now) > HEAD_ISOLATED_AFTER => HeadCause::Isolated,

@@ -12,7 +12,7 @@ use crate::contact::{Contact, Source, Turn};
 use crate::context::Context;
 use crate::event::{Event, HeadCause};
 use crate::timing::{ASK_HEAD, DEAD_AFTER, MEMBER_SILENT_AFTER, SUSPECT_AFTER, TICK};
-use crate::wire::{CityView, Placement, StreamMask, Subscription};
+use crate::wire::{CityView, MemberReport, Placement, StreamMask, Subscription};
 
 pub(super) enum Change {
     Succeed,
@@ -28,27 +28,36 @@ pub(super) struct Member {
     health: Health,
     /// Whether the parent is failing, so that the spare stands in for it.
     needs_spare: bool,
+    /// It was head, and its successor has yet to answer as one.
+    hands_over: bool,
     next_gossip: Time,
 }
 
 impl Member {
-    pub fn new(head: SocketAddr, health: Health) -> Self {
+    pub fn new(head: SocketAddr) -> Self {
         Self {
             head: Contact::new(head),
             view: None,
             suspicion: None,
-            health,
+            health: Health::default(),
+            hands_over: false,
             needs_spare: false,
             next_gossip: Time::ZERO,
         }
+    }
+
+    /// A head hands over by following its successor.
+    pub fn resigning(successor: SocketAddr) -> Self {
+        Self { health: Health::poor(), hands_over: true, ..Self::new(successor) }
     }
 
     pub fn head(&self) -> SocketAddr {
         self.head.address
     }
 
-    pub fn health(&self) -> &Health {
-        &self.health
+    pub fn report(&self, report: MemberReport) -> MemberReport {
+        let (misses, head_blame) = (self.health.misses(), self.health.head_blame());
+        MemberReport { hands_over: self.hands_over, misses, head_blame, ..report }
     }
 
     pub fn term(&self) -> u32 {
@@ -126,7 +135,7 @@ impl Member {
         let named = match placement? {
             Placement::View(view) if is_from_head => {
                 self.head.answered(now, asked);
-                self.suspicion = None;
+                (self.suspicion, self.hands_over) = (None, false);
                 return Some(self.view.insert(view));
             }
             Placement::View(_) => from,
@@ -136,7 +145,7 @@ impl Member {
             suspicion?.hear(now, named);
         } else if named != cx.address() && (is_from_head || suspicion.is_some()) {
             // What the last head left unanswered says nothing of this one, or of this member.
-            (self.head, self.suspicion, self.health) = (Contact::new(named), None, Health::default());
+            *self = Self { view: self.view.take(), ..Self::new(named) };
             cx.events.emit(now, Event::HeadChanged { head: Some(named), cause: HeadCause::Redirected });
         }
         None

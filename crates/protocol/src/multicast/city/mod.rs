@@ -22,22 +22,22 @@ use crate::position::Progress;
 use crate::status::Role;
 use crate::timing::{JOIN_INTERVAL, MEMBER_ROUND_TRIP};
 use crate::wire::{
-    Advice, Answer, Ask, Body, CityId, CityRow, MemberReport, Neighbours, Placement, Profile, Subscription,
+    Advice, Answer, Ask, Body, CityId, CityRow, Join, MemberReport, Neighbours, Placement, Profile,
+    Subscription,
 };
 use head::Head;
-use health::Health;
 use member::{Change, Member};
 use parents::Parents;
 
 enum Place {
-    Joining { next_try: Time, acquaintances: Vec<SocketAddr> },
+    Joining { next_try: Time, acquaintances: Vec<SocketAddr>, dead_head: Option<SocketAddr> },
     Member(Box<Member>),
     Head(Box<Head>),
 }
 
 impl Place {
-    fn following(head: SocketAddr, health: Health) -> Self {
-        Self::Member(Box::new(Member::new(head, health)))
+    fn following(head: SocketAddr) -> Self {
+        Self::Member(Box::new(Member::new(head)))
     }
 }
 
@@ -47,15 +47,18 @@ pub(crate) struct Membership {
     neighbours: Neighbours,
     /// They outlast a change of place too, so the push flows meanwhile.
     parents: Parents,
+    /// The cities that it fed as head, which seldom ask and have yet to be told that it has stepped down.
+    former_children: Vec<SocketAddr>,
     is_leaving: bool,
 }
 
 impl Membership {
     pub fn new(now: Time) -> Self {
         Self {
-            place: Place::Joining { next_try: now, acquaintances: Vec::new() },
+            place: Place::Joining { next_try: now, acquaintances: Vec::new(), dead_head: None },
             neighbours: Neighbours::new(),
             parents: Parents::default(),
+            former_children: Vec::new(),
             is_leaving: false,
         }
     }
@@ -171,15 +174,15 @@ impl Membership {
     pub fn handle_join(
         &mut self,
         now: Time,
-        (joiner, city): (SocketAddr, CityId),
+        (joiner, join): (SocketAddr, Join),
         message: &[u8],
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        let is_own_city = city == CityId::of(&cx.config().city);
+        let is_own_city = join.city == CityId::of(&cx.config().city);
         let head = match &mut self.place {
             Place::Head(_) if is_own_city => Some(cx.address()),
-            Place::Head(head) => Some(head.overlay_mut().welcome(now, city, joiner)),
+            Place::Head(head) => Some(head.overlay_mut().welcome(now, join, joiner)),
             Place::Member(member) if is_own_city => member.trusted_head(),
             // Only heads know other cities. The message names the joiner, so the head can answer it directly.
             Place::Member(member) => {
@@ -200,7 +203,7 @@ impl Membership {
             let acquaintances = acquaintances.drain(..).chain([from]);
             Place::Head(Box::new(Head::new(now, cx.config(), 0, &self.neighbours, acquaintances)))
         } else {
-            Place::following(head, Health::default())
+            Place::following(head)
         };
         cx.events.emit(now, Event::HeadChanged { head: Some(head), cause: HeadCause::Joined });
     }
@@ -231,8 +234,7 @@ impl Membership {
         ask: &Ask,
         cx: &mut Context,
     ) -> Option<Placement> {
-        // A head hands over by following its successor.
-        if ask.member.is_some_and(|report| !report.is_probe)
+        if ask.member.is_some_and(|report| report.hands_over)
             && self.followed_head() == Some(from)
             && let Some(place) = self.succeed(now, cx.config())
         {
@@ -285,13 +287,7 @@ impl Membership {
 
     /// Adds what the city knows to a member's report.
     pub fn report(&self, report: MemberReport) -> Option<MemberReport> {
-        let health = self.member()?.health();
-        Some(MemberReport {
-            is_leaving: self.is_leaving,
-            misses: health.misses(),
-            head_blame: health.head_blame(),
-            ..report
-        })
+        Some(self.member()?.report(MemberReport { is_leaving: self.is_leaving, ..report }))
     }
 
     /// This process was frozen, so nobody else is to blame for the silence.
@@ -320,11 +316,13 @@ impl Membership {
                 head.overlay_mut().send_links(now, cx, network);
                 self.neighbours.clone_from(head.overlay().neighbours());
             }
-            Place::Joining { next_try, acquaintances } if *next_try <= now => {
+            Place::Joining { next_try, acquaintances, dead_head } if *next_try <= now => {
                 *next_try = now + JOIN_INTERVAL;
                 let Config { intakes, seeds, city, .. } = cx.config();
-                let (to, join) =
-                    ([&intakes[..], seeds, &self.neighbours, acquaintances].concat(), CityId::of(city));
+                let (to, join) = (
+                    [&intakes[..], seeds, &self.neighbours, acquaintances].concat(),
+                    Join { city: CityId::of(city), dead_head: *dead_head },
+                );
                 network.send(&to, cx.outbox.encode(&Body::Join(join), &[]));
             }
             _ => {}
@@ -335,14 +333,19 @@ impl Membership {
         match &mut self.place {
             Place::Head(head) => {
                 let (next, cause) = head.review(now, config, (self.is_leaving, cities_fed))?;
-                let health = if cause == HeadCause::Outranked { Health::default() } else { Health::poor() };
-                Some((Place::following(next, health), cause))
+                self.former_children = head.overlay().children();
+                let member =
+                    if cause == HeadCause::Outranked { Member::new(next) } else { Member::resigning(next) };
+                Some((Place::Member(Box::new(member)), cause))
             }
             Place::Member(member) => Some(match member.review(now, config.address)? {
                 Change::Succeed => (self.succeed(now, config)?, HeadCause::HeadSilent),
                 Change::Rejoin => {
-                    let acquaintances = member.standbys().to_vec();
-                    (Place::Joining { next_try: now, acquaintances }, HeadCause::StandbysSilent)
+                    let acquaintances = [member.standbys(), &[member.head()]].concat();
+                    (
+                        Place::Joining { next_try: now, acquaintances, dead_head: Some(member.head()) },
+                        HeadCause::StandbysSilent,
+                    )
                 }
             }),
             Place::Joining { .. } => None,
@@ -383,9 +386,9 @@ impl Membership {
             Place::Member(member) => member.turns(now, cx),
             Place::Joining { .. } => Vec::new(),
         };
-        for parent in self.parents.take_due(now) {
-            if turns.iter().all(|turn| turn.address != parent) {
-                turns.push(Turn::plain(parent));
+        for address in self.parents.take_due(now).into_iter().chain(self.former_children.drain(..)) {
+            if turns.iter().all(|turn| turn.address != address) {
+                turns.push(Turn::plain(address));
             }
         }
         turns

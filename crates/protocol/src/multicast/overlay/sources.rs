@@ -9,25 +9,24 @@ use super::Overlay;
 use super::peers::MAX_PEERS;
 use crate::contact::Source;
 use crate::timing::{BUSY_SOURCE_HANDICAP, GRANTOR_HYSTERESIS, HEAD_DESIGNATED_FOR};
-use crate::wire::{CityId, OverlayRole, Rank, log_distance_us};
+use crate::wire::{CityId, Join, OverlayRole, Rank, log_distance_us};
 
 impl Overlay {
-    /// The best-ranked other head of a city.
-    pub fn head_of(&self, now: Time, city: CityId) -> Option<(Rank, SocketAddr)> {
-        let heads = self.peers.live(now).filter(|(_, profile)| profile.city == city);
-        let ranked = heads.filter_map(|(contact, profile)| match profile.role {
+    /// The other heads of a city.
+    pub fn heads_of(&self, now: Time, city: CityId) -> impl Iterator<Item = (Rank, SocketAddr)> {
+        let heads = self.peers.live(now).filter(move |(_, profile)| profile.city == city);
+        heads.filter_map(|(contact, profile)| match profile.role {
             OverlayRole::Head(rank) => Some((rank, contact.address)),
             OverlayRole::Intake { .. } => None,
-        });
-        ranked.max()
+        })
     }
 
     /// The head that a joiner should follow, which is the joiner itself if its city has none.
-    pub fn welcome(&mut self, now: Time, city: CityId, joiner: SocketAddr) -> SocketAddr {
-        if let Some((_, head)) = self.head_of(now, city) {
+    pub fn welcome(&mut self, now: Time, Join { city, dead_head }: Join, joiner: SocketAddr) -> SocketAddr {
+        if let Some((_, head)) = self.heads_of(now, city).filter(|&(_, head)| Some(head) != dead_head).max() {
             return head;
         }
-        self.designated.retain(|_, (_, until)| *until > now);
+        self.designated.retain(|_, (head, until)| *until > now && Some(*head) != dead_head);
         if self.designated.len() >= MAX_PEERS {
             return joiner;
         }

@@ -78,3 +78,14 @@ fn a_lost_last_push_does_not_leave_the_root_subscribed_to_other_cities() {
     net.run_until(ms(200), |net| net.status(root).parents.len() > 1);
     net.run_until(secs(1), |net| net.status(root).parents == [address(head)]);
 }
+
+#[test]
+fn a_joiner_that_cannot_hear_the_head_serves_alone_and_does_not_depose_it_later() {
+    let (mut net, city @ [head, _]) = deep_city();
+    let joiner = net.add_edge("north");
+    city.iter().for_each(|&edge| net.cut(joiner, edge));
+    net.run_until(secs(2), |net| net.is_serving(joiner));
+    net.heal();
+    net.run_until(secs(5), |net| !net.is_head(joiner));
+    assert!(net.is_head(head) && head_changes(&net, &city) == 0);
+}
