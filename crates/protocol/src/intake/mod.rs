@@ -351,6 +351,6 @@ impl Intake {
     }
 
     pub fn head_of(&self, now: Time, city: &str) -> Option<SocketAddr> {
-        self.overlay.head_of(now, crate::wire::CityId::named(city)).map(|(_, head)| head)
+        self.overlay.heads_of(now, crate::wire::CityId::named(city)).max().map(|(_, head)| head)
     }
 }

@@ -46,8 +46,8 @@ pub(crate) struct MemberReport {
     pub is_leaving: bool,
     /// Of its asks to the head.
     pub misses: Score,
-    /// How many more the head missed than peers that were asked at the same time.
-    pub head_blame: Score,
+    /// The head answers far worse than peers that were asked at the same time.
+    pub blames_head: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -107,7 +107,7 @@ fn ask() -> Body {
             hands_over: false,
             is_leaving: true,
             misses: Score(9),
-            head_blame: Score(4),
+            blames_head: true,
         }),
     }))
 }

@@ -10,13 +10,19 @@ use larkspur_types::Time;
 use crate::timing::PROMPT_ANSWER;
 use crate::wire::Score;
 
-/// A node is unfit if it misses this much more than its peers, which is five times what chance usually makes.
-pub(super) const UNFIT_MARGIN: Score = Score::new(1.0 / 3.0);
+/// Chance alone makes a fifth of this difference in misses, at the worst rate of loss.
+const LEAST_MARGIN: f32 = 1.0 / 3.0;
 /// The weight of each ask in the averages.
 const GAIN: f32 = 1.0 / 32.0;
 const LOST: f32 = 1.0;
 /// Chance loses many answers and delays few, so a late one is stronger evidence.
 const LATE: f32 = 3.0;
+
+/// A node that misses more is unfit, if its peers miss `usual`. Late answers make more noise than lost ones, so
+/// the margin grows with them.
+pub(super) fn most_misses(usual: Score) -> Score {
+    Score(usual.0.saturating_add(usual.max(Score::new(LEAST_MARGIN)).0))
+}
 
 /// The newest ask to the head, and the one that went to a peer with it.
 struct Trial {
@@ -29,6 +35,7 @@ struct Trial {
 pub(super) struct Health {
     trial: Option<Trial>,
     misses: f32,
+    /// How many of those a peer did not miss.
     head_blame: f32,
 }
 
@@ -42,8 +49,8 @@ impl Health {
         Score::new(self.misses)
     }
 
-    pub fn head_blame(&self) -> Score {
-        Score::new(self.head_blame)
+    pub fn blames_head(&self) -> bool {
+        self.misses() > most_misses(Score::new(self.misses - self.head_blame))
     }
 
     pub fn has_just_missed(&self) -> bool {

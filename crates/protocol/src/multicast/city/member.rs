@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::health::{Health, UNFIT_MARGIN};
+use super::health::Health;
 use super::parents::Parents;
 use super::suspicion::Suspicion;
 use crate::contact::{Contact, Source, Turn};
@@ -56,8 +56,8 @@ impl Member {
     }
 
     pub fn report(&self, report: MemberReport) -> MemberReport {
-        let (misses, head_blame) = (self.health.misses(), self.health.head_blame());
-        MemberReport { hands_over: self.hands_over, misses, head_blame, ..report }
+        let (misses, blames_head) = (self.health.misses(), self.health.blames_head());
+        MemberReport { hands_over: self.hands_over, misses, blames_head, ..report }
     }
 
     pub fn term(&self) -> u32 {
@@ -173,7 +173,7 @@ impl Member {
         else {
             return;
         };
-        let doubts_head = self.suspicion.is_some() || self.health.head_blame() > UNFIT_MARGIN;
+        let doubts_head = self.suspicion.is_some() || self.health.blames_head();
         self.needs_spare = parents.is_silent(now, parent) || (parent == self.head.address && doubts_head);
         let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
         parents.want(now, parent, all, false);

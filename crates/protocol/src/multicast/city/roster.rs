@@ -5,7 +5,7 @@ use arrayvec::ArrayVec;
 use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
-use super::health::UNFIT_MARGIN;
+use super::health::most_misses;
 use crate::position::Progress;
 use crate::timing::{MEMBER_FORGOTTEN_AFTER, MEMBER_SILENT_AFTER};
 use crate::wire::{CityRow, MemberReport, STANDBYS, Score};
@@ -37,7 +37,7 @@ pub(super) struct Roster {
     missing: FxHashMap<SocketAddr, Time>,
     frames_repaired: u64,
     /// A member that misses more is unfit.
-    most_misses: u8,
+    most_misses: Score,
     /// How many the head feeds besides the root.
     direct: usize,
 }
@@ -53,7 +53,7 @@ impl Roster {
             by_address,
             missing,
             frames_repaired: 0,
-            most_misses: u8::MAX,
+            most_misses: Score(u8::MAX),
             direct: 0,
         }
     }
@@ -106,10 +106,9 @@ impl Roster {
         self.demote_unfit();
     }
 
-    /// The lower median of the members that are staying.
-    fn median(&self, score: impl Fn(&MemberReport) -> Score) -> Score {
-        let staying = self.entries.iter().map(|entry| &entry.report).filter(|report| !report.is_leaving);
-        let mut scores = Vec::from_iter(staying.map(score));
+    /// The lower median.
+    fn usual_misses(&self) -> Score {
+        let mut scores = Vec::from_iter(self.entries.iter().map(|entry| entry.report.misses));
         let Some(last) = scores.len().checked_sub(1) else { return Score::default() };
         *scores.select_nth_unstable(last / 2).1
     }
@@ -119,16 +118,16 @@ impl Roster {
     }
 
     pub fn blames_head(&self) -> bool {
-        self.median(|report| report.head_blame) > UNFIT_MARGIN
+        2 * self.entries.iter().filter(|entry| entry.report.blames_head).count() > self.entries.len()
     }
 
     fn is_fit(&self, entry: &Entry) -> bool {
-        !entry.report.is_leaving && entry.report.misses.0 <= self.most_misses
+        !entry.report.is_leaving && entry.report.misses <= self.most_misses
     }
 
     /// Nobody is promoted but to replace an unfit member, so a recovery changes nothing.
     fn demote_unfit(&mut self) {
-        self.most_misses = self.median(|report| report.misses).0.saturating_add(UNFIT_MARGIN.0);
+        self.most_misses = most_misses(self.usual_misses());
         let relays = self.entries.len().saturating_sub(1).div_ceil(self.fan_out);
         for place in 0..relays {
             if self.is_fit(&self.entries[place]) {
