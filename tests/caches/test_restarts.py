@@ -1,0 +1,350 @@
+"""Copies outlive the agent, and on nginx the machine. With state that is old, torn or missing, none is stale.
+
+A boot is a time namespace and a boot id of its own, with the gate's folder emptied.
+A stopped process must get its ports back, so `run` gives these tests a network namespace.
+"""
+
+import contextlib
+import hashlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+import uuid
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from rig import (
+    LARKSPUR,
+    MODULES,
+    PAGES,
+    Origin,
+    OriginServer,
+    Reply,
+    eventually,
+    is_listening,
+    send,
+)
+
+TOKEN = "a" * 64
+HOSTS = ["a.example", "b.example", "c.example"]
+NGINX = """
+load_module {modules}/ngx_http_larkspur_module.so;
+daemon off; user root; pid nginx.pid;
+events {{}}
+http {{
+    larkspur_gate run/gate;
+    access_log off;
+    client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+    proxy_cache_path cache keys_zone=pages:8m;
+    server {{
+        listen 127.0.0.1:{port};
+        location / {{
+            proxy_pass http://127.0.0.1:{origin};
+            proxy_cache pages;
+            proxy_cache_key $host$request_uri;
+            add_header Cache-Status $larkspur_cache_status always;
+        }}
+    }}
+}}
+"""
+VCL = """vcl 4.1;
+include "larkspur.vcl";
+backend origin {{ .host = "127.0.0.1"; .port = "{origin}"; }}
+sub vcl_init {{ larkspur.use_gate("{folder}/run/gate"); }}
+"""
+
+
+class Site(unittest.TestCase):
+    """One intake, and one machine with an agent and a cache."""
+
+    cache = ""
+    retention_s = 3600
+
+    def setUp(self) -> None:
+        origin = self.enterContext(OriginServer(("127.0.0.1", 0), Origin))
+        threading.Thread(target=origin.serve_forever, daemon=True).start()
+        self.addCleanup(origin.shutdown)
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.checkpoint = self.folder / "checkpoint"
+        self.port, self.admin, self.api, intake = 8080, 7411, 7402, 7400
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.addCleanup(lambda: [self.stop(name, signal.SIGKILL) for name in list(self.processes)])
+        network = f'city = "here"\nintakes = [{{ city = "here", address = "127.0.0.1:{intake}" }}]\n'
+        token = hashlib.sha256(TOKEN.encode()).hexdigest()
+        publishers = [
+            {"id": "p0", "hosts": HOSTS[:2], "origin": "http://127.0.0.1:1", "tokens": [token]},
+            {"id": "p1", "hosts": HOSTS[2:], "origin": "http://127.0.0.1:1", "tokens": []},
+        ]
+        fields = {"folder": self.folder, "modules": LARKSPUR.parent, "port": self.port, "origin": origin.server_port}
+        for name, text in {
+            "secrets.toml": f'fingerprint_key = "{os.urandom(32).hex()}"\npacket_key = "{os.urandom(32).hex()}"',
+            "publishers.jsonl": "\n".join(map(json.dumps, publishers)),
+            "intake.toml": f'{network}address = "127.0.0.1:{intake}"\nadmin = "127.0.0.1:7401"\n'
+            f'[intake]\nlisten = "127.0.0.1:{self.api}"\nretention_s = {self.retention_s}',
+            "agent.toml": f'{network}address = "127.0.0.1:7410"\nadmin = "127.0.0.1:{self.admin}"\n'
+            '[agent]\ngate = "run/gate"\nindex_mib = 1\ncheckpoint = "checkpoint"',
+            "nginx.conf": NGINX.format(**fields),
+            "site.vcl": VCL.format(**fields),
+        }.items():
+            (self.folder / name).write_text(text)
+        self.start_intake()
+        self.uptime_s = 1_000_000
+        self.boot()
+        eventually("the hosts are known", lambda: "larkspur_publishers_version 1.0" in self.metrics())
+
+    def start(self, name: str, *command: str | Path) -> None:
+        with (self.folder / f"{name}.log").open("a") as log:
+            self.processes[name] = subprocess.Popen(command, stderr=log, stdout=log, start_new_session=True)
+
+    def stop(self, name: str, how: signal.Signals) -> None:
+        process = self.processes.pop(name)
+        os.killpg(process.pid, how)
+        process.wait()
+        port = {"agent": self.admin, "cache": self.port, "intake": self.api}[name]
+        eventually(f"the {name} has ended", lambda: not is_listening(port))
+
+    def start_intake(self) -> None:
+        self.start("intake", LARKSPUR, "intake", "--config", self.folder / "intake.toml")
+
+    def start_on_machine(self, name: str, *command: str | Path) -> None:
+        uptime = f"--monotonic {self.uptime_s} --boottime {self.uptime_s}"
+        mount = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+        namespaces = f"unshare --map-root-user --mount --time {uptime} --fork sh -c".split()
+        self.start(name, *namespaces, mount, self.folder / "boot_id", *command)
+
+    def start_agent(self) -> None:
+        self.start_on_machine("agent", LARKSPUR, "agent", "--config", self.folder / "agent.toml")
+
+    def await_agent(self) -> None:
+        try:
+            eventually("the agent is confirmed", lambda: self.details().get("gate_serving"))
+        except AssertionError as error:
+            error.add_note("\n".join(log.read_text() for log in self.folder.glob("*.log")))
+            raise
+
+    def boot(self) -> None:
+        # Each boot's clock is far behind the last one's.
+        self.uptime_s //= 2
+        (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
+        shutil.rmtree(self.folder / "run", ignore_errors=True)
+        (self.folder / "run").mkdir()
+        self.start_agent()
+        self.await_agent()
+        if self.cache == "nginx":
+            self.start_on_machine("cache", "nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf")
+        else:
+            options = f"-F -j none -T none -s malloc,64m -a 127.0.0.1:{self.port}".split()
+            paths = ["-p", f"vmod_path={LARKSPUR.parent}", "-p", f"vcl_path={MODULES / 'varnish'}"]
+            state = ["-n", f"{self.folder}/run/varnish", "-f", f"{self.folder}/site.vcl"]
+            self.start_on_machine("cache", "varnishd", *options, *paths, *state)
+        eventually("the cache listens", lambda: is_listening(self.port))
+
+    def shut_down(self, how: signal.Signals = signal.SIGTERM) -> None:
+        self.stop("cache", how)
+        self.stop("agent", how)
+
+    def details(self) -> dict[str, Any]:
+        with contextlib.suppress(OSError):
+            return dict(json.loads(send(self.admin, "GET", "/status", {}).body)["details"])
+        return {}
+
+    def metrics(self) -> list[str]:
+        return send(self.admin, "GET", "/metrics", {}).body.decode().splitlines()
+
+    def await_checkpoint(self) -> None:
+        since = time.monotonic() + 0.5
+
+        def is_saved() -> bool:
+            age_ms = self.details()["checkpoint_age_ms"]
+            return age_ms is not None and time.monotonic() - age_ms / 1000 > since
+
+        eventually("a checkpoint is saved", is_saved)
+
+    def pages(self, name: str, count: int = 20) -> list[str]:
+        """Each with a tag of its own, and read once."""
+        paths = [f"/{self.id()}/{name}/{number}" for number in range(count)]
+        for path in paths:
+            PAGES[path].headers["Surrogate-Key"] = path
+        self.read(paths)
+        return paths
+
+    def read(self, paths: list[str], host: str = HOSTS[0]) -> list[Reply]:
+        with ThreadPoolExecutor(4) as pool:
+            return list(pool.map(lambda path: send(self.port, "GET", path, {"Host": host}), paths))
+
+    def purge(self, tags: Iterable[str]) -> None:
+        headers, body = {"Authorization": f"Bearer {TOKEN}"}, json.dumps({"tags": list(tags)})
+        eventually("the intake listens", lambda: is_listening(self.api))
+        eventually("it is saved", lambda: send(self.api, "POST", "/v1/purges", headers, body).status == 200)
+
+    def change(self, paths: list[str]) -> None:
+        for path in paths:
+            PAGES[path].version += 1
+        self.purge(paths)
+
+    def await_new(self, paths: list[str]) -> None:
+        eventually("the purges apply", lambda: not self.stale(paths))
+
+    def stale(self, paths: list[str]) -> list[str]:
+        replies = zip(paths, self.read(paths), strict=True)
+        return [path for path, reply in replies if int(reply.body) != PAGES[path].version]
+
+    def hits(self, paths: list[str], host: str = HOSTS[0]) -> int:
+        return sum(reply.is_hit for reply in self.read(paths, host))
+
+    def publisher(self, *arguments: str) -> None:
+        command = [LARKSPUR, "publisher", "--file", self.folder / "publishers.jsonl", "--no-wait"]
+        subprocess.check_output([*command, *arguments], stderr=subprocess.STDOUT)
+
+
+class AgentRestarts(Site):
+    def test_an_agent_that_stops_or_is_killed_keeps_every_unpurged_copy(self) -> None:
+        kept = self.pages("kept", 1000)
+        for how in signal.SIGTERM, signal.SIGKILL:
+            before, during, after = (self.pages(f"{how}-{when}") for when in ("before", "during", "after"))
+            self.change(before)
+            self.await_new(before)
+            time.sleep(0.1)
+            self.stop("agent", how)
+            self.change(during)
+            self.start_agent()
+            self.await_agent()
+            self.assertEqual(self.stale(during), [])
+            self.assertEqual(self.hits(kept + before + after), len(kept + before + after))
+            self.change(after)
+            self.await_new(after)
+
+    def test_an_agent_that_is_killed_amid_a_flood_of_purges_misses_none(self) -> None:
+        kept, changed = self.pages("kept"), self.pages("changed", 300)
+        with ThreadPoolExecutor() as pool:
+
+            def flood() -> None:
+                for path in changed:
+                    PAGES[path].version += 1
+                    self.purge([*(f"{path}-{number}" for number in range(400)), path])
+
+            flooding = pool.submit(flood)
+            while not flooding.done():
+                self.stop("agent", signal.SIGKILL)
+                self.start_agent()
+                self.await_agent()
+            flooding.result()
+        self.stop("agent", signal.SIGKILL)
+        self.start_agent()
+        self.await_agent()
+        self.assertEqual((self.stale(changed), self.hits(kept)), ([], len(kept)))
+
+    def test_the_metrics_count_the_keys(self) -> None:
+        self.pages("counted", 50)
+        lines = self.metrics()
+        self.assertIn(f"larkspur_gate_keys {self.details()['gate_keys']}", lines)
+        self.assertIn("larkspur_gate_evictions_total 0", lines)
+        self.assertGreater(self.details()["gate_keys"], 100)
+
+
+class Varnish(AgentRestarts):
+    cache = "varnish"
+
+
+class Nginx(AgentRestarts):
+    cache = "nginx"
+
+    def test_a_reboot_or_a_power_cut_keeps_every_unpurged_copy(self) -> None:
+        kept = self.pages("kept", 1000)
+        for how in signal.SIGTERM, signal.SIGKILL:
+            before, unsaved, during, after = (self.pages(f"{how}-{number}") for number in range(4))
+            self.change(before)
+            self.await_new(before)
+            if how == signal.SIGKILL:
+                self.await_checkpoint()
+            self.change(unsaved)
+            self.shut_down(how)
+            self.change(during)
+            self.boot()
+            self.assertEqual(self.stale(unsaved + during), [])
+            kept += before + unsaved + during
+            self.assertEqual(self.hits(kept + after), len(kept + after))
+            self.change(after)
+            self.await_new(after)
+
+    def test_a_checkpoint_that_is_older_than_the_files_torn_or_missing_leaves_nothing_stale(self) -> None:
+        kept, old = self.pages("kept"), self.pages("old")
+        self.shut_down()
+        backup = self.checkpoint.read_bytes()
+        for number, (checkpoint, hits) in enumerate([(backup, len(kept)), (backup[:-9], 0), (b"", 0)]):
+            self.boot()
+            new = self.pages(f"new-{number}")
+            self.read(old)
+            self.change(old + new)
+            self.shut_down()
+            self.checkpoint.write_bytes(checkpoint)
+            if not checkpoint:
+                self.checkpoint.unlink()
+            self.boot()
+            # These take the very slots that the purged copies name.
+            for path in new:
+                PAGES[f"{path}/twin"].headers["Surrogate-Key"] = path
+            self.read([f"{path}/twin" for path in new])
+            self.assertEqual((self.stale(old + new), self.hits(kept)), ([], hits))
+            self.shut_down()
+
+    def test_files_that_are_older_than_the_checkpoint_are_not_stale(self) -> None:
+        kept, changed = self.pages("kept"), self.pages("changed")
+        self.shut_down()
+        shutil.copytree(self.folder / "cache", self.folder / "backup")
+        self.boot()
+        self.change(changed)
+        self.await_new(changed)
+        self.shut_down()
+        shutil.copytree(self.folder / "backup", self.folder / "cache", dirs_exist_ok=True)
+        self.boot()
+        self.assertEqual((self.stale(changed), self.hits(kept)), ([], len(kept)))
+
+    def test_a_host_that_got_another_owner_or_origin_meanwhile_loses_its_copies(self) -> None:
+        paths = self.pages("moved")
+        for host in HOSTS:
+            self.read(paths, host)
+        self.shut_down()
+        self.publisher("set", "p1", "--origin", "http://127.0.0.1:2")
+        self.publisher("set", "p0", "--host", HOSTS[0])
+        self.publisher("add", "p2", "--host", HOSTS[1], "--origin", "http://127.0.0.1:1")
+        self.boot()
+        self.assertEqual([self.hits(paths, host) for host in HOSTS], [len(paths), 0, 0])
+
+    def test_a_network_that_has_begun_again_is_not_taken_for_the_old_one(self) -> None:
+        changed = self.pages("changed")
+        for number in range(20):
+            self.purge([str(number)])
+        time.sleep(0.2)
+        self.shut_down()
+        self.stop("intake", signal.SIGKILL)
+        shutil.rmtree(self.folder / "data")
+        self.start_intake()
+        self.change(changed)
+        self.boot()
+        self.assertEqual(self.stale(changed), [])
+
+
+class NginxPastRetention(Site):
+    cache = "nginx"
+    retention_s = 1
+
+    def test_an_absence_that_the_logs_no_longer_cover_costs_the_cache(self) -> None:
+        kept, changed = self.pages("kept"), self.pages("changed")
+        self.shut_down()
+        self.change(changed)
+        last = max((self.folder / "data").glob("*.segment"))
+        eventually("the log drops it", lambda: self.purge(["other"]) or not last.exists())
+        # Its history in memory would still reach back.
+        self.stop("intake", signal.SIGTERM)
+        self.start_intake()
+        self.boot()
+        self.assertEqual((self.stale(changed), self.hits(kept)), ([], 0))
