@@ -252,7 +252,13 @@ def main() -> None:
     print("Medians")
     for (name, batch), runs in results.items():
         rate, cpu = map(statistics.median, zip(*runs, strict=True))
-        print(f"  {name:16} batch {batch:3}: {rate:7,.0f} hits/s, {cpu:5.1f} µs of CPU each")
+        # Against the run just before it, since a machine's speed drifts.
+        alone = results[name.partition("+")[0], 0]
+        shares = [100 * run[0] / base[0] for run, base in zip(runs, alone, strict=True)]
+        print(
+            f"  {name:16} batch {batch:3}: {rate:7,.0f} hits/s, {cpu:5.1f} µs of CPU each,"
+            f" {statistics.median(shares):5.1f}% of its own ({min(shares):.0f} to {max(shares):.0f})"
+        )
 
 
 if __name__ == "__main__":

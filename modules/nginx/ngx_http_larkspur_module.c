@@ -68,11 +68,10 @@ static larkspur_text text(ngx_str_t string) {
 /* Reading a copy ---------------------------------------------------------- */
 
 static larkspur_text stored_stamp(const ngx_http_cache_t *c) {
-    const u_char *headers = c->buf->pos + c->header_start, *end = c->buf->pos + c->body_start - 1, *start = end;
+    const u_char *headers = c->buf->pos + c->header_start, *end = c->buf->pos + c->body_start - 1;
     if (end < headers || end >= c->buf->last || *end != STAMP_END)
         return (larkspur_text){NULL, 0};
-    while (start > headers && start[-1] != LF)
-        start--;
+    const u_char *line_end = memrchr(headers, LF, end - headers), *start = line_end ? line_end + 1 : headers;
     return (larkspur_text){(const char *)start, end - start};
 }
 

@@ -1,6 +1,7 @@
 //! The keys that copies carry. Caches do not report evictions, so a new key takes the place of one that
 //! has not been read for longest. Whatever still points at that place then reads as purged.
 
+use std::hint::black_box;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
@@ -36,13 +37,18 @@ pub struct Index<'a> {
     pub counts: &'a Counts,
 }
 
-/// The places where a key may be, in a table of `length`: two sets, taken in turn so that they fill evenly.
-pub fn places(key: Fingerprint, length: usize) -> impl Iterator<Item = usize> + Clone {
+/// Where the two sets begin that a key may be in, in a table of `length`.
+fn sets(key: Fingerprint, length: usize) -> [usize; 2] {
     let start = |odd: u64| {
         let mixed = u128::from((key.to_bits() >> 1).wrapping_mul(odd));
         ((mixed * (length / WAYS) as u128) >> 64) as usize * WAYS
     };
-    let starts = [0x9e37_79b9_7f4a_7c15, 0xc2b2_ae3d_27d4_eb4f].map(start);
+    [0x9e37_79b9_7f4a_7c15, 0xc2b2_ae3d_27d4_eb4f].map(start)
+}
+
+/// The places of those sets, taken in turn so that they fill evenly.
+pub fn places(key: Fingerprint, length: usize) -> impl Iterator<Item = usize> + Clone {
+    let starts = sets(key, length);
     (0..WAYS).flat_map(move |way| starts.map(|start| start + way))
 }
 
@@ -76,6 +82,22 @@ impl<'a> Index<'a> {
         const { assert!(GENERATION_MASK >> (64 - KeyFilter::FINGERPRINT_BITS) == 0) };
         let tenants = self.slots.iter().map(|slot| slot.tenant.load(SeqCst));
         tenants.filter(|&tenant| tenant != 0).map(Fingerprint::from_hash)
+    }
+
+    /// Reads memory that is about to be needed, with no branch on what it finds, so that the cache misses overlap.
+    fn warm(self, places: impl Iterator<Item = usize>) {
+        let slots = places.filter_map(|place| self.slots.get(place));
+        black_box(slots.fold(0, |sum, slot| sum ^ slot.tenant.load(Relaxed)));
+    }
+
+    pub fn warm_keys(self, keys: impl Iterator<Item = Fingerprint>) {
+        // Two slots share a cache line.
+        let lines = |start: usize| (start..start + WAYS).step_by(2);
+        self.warm(keys.flat_map(|key| sets(key, self.slots.len())).flat_map(lines));
+    }
+
+    pub fn warm_claims(self, claims: &[Claim]) {
+        self.warm(claims.iter().map(|claim| (claim.0 >> 32) as usize));
     }
 
     pub fn holding(self, key: Fingerprint) -> impl Iterator<Item = &'a Slot> {

@@ -28,11 +28,17 @@ pub struct Stamp {
     pub claims: SmallVec<[Claim; 16]>,
 }
 
-fn word(digits: &[u8; DIGITS]) -> Option<u64> {
-    // Without a branch for each digit, since every hit runs this.
-    let value = |digit: u8| u64::from((digit & 15) + 9 * (digit >> 6));
-    let is_valid = digits.iter().fold(true, |so_far, digit| so_far & digit.is_ascii_hexdigit());
-    is_valid.then(|| digits.iter().fold(0, |word, &digit| word << 4 | value(digit)))
+/// Eight digits at a time, since every hit runs this.
+#[inline]
+fn word(digits: &[u8; DIGITS]) -> u64 {
+    digits.as_chunks().0.iter().fold(0, |word, &eight| {
+        let bytes = u64::from_be_bytes(eight);
+        // Only letters have bit 6.
+        let nibbles = (bytes & 0x0f0f_0f0f_0f0f_0f0f) + 9 * (bytes >> 6 & 0x0101_0101_0101_0101);
+        let pairs = (nibbles | nibbles >> 4) & 0x00ff_00ff_00ff_00ff;
+        let fours = (pairs | pairs >> 8) & 0x0000_ffff_0000_ffff;
+        word << 32 | (fours | fours >> 16) & 0xffff_ffff
+    })
 }
 
 impl Stamp {
@@ -49,24 +55,21 @@ impl Stamp {
 
     /// `None` if the text is cut short, or is no stamp.
     pub fn parse(text: &[u8]) -> Option<Self> {
-        let (words, []) = listing::split(text).1.as_chunks() else { return None };
-        let (fixed, rest) = words.split_first_chunk::<7>()?;
+        let text = listing::split(text).1;
+        // With no early exit, the compiler checks many digits at once.
+        let is_hex = text.iter().fold(true, |so_far, digit| so_far & digit.is_ascii_hexdigit());
+        let (words, []) = text.as_chunks() else { return None };
+        let (fixed, rest) = words.split_first_chunk::<7>().filter(|_| is_hex)?;
         let [clock_id, epoch, counts, began, indexed, body_began, validated] = fixed.each_ref().map(word);
-        let (hosts, claims) = rest.split_at_checked((counts? >> 32) as usize)?;
-        if claims.len() != counts? as u32 as usize {
-            return None;
-        }
-        Some(Self {
-            epoch: epoch.filter(|&epoch| epoch != 0),
-            began: Time::from_nanos(if clock_id? == *CLOCK_ID { began? } else { 0 }),
-            indexed: Time::from_nanos(indexed?),
-            body_began: Time::from_nanos(body_began?),
-            validated: Time::from_nanos(validated?),
-            hosts: hosts
-                .iter()
-                .map(|digits| word(digits).map(Fingerprint::from_hash))
-                .collect::<Option<_>>()?,
-            claims: claims.iter().map(|digits| word(digits).map(Claim)).collect::<Option<_>>()?,
+        let (hosts, claims) = rest.split_at_checked((counts >> 32) as usize)?;
+        (claims.len() == counts as u32 as usize).then(|| Self {
+            epoch: Some(epoch).filter(|&epoch| epoch != 0),
+            began: Time::from_nanos(if clock_id == *CLOCK_ID { began } else { 0 }),
+            indexed: Time::from_nanos(indexed),
+            body_began: Time::from_nanos(body_began),
+            validated: Time::from_nanos(validated),
+            hosts: hosts.iter().map(|digits| Fingerprint::from_hash(word(digits))).collect(),
+            claims: claims.iter().map(|digits| Claim(word(digits))).collect(),
         })
     }
 
@@ -76,6 +79,7 @@ impl Stamp {
             return Verdict::Refetch;
         }
         let (index, mut is_indexed) = (region.index(), true);
+        index.warm_claims(&self.claims);
         let slots = self.claims.iter().map_while(|&claim| {
             let slot = index.slot(claim).inspect(|slot| slot.touch(now));
             is_indexed = slot.is_some();

@@ -14,9 +14,13 @@ use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::{Holdings, Source, TierKey};
 use larkspur_types::{Fingerprint, HeldKeys, KeyFilter, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::checkpoint::{Checkpoints, Commit, Saved};
 use crate::region::{Header, Layout, Region};
+
+/// Purges whose slots are read together. They stay well within a first-level cache.
+const BATCH: usize = 16;
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
@@ -228,9 +232,12 @@ impl Writer {
 
 fn apply(region: &Region, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
     let (recent, index, issued_by) = (region.recent(), region.index(), region.lineage().time(issued_by));
-    for purge in purges {
-        recent.push(purge, issued_by);
-        index.record(purge, issued_by);
+    let mut purges = purges.into_iter().peekable();
+    while purges.peek().is_some() {
+        let batch: SmallVec<[Purge; BATCH]> = purges.by_ref().take(BATCH).collect();
+        batch.iter().for_each(|&purge| recent.push(purge, issued_by));
+        index.warm_keys(batch.iter().map(|purge| purge.fingerprint()));
+        batch.iter().for_each(|&purge| index.record(purge, issued_by));
     }
 }
 
