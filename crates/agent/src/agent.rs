@@ -100,8 +100,8 @@ impl Agent {
     ) -> Result<Running> {
         let protocol = Protocol::new();
         let installer = self.start_installer(Arc::clone(&gate), Arc::clone(&holder), protocol.clone())?;
-        let core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), gate.bookmark());
         let effects = Effects { gate, holder, installer, observer: self.node.observer.clone() };
+        let core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
         let protocol = self.node.run_with(
             protocol,
             EdgeMachine { core, effects, calls: self.node.calls.clone() },

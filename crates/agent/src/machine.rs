@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_protocol::{
-    Edge, EdgeHost, Events, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate,
+    Bookmark, Edge, EdgeHost, Events, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate,
 };
 use larkspur_runtime::{Machine, Observer, Outbox, Report};
 use larkspur_service::{Calls, Installer};
@@ -29,6 +29,19 @@ pub struct Effects {
 
 /// With a snapshot, if the protocol asked for one.
 pub struct TableInstalled(pub Option<TableContent>);
+
+impl Effects {
+    /// Where the last agent stopped, if the copies have outlived it.
+    pub fn take_over(&self) -> Option<Bookmark> {
+        let bookmark = self.gate.bookmark()?;
+        if let Some(observer) = &self.observer {
+            (0..)
+                .zip(bookmark.positions.iter())
+                .for_each(|(stream, &position)| observer.resumed(stream, position));
+        }
+        Some(bookmark)
+    }
+}
 
 impl Machine for EdgeMachine {
     type Command = TableInstalled;

@@ -47,6 +47,9 @@ pub trait Transport: Send {
 pub trait Observer: Send + Sync {
     fn applied(&self, stream: u8, position: Position);
 
+    /// The process has started with a cache that had applied the stream up to here.
+    fn resumed(&self, stream: u8, position: Position);
+
     /// Every copy was invalidated.
     fn skipped(&self, cause: Skip);
 

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 const RECORD_BYTES: usize = 16;
 const SKIPS: [Skip; 5] =
     [Skip::FreshStart, Skip::PastRetention, Skip::TooSlow, Skip::NewEra, Skip::UnknownBookmark];
+const FIRST_RESUMED_KIND: u8 = 64;
 const INSTALLED_KIND: u8 = 127;
 const FIRST_SKIP_KIND: u8 = 128;
 /// If the disk falls this far behind, records are dropped, and their frames count as never applied.
@@ -29,6 +30,11 @@ pub struct TraceRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TraceEvent {
     Applied {
+        stream: u8,
+        position: Position,
+    },
+    /// A process started with a cache that had applied the stream up to here.
+    Resumed {
         stream: u8,
         position: Position,
     },
@@ -71,6 +77,10 @@ impl Observer for Trace {
         self.record(stream, position);
     }
 
+    fn resumed(&self, stream: u8, position: Position) {
+        self.record(FIRST_RESUMED_KIND + stream, position);
+    }
+
     fn skipped(&self, cause: Skip) {
         let index = SKIPS.iter().position(|&skip| skip == cause).unwrap_or(SKIPS.len() - 1);
         self.record(FIRST_SKIP_KIND + index as u8, Position(0));
@@ -106,6 +116,9 @@ fn decode(record: u128) -> io::Result<TraceRecord> {
     let (kind, micros, position) = (record as u8, record as u64 >> 8, Position((record >> 64) as u64));
     let event = match kind.checked_sub(FIRST_SKIP_KIND) {
         None if kind == INSTALLED_KIND => TraceEvent::Installed(position.0),
+        None if kind >= FIRST_RESUMED_KIND => {
+            TraceEvent::Resumed { stream: kind - FIRST_RESUMED_KIND, position }
+        }
         None => TraceEvent::Applied { stream: kind, position },
         Some(index) => TraceEvent::Skipped(*SKIPS.get(usize::from(index)).ok_or(ErrorKind::InvalidData)?),
     };

@@ -235,6 +235,9 @@ async fn perform(
         nodes: census.nodes,
         traffic: census.traffic,
         children: fleet.blueprint.edges.children.clone(),
+        agents: (0..stage.plan.world.nodes().len())
+            .filter(|&node| fleet.blueprint.edges.cache(node).is_some() && target_of(node) == Target::Agent)
+            .collect(),
         // Two machines can err in opposite directions.
         clock_error_us: 2 * machine.clock_error_worst_us,
         ..operated.unwrap_or_default()
