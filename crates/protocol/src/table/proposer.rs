@@ -10,8 +10,6 @@ use super::rules::Revision;
 use crate::timing::{LEADER_TURN, PROPOSAL_TIMEOUT};
 
 const MAX_DOUBLINGS: u32 = 3;
-/// After its own change, an intake gives way for long enough that each of six rivals can make one.
-const YIELD_TIME: Duration = Duration::from_secs(3);
 
 /// Why a change to the table was not acknowledged. Only after `Unknown` can it still take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,7 +44,10 @@ struct Request {
 pub(super) struct Proposer {
     request: Option<Request>,
     quiet_until: Time,
-    yields_until: Time,
+    /// How many changes in a row have come before the host's.
+    losses: u64,
+    /// The round in which to bid once, now that a change has been chosen.
+    next_round: Option<u64>,
     /// Rivals' bids since the last change was chosen.
     rival_bids: u32,
 }
@@ -93,13 +94,18 @@ impl Proposer {
         self.rival_bids = self.rival_bids.saturating_add(1);
     }
 
-    /// A competing intake that has lately made a change sits out the leader's turn. Any other may bid at once.
-    /// Ties go to the highest index, so if all could, the lowest would starve.
-    pub fn notice_commit(&mut self, now: Time) {
-        self.rival_bids = 0;
-        if self.request.is_none() || self.yields_until <= now {
-            self.quiet_until = Time::ZERO;
-        }
+    /// A host whose change has lost will offer it again, so the intake bids while the winner's is being saved.
+    /// The one that has lost most often bids highest, and nobody starves. `round` is the winner's.
+    pub fn notice_commit(&mut self, chosen: Revision, round: u64) {
+        let has_lost = |request: &Request| request.sent.is_none_or(|(_, revision)| revision != chosen);
+        let has_lost = self.request.as_ref().is_some_and(has_lost);
+        self.losses += u64::from(has_lost);
+        self.next_round = has_lost.then(|| round.saturating_add(self.losses));
+        (self.rival_bids, self.quiet_until) = (0, Time::ZERO);
+    }
+
+    pub fn take_next_round(&mut self) -> Option<u64> {
+        self.next_round.take()
     }
 
     pub fn settle(&mut self, now: Time, replica: &Replica) -> Option<Settled> {
@@ -113,8 +119,8 @@ impl Proposer {
                     _ => Err(TableRefusal::Unknown),
                 }
             });
-            if outcome.is_ok() {
-                self.yields_until = now + YIELD_TIME;
+            if outcome != Err(TableRefusal::Conflict) {
+                self.losses = 0;
             }
             Some((self.request.take()?.ticket, outcome))
         } else if request.deadline <= now {

@@ -82,8 +82,12 @@ impl Registers {
 
     /// Only a recovered intake bids.
     pub fn bid(&mut self, intake: u8, epoch: u32) {
-        self.promised =
-            self.promised.max(Ballot { round: self.promised.round.saturating_add(1), intake, epoch });
+        self.bid_in(self.promised.round.saturating_add(1), intake, epoch);
+    }
+
+    /// It does nothing if a higher ballot has been heard of.
+    pub fn bid_in(&mut self, round: u64, intake: u8, epoch: u32) {
+        self.promised = self.promised.max(Ballot { round, intake, epoch });
     }
 
     /// For the owner of `promised`: whether a majority has promised it too, and holds nothing that it lacks.

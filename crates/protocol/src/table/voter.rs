@@ -111,7 +111,7 @@ impl Voter {
         if self.registers.committed != before.committed {
             let chosen = self.accepted.take().filter(|(entry, _)| entry.revision == self.registers.committed);
             replica.history.extend(chosen.into_iter().map(|(entry, _)| entry).collect());
-            self.proposer.notice_commit(now);
+            self.proposer.notice_commit(self.registers.committed, before.promised.round);
         }
         if self.registers.promised != before.promised {
             self.proposer.notice_rival(now, &mut self.rng);
@@ -130,6 +130,10 @@ impl Voter {
             self.update(now, replica, |registers| registers.commit(chosen));
         }
         replica.release(saved_version(voting.votes, voting.majority));
+
+        if let Some(round) = self.proposer.take_next_round().filter(|_| voting.is_in_touch) {
+            self.registers.bid_in(round, voting.index, voting.epoch);
+        }
 
         let base = self.registers.committed;
         let is_forgotten =
