@@ -66,8 +66,9 @@ impl ScheduledFault {
         })
     }
 
+    /// An intake whose disk is full still talks to its peers.
     fn halts(&self) -> bool {
-        self.restarts() || matches!(self.action(), Some(NodeFault::Pause))
+        self.restarts() && self.action() != Some(NodeFault::DiskFull) || self.action() == Some(NodeFault::Pause)
     }
 
     pub(crate) fn spoils_disk(&self) -> bool {
