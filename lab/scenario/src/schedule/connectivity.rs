@@ -101,16 +101,20 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     };
     let mut waits: Vec<Option<Range<Micros>>> = vec![None; intakes];
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
-    let mut changes: BTreeSet<Micros> =
-        faults.iter().flat_map(|fault| [fault.start_us, fault.end_us, fault.end_us + JOIN_US]).collect();
+    let mut changes: BTreeSet<Micros> = faults
+        .iter()
+        .flat_map(|fault| [fault.start_us, fault.felt_until_us(), fault.end_us + JOIN_US])
+        .collect();
 
     while let Some(now) = changes.pop_first() {
         let mut conditions = vec![Condition::default(); nodes];
         let mut halted = vec![false; nodes];
-        for fault in faults.iter().filter(|fault| (fault.start_us..fault.end_us + JOIN_US).contains(&now)) {
+        for fault in
+            faults.iter().filter(|fault| (fault.start_us..fault.felt_until_us() + JOIN_US).contains(&now))
+        {
             for &node in &fault.affected {
                 halted[node] |= now < fault.end_us && fault.halts();
-                if now < fault.end_us || (fault.restarts() && node >= intakes) {
+                if now < fault.felt_until_us() || (fault.restarts() && node >= intakes) {
                     conditions[node].suffer(&fault.fault.kind);
                 }
                 if now <= fault.end_us && fault.restarts() && node < intakes {

@@ -68,7 +68,16 @@ impl ScheduledFault {
 
     /// An intake whose disk is full still talks to its peers.
     fn halts(&self) -> bool {
-        self.restarts() && self.action() != Some(NodeFault::DiskFull) || self.action() == Some(NodeFault::Pause)
+        self.restarts() && self.action() != Some(NodeFault::DiskFull)
+            || self.action() == Some(NodeFault::Pause)
+    }
+
+    /// A sync that begins just before a disk recovers is still slow.
+    fn felt_until_us(&self) -> Micros {
+        match self.action() {
+            Some(NodeFault::SlowDisk { ms }) => self.end_us + ms_to_us(ms),
+            _ => self.end_us,
+        }
     }
 
     pub(crate) fn spoils_disk(&self) -> bool {

@@ -60,6 +60,12 @@ fn a_bare_majority_has_half_a_minute_to_recover_unless_it_needs_a_replacement() 
 }
 
 #[test]
+fn a_slow_disk_is_felt_until_its_last_slow_sync_can_have_ended() {
+    let slow = "fault='slow_disk', where='chicago-intake', ms=2000, at_ms=10000, for_ms=1000";
+    assert_eq!(absences(&[slow], "chicago-intake"), [(10.0, 13.0)]);
+}
+
+#[test]
 fn a_wiped_disk_is_bad_until_well_after_its_intake_could_recover() {
     let wipe =
         |city, at_s| format!("fault='wipe', where='{city}', role='intake', at_ms={at_s}000, for_ms=1000");
