@@ -120,7 +120,7 @@ impl<'a> Lockstep<'a> {
             Action::Claim { machine } => self.quorums[machine].claim_if_free(Time::NEVER),
             Action::DrawEra { machine } => self.quorums[machine].draw_era((state.drawn.len() as u32) << 16),
             Action::MeetEra { machine, drawn } => self.quorums[machine].meet_era(state.drawn[drawn]),
-            Action::GiveWay { machine } => self.quorums[machine].give_way(0),
+            Action::GiveWay { machine } => self.quorums[machine].give_way(now, 0),
             Action::Restart { disk: Disk::Replaced, .. } => {
                 self.quorums.push(self.start(&state.machines[self.quorums.len()].process, state));
             }

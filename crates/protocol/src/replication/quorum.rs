@@ -246,11 +246,13 @@ impl Quorum {
         (self.latest(index).map(|(report, _)| report.nonce).filter(|_| is_noted), standing)
     }
 
-    /// Some other process has used `epoch` in this index, though no intake has it on record.
-    pub fn give_way(&mut self, epoch: u32) {
+    /// Some other process has used `epoch` in this index, though no intake has it on record. It may still be
+    /// running, so peers get time to say that.
+    pub fn give_way(&mut self, now: Time, epoch: u32) {
         if matches!(self.phase, Phase::Recovering | Phase::Recovered) {
             self.fences[self.own] = Fence { epoch: epoch.max(self.epoch), claimant: None };
             self.phase = Phase::Superseded;
+            self.index_taken_until = self.index_taken_until.max(now + INDEX_TAKEN_FOR);
         }
     }
 

@@ -201,6 +201,15 @@ fn a_second_process_waits_while_the_index_is_held() {
 }
 
 #[test]
+fn it_also_waits_if_gossip_reaches_it_before_any_report() {
+    let mut net = Net::new(3);
+    let second = net.add_intake(0);
+    let until = net.now() + ms(150);
+    net.drop_if(move |packet| packet.to == second && packet.kind() == kind::REPORT && packet.sent < until);
+    net.run_while(secs(5), |net| accepts(net, 0) && !accepts(net, second));
+}
+
+#[test]
 fn a_replaced_process_that_comes_back_gives_way() {
     let mut net = Net::new(3);
     net.isolate(&[0]);
