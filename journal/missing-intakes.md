@@ -3,46 +3,64 @@
 ## The problem
 
 A starting intake cannot tell that its disk is old, so it needed a majority of recovered peers, or all of them. If four of seven crashed and one stayed down,
-the world stopped caching until an operator stepped in. The aim was that any majority of running intakes should recover by itself.
+the world stopped caching until an operator stepped in. The aim is that any majority of running intakes recovers by itself, whatever its disks hold.
 
-## The stand-in
+"Remove everything" can stand in for any lost purge. The hard part is to keep positions unique, and to have one majority at a time, with no memory to rely on.
 
-"Remove everything" can stand in for any lost purge. The options differ in where that mark lives.
+## The first design: an era for each stream
 
-| Where | Verdict |
+Until ade1563 an intake skipped to an epoch that was a multiple of 16,384, and an edge emptied its cache when a frame carried it across. That needed no change to the wire or the log.
+But with a bare majority the model found two runs among three intakes, each with only one bad disk:
+
+- An intake is wiped, and begins an era with one peer. It is wiped again, and begins the same era with the other. Positions repeat, so edges drop new purges as duplicates.
+- A replacement begins an era with one peer, while the old machine goes on with the other. Each side has a majority.
+
+So it took all intakes but one, of at least five. Each intake also began an era of its own, and edges emptied their caches several times running.
+
+## Options for a bare majority
+
+Only the last was built. The others fell to a run worked out on paper.
+
+| Option | Why not |
 |---|---|
-| A discard mark in the log | Not built. A later opening frame can cover the same positions, and an edge would then pass over the mark. |
-| In the fences, passed on with each grant | Not built. An edge can learn of a claim before a replaced machine casts its last vote, so it would empty its cache too early. |
-| In the epoch's number | Chosen. No frame can cross into an era unnoticed, and neither the wire nor the log changes. |
+| Number eras by the wall clock | An epoch has 24 bits, and a stopped or wrong clock repeats a number. Safety rests on no wall clock today. |
+| Edges as witnesses of used epochs | The one edge that saw the era may be cut off. It serves as a shortcut, never as a proof. |
+| Treat an empty disk as missing | An old copy looks sound, and two of three with one empty disk would wait for ever. |
+| Random bits in the epoch alone | Positions no longer collide, but the later era may be the lower. An edge that holds the higher takes every new frame for held. |
+| A random name, only in grants | Frames of two eras mix by gossip, and the edge that ends up with both knows only one name. |
+| **One era for the whole network, with a random name in every message** (5b050f9) | Chosen. It costs one byte in each datagram, and five or six after the first era. |
 
-## The wrong guess: any majority
+Eras form a lattice, as fences do: the higher number wins, and two names for one number give the next number with no name. Meeting an era raises every fence to its floor, so the
+rules that void a restarted intake's votes void the old era's too. Its frames are given up by the discard mark that retention uses, so no log is cut. The phase in which an intake waited for its era to be saved is gone.
 
-The mark makes up for lost purges, but not for a forgotten epoch. With a bare majority allowed, the model finds two runs among three intakes, each with only one bad disk:
+The wait of 20 s is not for safety. It only gives the missing intakes a chance to spare the refetch. Old leases need no wait either: they are true, and a recovered intake already settles nothing for 10 s.
 
-- An intake is wiped, and begins an era with one peer. It is wiped again, and begins the same era with the other. Positions repeat, so edges drop new purges as duplicates. It takes 10 steps.
-- A replacement begins an era with one peer, while the old machine goes on with the other. Each side has a majority. It takes 11 steps.
+## Wrong guesses
 
-Both need two quorums that share no good disk. With `n` intakes and `f` bad disks, quorums of `q` need `2q - n > f`. A quorum must also share a good disk with the majority and the claimant
-that saw an ordinary epoch, and that gives `q = n - 1`. So one intake may be missing, of five or more. `tests/eras.rs` in the model keeps both runs.
+- **That anyone in a new era may open it on a bare majority.** A wiped intake cannot tell a new era from one that has been in use. Only the process that drew the name can, so it names the founders.
+- **That the highest era is the newest.** Two intakes found era 2. One is wiped, and founds era 1 with the third. When all three meet they move to era 2, and recover from each other without the purges of era 1. Hence the mark of a stray.
+- **That a peer with a majority shows that no era is needed.** An intake with a full disk still counted as part of one, and 6 of 300 aimed seeds refused purges for as long as it was full. A majority now counts only if it has synced the waiting intake's claim.
 
-A bare majority would need names that cannot repeat without any memory. One way is a random number for each era, carried in every datagram, with nodes starting afresh when it changes. It was not built. It touches the
-wire, the log's format and every node's table, and still could not tell a dead machine from one that runs on behind a split. So `--trust-disks` remains for that case.
+## What is impossible
 
-## The table
+**Two machines with one index.** Take intakes A, B and C, and a new empty machine for A that can reach only C. Either the old A and B are dead, or they run on behind a split. The new A and C see the same in both cases.
+If they go on, then in the second case the old A and B acknowledge purges that C's edges never hear of, and both sides are confirmed. So no rule is both safe and live there.
+Addresses tell the cases apart, since only one machine answers at the configured one. An index that was claimed from another address founds nothing, and that is kept on disk for when the old machine comes back.
+What remains assumed is that the old machine is off before its successor's address is configured, and that it is off if a disk that noted the move is lost.
 
-A lost revocation has no stand-in. Edges hold no token hashes, so they cannot give it back, but they can show that it existed. While one does, the intakes wait as before: a stopped cache is better than a revoked token that works.
-With no witness they go on, and number later versions far above any lost ones.
+**Old copies on most disks, with everyone present.** That looks exactly like a power cut to all, which must cost no cache. So a recovery from everyone still assumes a minority of bad disks.
+
+**A lost change to the table.** Edges hold no token hashes, so they cannot give a revocation back, but they can show that it existed. While one does, the intakes wait: a stopped cache is better than a revoked token that works.
+It takes an old or empty disk on every running intake that had the change. With no witness they go on, and number later versions far above any lost ones.
 
 ## Checking
 
 | Check | Result |
 |---|---|
-| The model | 3,000 sampled runs on five intakes were safe, and 34 ended with an era standing in for a frame. Seven intakes are not modelled. |
-| 320 simulated outages aimed at it, on five and seven intakes with wiped, old, corrupt and replaced disks | No safety check failed. An era began in 283, and each of those misses `catch-up` and `not-hiding`, whose readers see the refetch. |
-| 300 fresh `chaos` seeds at 100 purges a second | No safety check failed. |
-| The scripted network | Service returns within 23 s of the restart. Four tests fail with the edge's rule, the witness and the table's numbering removed. |
+| The model | [Its page](../lab/model/README.md#eras) has the searches. Each of the four rules breaks an invariant when it is removed. |
+| The scripted network | Two of three, three of five and four of seven serve within 23 s, also with every running disk wiped. Each edge empties its cache once. |
+| Real processes | Of three intakes, one is dead and one wiped. The edge refetches and purges work again. The test takes 24 s. |
+| 300 simulated runs of 100 to 150 s, aimed at crashes, bad disks and splits | No safety check failed. |
 
-`no-over-purge` now allows a counted last resort where a restarted intake has gone unrecovered for 20 s. Each intake that goes on begins an era of its own,
-so an edge can empty its cache several times in quick succession.
-
-Sampling is shallow. With the rule removed that an era is saved before its intake votes, 20,000 sampled runs found nothing, though a written-out run breaks it.
+The lab's schedule now counts a bare majority as recovered after 30 s, so `accepts` is judged from then and `not-hiding` from 60 s. It excuses one refetch, and only where the faults allow an era.
+Its first version took any break in the wait for a fresh start, though the intakes do not notice one of 100 ms, and so called three true eras over-purges.

@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use larkspur_log::{Damage, MemoryDisk, Options, Storage};
-use larkspur_protocol::{Batch, Position, Stored};
+use larkspur_protocol::{Batch, Era, EraMarks, Marks, Position, Stored};
 
 const CHECKPOINT: &str = "checkpoint";
 /// The log's own stream.
@@ -175,5 +175,19 @@ fn any_one_changed_byte_of_the_checkpoint_does_no_harm() {
         replace(&disk, CHECKPOINT, &bytes);
         let (log, stored) = open(&disk, small());
         assert_eq!((log.damage(), &stored), (Damage::default(), &expected), "byte {offset}");
+    }
+}
+
+#[test]
+fn the_era_outlives_either_the_checkpoint_or_every_segment() {
+    let era = EraMarks { era: Era::new(3, 77), has_strayed: true, moved: 0b100 };
+    for loses_checkpoint in [true, false] {
+        let disk = MemoryDisk::default();
+        let (mut log, _) = open(&disk, small());
+        log.commit(at(0), &Batch { frames: Vec::new(), marks: Some(Marks { era, ..marks(1) }) }).unwrap();
+        drop(log);
+        let lost = if loses_checkpoint { vec![CHECKPOINT.to_owned()] } else { segment_names(&disk) };
+        lost.iter().for_each(|name| disk.remove(name).unwrap());
+        assert_eq!(open(&disk, small()).1.marks.era, era);
     }
 }
