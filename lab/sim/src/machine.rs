@@ -34,6 +34,8 @@ pub struct Machine {
     rest: Rest,
     faults: Vec<(u32, NodeFault)>,
     is_paused: bool,
+    /// The process has been told to stop, and is handing over its duties.
+    is_leaving: bool,
     disk: Disk,
     /// When this machine replaced another, and so when its configuration was written.
     installed_ns: u64,
@@ -64,6 +66,7 @@ impl Machine {
             rest: Rest::default(),
             faults: Vec::new(),
             is_paused: false,
+            is_leaving: false,
             disk: Disk::default(),
             installed_ns: 0,
             exited: Vec::new(),
@@ -102,6 +105,9 @@ impl Machine {
     #[inline]
     fn deliver(&mut self, input: Input, env: &mut Environment) {
         let Some(process) = &mut self.process else { return self.refuse(input, env) };
+        if self.is_leaving && matches!(input, Input::Read(_)) {
+            return self.refuse(input, env);
+        }
         if input.is_for_http() && !self.is_paused {
             let now = self.platform.clock.read(env.now_ns);
             return process.handle(now, input, &self.disk, &mut self.platform.host(env));
@@ -173,6 +179,9 @@ impl Machine {
             }
         }
         let deadline = process.poll(now, &self.disk, host);
+        if self.is_leaving && process.hand_over(now) {
+            return self.shut_down(NodeFault::Leave, env);
+        }
         if !self.backlog.is_empty() {
             self.wake_at(now_ns, env);
             return;
@@ -251,14 +260,24 @@ impl Machine {
         self.stop(false, env);
     }
 
+    fn shut_down(&mut self, action: NodeFault, env: &mut Environment) {
+        self.is_leaving = false;
+        self.stop(action == NodeFault::Leave, env);
+        // A gate that is kept has a time of its own, which goes on.
+        if !(self.is_agent && action.spares_cache()) {
+            self.kept = None;
+            self.platform.clock.reboot(env.now_ns, &mut env.random);
+        }
+    }
+
     fn begin_fault(&mut self, fault: u32, action: NodeFault, env: &mut Environment) {
-        if action.stops_process() {
-            self.stop(action == NodeFault::Leave, env);
-            // A gate that is kept has a time of its own, which goes on.
-            if !(self.is_agent && action.spares_cache()) {
-                self.kept = None;
-                self.platform.clock.reboot(env.now_ns, &mut env.random);
-            }
+        let now = self.platform.clock.read(env.now_ns);
+        self.is_leaving = action == NodeFault::Leave
+            && !self.is_paused
+            && self.process.as_mut().is_some_and(|process| !process.hand_over(now))
+            || self.is_leaving && !action.stops_process();
+        if action.stops_process() && !self.is_leaving {
+            self.shut_down(action, env);
         }
         if action == NodeFault::Replace {
             self.platform.nic.port = self.platform.nic.port.wrapping_add(1);
@@ -271,6 +290,9 @@ impl Machine {
 
     fn end_fault(&mut self, fault: u32, action: NodeFault, env: &mut Environment) {
         self.faults.retain(|&(number, _)| number != fault);
+        if action == NodeFault::Leave && self.is_leaving {
+            self.shut_down(action, env);
+        }
         let has_disk = self.platform.nic.node < env.shared.plan.world.intakes().len();
         if action == NodeFault::SyncFailure && has_disk {
             self.stop(true, env);

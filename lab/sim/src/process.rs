@@ -73,6 +73,13 @@ impl Process {
         }
     }
 
+    /// Begins a graceful end or goes on with it, and returns whether the process is ready to stop.
+    pub fn hand_over(&mut self, now: Time) -> bool {
+        let Self::Edge(edge) = self else { return true };
+        edge.core.hand_over(now);
+        edge.core.has_handed_over(now)
+    }
+
     /// Ends the process. A graceful end gives up the lease.
     pub fn stop(self, graceful: bool, host: &mut Host) -> Option<Kept> {
         match self {

@@ -141,6 +141,9 @@ pub struct Victims {
     pub count: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub percent: Option<f64>,
+    /// Counts from zero. Faults that differ in their turn, but not in whom they choose from, share no victim.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub turn: Option<usize>,
 }
 
 impl Fault {
@@ -182,6 +185,9 @@ impl Fault {
             FaultKind::Node { victims: Victims { count: Some(_), percent: Some(_), .. }, .. } => {
                 Err(Error("give `count` or `percent`, not both".into()))
             }
+            FaultKind::Node {
+                victims: Victims { count: None, percent: None, turn: Some(_), .. }, ..
+            } => Err(Error("a `turn` needs `count` or `percent`".into())),
             _ => Ok(()),
         }
     }

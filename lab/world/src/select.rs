@@ -48,9 +48,12 @@ impl World {
         let mut nodes = self.select(&victims.place)?;
         nodes.retain(|&node| victims.role.is_none_or(|role| role == self.nodes()[node].role));
         let share = victims.percent.map(|percent| (nodes.len() as f64 * percent / 100.0).ceil() as usize);
-        let seed = fault.to_string().bytes().fold(seed, |seed, byte| mix(seed, byte.into()));
+        let draw = if victims.turn.is_some() { String::new() } else { fault.to_string() };
+        let seed = draw.bytes().fold(seed, |seed, byte| mix(seed, byte.into()));
         nodes.sort_by_key(|&node| mix(seed, node as u64));
-        nodes.truncate(victims.count.or(share).unwrap_or(usize::MAX));
+        let count = victims.count.or(share).unwrap_or(usize::MAX);
+        nodes.drain(..count.saturating_mul(victims.turn.unwrap_or(0)).min(nodes.len()));
+        nodes.truncate(count);
         nodes.sort_unstable();
         Ok(nodes)
     }

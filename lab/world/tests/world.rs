@@ -128,6 +128,20 @@ fn victims_follow_the_seed_and_the_selector() {
 }
 
 #[test]
+fn turns_strike_each_node_once() {
+    let world = World::built_in();
+    let victims = |turn: u32| {
+        let fault = format!(
+            r#"{{"at_ms": {turn}, "for_ms": 1, "fault": "leave", "where": "eu", "percent": 30, "turn": {turn}}}"#
+        );
+        world.victims(&fault.parse().unwrap(), 1).unwrap()
+    };
+    let mut struck: Vec<_> = (0..5).flat_map(victims).collect();
+    struck.sort_unstable();
+    assert_eq!(struck, world.select("eu").unwrap());
+}
+
+#[test]
 fn the_product_finds_each_built_in_city_where_the_world_has_it() {
     for city in World::built_in().cities() {
         assert_eq!(larkspur_cities::location(&city.id), Some((city.lat, city.lon)));

@@ -44,6 +44,7 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "sparse",
     "regional-loss",
     "peak-failure",
+    "rolling-restart",
     "long-split",
     "tight-bound",
     "changes",
