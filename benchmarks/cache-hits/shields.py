@@ -90,8 +90,18 @@ async def read_all(name: str, reads: list[tuple[int, str]]) -> None:
 def cluster(larkspur: Path, folder: Path, *options: str) -> Iterator[dict[str, Any]]:
     folder.mkdir()
     (folder / "cities.csv").write_text(WORLD)
-    command = [larkspur, "up", "--dir", folder, "--world", folder, "--origin", "http://127.0.0.1:8000", *options]
-    with subprocess.Popen(map(str, command), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as up:
+    command: list[str | Path] = [
+        larkspur,
+        "up",
+        "--dir",
+        folder,
+        "--world",
+        folder,
+        "--origin",
+        "http://127.0.0.1:8000",
+        *options,
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as up:
         try:
             assert up.stdout and up.stdout.readline().startswith(b"ready"), "the cluster did not start"
             yield json.loads((folder / "cluster.json").read_text())

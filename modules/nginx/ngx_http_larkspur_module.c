@@ -104,7 +104,7 @@ static bool is_shields_reply(ngx_http_request_t *r, const reader_t *reader) {
     ngx_table_elt_t *label = ngx_larkspur_header(&r->upstream->headers_in.headers, "Larkspur-Label");
     if (larkspur_fetch_label(reader->fetch, label ? text(label->value) : (larkspur_text){NULL, 0}))
         return true;
-    ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield has refused with status %ui",
+    ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no label that fits",
                   r->upstream->headers_in.status_n);
     return false;
 }

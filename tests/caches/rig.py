@@ -87,7 +87,12 @@ class Reply:
 
 
 def send(
-    port: int, method: str, path: str, headers: dict[str, str], body: str | None = None, source: str = "127.0.0.1"
+    port: int,
+    method: str,
+    path: str,
+    headers: dict[str, str],
+    body: str | None = None,
+    source: str = "127.0.0.1",
 ) -> Reply:
     connection = http.client.HTTPConnection("127.0.0.1", port, PATIENCE_S, (source, 0))
     with contextlib.closing(connection):
@@ -162,7 +167,9 @@ class Cluster:
 
     def await_receipt(self, purge: str) -> None:
         path, headers = f"/v1/purges/{purge}", {"Authorization": f"Bearer {self.tokens['p0']}"}
-        eventually("it is done", lambda: json.loads(send(self.intake_port, "GET", path, headers).body)["done"])
+        eventually(
+            "it is done", lambda: json.loads(send(self.intake_port, "GET", path, headers).body)["done"]
+        )
 
     def fault(self, kind: str, seconds: float) -> None:
         fault: dict[str, object] = {"fault": kind, "for_ms": seconds * 1000}
@@ -173,7 +180,9 @@ class Cluster:
         self.apply(fault)
 
     def apply(self, fault: dict[str, object], strike: str = "agent") -> None:
-        subprocess.check_output([LARKSPUR, "fault", "--dir", self.folder, "--strike", strike, json.dumps(fault)])
+        subprocess.check_output(
+            [LARKSPUR, "fault", "--dir", self.folder, "--strike", strike, json.dumps(fault)]
+        )
 
     def publisher(self, *arguments: str) -> None:
         file = self.folder / "nodes" / "publishers.jsonl"

@@ -26,6 +26,7 @@ sub vcl_recv {
 }
 
 sub vcl_backend_fetch {
+    if (bereq.url ~ "^/renamed") { set bereq.http.Host = "internal.test"; }
     if (bereq.url ~ "^/self/") { larkspur.try_shield(itself); }
     elsif (bereq.url ~ "^/naive/varnish") { set bereq.backend = shield; }
     elsif (bereq.url !~ "^/(own|naive)/") { larkspur.try_shield(shield); }
@@ -63,6 +64,10 @@ http {
         location / { proxy_pass http://127.0.0.1:VARNISH; }
         location /assembled/ { ssi on; proxy_pass http://127.0.0.1:ORIGIN; proxy_set_header Host $host; }
         location /assembled/by-varnish { proxy_pass http://127.0.0.1:VARNISH; }
+        location /renamed {
+            proxy_pass http://127.0.0.1:VARNISH;
+            proxy_set_header Larkspur-Demand $larkspur_demand;
+        }
         location /self/ { proxy_pass http://127.0.0.1:NGINX; }
         location ~ ^/(own|naive)/varnish { proxy_pass http://127.0.0.1:ORIGIN; proxy_set_header Host $host; }
         location /naive/nginx { proxy_pass http://127.0.0.1:VARNISH; proxy_set_header Host $host; }
@@ -90,7 +95,9 @@ class Operators(TierTest):
                 text = text.replace(word, str(value))
             (folder / name).write_text(text)
         options = f"-F -j none -T none -s malloc,64m -a 127.0.0.1:{cls.varnish} -n {folder / 'state'}"
-        options += f" -p vmod_path={LARKSPUR.parent} -p vcl_path={MODULES / 'varnish'} -f {folder / 'site.vcl'}"
+        options += (
+            f" -p vmod_path={LARKSPUR.parent} -p vcl_path={MODULES / 'varnish'} -f {folder / 'site.vcl'}"
+        )
         log = stack.enter_context((folder / "log").open("w"))
         stack.enter_context(running("varnishd", *options.split(), stderr=log))
         stack.enter_context(running("nginx", "-e", "stderr", "-p", folder, "-c", "nginx.conf", stderr=log))
@@ -118,6 +125,15 @@ class Operators(TierTest):
                 PAGES[f"/new/{name}"].version = 2
                 self.cluster.purge(urls=[f"p0.example/old/{name}"])
                 self.assertEqual(read(port, f"/old/{name}").body, b"2")
+
+    def test_a_shield_that_is_sent_another_host_and_so_sees_no_tags_is_passed_over(self) -> None:
+        for name, port in self.children().items():
+            with self.subTest(name):
+                page = PAGES[f"/renamed/{name}"] = Page(headers={"Cache-Tag": "renamed"})
+                self.assertEqual(read(port, f"/renamed/{name}").body, b"1")
+                page.version = 2
+                self.cluster.purge(tags=["renamed"])
+                self.assertEqual(read(port, f"/renamed/{name}").body, b"2")
 
     def test_a_page_that_the_shield_assembles_obeys_a_purge_of_its_fragment(self) -> None:
         markup = {

@@ -221,7 +221,9 @@ class Headers(TierTest):
                 PAGES[path].version = 2
                 self.assertEqual(purge("p5.example"), 403, "the cache's own address must not count")
                 self.assertEqual(purge("p6.example"), 200)
-                self.assertEqual(purge("p5.example", Authorization=f"Bearer {self.cluster.tokens['p5']}"), 200)
+                self.assertEqual(
+                    purge("p5.example", Authorization=f"Bearer {self.cluster.tokens['p5']}"), 200
+                )
                 eventually("it is purged", lambda *place: read(*place).body == b"2", port, path, "p6.example")
 
 
@@ -265,7 +267,9 @@ class Outages(TierTest):
         self.cluster.purge(tags=["healed"])
 
     def test_the_benchmarks_checker_finds_no_fault(self) -> None:
-        options = f"bench {Path(__file__).with_name('tiers.toml')} --cache mixed --shield london --seed 1 --json"
+        options = (
+            f"bench {Path(__file__).with_name('tiers.toml')} --cache mixed --shield london --seed 1 --json"
+        )
         outcome = subprocess.run([LARKSPUR, *options.split()], capture_output=True, text=True, check=False)
         self.assertEqual(outcome.returncode, 0, outcome.stdout + outcome.stderr)
         self.assertGreater(json.loads(outcome.stdout)["bystander_hit_ratio"], 0.5, "the cache must be in use")

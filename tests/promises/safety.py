@@ -86,7 +86,9 @@ def unsure_never_serves(history: History) -> Finding:
         if read.status == NO_REPLY or not unsure:
             continue
         # A shield that is confirmed may answer for it, and the other checks judge that answer.
-        if not read.hit and not all(is_cut_off(history, it, read, read.end) for it in history.shields_of[read.edge]):
+        if not read.hit and not all(
+            is_cut_off(history, it, read, read.end) for it in history.shields_of[read.edge]
+        ):
             continue
         fetch = history.fetches.get(read.fetch)
         refusals += read.status != 200
@@ -196,7 +198,9 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
                 restarted |= intakes
                 outage_s = max(outage_s, history.first_hit(read.edge, fault.latest) - fault.earliest)
     latest = purge.end + doubt_s + (outage_s if restarted == history.reach.intakes else 0)
-    if history.shields_of[read.edge] and not history.reach.connected.throughout(read.edge, purge.sent, latest):
+    if history.shields_of[read.edge] and not history.reach.connected.throughout(
+        read.edge, purge.sent, latest
+    ):
         # Behind a shield a late purge counts from its arrival, which a hit past the bound shows to be over.
         return max(latest, history.first_hit(read.edge, purge.end + STALENESS_BOUND_S))
     return latest

@@ -185,7 +185,12 @@ impl Job {
         }
         let asking = async {
             let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
-            let demand = proxy.member.demand(&proxy.holdings, flight.fetch.began(), []);
+            let demand = proxy.member.demand(
+                &proxy.holdings,
+                flight.fetch.began(),
+                &[read.publisher.everything()],
+                &[],
+            );
             proxy.metrics.shield_requests.inc();
             shield.get(read, &demand, headers.clone()).await
         };

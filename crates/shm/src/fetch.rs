@@ -74,6 +74,11 @@ impl Fetch {
         self.tags.extend(keys);
     }
 
+    /// The key for everything of each publisher whose URL has been named.
+    pub(crate) fn owners(&self) -> Vec<Fingerprint> {
+        self.hosts.iter().filter_map(|host| Some(host.1?.everything())).collect()
+    }
+
     /// The keys so far that mean something to other servers.
     pub(crate) fn publishers_keys(&self) -> Vec<Fingerprint> {
         let is_local = |key: &Fingerprint| self.hosts.iter().any(|host| host.0 == *key);

@@ -28,7 +28,12 @@ impl Gate {
     /// For the request of a fetch that goes to a shield. Give the fetch its URLs first.
     pub fn demand(&self, fetch: &Fetch) -> Demand {
         let demand = |region: &Region| {
-            Some(self.member(region)?.demand(&region.header().holdings, fetch.began, fetch.publishers_keys()))
+            Some(self.member(region)?.demand(
+                &region.header().holdings,
+                fetch.began,
+                &fetch.owners(),
+                &fetch.publishers_keys(),
+            ))
         };
         fetch.region.as_deref().and_then(demand).unwrap_or_else(Demand::unmeetable)
     }

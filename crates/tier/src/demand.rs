@@ -45,6 +45,9 @@ pub struct Demand {
     sender: u64,
     wanted: Vec<Wanted>,
     keys: Vec<Fingerprint>,
+    /// These are not sent, so a shield's copy has them only if the shield took it for the same publishers'.
+    /// Otherwise it has not read the copy's tags as theirs.
+    owners: Vec<Fingerprint>,
 }
 
 /// Why a shield does not serve a request with a demand. The child then asks the origin.
@@ -91,15 +94,22 @@ pub fn names_larkspur(line: &[u8]) -> bool {
 }
 
 impl Member {
-    /// Call it after the fetch has begun at the gate. `keys` are those of the URLs that purge the child's copy.
+    /// Call it after the fetch has begun at the gate. `owners` has the key for everything of each publisher that can
+    /// purge the child's copy, and `keys` are those of its URLs.
     pub fn demand(
         self,
         holdings: &Holdings,
         began: Time,
-        keys: impl IntoIterator<Item = Fingerprint>,
+        owners: &[Fingerprint],
+        keys: &[Fingerprint],
     ) -> Demand {
-        let mut demand = Demand { wanted: holdings.wanted(began), ..Demand::unmeetable() };
-        (demand.sender, demand.keys) = (self.id, keys.into_iter().collect());
+        let mut demand = Demand {
+            signature: 0,
+            sender: self.id,
+            wanted: holdings.wanted(began),
+            keys: keys.iter().copied().filter(|key| !owners.contains(key)).collect(),
+            owners: owners.to_vec(),
+        };
         demand.signature = self.key.sign(&demand.signed_words());
         demand
     }
@@ -117,7 +127,7 @@ impl Member {
         let (wanted, keys) =
             rest.split_at_checked(2 * usize::from(sources as u8)).ok_or(Refusal::Unsigned)?;
         let wanted = wanted.as_chunks().0.iter().map(|&[highest, hash]| Wanted { highest, hash }).collect();
-        Ok(Demand { signature, sender, wanted, keys: fingerprints(keys) })
+        Ok(Demand { signature, sender, wanted, keys: fingerprints(keys), owners: Vec::new() })
     }
 }
 
@@ -128,7 +138,7 @@ fn fingerprints(words: &[u64]) -> Vec<Fingerprint> {
 impl Demand {
     /// For a cache that must not use a shield, but cannot help asking one.
     pub fn unmeetable() -> Self {
-        Self { signature: 0, sender: 0, wanted: Vec::new(), keys: Vec::new() }
+        Self { signature: 0, sender: 0, wanted: Vec::new(), keys: Vec::new(), owners: Vec::new() }
     }
 
     fn signed_words(&self) -> Vec<u64> {
@@ -175,7 +185,9 @@ impl Demand {
         match words::parse(text)?[..] {
             [signature, ..] if signature != self.signature || self.wanted.is_empty() => None,
             [_, 0] => Some(Label::Unknown),
-            [_, 1, ref keys @ ..] => Some(Label::Keys(fingerprints(keys))),
+            [_, 1, ref keys @ ..] => Some(fingerprints(keys))
+                .filter(|keys| self.owners.iter().all(|owner| keys.contains(owner)))
+                .map(Label::Keys),
             _ => None,
         }
     }

@@ -12,7 +12,7 @@
 //! at_child.hold(Source::Stream(0), 5, []);
 //! at_child.settle();
 //!
-//! let sent = child.demand(&at_child, Time::ZERO, []);
+//! let sent = child.demand(&at_child, Time::ZERO, &[], &[]);
 //! let received = shield.admit(sent.to_text().as_bytes()).unwrap();
 //! assert!(!received.is_met_by(&at_shield));
 //! at_shield.hold(Source::Stream(0), 5, []);

@@ -18,7 +18,7 @@ fn holding(prefix: u64, above: &[(u64, u64)]) -> Holdings {
 }
 
 fn demand(child: &Holdings) -> Demand {
-    member(2).admit(member(1).demand(child, Time::from_nanos(50), []).to_text().as_bytes()).unwrap()
+    member(2).admit(member(1).demand(child, Time::from_nanos(50), &[], &[]).to_text().as_bytes()).unwrap()
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_shield_waits_only_a_moment_and_only_while_it_is_confirmed() {
 
 #[test]
 fn only_another_cache_of_the_same_network_is_admitted() {
-    let text = member(1).demand(&holding(5, &[]), Time::ZERO, [Fingerprint::from_hash(2)]).to_text();
+    let text = member(1).demand(&holding(5, &[]), Time::ZERO, &[], &[Fingerprint::from_hash(2)]).to_text();
     let refusal = |shield: Member, text: &[u8]| shield.admit(text).err();
     assert_eq!(refusal(member(1), text.as_bytes()), Some(Refusal::Loop));
     let stranger = Member { key: TierKey::of(&Fingerprinter::new([8; 32])), id: 2 };
