@@ -1,72 +1,149 @@
-"""Checks that the live page follows a real cluster through faults."""
+"""Checks that the live page follows a real cluster through faults. A second argument names a folder for pictures."""
 
-import json
+import re
 import shutil
-import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from playwright.sync_api import Page, expect, sync_playwright
+from cluster import ALL_SERVERS, Cluster, running
+from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
 
 MARKUP = "<img src=x onerror=alert(1)>"
-CITIES = """city,name,continent,lat,lon,servers,intake
-london,London,eu,51.5,-0.1,2,1
-chicago,Chicago,na,41.9,-87.6,2,1
-tokyo,Tokyo,as,35.7,139.7,2,1
-sydney,Sydney,oc,-33.9,151.2,2,0
-"""
 QUIET_BROWSER = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
+DESKTOP, PHONE = ViewportSize(width=1360, height=900), ViewportSize(width=380, height=740)
+FOR_GOOD = 3600
 
 
-@contextmanager
-def running(*command: str | Path) -> Iterator[subprocess.Popen[str]]:
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
-
-
-def total(page: Page, name: str) -> Any:
+def total(page: Page, name: str) -> Locator:
     return page.locator("#totals div", has_text=name).locator("dd")
 
 
-def row(page: Page, city: str) -> Any:
+def row(page: Page, city: str) -> Locator:
     return page.locator("tbody tr", has_text=city)
 
 
+def finding(page: Page, tone: str, text: str) -> Locator:
+    return page.locator(f"#findings li.{tone}", has_text=re.compile(text))
+
+
+def picture(page: Page, name: str) -> None:
+    for folder in sys.argv[2:]:
+        page.screenshot(path=Path(folder) / f"{name}.png")
+
+
+def box(locator: Locator) -> Any:
+    return locator.bounding_box()
+
+
 def check_healthy(page: Page) -> None:
-    expect(total(page, "Servers confirmed")).to_have_text("8 / 8")
-    expect(total(page, "Intakes up")).to_have_text("3 / 3")
-    expect(page.locator("#map circle.good")).to_have_count(4)
-    expect(page.locator("#verdict")).to_have_text("Accepting purges")
+    expect(total(page, "Serving from cache")).to_have_text(f"{ALL_SERVERS} / {ALL_SERVERS}")
+    expect(total(page, "Intakes up")).to_have_text("7 / 7")
+    expect(page.locator("#map circle")).to_have_count(90)
+    expect(finding(page, "good", "Every server is serving from cache")).to_be_visible()
+    expect(finding(page, "good", "Purges are accepted")).to_be_visible()
+
+
+def check_table(page: Page) -> None:
+    page.get_by_role("button", name="City").click()
+    names = page.locator("tbody th").all_text_contents()
+    assert len(names) == 90 and names[0] < names[1] < names[-1], names
+    cell = row(page, "sydney").locator("th").element_handle()
+    with page.expect_response("**/status"):
+        pass
+    page.get_by_role("searchbox").fill("SYD")
+    expect(page.locator("tbody th")).to_have_text(["sydney"])
+    assert cell.evaluate("cell => cell.isConnected"), "a refresh rebuilt the table"
+    page.get_by_role("searchbox").fill("São Paulo")
+    expect(page.locator("tbody th")).to_have_text(["sao-paulo"])
+    page.get_by_role("searchbox").fill("")
+    page.get_by_role("button", name="State").click()
 
 
 def check_layout(page: Page) -> None:
-    left, top = {}, {}
-    for city in ("chicago", "london", "tokyo", "sydney"):
-        marker = page.locator("#map circle", has_text=city).bounding_box()
-        assert marker
-        left[city], top[city] = marker["x"], marker["y"]
-    assert left["chicago"] < left["london"] < left["tokyo"] and top["tokyo"] < top["sydney"]
-    page.get_by_role("button", name="City").click()
-    expect(page.locator("tbody th")).to_have_text(["chicago", "london", "sydney", "tokyo"])
-    page.set_viewport_size({"width": 380, "height": 700})
-    assert page.evaluate("document.documentElement.scrollWidth") <= 380, "a phone would scroll sideways"
+    marker = {
+        city: box(page.locator("#map circle", has_text=city)) for city in ("chicago", "tokyo", "sydney")
+    }
+    assert marker["chicago"]["x"] < marker["tokyo"]["x"] and marker["tokyo"]["y"] < marker["sydney"]["y"]
+    for size in (PHONE, DESKTOP):
+        page.set_viewport_size(size)
+        page.wait_for_function("""() => {
+            const heights = [...document.querySelectorAll("#map text")].map((it) => it.getBoundingClientRect().height);
+            return heights.length > 2 && heights.every((height) => 11 < height && height < 20);
+        }""")
+        assert page.evaluate("document.documentElement.scrollWidth") <= size["width"], "it scrolls sideways"
+        picture(page, f"width-{size['width']}")
+        page.locator("#cities div").evaluate("box => box.scrollTo(9999, 9999)")
+        frame, name = box(page.locator("#cities div")), box(page.locator("tbody th").last)
+        assert name["x"] >= frame["x"] - 1, "the names scroll away"
+        assert box(page.locator("thead th").last)["y"] >= frame["y"] - 1, "the headings scroll away"
 
 
-def check_faults(page: Page, larkspur: str, folder: Path) -> None:
-    cut = {"fault": "partition", "sides": [["sydney", "tokyo"], ["rest"]], "for_ms": 20_000}
-    subprocess.run([larkspur, "fault", "--dir", folder, json.dumps(cut)], check=True)
-    expect(page.locator("#intakes li.bad")).to_contain_text("tokyo")
-    expect(row(page, "sydney")).to_contain_text("out of touch")
-    expect(total(page, "Servers barred")).to_have_text("4")
-    expect(page.locator("#map circle.bad")).to_have_count(2)
-    check_healthy(page)
+def check_loss_is_no_outage(page: Page, cluster: Cluster) -> None:
+    cluster.fault("loss", 20, where="as", percent=10)
+    expect(finding(page, "note", "Packet loss in")).to_be_visible()
+    expect(page.locator("#findings li.bad")).to_have_count(0)
+
+
+def check_losses_shown(page: Page) -> None:
+    expect(page.locator("#findings li").first).to_contain_text(re.compile("sao-paulo.*goes to the origin"))
+    expect(finding(page, "warn", "Down or out of touch: 1 server in tokyo")).to_be_visible()
+    expect(page.locator("tbody th").nth(0)).to_have_text("sao-paulo")
+    expect(page.locator("tbody th").nth(1)).to_have_text("tokyo")
+    expect(row(page, "tokyo")).to_contain_text("4 / 5")
+    expect(total(page, "Serving from cache")).to_have_text(f"{ALL_SERVERS - 3} / {ALL_SERVERS}")
+
+
+def check_nothing_is_forgotten(page: Page, cluster: Cluster) -> None:
+    cluster.fault("kill", FOR_GOOD, where="tokyo-4")
+    cluster.fault("partition", FOR_GOOD, sides=[["sao-paulo"], ["rest"]])
+    check_losses_shown(page)
+    picture(page, "outage")
+    check_layout(page)
+    # The head and the intake each lose all that they knew.
+    cluster.fault("kill", 1, where="tokyo-0")
+    cluster.fault("wipe", 4, where="london-intake")
+    expect(finding(page, "bad", "does not answer")).to_be_visible()
+    check_losses_shown(page)
+
+    page.goto(cluster.admin("sao-paulo-1"))
+    expect(finding(page, "bad", "not serving from cache.*goes to the origin")).to_be_visible()
+    page.goto(cluster.admin("osaka-intake"))
+    refusal = cluster.forget("atlantis")
+    assert refusal.returncode != 0 and "no city is called" in refusal.stderr, refusal
+    for city in ("Tokyo", "sao-paulo"):
+        cluster.forget(city).check_returncode()
+    expect(total(page, "Serving from cache")).to_have_text(f"{ALL_SERVERS - 3} / {ALL_SERVERS - 3}")
+    expect(page.locator("tbody tr")).to_have_count(89)
+
+
+def check_a_cut_off_intake(page: Page, cluster: Cluster) -> None:
+    page.goto(cluster.admin("frankfurt-intake"))
+    cluster.fault("partition", 25, sides=[["eu"], ["rest"]])
+    text = cluster.publishers.read_text()
+    cluster.publishers.write_text(text + "{broken\n")
+    expect(finding(page, "bad", "Purges are refused here, for want of 5 of 7")).to_be_visible()
+    expect(finding(page, "unknown", "cannot tell what readers get")).to_be_visible()
+    expect(finding(page, "warn", "Not reloaded")).to_be_visible()
+    expect(row(page, "chicago")).to_contain_text("not heard here")
+    picture(page, "cut-off")
+    cluster.publishers.write_text(text)
+    expect(total(page, "Intakes up")).to_have_text("7 / 7")
+
+
+def check_dead_intakes(page: Page, cluster: Cluster) -> None:
+    for city, tone, words in [
+        ("tokyo", "warn", r"without 1 of 7 intakes \(tokyo\). 2 more may fail"),
+        ("osaka", "warn", "1 more may fail"),
+        ("chicago", "bad", "If one more fails, all are refused"),
+        ("london", "bad", "Purges are refused here, for want of 4 of 7"),
+    ]:
+        cluster.fault("kill", FOR_GOOD, where=f"{city}-intake")
+        expect(finding(page, tone, words)).to_be_visible()
+    expect(total(page, "Serving from cache")).to_contain_text(re.compile("^0 / "))
+    expect(page.locator("#findings li.good, #map circle.good")).to_have_count(0)
+    picture(page, "no-majority")
 
 
 def check_names_stay_text(page: Page) -> None:
@@ -75,8 +152,9 @@ def check_names_stay_text(page: Page) -> None:
 
     page.route("**/status", rename)
     expect(row(page, MARKUP)).to_have_count(1)
-    expect(page.locator("#map text", has_text=MARKUP)).to_have_count(1)
     expect(page.locator("#intakes")).to_contain_text(MARKUP)
+    expect(page.locator("#findings")).to_contain_text(MARKUP)
+    expect(page.locator("#map title", has_text=MARKUP)).to_have_count(1)
     expect(page.locator("img")).to_have_count(0)
     page.unroute_all(behavior="wait")
 
@@ -86,29 +164,28 @@ def browse(page: Page, larkspur: str, folder: Path) -> None:
     requested: list[str] = []
     page.on("pageerror", lambda error: errors.append(error))
     page.on("request", lambda request: requested.append(request.url))
-    (folder / "cities.csv").write_text(CITIES)
-    cluster = folder / "cluster"
-    with running(larkspur, "up", "--dir", cluster, "--world", folder, "--servers", "8") as up:
-        assert up.stdout and up.stdout.readline().startswith("ready")
-        nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
-        admin = {node["name"]: node["admin"] for node in nodes}
-        page.goto(admin["sydney-0"])
-        expect(page.locator("#verdict")).to_contain_text("Confirmed")
-        page.goto(admin["london-intake"])
+    with running(larkspur, folder) as cluster:
+        page.goto(cluster.admin("sydney-0"))
+        expect(finding(page, "good", "This edge is serving from cache")).to_be_visible()
+        expect(page.locator("#viewpoint")).to_contain_text("edge sydney-0")
+        page.goto(cluster.admin("london-intake"))
         check_healthy(page)
-        check_layout(page)
-        check_faults(page, larkspur, cluster)
+        check_table(page)
+        check_loss_is_no_outage(page, cluster)
+        check_nothing_is_forgotten(page, cluster)
+        check_a_cut_off_intake(page, cluster)
+        check_dead_intakes(page, cluster)
         check_names_stay_text(page)
-    expect(page.locator("#verdict")).to_contain_text("does not answer")
+    expect(finding(page, "bad", "does not answer")).to_be_visible()
     assert not errors, errors
-    assert all(url.startswith(tuple(admin.values())) for url in requested), requested
+    assert all(url.startswith("http://127.0.0.1:") for url in requested), requested
 
 
 def main() -> None:
     expect.set_options(timeout=60_000)
     with tempfile.TemporaryDirectory() as folder, sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET_BROWSER)
-        browse(browser.new_page(), sys.argv[1], Path(folder))
+        browse(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
     print("status-page: 1 passed, 0 failed")
 
 

@@ -18,6 +18,7 @@ use serde_json::json;
 use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
+use crate::census::Census;
 use crate::disk::DiskFailure;
 use crate::history::{self, History};
 use crate::id::IdKey;
@@ -34,6 +35,7 @@ const RESERVED_DESCRIPTORS: usize = 512;
 /// Inside the data folder.
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
+const CENSUS_FILE: &str = "census.json";
 const BASELINE_FILE: &str = "last-file";
 
 /// Runs an intake until SIGINT or SIGTERM.
@@ -87,9 +89,16 @@ impl Daemon {
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
         let confirmation = Arc::<Confirmation>::default();
         let recorder = start_recorder(settings, intake_config.index, &node, Arc::clone(&waiters))?;
+        let census = Arc::new(Census::open(settings.data.join(HISTORY_FOLDER).join(CENSUS_FILE)));
         let cities = config.intakes.iter().map(|intake| intake.city.clone()).collect();
         let service = Arc::new(Service {
-            history: History::start(recorder.clone(), &node, protocol.clone(), cities, intake_config.index),
+            history: History::start(
+                (recorder.clone(), Arc::clone(&census)),
+                &node,
+                protocol.clone(),
+                cities,
+                intake_config.index,
+            ),
             limits: limits.clone(),
             capacity: crate::http::capacity(&limits),
             names: settings.parsed_names()?,
@@ -123,7 +132,7 @@ impl Daemon {
                 intake,
                 disk,
                 table,
-                (recorder.clone(), node.calls.clone()),
+                (recorder.clone(), node.calls.clone(), census),
                 waiters,
                 Arc::clone(&service.admission.allowance),
                 node.clock.now(),

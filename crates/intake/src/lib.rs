@@ -8,6 +8,7 @@ mod admission;
 mod api;
 mod body;
 mod caller;
+mod census;
 mod daemon;
 mod disk;
 mod failure;
@@ -26,6 +27,7 @@ mod waiters;
 
 pub use admission::{REFUSAL_PAUSE, Rates};
 pub use api::native::{Progress, Saved};
+pub use census::FORGET_PATH;
 pub use daemon::{Daemon, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};

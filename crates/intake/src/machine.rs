@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::admission::Allowance;
+use crate::census::Census;
 use crate::publishers::Confirmation;
 use crate::waiters::Waiters;
 
@@ -83,6 +84,7 @@ pub struct IntakeMachine {
     last_ticket: u64,
     waiters: Arc<Waiters>,
     allowance: Arc<Allowance>,
+    census: Arc<Census>,
     announced_done: Positions,
     next_own_bounds_check: Time,
     logged_state: Option<(IntakeState, Time)>,
@@ -103,7 +105,7 @@ impl IntakeMachine {
         intake: Intake,
         disk: Disk,
         table: Table,
-        (recorder, calls): (Recorder, Calls),
+        (recorder, calls, census): (Recorder, Calls, Arc<Census>),
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -119,6 +121,7 @@ impl IntakeMachine {
             last_ticket: 0,
             waiters,
             allowance,
+            census,
             announced_done: Positions::default(),
             next_own_bounds_check: now,
             logged_state: None,
@@ -228,7 +231,8 @@ impl Machine for IntakeMachine {
     }
 
     fn report(&self, now: Time) -> Report {
-        Report::Intake(self.intake.status(now))
+        let status = self.intake.status(now);
+        Report::Intake(IntakeStatus { cities: self.census.complete(status.cities), ..status })
     }
 }
 

@@ -133,11 +133,14 @@ impl PeerStatus {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CityStatus {
     pub name: String,
     pub location: Option<(f32, f32)>,
     pub servers: u32,
+    /// Servers that were in touch with their head when it last reported.
+    #[serde(default)]
+    pub live: u32,
     pub confirmed: u32,
     /// Servers that can no longer serve unchecked.
     pub barred: u32,

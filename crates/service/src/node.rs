@@ -125,6 +125,7 @@ impl Node {
             protocol: protocol.clone(),
             role: admin,
             registry: std::mem::take(&mut self.registry),
+            name: self.name.clone(),
             city: self.protocol.city.name.clone(),
             address: self.protocol.address,
             intake_cities: reloader.intake_cities.clone(),

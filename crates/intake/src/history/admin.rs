@@ -1,4 +1,5 @@
-//! The admin port's signed paths, by which an operator sees every publisher's purges and copies.
+//! The admin port's signed paths, by which an operator sees every publisher's purges and copies, and
+//! lowers the census.
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::messages::{EXPLAIN_PATH, Explanation, HISTORY_PATH, Listing};
 use super::peers::History;
+use crate::census::FORGET_PATH;
 use crate::failure::Failure;
 
 const MAX_QUESTION_BYTES: usize = 1 << 20;
@@ -23,6 +25,7 @@ pub fn routes(history: Arc<History>, verifier: Arc<Verifier>) -> Router {
     Router::new()
         .route(HISTORY_PATH, post(list))
         .route(EXPLAIN_PATH, post(explain))
+        .route(FORGET_PATH, post(forget))
         .with_state((history, verifier))
 }
 
@@ -32,6 +35,13 @@ async fn list(State((history, verifier)): Port, headers: HeaderMap, body: Body) 
 
 async fn explain(State((history, verifier)): Port, headers: HeaderMap, body: Body) -> Reply<Explanation> {
     reply(history.explain(question(&verifier, &headers, body).await?.0, None).await)
+}
+
+async fn forget(State((history, verifier)): Port, headers: HeaderMap, body: Body) -> Reply<String> {
+    let Json(city): Json<String> = question(&verifier, &headers, body).await?;
+    let city = history.census.forget(&city).map_err(|error| (StatusCode::CONFLICT, error.to_string()))?;
+    history.save_census().await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
+    Ok(Json(city))
 }
 
 async fn question<T: DeserializeOwned>(verifier: &Verifier, headers: &HeaderMap, body: Body) -> Reply<T> {

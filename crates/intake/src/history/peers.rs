@@ -1,4 +1,5 @@
 //! Each intake records what it takes, and the next intake in the list keeps a copy. A search asks them all.
+//! They copy each other's census in the same way.
 
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
@@ -11,15 +12,17 @@ use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
 use larkspur_history::{Findings, Found, Lane, Outcome, Query, Recorder, Spot, Wanted};
 use larkspur_protocol::{PeerStatus, PurgeId};
-use larkspur_runtime::Protocol;
+use larkspur_runtime::{Machine, Protocol, Report};
 use larkspur_service::pool::Pool;
 use larkspur_service::{Calls, LivePublishers};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, Semaphore};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::census::Census;
 use crate::failure::Failure;
 use crate::id::IdKey;
 use crate::machine::IntakeMachine;
@@ -31,6 +34,7 @@ const SHORT_PATIENCE: Duration = Duration::from_millis(700);
 const COPY_PATIENCE: Duration = Duration::from_secs(2);
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
+const CENSUS_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_FINDS: usize = 128;
 /// Publishers share so many queues.
 const TURNS: usize = 256;
@@ -41,10 +45,12 @@ enum Question {
     Rows(Wanted),
     Search(Query),
     Find { publisher: String, id: Spot, key_bytes: usize },
+    Census,
 }
 
 pub struct History {
     pub recorder: Recorder,
+    pub(super) census: Arc<Census>,
     pub(super) calls: Calls,
     pub(super) protocol: Protocol<IntakeMachine>,
     pub(super) publishers: LivePublishers,
@@ -59,20 +65,21 @@ pub struct History {
 impl History {
     /// Begins to answer the other intakes, and to copy from them.
     pub fn start(
-        recorder: Recorder,
+        (recorder, census): (Recorder, Arc<Census>),
         node: &larkspur_service::Node,
         protocol: Protocol<IntakeMachine>,
         cities: Vec<String>,
         own: u8,
     ) -> Arc<Self> {
         // Searches can take one core at most.
-        let (answering, searches) = (recorder.clone(), Arc::new(Semaphore::new(1)));
+        let answering = Arc::new((recorder.clone(), Arc::clone(&census), Semaphore::new(1)));
         node.calls.answer_with(move |question| {
-            let (recorder, searches) = (answering.clone(), Arc::clone(&searches));
-            async move { answer(&recorder, &searches, &question).await.unwrap_or_default() }
+            let answering = Arc::clone(&answering);
+            async move { answer(&answering, &question).await.unwrap_or_default() }
         });
         let history = Arc::new(Self {
             recorder,
+            census,
             calls: node.calls.clone(),
             protocol,
             publishers: node.publishers.clone(),
@@ -90,7 +97,30 @@ impl History {
                 tokio::spawn(history.protocol.stopped().run_until_cancelled_owned(copying));
             }
         }
+        tokio::spawn(
+            history.protocol.stopped().run_until_cancelled_owned(Arc::clone(&history).keep_census()),
+        );
         history
+    }
+
+    /// Counts the servers, takes one other intake's counts in turn, and saves them.
+    async fn keep_census(self: Arc<Self>) {
+        for turn in 1.. {
+            let report = self.protocol.call(|machine, now| machine.report(now)).await;
+            if let Some(Report::Intake(status)) = report {
+                let peer = &status.intakes[usize::from(self.after(self.own, turn))];
+                let counts = self.ask(peer.address, &Question::Census, SHORT_PATIENCE).await;
+                counts.into_iter().for_each(|counts| self.census.merge(counts));
+            }
+            // A full disk is reported by the log, and the next turn tries again.
+            _ = self.save_census().await;
+            sleep(CENSUS_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn save_census(&self) -> Result<()> {
+        let census = Arc::clone(&self.census);
+        spawn_blocking(move || census.save()).await?
     }
 
     fn after(&self, intake: u8, steps: usize) -> u8 {
@@ -166,9 +196,13 @@ impl History {
     }
 }
 
-async fn answer(recorder: &Recorder, searches: &Semaphore, question: &[u8]) -> Result<Vec<u8>> {
+async fn answer(
+    (recorder, census, searches): &(Recorder, Arc<Census>, Semaphore),
+    question: &[u8],
+) -> Result<Vec<u8>> {
     Ok(match postcard::from_bytes(question)? {
         Question::Rows(wanted) => postcard::to_stdvec(&recorder.rows_for(wanted).await?)?,
+        Question::Census => postcard::to_stdvec(&census.counts())?,
         Question::Search(query) => {
             let _turn = searches.acquire().await?;
             postcard::to_stdvec(&recorder.search(query).await?)?

@@ -74,6 +74,7 @@ impl CityCounts {
                 name: row.city.name.clone(),
                 location: row.city.location,
                 servers: servers(row),
+                live: row.live,
                 confirmed,
                 barred: servers(row).saturating_sub(confirmed).saturating_sub(if is_cut_off {
                     0

@@ -58,6 +58,7 @@ pub(crate) struct Port<M: Machine> {
     pub protocol: Protocol<M>,
     pub role: Admin,
     pub registry: Registry,
+    pub name: String,
     pub city: String,
     pub address: SocketAddr,
     pub intake_cities: Vec<String>,
@@ -138,6 +139,7 @@ impl<M: Machine> Port<M> {
         let is_intake = matches!(report, larkspur_runtime::Report::Intake(_));
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
+            name: self.name.clone(),
             city: self.city.clone(),
             address: self.address,
             uptime_s: (boot_time() - self.started).as_secs(),

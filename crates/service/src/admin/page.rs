@@ -5,10 +5,14 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 5] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("page/style.css")),
     ("/main.js", SCRIPT, include_str!("page/main.js")),
+    ("/dom.js", SCRIPT, include_str!("page/dom.js")),
+    ("/judge.js", SCRIPT, include_str!("page/judge.js")),
+    ("/table.js", SCRIPT, include_str!("page/table.js")),
+    ("/text.js", SCRIPT, include_str!("page/text.js")),
     ("/map.js", SCRIPT, include_str!("page/map.js")),
     ("/land.js", SCRIPT, include_str!("page/land.js")),
 ];

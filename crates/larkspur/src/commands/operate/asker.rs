@@ -15,9 +15,7 @@ pub const HELP: &str = "With --intake or LARKSPUR_INTAKES it asks as a publisher
     Exit status: 0 with a whole answer, 1 if something may be missing from it, 2 on an error.";
 
 #[derive(clap::Args)]
-pub struct Asker {
-    #[command(flatten)]
-    connection: Connection,
+pub struct Operator {
     /// As an operator: the publishers file, beside which the intakes' configs are found
     #[arg(long, env = "LARKSPUR_PUBLISHERS", default_value = "publishers.jsonl")]
     file: PathBuf,
@@ -30,6 +28,22 @@ pub struct Asker {
     /// As an operator: ask the cluster that `larkspur up` runs in this folder
     #[arg(long, value_name = "FOLDER", conflicts_with = "admin", hide = !cfg!(feature = "lab"))]
     dir: Option<PathBuf>,
+}
+
+impl Operator {
+    /// `None` if no intake answered.
+    pub fn ask<T: DeserializeOwned>(&self, path: &str, question: &impl Serialize) -> Result<Option<T>> {
+        let file = self.dir.as_ref().map_or(self.file.clone(), |dir| dir.join("nodes/publishers.jsonl"));
+        find_intakes(&file, self.admin.as_deref(), self.secrets.as_deref())?.ask(path, question)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Asker {
+    #[command(flatten)]
+    connection: Connection,
+    #[command(flatten)]
+    operator: Operator,
     /// Print the intake's JSON
     #[arg(long)]
     json: bool,
@@ -42,11 +56,11 @@ impl Asker {
         admin_path: &str,
         question: &impl Serialize,
     ) -> Result<T> {
-        if !self.connection.intakes.is_empty() && self.admin.is_none() && self.dir.is_none() {
+        if !self.connection.intakes.is_empty() && self.operator.admin.is_none() && self.operator.dir.is_none()
+        {
             return self.connection.open()?.get(api_path, question);
         }
-        let file = self.dir.as_ref().map_or(self.file.clone(), |dir| dir.join("nodes/publishers.jsonl"));
-        find_intakes(&file, self.admin.as_deref(), self.secrets.as_deref())?.ask(admin_path, question)?.context(
+        self.operator.ask(admin_path, question)?.context(
             "no intake answered: give --intake and a token, run this beside a running intake, or give --admin",
         )
     }

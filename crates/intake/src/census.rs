@@ -1,0 +1,171 @@
+//! How many servers each city should have: the most that it has had at once.
+//!
+//! Heads and intakes forget whoever is gone when they restart, and an outage would then look like a smaller
+//! fleet. So intakes keep this on disk, and copy it from each other. Only an operator lowers a count.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{Result, bail};
+use larkspur_protocol::CityStatus;
+use larkspur_service::files;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub const FORGET_PATH: &str = "/forget";
+/// A report this old no longer shows which servers are there.
+const FRESH_MS: u64 = 1000;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    /// Rises each time that an operator lowers `servers`, so that the lower count wins.
+    revision: u32,
+    servers: u32,
+    location: Option<(f32, f32)>,
+}
+
+/// By city.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counts(BTreeMap<String, Entry>);
+
+pub struct Census {
+    path: PathBuf,
+    opened: Instant,
+    counts: Mutex<Counts>,
+    saved: Mutex<Counts>,
+}
+
+impl Census {
+    pub fn open(path: PathBuf) -> Self {
+        let counts = std::fs::read(&path).map_or_else(
+            |_| Counts::default(),
+            |bytes| {
+                serde_json::from_slice(&bytes).unwrap_or_else(|error| {
+                    tracing::warn!(?path, %error, "the count of servers is damaged, so it is taken from the other intakes");
+                    Counts::default()
+                })
+            },
+        );
+        Self { path, opened: Instant::now(), saved: counts.clone().into(), counts: counts.into() }
+    }
+
+    /// Writes the file, if anything has changed.
+    pub fn save(&self) -> Result<()> {
+        let (mut saved, counts) = (self.saved.lock(), self.counts());
+        if *saved != counts {
+            files::replace(&self.path, &serde_json::to_vec(&counts)?, 0o600)?;
+            *saved = counts;
+        }
+        Ok(())
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.counts.lock().clone()
+    }
+
+    pub fn merge(&self, theirs: Counts) {
+        let mut counts = self.counts.lock();
+        for (name, entry) in theirs.0 {
+            let own = counts.0.entry(name).or_default();
+            if (entry.revision, entry.servers) > (own.revision, own.servers) {
+                *own = entry;
+            }
+        }
+    }
+
+    /// Counts the servers that are there, and adds those that should be.
+    pub fn complete(&self, reported: Vec<CityStatus>) -> Vec<CityStatus> {
+        let uptime_ms = self.opened.elapsed().as_millis() as u64;
+        let mut counts = self.counts.lock();
+        let mut reported = BTreeMap::from_iter(reported.into_iter().map(|city| (city.name.clone(), city)));
+        for city in reported.values() {
+            let entry = counts.0.entry(city.name.clone()).or_default();
+            entry.location = city.location;
+            entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { city.live } else { 0 });
+        }
+        let complete = |(name, &Entry { servers, location, .. }): (&String, &Entry)| {
+            let unheard =
+                || CityStatus { name: name.clone(), location, silent_ms: uptime_ms, ..Default::default() };
+            let city = reported.remove(name).unwrap_or_else(unheard);
+            let (live, confirmed) = (city.live.min(servers), city.confirmed.min(servers));
+            let may_serve = city.servers.saturating_sub(city.barred);
+            CityStatus { servers, live, confirmed, barred: servers.saturating_sub(may_serve), ..city }
+        };
+        counts.0.iter().filter(|(_, entry)| entry.servers > 0).map(complete).collect()
+    }
+
+    /// Starts the city's count afresh, from the servers that report after this. Returns the city's own spelling.
+    pub fn forget(&self, city: &str) -> Result<String> {
+        let mut counts = self.counts.lock();
+        let known = counts.0.iter_mut().filter(|(name, _)| name.to_lowercase() == city.trim().to_lowercase());
+        let Some((name, entry)) = known.min_by_key(|(name, _)| *name != city) else {
+            bail!("no city is called {city:?}: `larkspur status` lists them");
+        };
+        (entry.revision, entry.servers) = (entry.revision.saturating_add(1), 0);
+        Ok(name.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn city(name: &str, live: u32, silent_ms: u64) -> CityStatus {
+        CityStatus {
+            name: name.into(),
+            servers: live,
+            live,
+            confirmed: live,
+            silent_ms,
+            ..Default::default()
+        }
+    }
+
+    fn shown(census: &Census, reported: Vec<CityStatus>) -> Vec<(String, u32, u32)> {
+        census.complete(reported).into_iter().map(|city| (city.name, city.servers, city.barred)).collect()
+    }
+
+    #[test]
+    fn servers_and_cities_outlast_restarts_until_they_are_forgotten() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |name| Census::open(folder.path().join(name));
+        let first = open("a");
+        first.complete(vec![city("lima", 2, 0), city("oslo", 5, 0)]);
+        first.save().unwrap();
+
+        let (restarted, replaced) = (open("a"), open("b"));
+        replaced.merge(restarted.counts());
+        for census in [&restarted, &replaced] {
+            assert_eq!(
+                shown(census, vec![city("oslo", 2, 0)]),
+                [("lima".into(), 2, 2), ("oslo".into(), 5, 3)]
+            );
+        }
+
+        assert!(replaced.forget("paris").is_err());
+        assert_eq!([" LIMA", "oslo"].map(|name| replaced.forget(name).unwrap()), ["lima", "oslo"]);
+        replaced.merge(restarted.counts());
+        restarted.merge(replaced.counts());
+        for census in [&restarted, &replaced] {
+            assert_eq!(
+                shown(census, vec![city("lima", 2, 60_000), city("oslo", 2, 0)]),
+                [("oslo".into(), 2, 0)]
+            );
+        }
+    }
+
+    #[test]
+    fn the_file_of_this_release_opens_and_a_damaged_one_is_empty() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read = |text| {
+            std::fs::write(&file, text).unwrap();
+            shown(&Census::open(file.path().into()), Vec::new())
+        };
+        assert_eq!(
+            read(r#"{"lima":{"revision":1,"servers":2,"location":[-12.0,-77.0]}}"#),
+            [("lima".into(), 2, 2)]
+        );
+        assert_eq!(read(r#"{"lima":{"rev"#), []);
+    }
+}

@@ -1,0 +1,122 @@
+// What a node's /status means for readers and publishers.
+import { counted, duration, names } from "./text.js";
+
+/** From best to worst. */
+const TONES = ["good", "note", "warn", "unknown", "bad"];
+// Lag includes the time that a city's report takes to come back, so a healthy city shows some.
+export const LAGGING_MS = 1500;
+export const SILENT_MS = 3000;
+const LOSSY_PERCENT = 5;
+// Well clear of the 10% at which purges are promised to be fast, since the measure is rough.
+const VERY_LOSSY_PERCENT = 20;
+const BAD_SHARE_OUT = 0.25;
+
+const FROM_ORIGIN = "Every read there goes to the origin, or fails if the origin does";
+
+const sum = (cities, value) => cities.reduce((total, city) => total + value(city), 0);
+const worstFirst = (a, b) => TONES.indexOf(b.tone) - TONES.indexOf(a.tone);
+
+/** Only an intake that accepts purges knows that a city which it cannot hear has no lease. */
+function judgeCity(city, { state, table_done }) {
+  const { servers, live, confirmed } = city;
+  if (city.silent_ms >= SILENT_MS) {
+    return state === "accepting" ? ["bad", "cut off or down"] : ["unknown", "not heard here"];
+  }
+  const tone = servers - confirmed > BAD_SHARE_OUT * servers ? "bad" : "warn";
+  if (confirmed < live) return [tone, "asking origins"];
+  if (live < servers) return [tone, "servers down"];
+  if (city.lag_ms >= LAGGING_MS || city.table_version < table_done) return ["warn", "lagging"];
+  if (city.loss_percent >= VERY_LOSSY_PERCENT) return ["warn", "very lossy"];
+  return city.loss_percent >= LOSSY_PERCENT ? ["note", "lossy"] : ["good", "serving from cache"];
+}
+
+/** Worst first: by tone, then whole cities, then by how many servers are out. */
+export function judgeCities(intake) {
+  const judge = (city) => {
+    const [tone, state] = judgeCity(city, intake);
+    const isHeard = city.silent_ms < SILENT_MS;
+    const confirmed = isHeard ? city.confirmed : 0;
+    return { ...city, tone, state, isHeard, confirmed, out: city.servers - confirmed };
+  };
+  const isWhole = (city) => Number(city.confirmed === 0);
+  const order = (a, b) => worstFirst(a, b) || isWhole(b) - isWhole(a) || b.out - a.out || a.name.localeCompare(b.name);
+  return intake.cities.map(judge).sort(order);
+}
+
+export function judgeIntake(peer) {
+  if (peer.silent_ms === null) return { tone: "bad", state: "never heard" };
+  if (peer.silent_ms >= SILENT_MS) return { tone: "bad", state: `silent ${duration(peer.silent_ms)}` };
+  return peer.recovered ? { tone: "good", state: "up" } : { tone: "warn", state: "recovering" };
+}
+
+function* readerFindings(cities) {
+  const group = (cities, tone, describe) =>
+    cities.length ? [{ who: "Readers", tone, text: describe(cities, names(cities.map((city) => city.name))) }] : [];
+  const inState = (state) => cities.filter((city) => city.state === state);
+  const toneOf = (cities) => (cities.some((city) => city.tone === "bad") ? "bad" : "warn");
+  const servers = (cities, value) => counted(sum(cities, value), "server");
+  const heard = cities.filter((city) => city.isHeard);
+  const [asking, down] = [inState("asking origins"), heard.filter((city) => city.live < city.servers)];
+
+  yield* group(inState("cut off or down"), "bad", (cities, where) =>
+    `Cut off or down: ${where}, with ${servers(cities, (city) => city.servers)}. Within 10 s of the cut, ` +
+    "every read there goes to the origin, or fails if the origin does. Nothing stale is served after that.");
+  yield* group(asking, toneOf(asking), (cities, where) =>
+    `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ${FROM_ORIGIN}.`);
+  yield* group(down, toneOf(down), (cities, where) =>
+    `Down or out of touch: ${servers(cities, (city) => city.servers - city.live)} in ${where}. ` +
+    "Their readers must use other servers. If they are gone for good, run larkspur forget CITY.");
+  yield* group(inState("not heard here"), "unknown", (cities, where) =>
+    `This intake cannot tell what readers get in ${where}, with ${servers(cities, (city) => city.servers)}. ` +
+    "If other intakes have a majority, their pages can. If not, every read goes to the origin.");
+  yield* group(inState("lagging"), "warn", (_, where) => `Purges arrive late in ${where}, and receipts wait for them.`);
+  yield* group(inState("very lossy"), "warn", (_, where) => `Heavy packet loss delays some purges in ${where}.`);
+  yield* group(inState("lossy"), "note", (_, where) => `Packet loss in ${where}. Purges still arrive in time.`);
+  if (cities.length === 0) yield { who: "Readers", tone: "unknown", text: "No edge has reported to this intake yet." };
+  else if (cities.every((city) => city.out === 0)) {
+    yield { who: "Readers", tone: "good", text: "Every server is serving from cache." };
+  }
+}
+
+function publisherFinding(status, intakes, cities) {
+  const out = intakes.filter((intake) => intake.tone !== "good");
+  const spare = intakes.length - out.length - (Math.floor(intakes.length / 2) + 1);
+  const missing = `${out.length} of ${counted(intakes.length, "intake")} (${names(out.map((intake) => intake.city))})`;
+  if (status.trouble && spare >= 0) return ["bad", `Purges are refused here: ${status.trouble}. Publishers must use another intake.`];
+  if (status.trouble || spare < 0) {
+    const elsewhere = cities.some((city) => city.confirmed > 0)
+      ? "Some edges still serve from cache, so other intakes may accept them"
+      : "Unless this intake is the one cut off, they are refused everywhere";
+    return ["bad", `Purges are refused here, for want of ${missing}. ${elsewhere}.`];
+  }
+  if (out.length === 0) return ["good", "Purges are accepted."];
+  return spare === 0
+    ? ["bad", `Purges are accepted without ${missing}. If one more fails, all are refused and every read goes to the origin.`]
+    : ["warn", `Purges are accepted without ${missing}. ${spare} more may fail.`];
+}
+
+function* nodeFindings(status, node) {
+  const finding = (tone, text) => ({ who: "This node", tone, text });
+  if (status.publishers_lost_after !== null) {
+    yield finding("bad", "Changes to the publishers may be lost: see larkspur status.");
+  }
+  for (const error of status.reload_errors) yield finding("warn", `Not reloaded: ${error}`);
+  if (node.clock_disagreements.length) {
+    yield finding("warn", `Its clock disagrees with that of ${names(node.clock_disagreements.map(({ peer }) => peer))}.`);
+  }
+}
+
+export function networkFindings(status, intakes, cities) {
+  const [tone, text] = publisherFinding(status, intakes, cities);
+  const all = [{ who: "Publishers", tone, text }, ...readerFindings(cities), ...nodeFindings(status, status.intake.node)];
+  // What has happened comes before what might.
+  return (status.trouble ? all : [...all.slice(1), all[0]]).sort(worstFirst);
+}
+
+export function edgeFindings(status) {
+  const catchingUp = status.edge.catching_up ? " It is reading the purges that it missed." : "";
+  const readers = status.trouble
+    ? { tone: "bad", text: `This edge is not serving from cache: ${status.trouble}. ${FROM_ORIGIN}.${catchingUp}` }
+    : { tone: "good", text: "This edge is serving from cache. Each intake's page shows the whole network." };
+  return [{ who: "Readers", ...readers }, ...nodeFindings(status, status.edge)].sort(worstFirst);
+}
