@@ -15,6 +15,7 @@ mod requests;
 mod revalidation;
 mod rig;
 mod storing;
+mod tiers;
 mod unconfirmed;
 mod validators;
 mod variants;

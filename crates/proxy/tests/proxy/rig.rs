@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub const FRESH: &str = "Cache-Control: max-age=3600\nETag: \"1\"\nSurrogate-Key: t";
 /// States no lifetime, so the edge guesses one.
 pub const DATED: &str = "Last-Modified: Mon, 04 Jan 2021 10:00:00 GMT";
-const FINGERPRINTER: Fingerprinter = Fingerprinter::new([1; 32]);
+pub const FINGERPRINTER: Fingerprinter = Fingerprinter::new([1; 32]);
 
 /// An edge for `p0.example` and `p1.example`, and their origin's port.
 pub struct Rig {

@@ -1,0 +1,56 @@
+//! What only a scripted shield can show. `tests/caches/test_tiers.py` has the rest, on real processes.
+
+use larkspur_proxy::Settings;
+use larkspur_runtime::boot_time;
+use larkspur_tier::{Holdings, Member, TierKey};
+use tokio::net::TcpListener;
+
+use crate::rig::{Asked, FINGERPRINTER, FRESH, Rig};
+
+async fn shielded() -> (Rig, TcpListener) {
+    let shield = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let shields = vec![format!("http://{}", shield.local_addr().unwrap()).parse().unwrap()];
+    (Rig::with(Settings { shields, ..Settings::default() }).await, shield)
+}
+
+fn childs_demand() -> String {
+    let (child, holdings) = (Member { key: TierKey::of(&FINGERPRINTER), id: 1 }, Holdings::default());
+    holdings.settle();
+    format!("Larkspur-Demand: {}", child.demand(&holdings, boot_time(), &[], &[]).to_text())
+}
+
+#[tokio::test]
+async fn a_child_does_not_wait_for_a_fetch_that_waits_for_another_shield() {
+    let (rig, shield) = shielded().await;
+    let _reader = rig.get("/");
+    let _pending = Asked::read(shield.accept().await.unwrap().0).await;
+    let got = rig.miss_as(&childs_demand(), "/", FRESH, "page").await;
+    assert_eq!(got.header("surrogate-key"), "t");
+    assert_eq!(rig.metric("shield_passed_over/down"), 0, "the first fetch still waits");
+}
+
+#[tokio::test]
+async fn a_reply_with_no_label_is_not_used_and_an_edge_refuses_its_own_demand() {
+    let (rig, shield) = shielded().await;
+    let reader = rig.get("/");
+    let asked = Asked::read(shield.accept().await.unwrap().0).await;
+    let demand = asked.head.lines().find(|line| line.starts_with("larkspur-demand")).unwrap().to_owned();
+    assert_eq!(rig.send("GET", "/", &demand).await.unwrap().status, 508);
+
+    asked.reply(200, FRESH, "a stranger's copy").await;
+    let asked = rig.asked().await;
+    assert!(!asked.head.contains("larkspur-demand"));
+    asked.reply(200, FRESH, "page").await;
+    assert_eq!(reader.await.unwrap().body, "page");
+    assert_eq!(rig.metric("shield_passed_over/refused"), 1);
+}
+
+#[tokio::test]
+async fn the_origin_hears_of_the_reader_from_a_child_and_from_nobody_else() {
+    let rig = Rig::new().await;
+    let claims = "X-Forwarded-For: 192.0.2.7\nX-Forwarded-Proto: https";
+    for (headers, is_believed) in [(format!("{}\n{claims}", childs_demand()), true), (claims.into(), false)] {
+        let head = rig.read(&headers, "/", 200, FRESH).await.1.unwrap();
+        assert_eq!([head.contains("192.0.2.7"), head.contains("proto: https")], [is_believed; 2]);
+    }
+}
