@@ -1,6 +1,7 @@
 //! An edge: a [`Node`] that has a place in its city, holds a lease, and applies frames to a cache.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
@@ -66,6 +67,7 @@ impl Edge {
             city.hear_promise(now, from, next_ms);
         }
         match body {
+            Body::Ask(ask) if node.leases.has_left(ask.nonce.incarnation) => {}
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
             Body::Answer(answer) => self.handle_answer(now, from, *answer, host),
             Body::Join(join) => city.handle_join(now, (from, join), message, &mut node.cx, host),
@@ -263,7 +265,9 @@ impl Edge {
         if let Some((to, request)) = request {
             node.cx.outbox.send(to, &Body::TableRequest(Box::new(request)), host);
         }
-        node_due.min(table_due).min(self.next_tick)
+        // Waking is most of what a member costs, so while pushes come its tick waits for one of them.
+        let tick_due = self.next_tick + if city.expects_push(now) { TICK / 2 } else { Duration::ZERO };
+        node_due.min(table_due).min(tick_due)
     }
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {

@@ -9,6 +9,7 @@ mod peer_clocks;
 mod receipts;
 mod tokens;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
@@ -28,11 +29,15 @@ use crate::wire::{Grant, HolderReport, Nonce};
 use grants::{Confirmation, Lease, LeaseTable};
 use peer_clocks::PeerClocks;
 
+const KEPT_LEAVERS: usize = 64;
+
 /// The lease that a node holds, and those that it has granted.
 pub(crate) struct Leases {
     own: Lease,
     granted: LeaseTable,
     clocks: PeerClocks,
+    /// The latest to say goodbye, the newest first.
+    leavers: VecDeque<u64>,
     announced_as_valid: bool,
 }
 
@@ -42,6 +47,7 @@ impl Leases {
             own: Lease::default(),
             granted: LeaseTable::new(incarnation, intakes),
             clocks: PeerClocks::new(is_intake && intakes == 1),
+            leavers: VecDeque::new(),
             announced_as_valid: false,
         }
     }
@@ -110,6 +116,9 @@ impl Leases {
 
     /// Records a leaseholder's progress, and renews its lease if it wants that.
     pub fn grant(&mut self, now: Time, holder: (SocketAddr, Nonce), report: &HolderReport) -> Option<Grant> {
+        if self.has_left(holder.1.incarnation) {
+            return None;
+        }
         self.own.grant(now, holder, report, &mut self.granted)
     }
 
@@ -120,9 +129,16 @@ impl Leases {
 
     /// A leaver's entry stays if it has leaseholders of its own, since they may still be serving.
     pub fn handle_leave(&mut self, incarnation: u64, has_holders: bool) {
-        if !has_holders {
+        if !has_holders && !self.has_left(incarnation) {
             self.granted.release(incarnation);
+            self.leavers.truncate(KEPT_LEAVERS - 1);
+            self.leavers.push_front(incarnation);
         }
+    }
+
+    /// A goodbye can overtake the leaver's last ask, which must not start a lease that nobody will end.
+    pub fn has_left(&self, incarnation: u64) -> bool {
+        self.leavers.contains(&incarnation)
     }
 
     pub fn has_holders(&self) -> bool {

@@ -133,6 +133,7 @@ fn view() -> Placement {
         slack: 2,
         catch_up_source: address(4),
         gossip_peer: address(5),
+        far_witness: Some((address(9), Duration::from_millis(3))),
         standbys: [address(6)].into_iter().collect(),
         neighbours: [address(7)].into_iter().collect(),
     }))

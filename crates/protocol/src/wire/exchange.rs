@@ -1,6 +1,7 @@
 //! The gossip exchange. Every ask and answer carries a digest, and whatever else the pair has to say.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_types::Time;
@@ -172,6 +173,9 @@ pub(crate) struct CityView {
     pub catch_up_source: SocketAddr,
     /// Drawn afresh for each answer.
     pub gossip_peer: SocketAddr,
+    /// For a city's only member, which has no peer to compare the head with: the nearest other city, and the
+    /// head's round trip to it.
+    pub far_witness: Option<(SocketAddr, Duration)>,
     /// The line of succession.
     pub standbys: ArrayVec<SocketAddr, STANDBYS>,
     /// The nearest heads and intakes, where a new head starts.

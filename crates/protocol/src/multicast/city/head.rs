@@ -80,6 +80,7 @@ impl Head {
         let place = self.roster.hear(now, from, ask.member?, progress)?;
         // It outranks a joiner that has made itself head for want of an answer.
         self.rank.term = self.rank.term.max(1);
+        let nearest = self.overlay.neighbours().first().filter(|_| self.roster.members().len() == 1);
         let is_root = self.roster.root() == Some(from);
         Some(Placement::View(Box::new(CityView {
             far_parents: self.far_parents(if is_root { ask.digest.len() as u8 } else { 0 }),
@@ -88,6 +89,9 @@ impl Head {
             slack: self.overlay.streams_with(Slack::InCity),
             catch_up_source: self.roster.catch_up_source(place),
             gossip_peer: self.roster.gossip_peer(place, rng),
+            far_witness: nearest
+                .and_then(|&it| self.overlay.source(now, it))
+                .map(|it| (it.address, it.round_trip)),
             standbys: self.roster.standbys(),
             neighbours: self.overlay.neighbours().clone(),
         })))

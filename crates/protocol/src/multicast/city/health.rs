@@ -1,12 +1,15 @@
 //! How promptly a member is answered. Loss, jitter and a slow processor all show in that, at either end.
 //!
 //! A member's own fault sets it apart from the other members. To find the head's, a member that has missed an
-//! answer asks a peer together with the head, and compares the two. A fault of the whole city shows in neither.
+//! answer asks a witness together with the head, and compares the two. A fault of the whole city shows in neither.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
+use crate::contact::Source;
 use crate::timing::PROMPT_ANSWER;
 use crate::wire::Score;
 
@@ -14,6 +17,7 @@ use crate::wire::Score;
 const LEAST_MARGIN: f32 = 1.0 / 3.0;
 /// The weight of each ask in the averages.
 const GAIN: f32 = 1.0 / 32.0;
+const KEPT_WITNESSES: usize = 16;
 const LOST: f32 = 1.0;
 /// Chance loses many answers and delays few, so a late one is stronger evidence.
 const LATE: f32 = 3.0;
@@ -24,54 +28,80 @@ pub(super) fn most_misses(usual: Score) -> Score {
     Score(usual.0.saturating_add(usual.max(Score::new(LEAST_MARGIN)).0))
 }
 
-/// The newest ask to the head, and the one that went to a peer with it.
+/// The newest ask to the head.
 struct Trial {
     asked: Time,
-    head: f32,
-    peer: Option<(SocketAddr, f32)>,
+    cost: f32,
+    has_witness: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Health {
     trial: Option<Trial>,
+    /// The latest asks to witnesses that have yet to be answered, each with when that will be late.
+    witnesses: VecDeque<(SocketAddr, Time, Time)>,
     misses: f32,
-    /// How many of those a peer did not miss.
+    /// How many of those a witness did not miss.
     head_blame: f32,
+    /// Is reported on top of the misses, and fades as they do.
+    handicap: f32,
 }
 
 impl Health {
     /// For a head that has failed its city, so that it is not given duties again at once.
     pub fn poor() -> Self {
-        Self { misses: LATE, ..Self::default() }
+        Self { handicap: LATE, ..Self::default() }
     }
 
     pub fn misses(&self) -> Score {
-        Score::new(self.misses)
+        Score::new(self.misses + self.handicap)
     }
 
     pub fn blames_head(&self) -> bool {
-        self.misses() > most_misses(Score::new(self.misses - self.head_blame))
+        Score::new(self.misses) > most_misses(Score::new(self.own_misses()))
+    }
+
+    fn own_misses(&self) -> f32 {
+        self.misses - self.head_blame
+    }
+
+    /// Whether everyone answers it late, which loss alone cannot explain.
+    pub fn is_overloaded(&self) -> bool {
+        self.own_misses() > LOST
+    }
+
+    /// A member that hears everyone badly is slower to call anyone dead, as in Lifeguard.
+    pub fn stretch(&self, wait: Duration) -> Duration {
+        wait.mul_f32(1.0 + 2.0 * self.own_misses().powi(2))
     }
 
     pub fn has_just_missed(&self) -> bool {
-        self.trial.as_ref().is_some_and(|trial| trial.head > 0.0)
+        self.trial.as_ref().is_some_and(|trial| trial.cost > 0.0)
     }
 
-    pub fn ask(&mut self, now: Time, peer: Option<SocketAddr>) {
-        let next = Trial { asked: now, head: LOST, peer: peer.map(|peer| (peer, LOST)) };
-        if let Some(Trial { head, peer, .. }) = self.trial.replace(next) {
-            self.misses += GAIN * (head - self.misses);
-            self.head_blame += GAIN * (head - peer.map_or(head, |(_, cost)| cost) - self.head_blame);
+    pub fn ask(&mut self, now: Time, witness: Option<Source>) {
+        let next = Trial { asked: now, cost: LOST, has_witness: witness.is_some() };
+        if let Some(Trial { cost, has_witness, .. }) = self.trial.replace(next) {
+            self.misses += GAIN * (cost - self.misses);
+            self.handicap -= GAIN * self.handicap;
+            // A witness counts as lost until it answers.
+            self.head_blame += GAIN * (if has_witness { cost - LOST } else { 0.0 } - self.head_blame);
+        }
+        self.witnesses.truncate(KEPT_WITNESSES);
+        if let Some(Source { address, round_trip }) = witness {
+            self.witnesses.push_front((address, now, now + round_trip + PROMPT_ANSWER));
         }
     }
 
     pub fn hear(&mut self, now: Time, (from, asked): (SocketAddr, Time), is_from_head: bool) {
-        let Some(trial) = self.trial.as_mut().filter(|trial| trial.asked == asked) else { return };
-        let cost = if now - asked <= PROMPT_ANSWER { 0.0 } else { LATE };
-        match &mut trial.peer {
-            _ if is_from_head => trial.head = cost,
-            Some((peer, peer_cost)) if *peer == from => *peer_cost = cost,
-            _ => {}
+        let cost = |late_at| if now <= late_at { 0.0 } else { LATE };
+        if is_from_head {
+            let trial = self.trial.iter_mut().filter(|trial| trial.asked == asked);
+            trial.for_each(|trial| trial.cost = cost(asked + PROMPT_ANSWER));
+        } else if let Some(index) = self.witnesses.iter().position(|it| (it.0, it.1) == (from, asked))
+            && let Some((.., late_at)) = self.witnesses.remove(index)
+        {
+            self.head_blame += GAIN * (LOST - cost(late_at));
         }
     }
 }

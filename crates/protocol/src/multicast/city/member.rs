@@ -64,6 +64,10 @@ impl Member {
         self.view.as_ref().map_or(0, |view| view.term)
     }
 
+    pub fn far_witness(&self) -> Option<SocketAddr> {
+        self.view.as_ref()?.far_witness.map(|(address, _)| address)
+    }
+
     pub fn far_parents(&self) -> &[(SocketAddr, StreamMask)] {
         self.view.as_ref().map_or(&[], |view| &view.far_parents)
     }
@@ -161,8 +165,8 @@ impl Member {
         let before = self.standbys().iter().take_while(|&&standby| standby != own);
         let silence = before.chain([&self.head.address]).map(|&node| suspicion.silence(now, node)).min()?;
         match self.standbys().contains(&own) {
-            true => (silence >= DEAD_AFTER).then_some(Change::Succeed),
-            false => (silence >= MEMBER_SILENT_AFTER).then_some(Change::Rejoin),
+            true => (silence >= self.health.stretch(DEAD_AFTER)).then_some(Change::Succeed),
+            false => (silence >= self.health.stretch(MEMBER_SILENT_AFTER)).then_some(Change::Rejoin),
         }
     }
 
@@ -174,7 +178,8 @@ impl Member {
             return;
         };
         let doubts_head = self.suspicion.is_some() || self.health.blames_head();
-        self.needs_spare = parents.is_silent(now, parent) || (parent == self.head.address && doubts_head);
+        let is_failing = parents.is_silent(now, parent) || (parent == self.head.address && doubts_head);
+        self.needs_spare = is_failing && !self.health.is_overloaded();
         let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
         parents.want(now, parent, all, false);
         if let Some(&spare) = view.parents.get(1).filter(|_| self.needs_spare || is_sparse) {
@@ -200,14 +205,15 @@ impl Member {
         if is_round {
             self.next_gossip = now + Duration::from_millis(cx.tuning().gossip_ms) - TICK / 2;
         }
-        let peer = self.view.as_ref().map(|view| view.gossip_peer).filter(|&peer| {
-            peer != self.head.address && (is_round || asks_head && self.health.has_just_missed())
-        });
+        let peer = self.view.as_ref().filter(|_| is_round || asks_head && self.health.has_just_missed());
+        let peer = peer.map(|view| view.far_witness.unwrap_or((view.gossip_peer, Duration::ZERO)));
+        let peer = peer.filter(|&(address, _)| address != self.head.address);
         if asks_head {
-            self.health.ask(now, peer);
+            self.health.ask(now, peer.map(|(address, round_trip)| Source { address, round_trip }));
         }
-        let mut turns =
-            Vec::from_iter(asks_head.then_some(self.head.address).into_iter().chain(peer).map(Turn::plain));
+        let asked =
+            asks_head.then_some(self.head.address).into_iter().chain(peer.map(|(address, _)| address));
+        let mut turns = Vec::from_iter(asked.map(Turn::plain));
         if let Some(suspicion) = &self.suspicion {
             // The first that answers is enough, both to vouch and to take over.
             for &standby in

@@ -146,7 +146,10 @@ impl Membership {
             Some((own, is_far)) => {
                 (Subscription { streams: own.streams | routed.unwrap_or(own).streams, ..own }, is_far)
             }
-            None => (routed.unwrap_or_default(), routed.is_some()),
+            None => (
+                routed.unwrap_or_default(),
+                routed.is_some() || self.member().and_then(Member::far_witness) == Some(parent),
+            ),
         }
     }
 
@@ -156,7 +159,8 @@ impl Membership {
             Place::Head(head) if is_far => head.overlay().source(now, address),
             Place::Head(_) => Some(Source { address, round_trip: MEMBER_ROUND_TRIP }),
             Place::Member(member) if !is_far => {
-                Some(self.parents.far_source(address).unwrap_or(member.source(address)))
+                let near = Some(member.source(address)).filter(|_| member.far_witness() != Some(address));
+                self.parents.far_source(address).or(near)
             }
             _ => None,
         }
@@ -165,7 +169,10 @@ impl Membership {
     /// Whom to ask for a missing frame on each try.
     pub fn repair_source(&self, now: Time, stream: u8, tries: u8) -> Option<Source> {
         match &self.place {
-            Place::Head(head) => head.overlay().repair_source(now, stream, tries),
+            Place::Head(head) => head
+                .overlay()
+                .repair_source(now, stream, tries)
+                .or_else(|| self.parents.repair_source(stream, tries)),
             Place::Member(member) => member.repair_source(stream, tries, &self.parents),
             Place::Joining { .. } => None,
         }
@@ -275,6 +282,10 @@ impl Membership {
         self.parents.hear_push(now, from, (next_ms > 0).then(|| Duration::from_millis(next_ms.into())));
     }
 
+    pub fn expects_push(&self, now: Time) -> bool {
+        self.member().is_some() && self.parents.expects_push(now)
+    }
+
     /// From now on this edge sheds its duties, and takes no new ones.
     pub fn begin_leaving(&mut self) {
         self.is_leaving = true;
@@ -333,7 +344,11 @@ impl Membership {
         match &mut self.place {
             Place::Head(head) => {
                 let (next, cause) = head.review(now, config, (self.is_leaving, cities_fed))?;
-                self.former_children = head.overlay().children();
+                let overlay = head.overlay();
+                self.former_children = overlay.children();
+                for parent in overlay.all_parents() {
+                    self.parents.want(now, parent, overlay.subscription(parent), true);
+                }
                 let member =
                     if cause == HeadCause::Outranked { Member::new(next) } else { Member::resigning(next) };
                 Some((Place::Member(Box::new(member)), cause))

@@ -47,6 +47,12 @@ impl Parents {
         parent.contact.last_answered().map(|_| parent.contact.source())
     }
 
+    /// Each parent of the stream in turn, for a new head that has no routes yet.
+    pub fn repair_source(&self, stream: u8, tries: u8) -> Option<Source> {
+        let feeding = self.0.iter().filter(|parent| parent.subscription.streams >> stream & 1 == 1);
+        feeding.cycle().nth(tries.into()).map(|parent| parent.contact.source())
+    }
+
     /// Keeps the subscription for a while, so that a change of parent leaves no gap.
     pub fn want(&mut self, now: Time, address: SocketAddr, subscription: Subscription, is_far: bool) {
         let wanted_until = now + PARENT_LINGERS_FOR;
@@ -79,6 +85,10 @@ impl Parents {
                 parent.silent_at = Time::NEVER;
             }
         }
+    }
+
+    pub fn expects_push(&self, now: Time) -> bool {
+        self.0.iter().any(|parent| (now..Time::NEVER).contains(&parent.silent_at))
     }
 
     pub fn is_silent(&self, now: Time, address: SocketAddr) -> bool {

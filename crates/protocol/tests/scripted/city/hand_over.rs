@@ -1,4 +1,5 @@
 use super::*;
+use crate::network::kind;
 
 /// Stops `leaver` under load. No purge at `watched` and no receipt may be later than without that.
 fn assert_unnoticed(net: &mut Net, leaver: NodeId, watched: &[NodeId]) {
@@ -68,4 +69,18 @@ fn a_member_that_misses_the_hand_over_is_still_waited_for() {
     assert!(net.is_serving(member));
     net.run_until(secs(11), |net| net.is_done(purge));
     assert!(!net.is_serving(member));
+}
+
+#[test]
+fn an_ask_that_a_goodbye_overtakes_delays_no_receipt() {
+    let (mut net, city) = deep_city::<2>();
+    for leaver in city.into_iter().rev() {
+        net.hold_if(move |packet| packet.from == leaver && packet.kind() == kind::ASK);
+        net.run(ms(110));
+        net.leave(leaver);
+        net.run(ms(50));
+        net.release();
+        let purge = net.acknowledged_purge(0);
+        net.run_until(ms(600), |net| net.is_done(purge));
+    }
 }

@@ -9,6 +9,8 @@ enum Grey {
     Jittery,
     /// Its socket's queue is full: all that it receives is late, and some is dropped.
     Slow,
+    /// The same, and most is dropped.
+    Swamped,
 }
 
 fn afflict(net: &mut Net, node: NodeId, fault: Grey) {
@@ -17,7 +19,8 @@ fn afflict(net: &mut Net, node: NodeId, fault: Grey) {
         Grey::Lossy if packet.involves(node) && random.f32() < 0.45 => Fate::Drop,
         Grey::Jittery if packet.involves(node) => Fate::Delay(ms(random.u64(..30))),
         Grey::Slow if packet.to == node && random.f32() < 0.2 => Fate::Drop,
-        Grey::Slow if packet.to == node => Fate::Delay(ms(50)),
+        Grey::Swamped if packet.to == node && random.f32() < 0.6 => Fate::Drop,
+        Grey::Slow | Grey::Swamped if packet.to == node => Fate::Delay(ms(50)),
         _ => Fate::Deliver,
     });
 }
@@ -64,6 +67,32 @@ fn the_root_turns_to_other_cities_before_a_slow_head_may_hand_over() {
     let took = [root, other].map(|edge| slowest(&mut net, secs(1), &[edge], |_, _| {}));
     assert!(net.is_head(head), "a successor is kept for a while");
     assert!(took.iter().all(|&took| took < FAR + ms(15)), "{took:?}");
+}
+
+#[test]
+fn in_a_city_of_two_the_healthy_one_ends_as_head_and_stays() {
+    for (fault, victim) in
+        [Grey::Jittery, Grey::Slow, Grey::Swamped].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let (mut net, city) = deep_city::<2>();
+        let (victim, healthy) = (city[victim], city[1 - victim]);
+        afflict(&mut net, victim, fault);
+        net.run_with_purges(secs(4), 0, ms(4));
+        let took =
+            slowest(&mut net, secs(15), &[healthy], |net, _| assert!(net.is_head(healthy), "{fault:?}"));
+        assert!(took < FAR + ms(15), "{fault:?}: {took:?}");
+    }
+}
+
+#[test]
+fn an_overloaded_member_takes_no_spare_that_would_add_to_its_load() {
+    let (mut net, [.., leaf]) = deep_city::<6>();
+    afflict(&mut net, leaf, Grey::Swamped);
+    net.run_with_purges(secs(4), 0, ms(20));
+    for _ in 0..250 {
+        net.run_with_purges(ms(20), 0, ms(20));
+        assert_eq!(net.status(leaf).parents.len(), 1);
+    }
 }
 
 #[test]
