@@ -59,6 +59,11 @@ impl Edge {
         }
     }
 
+    pub fn sharing_payloads(mut self, pool: std::sync::Arc<dyn crate::PayloadPool>) -> Self {
+        self.node.streams.share_payloads(pool);
+        self
+    }
+
     /// Takes an authenticated message. `now` is read after it was received.
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };

@@ -78,10 +78,16 @@ impl<P: AsRef<[u8]>> Frame<P> {
         self.with(self.payload.as_ref().into())
     }
 
-    fn with<Q>(&self, payload: Q) -> Frame<Q> {
+    pub(crate) fn with<Q>(&self, payload: Q) -> Frame<Q> {
         let Self { stream, position, skipped, stamp_us, .. } = *self;
         Frame { stream, position, skipped, stamp_us, payload }
     }
+}
+
+/// Lets edges in one process keep one copy of each payload between them. A simulator of a large fleet needs it.
+pub trait PayloadPool: Send + Sync {
+    /// Returns the same bytes as the frame has.
+    fn share(&self, frame: FrameRef<'_>) -> Arc<[u8]>;
 }
 
 /// Names an acknowledged request: where its purges lie in a stream.

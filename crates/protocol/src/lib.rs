@@ -40,7 +40,7 @@ pub use disk::{Batch, CHUNK_FRAMES, ClockReading, EraMarks, Fence, Marks, Read, 
 pub use edge::Edge;
 pub use era::Era;
 pub use event::{Event, EventCursor, Events, HeadCause, RouteCause};
-pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PurgeId};
+pub use frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PayloadPool, PurgeId};
 pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHost};
 pub use intake::Intake;
 pub use lease::Terms;

@@ -16,6 +16,7 @@ use crate::cpu::Cpu;
 use crate::event::{EventKind, EventQueue, EventSource, Input};
 use crate::network::{CityNetwork, FIRST_PORT, Nic};
 use crate::operators::TableEdit;
+use crate::payloads::Payloads;
 use crate::shared::{Shared, Timebase};
 
 pub struct Environment<'run> {
@@ -25,6 +26,7 @@ pub struct Environment<'run> {
     pub events: EventQueue,
     pub network: CityNetwork,
     pub random: fastrand::Rng,
+    pub payloads: std::sync::Arc<Payloads>,
     pub meter: Meter,
     /// What was seen on this city's nodes.
     pub record: Record,
@@ -78,6 +80,7 @@ impl<'run> Environment<'run> {
                 mix(seed, 1),
             ),
             random: fastrand::Rng::with_seed(mix(seed, 2)),
+            payloads: Default::default(),
             meter: Meter::new(plan, nodes.iter().copied()),
             record: Record::default(),
             audit: Verdict::default(),

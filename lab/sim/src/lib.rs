@@ -18,6 +18,7 @@ mod intake;
 mod machine;
 mod network;
 mod operators;
+mod payloads;
 mod process;
 mod publishers;
 mod receipts;

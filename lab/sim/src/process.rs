@@ -1,6 +1,7 @@
 //! The production state machines, with simulated hosts in place of the daemons.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use larkspur_protocol::{
     Bookmark, Config, Edge, EdgeHost, Events, FrameRef, Network, NodeStatus, Skip, TableHost, TableUpdate,
@@ -16,6 +17,7 @@ use crate::disk::Disk;
 use crate::environment::Host;
 use crate::event::Input;
 use crate::intake::IntakeProcess;
+use crate::payloads::Payloads;
 use crate::table;
 
 pub enum Process {
@@ -48,9 +50,9 @@ pub struct Kept {
 }
 
 impl Process {
-    pub fn edge(config: Config, now: Time, Kept { cache, bookmark }: Kept) -> Self {
+    pub fn edge(config: Config, now: Time, Kept { cache, bookmark }: Kept, payloads: Arc<Payloads>) -> Self {
         Self::Edge(Box::new(EdgeProcess {
-            core: Edge::resume(config, now, bookmark.clone()),
+            core: Edge::resume(config, now, bookmark.clone()).sharing_payloads(payloads),
             server: Server { cache, bookmark, skipped_us: None },
             table: Publishers::default(),
             sifted_purges_charged: 0,

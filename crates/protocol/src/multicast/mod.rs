@@ -27,7 +27,7 @@ use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::{Arrival, Streams};
 use crate::timing::FRAME_FRESH_FOR;
-use crate::wire::{Ask, Body, Digest, Lateness, Pull};
+use crate::wire::{Ask, Body, Digest, Lateness, Pull, Subscription};
 use pace::Pace;
 use push::Push;
 use repair::Puller;
@@ -104,6 +104,13 @@ impl Multicast {
         // When traffic is sparse, a spare parent covers the first.
         let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()));
         self.puller.hear_push(now, new, next, streams);
+    }
+
+    /// This node is asking for a push. If that must be lean, so must its repairs.
+    pub fn notice_subscription(&mut self, subscription: Subscription) {
+        if subscription.streams != 0 {
+            self.puller.is_lean = subscription.lean;
+        }
     }
 
     pub fn notice_repair(&mut self, now: Time, new_frames: u64, known_frames: u64) {

@@ -3,12 +3,13 @@
 mod clock;
 mod history;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_types::Time;
 
 use crate::disk::{CHUNK_FRAMES, Stored};
-use crate::frame::{Frame, FrameRef, Payload};
+use crate::frame::{Frame, FrameRef, Payload, PayloadPool};
 use crate::position::{PerIntake, Position, Positions};
 use crate::span::{Span, SpanSet};
 use crate::timing::{DATES_KEPT_FOR, FRAME_FRESH_FOR};
@@ -39,7 +40,7 @@ impl Stream {
     }
 }
 
-pub(crate) struct Streams(Vec<Stream>);
+pub(crate) struct Streams(Vec<Stream>, Option<Arc<dyn PayloadPool>>);
 
 /// A frame that the node did not hold before.
 pub(crate) struct Arrival {
@@ -63,7 +64,11 @@ impl Streams {
                 clock: StreamClock::restored(reading, stored.marks_age, now),
             }
         });
-        Self(streams.collect())
+        Self(streams.collect(), None)
+    }
+
+    pub fn share_payloads(&mut self, pool: Arc<dyn PayloadPool>) {
+        self.1 = Some(pool);
     }
 
     pub fn count(&self) -> usize {
@@ -99,7 +104,8 @@ impl Streams {
         stream.held.insert(span);
         let stamp = frame.stamp();
         stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
-        let (frame, issued_by) = (frame.owned(), stream.clock.date(now, stamp));
+        let frame = self.1.as_ref().map_or_else(|| frame.owned(), |pool| frame.with(pool.share(frame)));
+        let issued_by = stream.clock.date(now, stamp);
         debug_assert!(issued_by <= now, "a frame is dated in the future");
         let late = stream.clock.age_before_start(now, stamp).unwrap_or(now - issued_by);
         if late < FRAME_FRESH_FOR || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
