@@ -31,6 +31,11 @@ pub enum Event {
         parent: Option<SocketAddr>,
         cause: RouteCause,
     },
+    /// What a head or an intake makes of its own link to other cities. Others route around one that is impaired.
+    LinkChanged {
+        is_impaired: bool,
+        shedding: Shedding,
+    },
     /// The edge asks another node for confirmations.
     GrantorChanged {
         grantor: Option<SocketAddr>,
@@ -106,6 +111,19 @@ pub enum RouteCause {
     /// The last parent has no route that this city can use.
     Withdrawn,
     Faster,
+}
+
+/// What a node does without, so that the purges themselves fit its link. Each step includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shedding {
+    #[default]
+    Nothing,
+    /// It asks other cities not to route through it.
+    Transit,
+    FurtherParents,
+    /// Its one parent sends each frame once.
+    Copies,
 }
 
 /// A process's latest events, each with its time on that node's clock. Reading them changes nothing.

@@ -17,6 +17,7 @@ fn topic(event: &Event) -> &'static str {
         Event::HeadChanged { .. } => "head",
         Event::EdgeJoined { .. } => "join",
         Event::RouteChanged { .. } => "route",
+        Event::LinkChanged { .. } => "link",
         Event::GrantorChanged { .. } => "grantor",
         Event::LeaseGained | Event::LeaseLost => "lease",
         Event::CatchUpBegan | Event::CatchUpEnded { .. } => "catch_up",
@@ -89,6 +90,9 @@ fn write((event, skipped): (Event, u64)) {
             info!(topic, head = head.map(field::display), ?cause, skipped, "the city's head has changed");
         }
         Event::EdgeJoined { edge } => info!(topic, %edge, skipped, "an edge has joined through this node"),
+        Event::LinkChanged { is_impaired, shedding } => {
+            info!(topic, skipped, is_impaired, ?shedding, "the link to other cities has changed")
+        }
         Event::RouteChanged { stream, parent, cause } => {
             info!(
                 topic,

@@ -7,9 +7,9 @@ use larkspur_types::Time;
 
 use super::Overlay;
 use super::builder::FanOut;
-use super::health::Shedding;
 use crate::context::Context;
 use crate::datagram::Network;
+use crate::event::Shedding;
 use crate::timing::{CALM_LINKS_INTERVAL, LINKS_INTERVAL};
 use crate::wire::{Advice, Body, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack, StreamMask};
 

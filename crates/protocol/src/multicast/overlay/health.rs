@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
+use crate::event::Shedding;
 use crate::timing::{ANSWER_LATE_AFTER, CHOKE_REMEMBERED_FOR, SHEDDING_STEP};
 
 /// The shares of lost and of poor answers are averages over about so many.
@@ -16,18 +17,6 @@ const ANSWERS_AVERAGED: f32 = 32.0;
 const BAD_SHARES: [f32; 2] = [0.45, 0.3];
 /// So many answers in a row that are about equally late show a standing queue. Jitter delays them unequally.
 const ANSWERS_IN_A_QUEUE: usize = 6;
-
-/// What a node does without, so that the purges themselves fit its link. Each step includes those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
-pub(super) enum Shedding {
-    #[default]
-    Nothing,
-    /// It asks other cities not to route through it.
-    Transit,
-    FurtherParents,
-    /// Its one parent sends each frame once.
-    Copies,
-}
 
 /// The running share of answers that had some fault.
 #[derive(Default)]

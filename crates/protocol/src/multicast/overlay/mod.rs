@@ -20,6 +20,7 @@ use larkspur_types::Time;
 
 use crate::config::Config;
 use crate::contact::Source;
+use crate::event::Shedding;
 use crate::position::PerIntake;
 use crate::wire::{Advice, CityId, Neighbours, Profile, Site};
 use health::Health;
@@ -34,8 +35,8 @@ pub(crate) struct Overlay {
     own_stream: Option<u8>,
     peers: Peers,
     health: Health,
-    /// As other cities were last told.
-    is_impaired: bool,
+    /// Whether the link is impaired, and what is shed, as last announced.
+    link: (bool, Shedding),
     choices: PerIntake<Choice>,
     sticky_parents: PerIntake<StickyParent>,
     /// Only an intake has one.
@@ -60,7 +61,7 @@ impl Overlay {
             own_stream,
             peers: Peers::new(now, config),
             health: Health::default(),
-            is_impaired: false,
+            link: Default::default(),
             choices: config.intakes.iter().map(|_| Choice::default()).collect(),
             sticky_parents: config.intakes.iter().map(|_| StickyParent::default()).collect(),
             planner: own_stream.map(|stream| Planner::new(now, stream, Site { city, is_intake: true })),

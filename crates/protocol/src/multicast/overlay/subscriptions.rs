@@ -6,11 +6,10 @@ use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
 use super::Overlay;
-use super::health::Shedding;
 use super::routes::{Candidate, Choice, INTAKE_TRANSIT_US, toll_us, usable_route};
 use crate::config::Tuning;
 use crate::context::Context;
-use crate::event::{Event, RouteCause};
+use crate::event::{Event, RouteCause, Shedding};
 use crate::position::PerIntake;
 use crate::timing::{ALERT_FOR, PARENT_LINGERS_FOR};
 use crate::wire::{LogStanding, Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
@@ -47,7 +46,7 @@ impl Overlay {
                 Some(Route { cost_us: route.cost_us.saturating_add(INTAKE_TRANSIT_US), ..route })
             }
         });
-        Profile { city: self.city, role, routes: routes.collect(), depth, is_impaired: self.is_impaired }
+        Profile { city: self.city, role, routes: routes.collect(), depth, is_impaired: self.link.0 }
     }
 
     /// Chooses parents and neighbours afresh.
@@ -97,8 +96,11 @@ impl Overlay {
 
     /// Logs each change of route, and tells the cities that this one feeds, since they seldom ask.
     fn announce(&mut self, now: Time, choices: &[Choice], cx: &mut Context) {
-        let mut has_news = self.is_impaired != self.health.is_impaired();
-        self.is_impaired = self.health.is_impaired();
+        let link @ (is_impaired, shedding) = (self.health.is_impaired(), self.health.shedding());
+        let mut has_news = self.link.0 != is_impaired;
+        if std::mem::replace(&mut self.link, link) != link {
+            cx.events.emit(now, Event::LinkChanged { is_impaired, shedding });
+        }
         for (stream, (new, old)) in (0..).zip(choices.iter().zip(&self.choices)) {
             has_news |= new.route.as_ref().map(|it| &it.transit) != old.route.as_ref().map(|it| &it.transit);
             let (parent, former) = (new.parents.first().copied(), old.parents.first().copied());
