@@ -230,7 +230,7 @@ impl Node {
     }
 
     pub fn send_ask(&mut self, to: SocketAddr, ask: Ask, network: &mut impl Network) {
-        self.multicast.notice_subscription(ask.subscribe);
+        self.multicast.notice_own_ask(&ask);
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }
 

@@ -277,6 +277,8 @@ pub(crate) const ANSWER_LATE_AFTER: Duration = ms(20);
 /// the first of the other two times, which doubles at each failure up to the second.
 pub(crate) const SHEDDING_STEP: Duration = secs(1);
 pub(crate) const CHOKE_REMEMBERED_FOR: [Duration; 2] = [secs(8), secs(64)];
+/// A head whose link has just choked feeds no other city, so that the news which sends them elsewhere gets out.
+pub(crate) const CHOKED_LINK_DRAINS_FOR: Duration = ms(400);
 
 fits!(ASK_CALMLY.interval, ASK_CALMLY.retry.saturating_mul(9) => PEER_STALE_AFTER);
 fits!(PEER_STALE_AFTER => PEER_FORGOTTEN_AFTER);

@@ -26,8 +26,8 @@ use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::{Arrival, Streams};
-use crate::timing::FRAME_FRESH_FOR;
-use crate::wire::{Ask, Body, Digest, Lateness, Pull, Subscription};
+use crate::timing::{CHOKED_LINK_DRAINS_FOR, FRAME_FRESH_FOR};
+use crate::wire::{Ask, Body, Digest, Lateness, Pull};
 use pace::Pace;
 use push::Push;
 use repair::Puller;
@@ -41,6 +41,8 @@ pub(crate) struct Multicast {
     push: Push,
     puller: Puller,
     responder: Responder,
+    /// Until then no other city is fed.
+    drains_until: Time,
     is_sparse: bool,
     /// New frames that were pushed to this node since the last housekeeping.
     frames_pushed: usize,
@@ -52,6 +54,7 @@ impl Multicast {
             push: Push::new(),
             puller: Puller::new(tuning),
             responder: Responder::new(tuning),
+            drains_until: Time::ZERO,
             is_sparse: false,
             frames_pushed: 0,
         }
@@ -93,7 +96,7 @@ impl Multicast {
 
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
         if arrival.late < FRAME_FRESH_FOR {
-            self.push.enqueue(now, &arrival.frame, Lateness::new(arrival.late));
+            self.push.enqueue(now, &arrival.frame, Lateness::new(arrival.late), self.drains_until <= now);
         }
     }
 
@@ -106,10 +109,14 @@ impl Multicast {
         self.puller.hear_push(now, new, next, streams);
     }
 
-    /// This node is asking for a push. If that must be lean, so must its repairs.
-    pub fn notice_subscription(&mut self, subscription: Subscription) {
-        if subscription.streams != 0 {
-            self.puller.is_lean = subscription.lean;
+    /// Takes an ask of this node's own. If the push that it asks for must be lean, so must repairs.
+    pub fn notice_own_ask(&mut self, ask: &Ask) {
+        if ask.subscribe.streams != 0 {
+            let was_lean = std::mem::replace(&mut self.puller.is_lean, ask.subscribe.lean);
+            let is_head = ask.profile.as_ref().is_some_and(|profile| profile.intake().is_none());
+            if is_head && ask.subscribe.lean && !was_lean {
+                self.drains_until = ask.nonce.sent + CHOKED_LINK_DRAINS_FOR;
+            }
         }
     }
 

@@ -84,14 +84,17 @@ impl Overlay {
     /// The asks that are due.
     pub fn turns(&mut self, now: Time, tuning: &Tuning, grantor: Option<SocketAddr>) -> Vec<Turn> {
         let round = Duration::from_millis(tuning.gossip_ms);
-        let close = Cadence { interval: round, retry: WIDE_RETRY };
+        // On a thin link the asks would crowd out the frames that they watch over.
+        let is_thin = self.health.is_thin();
+        let close = if is_thin { ASK_INTAKE } else { Cadence { interval: round, retry: WIDE_RETRY } };
         self.renew_subscriptions(now, tuning);
         if self.next_round <= now {
             self.next_round = now + round.saturating_sub(TICK / 2);
             self.begin_round(now - round);
         }
         // A network's only intake checks its clock against its neighbours', and receipts wait for that.
-        let is_alert = now < self.alert_until || self.own_stream.is_some() && self.peers.intakes.len() == 1;
+        let is_alert =
+            now < self.alert_until && !is_thin || self.own_stream.is_some() && self.peers.intakes.len() == 1;
         let mut turns = Vec::new();
         for (&address, peer) in &mut self.peers.all {
             let profile = peer.known_profile(now);
@@ -99,14 +102,13 @@ impl Overlay {
             let is_advised = profile
                 .is_some_and(|it| self.advice.iter().any(|advice| advice.parents.contains(&it.site())));
             let is_intake = self.peers.intakes.iter().any(|&(intake, _)| intake == address);
-            let is_parent = peer.wanted_until.iter().any(|&until| until > now);
+            let is_parent = peer.wanted(now, is_thin) != 0;
+            let is_pushing = now - peer.pushed <= close.interval;
             let is_first = || self.choices.iter().any(|choice| choice.parents.first() == Some(&address));
             let cadence = match () {
                 () if Some(address) == grantor => ASK_GRANTOR,
-                () if is_parent && now - peer.pushed > round && (is_alert || !is_known || is_first()) => {
-                    close
-                }
-                () if is_known && peer.news_since.is_some() => close,
+                () if is_parent && !is_pushing && (is_alert || !is_known || is_first()) => close,
+                () if peer.news_since.is_some() && (is_known || is_pushing) => close,
                 () if is_alert && self.peers.neighbours.contains(&address) => close,
                 // Intakes send their reports round a peer that does not answer, and so must know at once.
                 () if is_intake && (is_alert || !is_known || self.own_stream.is_some()) => ASK_INTAKE,

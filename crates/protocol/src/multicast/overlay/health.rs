@@ -39,6 +39,8 @@ pub(super) struct Health {
     poor: Share,
     /// How late the latest answers were, if they all were.
     delays: ArrayVec<Duration, ANSWERS_IN_A_QUEUE>,
+    /// Whether any of them showed a loss. A queue that only stands and never overflows is a longer path.
+    has_overflowed: bool,
     shedding: Shedding,
     stepped: Time,
     /// The step at which the link last choked, and how long to wait before trying that again.
@@ -58,8 +60,9 @@ impl Health {
         }
         self.delays.push(late);
         self.delays.retain(|delay| is_late && *delay * 2 < late * 3 && late * 2 < *delay * 3);
+        self.has_overflowed = is_late && (self.has_overflowed || shows_loss == Some(true));
         // A queue that has stood for long looks like distance, and then only its overflow shows.
-        if self.delays.is_full() || self.shedding > Shedding::Transit && self.lost.is_bad {
+        if self.delays.is_full() && self.has_overflowed || self.is_thin() && self.lost.is_bad {
             self.choke(now);
         }
     }
@@ -93,6 +96,11 @@ impl Health {
 
     pub fn shedding(&self) -> Shedding {
         self.shedding
+    }
+
+    /// Whether there is no room for a second parent.
+    pub fn is_thin(&self) -> bool {
+        self.shedding >= Shedding::FurtherParents
     }
 
     /// Whether other cities should route around this one.

@@ -8,7 +8,7 @@ use larkspur_types::Time;
 use crate::config::Config;
 use crate::contact::Contact;
 use crate::position::{MAX_INTAKES, PerIntake};
-use crate::timing::{PEER_FORGOTTEN_AFTER, PEER_STALE_AFTER};
+use crate::timing::{PARENT_LINGERS_FOR, PEER_FORGOTTEN_AFTER, PEER_STALE_AFTER, TICK};
 use crate::wire::{NEIGHBOURS, Neighbours, Profile, StreamMask, Subscription};
 
 /// Further addresses are ignored until some are forgotten.
@@ -21,7 +21,8 @@ pub(super) struct Peer {
     /// When its profile or a push last came.
     pub heard: Time,
     pub pushed: Time,
-    pub wanted_until: [Time; MAX_INTAKES],
+    /// When it was last chosen as a parent for each stream.
+    pub chosen: [Option<Time>; MAX_INTAKES],
     /// The streams for which it was last chosen only because traffic is sparse.
     pub spare: StreamMask,
     /// What it is being asked to push.
@@ -40,6 +41,17 @@ impl Peer {
 
     pub fn live_profile(&self, now: Time) -> Option<&Profile> {
         if now - self.heard < PEER_STALE_AFTER { self.known_profile(now) } else { None }
+    }
+
+    pub fn is_impaired(&self) -> bool {
+        self.profile.as_ref().is_some_and(|profile| profile.is_impaired)
+    }
+
+    /// The streams to take from it. A dropped parent lingers, unless either end's link has no room for that.
+    pub fn wanted(&self, now: Time, is_thin: bool) -> StreamMask {
+        let lingers_for = if is_thin || self.is_impaired() { TICK } else { PARENT_LINGERS_FOR };
+        let wanted = (0..).zip(self.chosen).filter(|(_, at)| at.is_some_and(|at| now - at < lingers_for));
+        wanted.fold(0, |mask, (stream, _)| mask | 1 << stream)
     }
 
     pub fn tell(&mut self, now: Time) {
@@ -77,7 +89,7 @@ impl Peers {
                 profile: None,
                 heard: now,
                 pushed: Time::ZERO,
-                wanted_until: [Time::ZERO; MAX_INTAKES],
+                chosen: [None; MAX_INTAKES],
                 spare: 0,
                 subscription: Subscription::default(),
                 is_child: false,

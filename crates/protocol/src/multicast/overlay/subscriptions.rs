@@ -11,7 +11,7 @@ use crate::config::Tuning;
 use crate::context::Context;
 use crate::event::{Event, RouteCause, Shedding};
 use crate::position::PerIntake;
-use crate::timing::{ALERT_FOR, PARENT_LINGERS_FOR};
+use crate::timing::ALERT_FOR;
 use crate::wire::{LogStanding, Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
 
 impl Overlay {
@@ -20,7 +20,7 @@ impl Overlay {
         neighbours.iter().for_each(|&address| self.learn(now, address));
         self.peers.neighbours.clone_from(neighbours);
         for &address in neighbours.iter().take(tuning.parents.into()) {
-            self.peers.all.entry(address).and_modify(|peer| peer.wanted_until.fill(now + PARENT_LINGERS_FOR));
+            self.peers.all.entry(address).and_modify(|peer| peer.chosen.fill(Some(now)));
         }
     }
 
@@ -53,22 +53,21 @@ impl Overlay {
     pub fn revise(&mut self, now: Time, is_sparse: bool, cx: &mut Context) {
         self.health.review(now);
         self.peers.review(now);
-        let is_thin = self.health.shedding() >= Shedding::FurtherParents;
+        let is_thin = self.health.is_thin();
         let usual_parents = usize::from(cx.tuning().parents.max(1));
         let choices = self.choose(now, if is_thin { 1 } else { usual_parents + usize::from(is_sparse) });
         self.announce(now, &choices, cx);
         self.choices = choices;
 
         for (stream, choice) in self.choices.iter().enumerate() {
-            // A parent that is avoided for its health must be rid of this city's traffic.
-            let sticky = self.sticky_parents[stream].revise(now, choice).filter(|&usual| {
-                let profile = self.peers.all.get(&usual).and_then(|peer| peer.profile.as_ref());
-                !is_thin && profile.is_none_or(|profile| !profile.is_impaired)
+            // A usual parent that is avoided for its health must be rid of this city's traffic.
+            let sticky = self.sticky_parents[stream].revise(now, choice).filter(|usual| {
+                !is_thin && self.peers.all.get(usual).is_some_and(|peer| !peer.is_impaired())
             });
             for parent in choice.parents.iter().chain(&sticky) {
                 let is_spare = choice.parents.get(usual_parents) == Some(parent);
                 self.peers.all.entry(*parent).and_modify(|peer| {
-                    peer.wanted_until[stream] = now + PARENT_LINGERS_FOR;
+                    peer.chosen[stream] = Some(now);
                     peer.spare = peer.spare & !(1 << stream) | StreamMask::from(is_spare) << stream;
                 });
             }
@@ -132,8 +131,7 @@ impl Overlay {
     pub(super) fn renew_subscriptions(&mut self, now: Time, tuning: &Tuning) {
         let slack = self.streams_with(Slack::Everywhere);
         for peer in self.peers.all.values_mut().filter(|_| tuning.push) {
-            let wanted = (0..).zip(peer.wanted_until).filter(|&(_, until)| until > now);
-            let streams = wanted.fold(0, |mask, (stream, _)| mask | 1 << stream);
+            let streams = peer.wanted(now, self.health.is_thin());
             let is_backup =
                 |choice: &Choice| choice.parents.first().is_some_and(|&it| it != peer.contact.address);
             let backup = (0..).zip(&self.choices).filter(|(_, choice)| is_backup(choice));
@@ -155,6 +153,7 @@ impl Overlay {
 mod tests {
     use super::*;
     use crate::config::{City, Config};
+    use crate::timing::PARENT_LINGERS_FOR;
 
     #[test]
     fn a_new_head_subscribes_to_its_nearest_neighbours_before_any_has_answered() {
