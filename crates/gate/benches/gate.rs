@@ -34,6 +34,28 @@ fn apply(gate: &Gate, name: &str, kind: u64, issued_by: Time) {
     println!("{name}: {:.1} million purges/s, {:.1} MiB remembered", rate / 1e6, kept as f64 / 1048576.0);
 }
 
+/// A relay's work in a long catch-up: it sifts each chunk for ten edges like this one in turn.
+fn sift(gate: &Gate) {
+    let started = Instant::now();
+    let filter = gate.held_keys(at(5_500), Time::ZERO).unwrap().filter;
+    println!("filter of the keys: {} KiB in {:?}", filter.as_bytes().len() >> 10, started.elapsed());
+    let (filters, mut room, mut passed) = (vec![filter; 10], [[0; Purge::BYTES]; FRAME_PURGES], 0);
+    let purges: Vec<_> =
+        (0..PURGES as u64).flat_map(|number| Purge::new(key(7, number), false).to_bytes()).collect();
+    let started = Instant::now();
+    for chunk in purges.chunks(256 * size_of_val(&room)) {
+        for (filter, frame) in filters
+            .iter()
+            .flat_map(|it| chunk.chunks(FRAME_PURGES * Purge::BYTES).map(move |frame| (it, frame)))
+        {
+            passed += filter.sift(frame, &mut room).len();
+        }
+    }
+    let rate = (filters.len() * PURGES) as f64 / started.elapsed().as_secs_f64();
+    let percent = 100.0 * passed as f64 / (filters.len() * purges.len()) as f64;
+    println!("sifting, none cached: {:.0} million purges/s, {percent:.1}% pass", rate / 1e6);
+}
+
 fn main() {
     let gate = Gate::new();
     gate.confirm(at(0));
@@ -60,6 +82,7 @@ fn main() {
     println!("reply after 5 s at 40,000/s: checked in {:?} against {} KiB", started.elapsed(), kept >> 10);
 
     let _in_flight = gate.begin_fetch(at(6_000), [key(0, OBJECTS)]);
+    sift(&gate);
     apply(&gate, "catch-up, none cached", 7, at(5_500));
     assert!(stamps.iter().all(Stamp::may_store));
     apply(&gate, "catch-up, all cached", 0, at(5_500));

@@ -313,7 +313,7 @@ impl Edge {
             Some(overlay) => {
                 catch_up.suggest_source(
                     now,
-                    overlay.catch_up_source(now, catch_up.source(), catch_up.busy_sources()),
+                    overlay.catch_up_source(now, catch_up.source(), |it| catch_up.shuns(now, it)),
                     false,
                 );
                 overlay.grantor(now, self.grantors.present())
@@ -373,6 +373,7 @@ impl Edge {
             table_version: self.node.table.installed(),
             frames_repaired: self.node.cx.counters.frames_repaired,
             is_probe,
+            is_slow_relay: self.node.catch_up.is_slow(),
             ..MemberReport::default()
         };
         self.city.report(report)

@@ -308,15 +308,17 @@ pub(crate) const GOAL_KEPT_FOR: Duration = secs(3);
 pub(crate) const LAST_RESORT_AFTER: Duration = secs(25);
 pub(crate) const LAST_RESORT_AT_LATEST: Duration = secs(60);
 pub(crate) const WANTS_INTERVAL: Duration = ms(20);
-pub(crate) const WANTS_KEPT_FOR: Duration = ms(400);
+pub(crate) const WANTS_KEPT_FOR: Duration = secs(1);
 /// The longest that a piece waits to be acknowledged.
 pub(crate) const ACK_DELAY: Duration = ms(2);
-/// A sender that has had no ack for a round trip and this long resends one piece.
+/// A sender that has had no ack for a round trip and this long resends a few pieces.
 pub(crate) const PROBE_AFTER: Duration = ms(8);
 /// A source is kept until it has sent nothing for this long.
 pub(crate) const SOURCE_SILENT_AFTER: Duration = ms(500);
 /// That starts only after this, since the first source to be heard after a heal is seldom the nearest.
 pub(crate) const SOURCE_KEPT_AFTER: Duration = secs(1);
+/// How long a node watches its own reading, before it may call itself too slow to feed others.
+pub(crate) const STRAIN_JUDGED_OVER: Duration = ms(400);
 /// A source that has said that it is busy counts as this much further away.
 pub(crate) const BUSY_SOURCE_HANDICAP: Duration = ms(120);
 /// A node that has wanted nothing for this long, and has no readers, frees its chunks.
@@ -335,7 +337,7 @@ pub(crate) const LONGEST_BACKED_OFF_ROUND_TRIP: Duration = secs(2);
 
 // The promise is 30 s from the heal, and catch-up starts a little after that.
 fits!(LAST_RESORT_AFTER, PEER_STALE_AFTER, GAP_NEEDS_CATCH_UP_AFTER => secs(30));
-fits!(WANTS_INTERVAL.saturating_mul(10) => WANTS_KEPT_FOR);
+fits!(WANTS_INTERVAL.saturating_mul(40) => WANTS_KEPT_FOR);
 fits!(ACK_DELAY => PROBE_AFTER);
 fits!(CHUNK_BURST => TARGET_QUEUEING);
 

@@ -14,6 +14,9 @@ const MAX_PIECES: usize = 4096;
 /// About 450 Mbit/s. A window with room for more would only let pieces pile up ahead of the push.
 const MAX_PIECES_PER_MS: usize = 48;
 
+const LEAST_CAUTION: usize = 2;
+const MOST_CAUTION: usize = 8;
+
 /// How one request began to be answered.
 pub(crate) struct Sample {
     pub round_trip: Duration,
@@ -28,18 +31,22 @@ struct Round {
     late: usize,
     prompt: usize,
     most_on_order: usize,
-    delivered: usize,
-    lost: usize,
 }
 
-/// How many pieces may be on order. It follows delay. Loss here says nothing of congestion, unless most are lost.
+/// How many pieces may be on order. It follows delay. Loss here says nothing of congestion, unless most are lost and the rest queue.
 pub(crate) struct Window {
     pieces: usize,
     least_round_trip: Duration,
-    least_way_back_us: Option<u32>,
+    way_back: QueueGauge,
     round_trip: Duration,
     round: Round,
-    has_shrunk: bool,
+    /// The next round may add one piece for so many. It falls with each round that finds no queue.
+    caution: usize,
+    /// Since these last came to a window's worth.
+    delivered: usize,
+    lost: usize,
+    /// By the latest sample.
+    is_queueing: bool,
 }
 
 impl Window {
@@ -47,10 +54,13 @@ impl Window {
         Self {
             pieces: (INITIAL_PIECES * (1 + round_trip.as_millis() as usize / 20)).min(MAX_PIECES / 4),
             least_round_trip: Duration::MAX,
-            least_way_back_us: None,
+            way_back: QueueGauge::default(),
             round_trip,
             round: Round { began: now + round_trip, ..Round::default() },
-            has_shrunk: false,
+            caution: LEAST_CAUTION,
+            delivered: 0,
+            lost: 0,
+            is_queueing: false,
         }
     }
 
@@ -64,26 +74,35 @@ impl Window {
 
     /// A link that is far too thin shows in this at once, and in delay only by degrees.
     pub fn count_piece(&mut self, is_lost: bool) {
-        *(if is_lost { &mut self.round.lost } else { &mut self.round.delivered }) += 1;
+        *(if is_lost { &mut self.lost } else { &mut self.delivered }) += 1;
+        if self.lost + self.delivered >= self.pieces.max(MIN_PIECES_IN_A_CITY) {
+            if self.lost > self.delivered && self.is_queueing {
+                self.shrink_to(self.delivered.min(self.pieces));
+            }
+            (self.lost, self.delivered) = (0, 0);
+        }
+    }
+
+    fn shrink_to(&mut self, pieces: usize) {
+        let least =
+            if self.least_round_trip < SAME_CITY_ROUND_TRIP { MIN_PIECES_IN_A_CITY } else { MIN_PIECES };
+        (self.pieces, self.caution) = (pieces.max(least), MOST_CAUTION);
     }
 
     pub fn measure(&mut self, now: Time, sample: Sample, on_order: usize) {
         self.round_trip = (self.round_trip * 3 + sample.round_trip) / 4;
-        let is_late = self.queueing(&sample) > TARGET_QUEUEING;
-        *(if is_late { &mut self.round.late } else { &mut self.round.prompt }) += 1;
+        self.is_queueing = self.queueing(&sample) > TARGET_QUEUEING;
+        *(if self.is_queueing { &mut self.round.late } else { &mut self.round.prompt }) += 1;
         self.round.most_on_order = self.round.most_on_order.max(on_order);
         if now - self.round.began < self.round_trip {
             return;
         }
         let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
-        let least =
-            if self.least_round_trip < SAME_CITY_ROUND_TRIP { MIN_PIECES_IN_A_CITY } else { MIN_PIECES };
-        if round.lost > round.delivered {
-            (self.pieces, self.has_shrunk) = ((self.pieces / 2).min(round.delivered).max(least), true);
-        } else if round.late > round.prompt {
-            (self.pieces, self.has_shrunk) = ((self.pieces * 7 / 8).max(least), true);
+        if round.late > round.prompt {
+            self.shrink_to(self.pieces * 7 / 8);
         } else if 2 * round.most_on_order >= self.pieces {
-            let growth = self.pieces.div_ceil(if self.has_shrunk { 8 } else { 2 });
+            let growth = self.pieces.div_ceil(self.caution);
+            self.caution = (self.caution - LEAST_CAUTION).max(LEAST_CAUTION);
             let useful = MAX_PIECES_PER_MS * (self.least_round_trip + TARGET_QUEUEING).as_millis() as usize;
             self.pieces = (self.pieces + growth).min(useful).min(MAX_PIECES);
         }
@@ -93,16 +112,28 @@ impl Window {
     /// requests wait in it however few they are. The round trip bounds the error from the clocks' drift.
     fn queueing(&mut self, sample: &Sample) -> Duration {
         self.least_round_trip = self.least_round_trip.min(sample.round_trip);
-        let least_us = self.least_way_back_us.get_or_insert(sample.way_back_us);
-        let excess_us = sample.way_back_us.wrapping_sub(*least_us).cast_signed().max(0).cast_unsigned();
-        *least_us = sample.way_back_us.wrapping_sub(excess_us);
-        Duration::from_micros(excess_us.into()).min(sample.round_trip - self.least_round_trip)
+        self.way_back.queueing(sample.way_back_us).min(sample.round_trip - self.least_round_trip)
     }
 
     /// Nothing at all has come for a while. That says nothing of the link's rate, so it may grow back quickly.
     pub fn back_off(&mut self) {
-        (self.pieces, self.has_shrunk) = ((self.pieces / 2).max(MIN_PIECES), false);
+        (self.pieces, self.caution) = ((self.pieces / 2).max(MIN_PIECES), LEAST_CAUTION);
         self.round_trip = (self.round_trip * 3 / 2).min(LONGEST_BACKED_OFF_ROUND_TRIP);
+    }
+}
+
+/// Finds how long a datagram has queued, from its delay on two clocks whose offset is unknown.
+#[derive(Default)]
+pub(crate) struct QueueGauge {
+    least_us: Option<u32>,
+}
+
+impl QueueGauge {
+    pub fn queueing(&mut self, delay_us: u32) -> Duration {
+        let least_us = self.least_us.get_or_insert(delay_us);
+        let excess_us = delay_us.wrapping_sub(*least_us).cast_signed().max(0).cast_unsigned();
+        *least_us = delay_us.wrapping_sub(excess_us);
+        Duration::from_micros(excess_us.into())
     }
 }
 

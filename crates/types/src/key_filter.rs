@@ -1,4 +1,4 @@
-use crate::{Fingerprint, Time};
+use crate::{Fingerprint, Purge, Time};
 
 /// About one key in fifty that is not in the set then passes for one that is.
 const BITS_PER_KEY: usize = 10;
@@ -44,10 +44,27 @@ impl KeyFilter {
         u64::from_le_bytes(self.0[word]) & bits == bits
     }
 
+    /// Copies the packed purges that pass to `passed`, which has room for all, and returns them.
+    pub fn sift<'a>(&self, purges: &[u8], passed: &'a mut [[u8; Purge::BYTES]]) -> &'a [u8] {
+        let purges = purges.as_chunks().0;
+        let place = |bytes| self.place(Purge::from_bytes(bytes).fingerprint());
+        // All the words are read first, while the waits for memory can overlap.
+        passed.iter_mut().zip(purges).for_each(|(word, &bytes)| *word = self.0[place(bytes).0]);
+        let mut count = 0;
+        for (index, &bytes) in purges.iter().enumerate() {
+            let bits = place(bytes).1;
+            if u64::from_le_bytes(passed[index]) & bits == bits {
+                passed[count] = bytes;
+                count += 1;
+            }
+        }
+        passed[..count].as_flattened()
+    }
+
     #[inline]
     fn place(&self, key: Fingerprint) -> (usize, u64) {
         let top = key.to_bits() >> (64 - Self::FINGERPRINT_BITS);
-        let bits = [0, 6, 12, 18].iter().fold(0, |bits, shift| bits | 1 << (top >> shift & 63));
+        let bits = 1 << (top & 63) | 1 << (top >> 6 & 63) | 1 << (top >> 12 & 63) | 1 << (top >> 18 & 63);
         (((top * self.0.len() as u64) >> Self::FINGERPRINT_BITS) as usize, bits)
     }
 }

@@ -14,6 +14,7 @@ mod ranges;
 mod reader;
 mod readers;
 mod sieve;
+mod strain;
 mod transport;
 mod upstream;
 
@@ -61,6 +62,8 @@ pub(crate) struct CatchUp {
     upstream: Option<Upstream>,
     /// Sources that have said that they are busy, since this node began to ask.
     busy: Vec<SocketAddr>,
+    /// It has held its readers back, since it began to ask.
+    is_slow: bool,
     next_ask: Time,
     /// Made at most once in each catch-up. The inner `None` is for a cache with too many keys.
     sieve: Option<Option<Sieve>>,
@@ -79,6 +82,7 @@ impl CatchUp {
             source: None,
             upstream: None,
             busy: Vec::new(),
+            is_slow: false,
             next_ask: Time::NEVER,
             sieve: None,
             cache: ChunkCache::default(),
@@ -124,13 +128,23 @@ impl CatchUp {
         self.source.map(|(source, _)| source.address)
     }
 
-    pub fn busy_sources(&self) -> &[SocketAddr] {
-        &self.busy
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
     }
 
-    /// It is taken unless the present source is flowing.
+    /// Whether that node has said that it is busy, or reads from this one. Two nodes can each take the other to be
+    /// nearer to a log.
+    pub fn shuns(&self, now: Time, address: SocketAddr) -> bool {
+        self.busy.contains(&address) || self.readers.streams(now).any(|reader| reader.address == address)
+    }
+
+    /// A source that is flowing is kept. One that is shunned is left, but only for one that is not.
     pub fn suggest_source(&mut self, now: Time, best: Option<Source>, is_in_city: bool) {
-        let is_kept = |it: &Upstream| it.is_flowing(now) && !self.busy_sources().contains(&it.source.address);
+        let is_shunned = |source: Source| self.shuns(now, source.address);
+        let is_kept = |it: &Upstream| match is_shunned(it.source) {
+            true => best.is_none_or(is_shunned) && !it.is_silent(now),
+            false => it.is_flowing(now),
+        };
         if !self.upstream.as_ref().is_some_and(is_kept) {
             self.source = best.map(|source| (source, is_in_city));
             if let Some((upstream, best)) = self.upstream.as_mut().zip(best)
@@ -204,7 +218,13 @@ impl CatchUp {
             Body::SieveWanted => upstream?.upload(now, self.sieve.as_ref()?.as_ref()?, cx),
             Body::ChunkPiece(piece) => {
                 let bundle = match upstream {
-                    Some(upstream) => upstream.handle_piece(now, (piece, tail), cx, network),
+                    Some(upstream) => {
+                        let full_mbit_s = cx.tuning().catch_up_root_mbit_s;
+                        let is_strained =
+                            upstream.strain.notice_piece(now, piece.sent_us, tail.len(), full_mbit_s);
+                        self.is_slow |= is_strained && !self.readers.is_empty();
+                        upstream.handle_piece(now, (piece, tail), cx, network)
+                    }
                     None => self.handle_sieve_piece(now, (from, piece, tail), cx, network),
                 };
                 return self.handle_bundle(from, bundle?, streams, cx);
@@ -249,7 +269,7 @@ impl CatchUp {
         if !reader.from_source.is_empty() {
             self.start_asking(now);
         }
-        if self.readers.is_one_too_many(from) {
+        if self.is_slow || self.readers.is_one_too_many(now, from) {
             cx.outbox.send(from, &Body::ChunkBusy, network);
         }
     }
@@ -342,7 +362,7 @@ impl CatchUp {
         self.readers.expire(now);
         self.log_reads.expire(now);
         if self.upstream.take_if(|upstream| now - upstream.last_asked > CATCH_UP_IDLE_AFTER).is_some() {
-            self.busy.clear();
+            (self.busy, self.is_slow) = (Vec::new(), false);
         }
         if self.upstream.is_none() && self.readers.is_empty() {
             self.cache.clear();

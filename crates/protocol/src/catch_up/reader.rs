@@ -107,19 +107,19 @@ impl Reader {
         matches!(self.sifting, Sifting::Off | Sifting::On(_))
     }
 
-    /// Starts a chunk that is at hand, if there is room for one. Returns whether it did.
-    pub fn start_chunk(&mut self, cache: &ChunkCache, streams: &Streams, counters: &mut Counters) -> bool {
+    /// Starts a chunk that is at hand, if there is room for one. The history comes first, or it would
+    /// wait for every turn of the carousel.
+    pub fn start_chunk(&mut self, cache: &ChunkCache, streams: &Streams, counters: &mut Counters) {
         if !self.is_ready() || !self.sender.is_starved() {
-            return false;
+            return;
         }
-        let Some(chunk) = self.advance(cache).cloned().or_else(|| self.cut_from_history(streams)) else {
-            return false;
+        let Some(chunk) = self.cut_from_history(streams).or_else(|| self.advance(cache).cloned()) else {
+            return;
         };
         self.wanted.remove(chunk.stream, chunk.span);
         self.advance(cache);
         let sifted = if let Sifting::On(sieve) = &self.sifting { sieve.sift(&chunk, counters) } else { None };
         self.sender.push(sifted.unwrap_or(chunk));
-        true
     }
 
     fn cut_from_history(&self, streams: &Streams) -> Option<Chunk> {

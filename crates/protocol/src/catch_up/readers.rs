@@ -12,7 +12,7 @@ use crate::config::Tuning;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::Streams;
-use crate::timing::{CHUNK_BURST, CHUNK_BURST_PER_READER, WANTS_KEPT_FOR};
+use crate::timing::{CHUNK_BURST, CHUNK_BURST_PER_READER, WANTS_INTERVAL, WANTS_KEPT_FOR};
 use crate::wire::{ChunkKey, ChunkWants};
 
 const MAX_READERS: usize = 256;
@@ -90,11 +90,15 @@ impl Readers {
         Some(reader)
     }
 
+    /// Those that are taking a long run of whole chunks. One that has moved on soon stops counting.
+    pub fn streams(&self, now: Time) -> impl Iterator<Item = &Reader> + Clone {
+        let is_present = move |reader: &&Reader| now - reader.heard < WANTS_INTERVAL * 4;
+        self.all.iter().filter(is_present).filter(|it| it.is_far_behind && matches!(it.sifting, Sifting::Off))
+    }
+
     /// The nearest are kept, since the others have more sources to choose from.
-    pub fn is_one_too_many(&self, address: SocketAddr) -> bool {
-        let streams =
-            self.all.iter().filter(|reader| reader.is_far_behind && matches!(reader.sifting, Sifting::Off));
-        let ranks = streams.map(|reader| (reader.round_trip, reader.address));
+    pub fn is_one_too_many(&self, now: Time, address: SocketAddr) -> bool {
+        let ranks = self.streams(now).map(|reader| (reader.round_trip, reader.address));
         let own = ranks.clone().find(|&(_, other)| other == address);
         own.is_some_and(|own| ranks.filter(|&other| other < own).count() >= self.most_streams)
     }

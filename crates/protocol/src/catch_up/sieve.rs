@@ -3,7 +3,7 @@
 use larkspur_types::{HeldKeys, KeyFilter, Purge};
 
 use super::chunk::{Chunk, Draft};
-use crate::frame::{FrameRef, Payload};
+use crate::frame::{FrameRef, MAX_STORED_FRAME_PURGES, Payload};
 use crate::status::Counters;
 use crate::streams::Streams;
 use crate::wire::{Bundle, Cutoff, append};
@@ -42,22 +42,21 @@ impl Sieve {
     pub fn sift(&self, chunk: &Chunk, counters: &mut Counters) -> Option<Chunk> {
         let cutoff = self.cutoffs.get(usize::from(chunk.stream))?;
         let header = Bundle::Sifted { id: self.id, whole_bytes: chunk.bytes() as u32 };
-        let (mut sifted, mut kept) = (Draft::new(chunk.stream, &header), Vec::new());
+        let (mut sifted, mut room) =
+            (Draft::new(chunk.stream, &header), [[0; Purge::BYTES]; MAX_STORED_FRAME_PURGES]);
         let mut emptied: Option<FrameRef> = None;
         for frame in chunk.frames() {
             if !cutoff.admits(frame.stamp()) {
                 return None;
             }
             counters.purges_sifted += frame.purges().len() as u64;
-            kept.clear();
-            let passed = frame.purges().filter(|purge| self.filter.may_contain(purge.fingerprint()));
-            passed.map(Purge::to_bytes).for_each(|bytes| kept.push(bytes));
-            // One that covers others already stays apart, since its span may mean that an era begins.
+            let kept = self.filter.sift(frame.payload.0, &mut room);
+            // One that covers others already may span epochs, and stays apart so that the rest can be counted.
             let stays_apart = frame.skipped > 0;
             emptied.take_if(|_| stays_apart).into_iter().for_each(|frame| sifted.add(frame));
             let skipped = emptied.take().map_or(frame.skipped, |before| before.skipped + 1);
             match stays_apart || !kept.is_empty() {
-                true => sifted.add(FrameRef { skipped, payload: Payload(kept.as_flattened()), ..frame }),
+                true => sifted.add(FrameRef { skipped, payload: Payload(kept), ..frame }),
                 false => emptied = Some(FrameRef { skipped, payload: Payload(&[]), ..frame }),
             }
         }

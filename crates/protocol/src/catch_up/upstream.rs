@@ -4,6 +4,7 @@ use larkspur_types::Time;
 
 use super::ranges::Ranges;
 use super::sieve::Sieve;
+use super::strain::Strain;
 use super::transport::{Receiver, Sender};
 use crate::contact::Source;
 use crate::context::Context;
@@ -18,6 +19,7 @@ pub(super) struct Upstream {
     /// When the last piece came, or the first ask went.
     pub last_heard: Time,
     pub last_asked: Time,
+    pub strain: Strain,
     receiver: Receiver,
     upload: Option<Sender<Vec<u8>>>,
 }
@@ -29,6 +31,7 @@ impl Upstream {
             began: now,
             last_heard: now,
             last_asked: now,
+            strain: Strain::default(),
             receiver: Receiver::default(),
             upload: None,
         }
@@ -36,7 +39,11 @@ impl Upstream {
 
     /// Such a source is kept, since catch-up's own queues lengthen the round trips that rank sources.
     pub fn is_flowing(&self, now: Time) -> bool {
-        self.last_heard - self.began > SOURCE_KEPT_AFTER && now - self.last_heard < SOURCE_SILENT_AFTER
+        self.last_heard - self.began > SOURCE_KEPT_AFTER && !self.is_silent(now)
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        now - self.last_heard > SOURCE_SILENT_AFTER
     }
 
     pub fn bytes(&self) -> usize {
@@ -57,6 +64,7 @@ impl Upstream {
         spans.truncate(MAX_LISTED_SPANS);
         self.upload.take_if(|_| sieve.is_none());
         self.last_asked = now;
+        self.receiver.repeat_ack(now);
         let round_trip_ms = u16::try_from(self.source.round_trip.as_millis()).unwrap_or(u16::MAX);
         let wants = ChunkWants { spans, hops, sieve: sieve.map(|sieve| sieve.id), round_trip_ms };
         cx.outbox.send(self.source.address, &Body::ChunkWants(wants), network);

@@ -156,9 +156,9 @@ impl Backfill {
             })
             .collect();
         direct.sort_by_key(|&(standing_us, source)| {
-            (standing_us, catch_up.busy_sources().contains(&source.address), source.round_trip)
+            (standing_us, catch_up.shuns(now, source.address), source.round_trip)
         });
-        let indirect = overlay.catch_up_source(now, catch_up.source(), catch_up.busy_sources());
+        let indirect = overlay.catch_up_source(now, catch_up.source(), |it| catch_up.shuns(now, it));
         let choices: Vec<Source> = direct.into_iter().map(|(_, source)| source).chain(indirect).collect();
         match catch_up.stalled_for(now) {
             Duration::ZERO if lacking.is_none() => self.stalls = 0,

@@ -106,6 +106,7 @@ fn ask() -> Body {
             is_probe: false,
             hands_over: false,
             is_leaving: true,
+            is_slow_relay: false,
             misses: Score(9),
             blames_head: true,
         }),

@@ -3,6 +3,7 @@
 //! Every part runs this same course. It works out its own share from the plan, and gives the others
 //! nothing but measurements.
 
+mod ballast;
 mod census;
 mod clocks;
 mod findings;
@@ -147,6 +148,8 @@ async fn run(
     if let Some(operators) = &operators {
         operators.prepare().await?;
     }
+    ballast::load(&stage, fleet).await?;
+    team.barrier().await?;
     stage.set_zero(team.spread(Some(now_us() + LEAD_US - plan.start_us)).await?);
     notes.extend(schedule_faults(&stage, fleet)?);
 

@@ -12,6 +12,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use larkspur_service::http::listen_shared;
 use tokio::net::TcpListener;
 
+use super::ballast::{self, BALLAST_HEADER};
 use super::stage::Stage;
 use super::team::Team;
 use crate::machine_time::now_us;
@@ -23,6 +24,8 @@ pub const OBJECT_HEADER: &str = "lab-object";
 pub const DELAY_HEADER: &str = "lab-delay-us";
 /// In a reply, a 304 too: when the request came, on this machine's clock.
 pub const STAMP_HEADER: &str = "lab-stamp-us";
+
+const LIFETIME: &str = "public, max-age=31536000";
 
 /// All edges have one table of publishers, so every machine's origin takes the same loopback address.
 pub async fn start(stage: Arc<Stage>, part: usize, team: &mut Team) -> Result<SocketAddr> {
@@ -41,13 +44,17 @@ fn router(stage: Arc<Stage>) -> Router {
 
 async fn answer(stage: &Stage, request: HeaderMap) -> Option<Response> {
     let number = |name| request.get(name)?.to_str().ok()?.parse::<u64>().ok();
+    if let Some(first_key) = number(BALLAST_HEADER) {
+        let headers = [("cache-control", LIFETIME.to_owned()), ("surrogate-key", ballast::tags(first_key))];
+        return Some((headers, "ballast").into_response());
+    }
     let object = stage.plan.readers.objects.get(number(OBJECT_HEADER)? as usize)?;
     let (stamp_us, version) = (now_us(), object.version_at(stage.now_us()));
     let etag = HeaderValue::try_from(format!("\"{version}\"")).ok()?;
     let unchanged = request.get(IF_NONE_MATCH) == Some(&etag);
     let mut headers = HeaderMap::new();
     headers.insert(ETAG, etag);
-    headers.insert(CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000"));
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static(LIFETIME));
     headers.insert(STAMP_HEADER, stamp_us.into());
     if let Some(tag) = &object.tag {
         headers.insert("surrogate-key", tag.parse().ok()?);

@@ -86,6 +86,13 @@ impl Receiver {
         self.unacked.get_or_insert((0, now)).0 += 1;
     }
 
+    /// Has the last ack sent again, since under heavy loss the sender may have had none of them.
+    pub fn repeat_ack(&mut self, now: Time) {
+        if !self.open.is_empty() {
+            self.unacked.get_or_insert((0, now));
+        }
+    }
+
     pub fn due(&self) -> Time {
         match self.unacked {
             None => Time::NEVER,

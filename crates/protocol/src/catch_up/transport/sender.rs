@@ -14,6 +14,8 @@ use crate::wire::{Body, CHUNK_PIECE_BYTES, ChunkAck, ChunkPiece, Outbox};
 /// Across an ocean at 10% loss a bundle takes three round trips, and this much is unfinished at full speed.
 pub(super) const MAX_UNFINISHED_BYTES: usize = 12 << 20;
 
+const PROBE_PIECES: usize = 8;
+
 struct Unfinished<B> {
     bundle: B,
     pieces_left: usize,
@@ -32,13 +34,15 @@ pub struct Sender<B> {
     /// The same the other way round, without those that are taken for lost.
     in_flight: BTreeMap<u64, u64>,
     lost: VecDeque<u64>,
+    /// To be resent whatever the window says.
+    probes: Vec<u64>,
     last_sent_us: u64,
     newest_acked_us: u64,
 }
 
 impl<B: AsRef<[u8]>> Sender<B> {
     pub fn new(now: Time, to: Source, channel: u32) -> Self {
-        let (bundles, unacked, in_flight, lost) = Default::default();
+        let (bundles, unacked, in_flight, lost, probes) = Default::default();
         Self {
             to: to.address,
             channel,
@@ -49,6 +53,7 @@ impl<B: AsRef<[u8]>> Sender<B> {
             unacked,
             in_flight,
             lost,
+            probes,
             last_sent_us: 0,
             newest_acked_us: 0,
         }
@@ -102,7 +107,7 @@ impl<B: AsRef<[u8]>> Sender<B> {
     }
 
     /// When the oldest piece in flight counts as lost, and whether that is known from a later one's arrival.
-    /// If not, the receiver may only be slow, so one piece at a time probes it.
+    /// If not, the receiver may only be slow, so only a few are resent, as probes.
     fn next_loss(&self) -> Option<(Time, bool)> {
         let (&sent_us, _) = self.in_flight.first_key_value()?;
         let round_trip = self.window.round_trip();
@@ -114,7 +119,8 @@ impl<B: AsRef<[u8]>> Sender<B> {
 
     /// When there will be a piece to send, if no ack comes and no bundle is pushed.
     pub fn due(&self) -> Time {
-        match self.has_room() && !(self.lost.is_empty() && self.unsent.is_empty()) {
+        match !self.probes.is_empty() || self.has_room() && !(self.lost.is_empty() && self.unsent.is_empty())
+        {
             true => Time::ZERO,
             false => self.next_loss().map_or(Time::NEVER, |(due, _)| due),
         }
@@ -122,15 +128,17 @@ impl<B: AsRef<[u8]>> Sender<B> {
 
     fn take_piece(&mut self, now: Time) -> Option<u64> {
         while let Some((_, is_overtaken)) = self.next_loss().filter(|&(due, _)| due <= now) {
-            let (_, piece) = self.in_flight.pop_first()?;
+            let pieces = std::iter::from_fn(|| self.in_flight.pop_first()).map(|(_, piece)| piece);
             if !is_overtaken {
-                return Some(piece);
+                self.probes.extend(pieces.take(PROBE_PIECES));
+                break;
             }
+            self.lost.extend(pieces.take(1));
             self.window.count_piece(true);
-            self.lost.push_back(piece);
         }
-        if !self.has_room() {
-            return None;
+        self.probes.retain(|piece| self.unacked.contains_key(piece));
+        if !self.probes.is_empty() || !self.has_room() {
+            return self.probes.pop();
         }
         let mut lost = std::iter::from_fn(|| self.lost.pop_front());
         lost.find(|piece| self.unacked.contains_key(piece)).or_else(|| self.unsent.next())

@@ -16,6 +16,8 @@ const MAX_MEMBERS: usize = 8192;
 const CATCH_UP_FAN_OUT: usize = 2;
 /// A relay and those that it sifts for.
 const CATCH_UP_RUN: usize = 11;
+/// Each change of relay costs time, and where several are slow the rest may well be.
+const CATCH_UP_RELAYS_TRIED: usize = 4;
 const ROOT: usize = 0;
 
 struct Entry {
@@ -186,9 +188,10 @@ impl Roster {
     }
 
     fn catch_up_relay(&self, run: usize) -> SocketAddr {
-        let members = &self.by_address[run * CATCH_UP_RUN..];
-        let is_able = |address: &&SocketAddr| self.is_fit(&self.entries[self.places[address]]);
-        *members.iter().take(CATCH_UP_RUN).find(is_able).unwrap_or(&members[0])
+        let candidates = self.by_address[run * CATCH_UP_RUN..].iter().take(CATCH_UP_RELAYS_TRIED);
+        let is_able = |entry: &Entry| self.is_fit(entry) && !entry.report.is_slow_relay;
+        let able = candidates.clone().find(|address| is_able(&self.entries[self.places[address]]));
+        able.or(candidates.last()).copied().unwrap_or(self.head)
     }
 
     fn rank(&self, address: SocketAddr) -> usize {

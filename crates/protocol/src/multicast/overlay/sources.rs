@@ -50,14 +50,14 @@ impl Overlay {
         &self,
         now: Time,
         present: Option<SocketAddr>,
-        busy: &[SocketAddr],
+        is_shunned: impl Fn(SocketAddr) -> bool,
     ) -> Option<Source> {
         let routes = self.choices.iter().filter_map(|choice| choice.route.as_ref());
         let own_us = log_distance_us(routes)?;
         let nearer = self.peers.live(now).filter_map(|(contact, profile)| {
             let their_us =
                 log_distance_us(profile.routes.iter().flatten()).filter(|&cost_us| cost_us < own_us)?;
-            let handicap = BUSY_SOURCE_HANDICAP * u32::from(busy.contains(&contact.address));
+            let handicap = BUSY_SOURCE_HANDICAP * u32::from(is_shunned(contact.address));
             let score_us = (contact.round_trip() + handicap).as_micros() + u128::from(their_us / 4);
             Some((if Some(contact.address) == present { score_us * 7 / 8 } else { score_us }, contact))
         });
