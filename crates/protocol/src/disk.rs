@@ -9,9 +9,6 @@ use crate::frame::Frame;
 use crate::position::{PerIntake, Positions};
 use crate::span::{Span, SpanSet};
 
-/// Catch-up reads a stream in spans that start at a multiple of this many positions.
-pub const CHUNK_FRAMES: u64 = 256;
-
 /// The newest epoch that an intake is known to have claimed. It doubles as that intake's crash count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fence {
@@ -36,6 +33,13 @@ pub struct EraMarks {
     /// A bit for each index that has been claimed from another address than the configured one, and has not
     /// been held from the configured one since.
     pub moved: u16,
+}
+
+impl ClockReading {
+    /// When the frame was sealed.
+    pub(crate) fn of<P>(frame: &Frame<P>) -> Self {
+        Self { epoch: frame.position.epoch(), micros: frame.stamp_us }
+    }
 }
 
 /// The small state that is saved whole. The latest copy replaces earlier ones.

@@ -3,7 +3,6 @@ use std::sync::Arc;
 use larkspur_types::Purge;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{CHUNK_FRAMES, ClockReading};
 use crate::position::{Position, Positions};
 use crate::span::Span;
 
@@ -11,6 +10,9 @@ use crate::span::Span;
 pub const MAX_FRAME_PURGES: usize = 140;
 /// Logs may hold frames this large, which travel in fragments.
 pub const MAX_STORED_FRAME_PURGES: usize = 160;
+
+/// Catch-up reads a stream in spans that start at a multiple of this many positions.
+pub const CHUNK_FRAMES: u64 = 256;
 
 /// The purges that one intake took in a millisecond or two.
 ///
@@ -60,10 +62,6 @@ impl<P: AsRef<[u8]>> Frame<P> {
     pub fn positions(&self) -> impl Iterator<Item = Position> + use<P> {
         let skipped = if self.skipped < CHUNK_FRAMES { self.skipped } else { 0 };
         (self.position.0.saturating_sub(skipped)..=self.position.0).map(Position)
-    }
-
-    pub fn stamp(&self) -> ClockReading {
-        ClockReading { epoch: self.position.epoch(), micros: self.stamp_us }
     }
 
     pub fn purges(&self) -> impl ExactSizeIterator<Item = Purge> + Clone {

@@ -1,7 +1,6 @@
 use std::sync::Arc;
 
-use crate::disk::CHUNK_FRAMES;
-use crate::frame::{Frame, FrameRef};
+use crate::frame::{CHUNK_FRAMES, Frame, FrameRef};
 use crate::span::Span;
 use crate::wire::{Bundle, append, chunk_frames};
 

@@ -3,6 +3,7 @@
 use larkspur_types::{HeldKeys, KeyFilter, Purge};
 
 use super::chunk::{Chunk, Draft};
+use crate::disk::ClockReading;
 use crate::frame::{FrameRef, MAX_STORED_FRAME_PURGES, Payload};
 use crate::status::Counters;
 use crate::streams::Streams;
@@ -46,7 +47,7 @@ impl Sieve {
             (Draft::new(chunk.stream, &header), [[0; Purge::BYTES]; MAX_STORED_FRAME_PURGES]);
         let mut emptied: Option<FrameRef> = None;
         for frame in chunk.frames() {
-            if !cutoff.admits(frame.stamp()) {
+            if !cutoff.admits(ClockReading::of(&frame)) {
                 return None;
             }
             counters.purges_sifted += frame.purges().len() as u64;

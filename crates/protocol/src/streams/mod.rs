@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::disk::{CHUNK_FRAMES, Stored};
-use crate::frame::{Frame, FrameRef, Payload, PayloadPool};
+use crate::disk::{ClockReading, Stored};
+use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, Payload, PayloadPool};
 use crate::position::{PerIntake, Position, Positions};
 use crate::span::{Span, SpanSet};
 use crate::timing::{DATES_KEPT_FOR, FRAME_FRESH_FOR};
@@ -102,7 +102,7 @@ impl Streams {
             return None;
         }
         stream.held.insert(span);
-        let stamp = frame.stamp();
+        let stamp = ClockReading::of(&frame);
         stream.clock.observe(now, StreamTime { reading: stamp, age_ms: late.millis() });
         let frame = self.1.as_ref().map_or_else(|| frame.owned(), |pool| frame.with(pool.share(frame)));
         let issued_by = stream.clock.date(now, stamp);
@@ -127,7 +127,8 @@ impl Streams {
         let frame = if is_applied { FrameRef { payload: Payload(&[]), ..frame } } else { frame };
         held.insert(span);
         history.raise_floor(frame.position);
-        let (issued_by, overtook) = (clock.date(now, frame.stamp()), Span { through: span.after, ..span });
+        let (issued_by, overtook) =
+            (clock.date(now, ClockReading::of(&frame)), Span { through: span.after, ..span });
         Some(Arrival { frame: frame.owned(), issued_by, late: now - issued_by, overtook })
     }
 

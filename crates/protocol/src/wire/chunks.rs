@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::datagram::MAX_WHOLE_BYTES;
-use crate::disk::{CHUNK_FRAMES, ClockReading};
+use crate::disk::ClockReading;
+use crate::frame::CHUNK_FRAMES;
 use crate::position::Position;
 use crate::span::Span;
 
