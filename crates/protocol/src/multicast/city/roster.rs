@@ -188,10 +188,10 @@ impl Roster {
     }
 
     fn catch_up_relay(&self, run: usize) -> SocketAddr {
-        let candidates = self.by_address[run * CATCH_UP_RUN..].iter().take(CATCH_UP_RELAYS_TRIED);
+        let mut candidates = self.by_address[run * CATCH_UP_RUN..].iter().take(CATCH_UP_RELAYS_TRIED);
         let is_able = |entry: &Entry| self.is_fit(entry) && !entry.report.is_slow_relay;
         let able = candidates.clone().find(|address| is_able(&self.entries[self.places[address]]));
-        able.or(candidates.last()).copied().unwrap_or(self.head)
+        able.or(candidates.next_back()).copied().unwrap_or(self.head)
     }
 
     fn rank(&self, address: SocketAddr) -> usize {
