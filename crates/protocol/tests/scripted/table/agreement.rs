@@ -20,7 +20,7 @@ fn outcome(net: &mut Net, ticket: Ticket) -> Result<u64, TableRefusal> {
 fn without_a_proposal_nothing_is_written_sent_or_installed() {
     let mut net = Net::new(3);
     let packets = net.record(|net| _ = net.add_city::<2>("north"));
-    assert!(packets.iter().all(|packet| packet.kind() < kind::TABLE_REQUEST));
+    assert!(packets.iter().all(|packet| !matches!(packet.kind(), kind::TABLE_REQUEST | kind::TABLE_PIECE)));
     assert!((0..3).all(|intake| net.takes_tokens(intake) && net[intake].host.disk.table.is_empty()));
 }
 
