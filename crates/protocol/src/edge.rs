@@ -81,6 +81,7 @@ impl Edge {
                 node.leases.handle_leave(incarnation, has_holders);
                 city.handle_leave(from);
             }
+            Body::Progress(nonce, report) => node.leases.record(now, (from, nonce), &report),
             Body::Peers(peers) => city.handle_peers(now, peers),
             Body::Advice(advice) => city.handle_advice(advice),
             Body::Cities { rows, hops_left } => {
@@ -309,21 +310,21 @@ impl Edge {
     /// A head chooses among other cities whom to ask for chunks and for confirmations. A member is told.
     fn choose_sources(&mut self, now: Time) {
         let catch_up = &mut self.node.catch_up;
-        let grantor = match self.city.overlay() {
+        let grantors = match self.city.overlay() {
             Some(overlay) => {
                 catch_up.suggest_source(
                     now,
                     overlay.catch_up_source(now, catch_up.source(), |it| catch_up.shuns(now, it)),
                     false,
                 );
-                overlay.grantor(now, self.grantors.present())
+                overlay.grantors(now, self.grantors.present())
             }
             None => {
                 catch_up.suggest_source(now, self.city.assigned_catch_up_source(), true);
-                self.city.assigned_grantor(now)
+                [self.city.assigned_grantor(now), None]
             }
         };
-        self.grantors.choose(now, grantor, &mut self.node.cx.events);
+        self.grantors.choose(now, grantors, &mut self.node.cx.events);
         self.grantors.release(now, |present| self.node.leases.release_all_but(now, present));
     }
 
@@ -331,6 +332,7 @@ impl Edge {
         let is_sparse = self.node.multicast.is_sparse();
         let mut turns = self.city.turns(now, is_sparse, self.grantors.present(), &mut self.node.cx);
         turns.extend(self.grantors.take_due_reports(now).map(Turn::plain));
+        let asks_grantor = turns.iter().any(|turn| Some(turn.address) == self.grantors.present());
         for Turn { address, wants_peers, is_probe } in turns {
             let (subscribe, is_far) = self.city.subscription(address);
             let is_to_head = is_probe || self.city.followed_head() == Some(address);
@@ -345,13 +347,17 @@ impl Edge {
             };
             self.node.send_ask(address, ask, network);
         }
+        if self.city.is_head() && !asks_grantor {
+            let node = &mut self.node;
+            self.grantors.tell_progress(now, node.progress(), &mut node.leases, &mut node.cx, network);
+        }
     }
 
     fn profile(&self, now: Time) -> Option<Profile> {
         self.city.profile(self.node.leases.own().fresh_depth(now))
     }
 
-    /// Only the present grantor and former ones are sent one.
+    /// Only the present grantor, former ones and the spare are sent one.
     fn holder_report(&mut self, now: Time, to: SocketAddr) -> Option<HolderReport> {
         let (awaits_era, node) = (self.awaits_era(), &mut self.node);
         // An edge that is far behind could not use a lease, and receipts would wait for it to run out.

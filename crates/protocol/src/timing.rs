@@ -174,6 +174,11 @@ fits!(SAVE_TIMEOUT => WRITE_OFF_INTERVAL);
 
 /// A grantor whose confirmation is older than this is passed over for one with a fresher one.
 pub(crate) const CONFIRMATION_FRESH_FOR: Duration = ms(2500);
+/// An intake with an older confirmation says that it lags, and its heads turn to another. So do those that have had
+/// no answer for the shorter time.
+pub(crate) const GRANTOR_LAGS_AFTER: Duration = ms(500);
+pub(crate) const GRANTOR_OVERDUE_AFTER: Duration = ms(200);
+pub(crate) const SPARE_GRANTOR_INTERVAL: Duration = ms(200);
 /// A head keeps its grantor unless another is nearer by this much.
 pub(crate) const GRANTOR_HYSTERESIS: Duration = ms(20);
 pub(crate) const FORMER_GRANTOR_INTERVAL: Duration = ms(100);
@@ -203,6 +208,8 @@ fits!(CONFIRMATION_FRESH_FOR, HEAD_ISOLATED_AFTER => lease_term(STALENESS_BOUND)
 fits!(lease_wait(STALENESS_BOUND), HOUSEKEEPING_INTERVAL => FORMER_GRANTOR_KEPT_FOR);
 // The lowest bound that a publisher may choose outlasts a change of head.
 fits!(ASK_HEAD.interval, SUSPECT_AFTER, DEAD_AFTER, PARENT_LINGERS_FOR => lease_term(LEAST_STALENESS_BOUND));
+// And a change of grantor, with as long again for the way down to the members.
+fits!(GRANTOR_LAGS_AFTER.saturating_mul(2), SPARE_GRANTOR_INTERVAL => lease_term(LEAST_STALENESS_BOUND));
 fits!(PEER_CLOCK_RESOLUTION => REPORT_INTERVAL);
 
 // ---- Receipts' counts ----

@@ -27,6 +27,7 @@ pub struct Report {
     pub table: Registers,
     pub progress: Progress,
     pub settled: Progress,
+    pub circle: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]

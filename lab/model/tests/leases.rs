@@ -237,6 +237,7 @@ fn each_rule_for_releasing_a_grantor_is_needed() {
 #[test]
 fn each_rule_among_the_intakes_is_needed() {
     assert_needed(Rule::AskersCounted, DONE_IS_TRUE, line_of_intakes());
+    assert_needed(Rule::SameCircle, DONE_IS_TRUE, line_of_intakes());
     assert_needed(Rule::MajoritySettles, DONE_IS_TRUE, line_of_intakes());
     assert_needed(Rule::RecoveryGuard, DONE_IS_TRUE, restarting(&[1], line_of_intakes()));
     assert_needed(Rule::Witness, DONE_IS_TRUE, Bounds { clock: Clock::Leaps(1), ..line_of_intakes() });

@@ -22,7 +22,7 @@ use crate::position::{Positions, Progress};
 use crate::replication::{Recovery, Replication};
 use crate::status::{IntakeStatus, Receipt, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
-use crate::timing::{FAILED_POLL_INTERVAL, LONG_HISTORY, TICK};
+use crate::timing::{FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, LONG_HISTORY, TICK, next_beat};
 use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
 
@@ -37,6 +37,7 @@ pub struct Intake {
     cities: CityCounts,
     capacity: Capacity,
     next_tick: Time,
+    next_count: Time,
 }
 
 impl Intake {
@@ -57,6 +58,7 @@ impl Intake {
             receipts,
             cities: CityCounts::default(),
             next_tick: now,
+            next_count: now,
             node,
             overlay,
             table,
@@ -89,6 +91,7 @@ impl Intake {
                 node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, join, from)), host)
             }
             Body::Leave { incarnation, has_holders } => node.leases.handle_leave(incarnation, has_holders),
+            Body::Progress(nonce, report) => node.leases.record(now, (from, nonce), &report),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links((from, &links), &mut node.cx, host),
             Body::Advice(advice) => overlay.handle_advice(advice),
@@ -134,6 +137,8 @@ impl Intake {
         let epoch = if replication.is_recovered() { replication.quorum().epoch() } else { 0 };
         let role = OverlayRole::Intake { index: replication.index(), epoch };
         let depth = self.node.leases.own().fresh_depth(now).filter(|_| replication.is_recovered());
+        let is_lagging = self.node.leases.own().age(now) > Some(GRANTOR_LAGS_AFTER);
+        let depth = depth.map(|_| u8::from(is_lagging));
         let log = depth.map(|_| replication.log_standing(now));
         (!replication.is_superseded()).then(|| self.overlay.profile(role, depth, log))
     }
@@ -234,12 +239,22 @@ impl Intake {
             self.tick(now, host);
         }
         self.use_disk(now, host);
+        self.count_progress(now);
         let (node, overlay) = (&mut self.node, &self.overlay);
         let table_due =
             self.table.poll(now, (&self.replication, self.receipts.done().table), overlay, node, host);
-        let applied = (self.receipts.progress(), self.receipts.settled());
+        let applied = (self.receipts.progress(), self.receipts.settled(), self.receipts.circle());
         self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
         seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
+    }
+
+    /// Progress passes through three counts on its way to a receipt, so it does not wait for ticks.
+    fn count_progress(&mut self, now: Time) {
+        if self.next_count <= now {
+            self.next_count = next_beat(now);
+            let progress = self.node.leases.progress(self.node.progress());
+            self.receipts.count(progress, self.replication.quorum());
+        }
     }
 
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {

@@ -2,10 +2,12 @@ use std::net::SocketAddr;
 
 use larkspur_types::Time;
 
+use super::Leases;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::event::{Event, Events};
-use crate::timing::{FORMER_GRANTOR_INTERVAL, FORMER_GRANTOR_KEPT_FOR};
+use crate::position::Progress;
+use crate::timing::{FORMER_GRANTOR_INTERVAL, FORMER_GRANTOR_KEPT_FOR, SPARE_GRANTOR_INTERVAL};
 use crate::wire::Body;
 
 const MAX_FORMER: usize = 8;
@@ -26,6 +28,11 @@ pub(crate) struct Grantors {
     present: Option<SocketAddr>,
     former: Vec<Former>,
     next_report: Time,
+    /// It grants nothing. But its answers show its clock, so its first grant can be dated as soon as it is needed.
+    spare: Option<SocketAddr>,
+    next_spare_ask: Time,
+    /// The progress that was last sent between asks.
+    told: Progress,
 }
 
 impl Grantors {
@@ -35,14 +42,15 @@ impl Grantors {
 
     /// The present one first.
     pub fn all(&self) -> impl Iterator<Item = SocketAddr> {
-        self.present.into_iter().chain(self.former())
+        self.present.into_iter().chain(self.former()).chain(self.spare)
     }
 
     fn former(&self) -> impl Iterator<Item = SocketAddr> {
         self.former.iter().map(|former| former.address)
     }
 
-    pub fn choose(&mut self, now: Time, grantor: Option<SocketAddr>, events: &mut Events) {
+    pub fn choose(&mut self, now: Time, [grantor, spare]: [Option<SocketAddr>; 2], events: &mut Events) {
+        self.spare = spare;
         if self.present != grantor {
             events.emit(now, Event::GrantorChanged { grantor });
             if let Some(address) = std::mem::replace(&mut self.present, grantor) {
@@ -73,13 +81,34 @@ impl Grantors {
         self.former.retain(|former| former.address != from || former.released_at.is_none_or(|at| asked < at));
     }
 
-    /// The former grantors that are due a report.
+    /// The former grantors and the spare, if they are due a report.
     pub fn take_due_reports(&mut self, now: Time) -> impl Iterator<Item = SocketAddr> {
         let is_due = self.next_report <= now;
         if is_due {
             self.next_report = now + FORMER_GRANTOR_INTERVAL;
         }
-        self.former().filter(move |_| is_due)
+        let spare = self.spare.filter(|_| self.next_spare_ask <= now);
+        if spare.is_some() {
+            self.next_spare_ask = now + SPARE_GRANTOR_INTERVAL;
+        }
+        self.former().filter(move |_| is_due).chain(spare)
+    }
+
+    /// Tells the present grantor of any new progress, so that receipts need not wait for the next ask.
+    pub fn tell_progress(
+        &mut self,
+        now: Time,
+        own: Progress,
+        leases: &mut Leases,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        let Some(grantor) = self.present else { return };
+        let report = leases.report(own, grantor, false);
+        if report.progress != self.told {
+            self.told = report.progress.clone();
+            cx.outbox.send(grantor, &Body::Progress(cx.nonce(now), Box::new(report)), network);
+        }
     }
 
     pub fn say_goodbye(&self, has_holders: bool, cx: &mut Context, network: &mut impl Network) {

@@ -162,6 +162,10 @@ impl LeaseTable {
         !self.holders.is_empty()
     }
 
+    pub fn holds(&self, incarnation: u64) -> bool {
+        self.holders.contains_key(&incarnation)
+    }
+
     /// Drops the leaseholders whose leases rest on confirmations from before `horizon`.
     pub fn expire(&mut self, horizon: Time) {
         self.holders.retain(|_, holder| holder.as_of >= horizon);

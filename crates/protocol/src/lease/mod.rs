@@ -122,6 +122,13 @@ impl Leases {
         self.own.grant(now, holder, report, &mut self.granted)
     }
 
+    /// The same for a report that gets no answer.
+    pub fn record(&mut self, now: Time, holder: (SocketAddr, Nonce), report: &HolderReport) {
+        if !report.wants_grant {
+            self.grant(now, holder, report);
+        }
+    }
+
     /// Whether no lease rests on another grantor any longer.
     pub fn release_all_but(&mut self, now: Time, grantor: SocketAddr) -> bool {
         self.own.release_all_but(now, grantor, &self.granted)

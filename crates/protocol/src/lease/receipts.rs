@@ -4,12 +4,16 @@
 //! whose lease rests on that intake's answers has applied it. Any two majorities meet, so a purge that a majority
 //! calls settled is done. Failing that, it is done when all leases from before it was saved have run out.
 //! The same goes for a version of the table.
+//!
+//! Usually every intake answers for the same processes. Each then works out what the others will call settled
+//! from the progress that it hears itself, which saves a hop.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+use rustc_hash::FxHashMap;
 
 use super::Quorum;
 use super::grants::LeaseTable;
@@ -38,15 +42,24 @@ struct Moment {
     newest_version: u64,
 }
 
+/// Names a set of processes, in any order.
+pub(crate) fn circle_of(incarnations: impl Iterator<Item = u64>) -> u64 {
+    incarnations.fold(0, |circle, incarnation| circle ^ fastrand::Rng::with_seed(incarnation).u64(..))
+}
+
 pub(crate) struct Receipts {
     /// The intakes whose asks this one has answered.
     askers: LeaseTable,
+    /// The progress that each of them has itself reported.
+    reported: FxHashMap<u64, Progress>,
+    incarnation: u64,
     /// When this process took over from an earlier one, on whose answers leases may still rest.
     took_over: Option<Time>,
+    knows_all_leases: bool,
     /// Whether this index's log is older than any table. Its edges may hold the longer leases of that time.
     predates_table: bool,
     is_timer_held: bool,
-    /// What this intake's own leaseholders had applied at the last tick.
+    /// What this intake's own leaseholders had applied at the last count.
     progress: Progress,
     settled: Progress,
     /// What was saved when, as far back as a lease could reach.
@@ -60,7 +73,10 @@ impl Receipts {
         let zero = Progress::zero(intakes);
         Self {
             askers: LeaseTable::new(incarnation, intakes),
+            reported: FxHashMap::default(),
+            incarnation,
             took_over: Some(Time::NEVER),
+            knows_all_leases: false,
             predates_table,
             is_timer_held: false,
             progress: zero.clone(),
@@ -78,6 +94,7 @@ impl Receipts {
 
     pub fn recovered(&mut self, now: Time, epoch: u32) {
         self.took_over = (epoch > 1).then_some(now);
+        self.knows_all_leases = false;
         // A process that gets its index back has been counting without the leases that another gave meanwhile.
         self.settled = Progress::zero(self.settled.positions.len());
     }
@@ -86,6 +103,7 @@ impl Receipts {
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, answered: bool) {
         if answered {
             self.askers.enrol(now, from, report.nonce.incarnation);
+            self.reported.insert(report.nonce.incarnation, report.progress.clone());
         }
         self.askers.record(report.nonce.incarnation, &report.progress);
     }
@@ -98,26 +116,29 @@ impl Receipts {
         &self.settled
     }
 
+    /// This process and those that it answers for, once it knows them all. Only their progress holds `settled` back.
+    pub fn circle(&self) -> Option<u64> {
+        self.knows_all_leases.then(|| self.known_circle())
+    }
+
+    fn known_circle(&self) -> u64 {
+        circle_of(self.reported.keys().copied().chain([self.incarnation]))
+    }
+
     pub fn done(&self) -> &Progress {
         &self.done
     }
 
-    /// `progress` is what this intake's own leaseholders have applied.
-    pub fn tick(&mut self, now: Time, mut progress: Progress, quorum: &Quorum, clocks: &PeerClocks) {
-        self.progress = progress.clone();
+    /// Runs the timers, and counts.
+    pub fn tick(&mut self, now: Time, progress: Progress, quorum: &Quorum, clocks: &PeerClocks) {
         let horizon = clocks.horizon(now, lease_wait(STALENESS_BOUND));
         self.askers.expire(horizon);
-        // A new lease that rests on this intake's answer requires only what the intake has synced. So a
-        // frame that is not synced here cannot be called settled, however many edges have applied it.
-        progress.lower_to(&Progress { positions: quorum.synced().clone(), table: quorum.synced_version() });
-        let knows_all_leases = self.took_over.is_none_or(|at| at < clocks.horizon(now, STALENESS_BOUND));
-        if knows_all_leases {
-            self.settled = self.askers.progress(progress);
-        }
+        self.reported.retain(|&incarnation, _| self.askers.holds(incarnation));
+        self.knows_all_leases = self.took_over.is_none_or(|at| at < clocks.horizon(now, STALENESS_BOUND));
 
         let votes = quorum.table_votes();
         let saved = Progress { positions: quorum.saved(), table: saved_version(&votes, quorum.majority()) };
-        self.is_timer_held = self.predates_table && saved.table > 0 && !knows_all_leases;
+        self.is_timer_held = self.predates_table && saved.table > 0 && !self.knows_all_leases;
         if self.timeline.back().is_none_or(|last| !last.saved.covers(&saved)) {
             let newest_version = votes.iter().map(|vote| vote.committed.version).max().unwrap_or(0);
             self.timeline.push_back(Moment { at: now, saved, newest_version });
@@ -127,16 +148,40 @@ impl Receipts {
         {
             self.done.raise_to(&moment.saved);
         }
+        self.ticked = now;
+        self.count(progress, quorum);
+    }
 
-        let settled_version = quorum.agreed_version(self.settled.table, |report| report.settled.table);
+    /// Works out what is settled and done. `progress` is what this intake's own leaseholders have applied.
+    pub fn count(&mut self, mut progress: Progress, quorum: &Quorum) {
+        self.progress = progress.clone();
+        let (circle, mut by_all) = (self.known_circle(), progress.clone());
+        self.reported.values().for_each(|reported| by_all.lower_to(reported));
+        // A new lease that rests on this intake's answer requires only what the intake has synced. So a
+        // frame that is not synced here cannot be called settled, however many edges have applied it.
+        progress.lower_to(&Progress { positions: quorum.synced().clone(), table: quorum.synced_version() });
+        if self.knows_all_leases {
+            self.settled = self.askers.progress(progress);
+        }
+
+        let settled_version =
+            quorum.agreed_version(self.settled.table, |report| match report.circle == Some(circle) {
+                true => report.settled.table.max(by_all.table.min(report.table.committed.version)),
+                false => report.settled.table,
+            });
         self.done.table = self.done.table.max(settled_version);
         // An edge that has a purge but not its version may still serve the host under its former owner.
         if let Some(moment) = self.timeline.iter().rfind(|moment| moment.newest_version <= self.done.table) {
-            let mut settled = quorum.agreed(&self.settled.positions, |report| &report.settled.positions);
+            let mut settled = quorum.agreed(&self.settled.positions, |report, stream| {
+                match report.circle == Some(circle) {
+                    true => report.settled.positions[stream]
+                        .max(by_all.positions[stream].min(report.synced[stream])),
+                    false => report.settled.positions[stream],
+                }
+            });
             settled.lower_to(&moment.saved.positions);
             self.done.positions.raise_to(&settled);
         }
-        self.ticked = now;
     }
 
     /// What is done for one publisher. Its `terms` must come from a table with all that was saved before `known_to`.

@@ -343,11 +343,11 @@ impl Replication {
         self.reporter.due().min(self.writer.due())
     }
 
-    /// Sends the reports that are due. `progress` and `settled` are what receipts have to tell.
+    /// Sends the reports that are due. `progress`, `settled` and `circle` are what receipts have to tell.
     pub fn send_reports(
         &mut self,
         now: Time,
-        (progress, settled): (&Progress, &Progress),
+        (progress, settled, circle): (&Progress, &Progress, Option<u64>),
         overlay: &Overlay,
         streams: &Streams,
         cx: &mut Context,
@@ -374,6 +374,7 @@ impl Replication {
                 clocks: streams.clocks(now),
                 progress: progress.clone(),
                 settled: settled.clone(),
+                circle,
             }));
             send_to_intake(now, overlay, index, (&report, &[]), &mut cx.outbox, network);
             if let Some(stranger) = stranger {

@@ -410,9 +410,9 @@ impl Quorum {
     }
 
     /// For each stream, the position that a majority of recovered intakes has reached.
-    pub fn agreed(&self, own: &Positions, theirs: impl Fn(&Report) -> &Positions) -> Positions {
+    pub fn agreed(&self, own: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {
         let agreed = |(stream, &own): (usize, &Position)| {
-            self.reached_by_majority(own, self.voters().map(|report| theirs(report)[stream]))
+            self.reached_by_majority(own, self.voters().map(|report| theirs(report, stream)))
                 .unwrap_or_default()
         };
         own.iter().enumerate().map(agreed).collect()
@@ -451,7 +451,7 @@ impl Quorum {
     }
 
     pub fn saved(&self) -> Positions {
-        self.agreed(&self.synced, |report| &report.synced)
+        self.agreed(&self.synced, |report, stream| report.synced[stream])
     }
 
     /// This intake holds every purge that was acknowledged before the time returned.

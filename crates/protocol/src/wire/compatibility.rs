@@ -161,6 +161,7 @@ fn report(recovered: bool, index_taken: bool) -> Body {
         clocks: [TIME, READING.into()].into_iter().collect(),
         progress: progress(30),
         settled: progress(40),
+        circle: recovered.then_some(77),
     }))
 }
 
@@ -243,6 +244,18 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("chunk_busy", Body::ChunkBusy),
         ("chunk_gone", Body::ChunkGone { stream: 1, through: SPAN.through }),
         ("table_request", Body::TableRequest(Box::new(table_request))),
+        (
+            "progress",
+            Body::Progress(
+                NONCE,
+                Box::new(HolderReport {
+                    progress: progress(30),
+                    leaves_out: None,
+                    wants_grant: false,
+                    released_at: None,
+                }),
+            ),
+        ),
         ("queueing", Body::Queueing { delay_us: 4_500 }),
         ("links", Body::Links(Links { site, distances })),
         ("advice_for_a_far_site", advice(Slack::Nowhere)),

@@ -8,7 +8,7 @@ use super::chunks::{ChunkAck, ChunkPiece, ChunkWants};
 use super::city::Join;
 use super::digest::StreamTime;
 use super::envelope::{Envelope, Undecodable};
-use super::exchange::{Answer, Ask, Nonce};
+use super::exchange::{Answer, Ask, HolderReport, Nonce};
 use super::parity::Parity;
 use super::plan::{Advice, Links};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
@@ -79,6 +79,8 @@ pub(crate) enum Body {
     Queueing {
         delay_us: u32,
     },
+    /// Tells a grantor of progress between asks.
+    Progress(Nonce, Box<HolderReport>),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -133,6 +135,8 @@ pub(crate) struct Report {
     pub progress: Progress,
     /// Applied by every edge whose lease rests on an answer of the sender's.
     pub settled: Progress,
+    /// Names the sender and the processes that it has answered, unless it may have forgotten some.
+    pub circle: Option<u64>,
 }
 
 /// What decides who may open an epoch in the sender's era.
@@ -167,6 +171,7 @@ impl Body {
             Self::Pull(Pull { wanted: spans }) | Self::ChunkWants(ChunkWants { spans, .. }) => {
                 spans.iter().all(|&(stream, _)| exists(stream))
             }
+            Self::Progress(_, report) => report.progress.positions.len() == intakes,
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),
             Self::Cities { rows, .. } => rows.iter().all(|row| {

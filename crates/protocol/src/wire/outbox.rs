@@ -22,8 +22,10 @@ impl Outbox {
 
     pub fn encode(&mut self, body: &Body, tail: &[u8]) -> &[u8] {
         // Nothing times these, and no purge waits for them.
-        let is_patient =
-            matches!(body, Body::Cities { .. } | Body::Links(_) | Body::Advice(_) | Body::Peers(_));
+        let is_patient = matches!(
+            body,
+            Body::Cities { .. } | Body::Links(_) | Body::Advice(_) | Body::Peers(_) | Body::Progress(..)
+        );
         self.encode_as(is_patient, body, tail)
     }
 

@@ -110,3 +110,23 @@ fn an_answer_to_the_process_before_a_reboot_renews_no_lease() {
     // The new clock passes the time in that ask.
     net.run_while(secs(6), |net| !net.takes_tokens(0));
 }
+
+#[test]
+fn the_shortest_lease_outlasts_a_grantor_that_dies_or_cannot_sync() {
+    let faults: [fn(&mut Net); 2] = [|net| net.crash(0), |net| net[0].host.disk.is_held = true];
+    for fault in faults {
+        let mut net = Net::new(3);
+        let [head, member] = net.add_city("north");
+        [(0, 1), (0, 2), (1, 2), (head, 1), (head, 2)]
+            .into_iter()
+            .for_each(|(a, b)| net.set_delay(a, b, ms(110)));
+        net.set_delay(head, 0, ms(80));
+        net.run_with_purges(secs(5), 1, ms(20));
+        fault(&mut net);
+        for _ in 0..200 {
+            net.run_with_purges(ms(20), 1, ms(20));
+            let age = net[member].now() - net[member].host.confirmed().unwrap();
+            assert!(age < larkspur_types::lease_term(larkspur_types::LEAST_STALENESS_BOUND), "{age:?}");
+        }
+    }
+}

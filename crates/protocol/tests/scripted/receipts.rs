@@ -219,3 +219,23 @@ fn a_replaced_intake_that_gets_its_index_back_waits_out_the_leases_on_its_succes
     assert_waits_for(&mut net, edge, purge);
     assert_eq!((net.state(0), net.intake_status(0).epoch), (IntakeState::Accepting, 3));
 }
+
+/// The purge takes 100 ms to the far city, and word of it as long to come back.
+#[test]
+fn a_receipt_takes_little_more_than_the_round_trip_to_the_farthest_head() {
+    let mut net = Net::new(3);
+    let [head] = net.add_city("north");
+    [(0, 1), (0, 2), (1, 2), (head, 0), (head, 2)]
+        .into_iter()
+        .for_each(|(a, b)| net.set_delay(a, b, ms(100)));
+    // Intakes 1 and 2 each have a city, so neither can settle the purge before it has heard from the other.
+    let [other] = net.add_city("south");
+    [(other, 0), (other, 1), (other, head)].into_iter().for_each(|(a, b)| net.set_delay(a, b, ms(100)));
+    net.run(secs(12));
+    for _ in 0..20 {
+        let purge = net.submit(0, 1);
+        let is_done = |net: &Net| matches!(net.outcome(purge), Some(Ok(id)) if id.is_within(net[0].intake().unwrap().done()));
+        net.run_until(ms(260), is_done);
+        net.run(ms(7));
+    }
+}

@@ -1,4 +1,6 @@
 /// Intakes come first, and then edges.
+pub(super) const MAX_INTAKES: usize = 3;
+
 pub type Node = u8;
 
 /// The rules that a test can remove, one at a time.
@@ -38,6 +40,8 @@ pub enum Rule {
     AskersCounted,
     /// An intake calls settled only what it has synced.
     SettledIsSynced,
+    /// An intake works out what another will call settled only if they answer for the same processes.
+    SameCircle,
     /// It takes a majority to call a purge settled.
     MajoritySettles,
     /// A restarted intake calls nothing settled until the leases on its predecessor's answers have run out.

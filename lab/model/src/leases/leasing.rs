@@ -2,7 +2,7 @@
 //!
 //! There is one purge, so progress is whether it is included.
 
-use super::bounds::{Bounds, Node};
+use super::bounds::{Bounds, MAX_INTAKES, Node};
 
 /// A reading of one node's clock. Events within a tick get the same reading, which the rules must allow for.
 pub type Tick = u8;
@@ -31,13 +31,20 @@ pub struct HolderReport {
     pub released_at: Option<Tick>,
 }
 
+/// What another intake last said.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Vote {
+    pub synced: bool,
+    pub settled: bool,
+    pub circle: Option<u64>,
+}
+
 /// What an intake knows from its quorum.
 #[derive(Clone, Copy)]
 pub struct Votes {
     pub synced: bool,
     pub saved: bool,
-    /// How many other intakes call the purge settled, and how many in all it takes.
-    pub others_settled: usize,
+    pub others: [Vote; MAX_INTAKES],
     pub majority: usize,
 }
 
@@ -47,6 +54,7 @@ pub struct Standing {
     pub progress: bool,
     pub settled: bool,
     pub done: bool,
+    pub circle: Option<u64>,
 }
 
 pub trait Leasing {

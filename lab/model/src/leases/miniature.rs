@@ -3,7 +3,8 @@
 use arrayvec::ArrayVec;
 
 use super::bounds::{Bounds, Node, Rule};
-use super::leasing::{Confirmation, HolderReport, Incarnation, Leasing, Name, Standing, Tick, Votes};
+use super::leasing::{Confirmation, HolderReport, Incarnation, Leasing, Name, Standing, Tick, Vote, Votes};
+use super::real::circle_of;
 
 const MAX_PENDING: usize = 8;
 const MAX_INCARNATIONS: usize = 10;
@@ -74,6 +75,8 @@ pub struct Miniature {
     /// In order.
     samples: ArrayVec<Sample, { 5 * MAX_INCARNATIONS }>,
     askers: LeaseTable,
+    /// A bit for each asker that has itself reported the purge applied.
+    reported: u16,
     took_over: Option<Tick>,
     seen_saved: Option<Tick>,
     standing: Standing,
@@ -129,6 +132,7 @@ impl Leasing for Miniature {
             released_at: 0,
             lease_table: LeaseTable::default(),
             samples: ArrayVec::new(),
+            reported: 0,
             askers: LeaseTable::default(),
             took_over: took_over.filter(|_| bounds.has(Rule::RecoveryGuard) && !bounds.is_edge(name.node)),
             seen_saved: None,
@@ -235,6 +239,8 @@ impl Leasing for Miniature {
     fn hear_intake(&mut self, now: Tick, intake: Name, progress: bool, answered: bool) {
         if answered {
             self.askers.enrol(now, intake);
+            self.reported =
+                self.reported & !(1 << intake.incarnation) | u16::from(progress) << intake.incarnation;
         }
         self.askers.record(intake, progress);
     }
@@ -244,7 +250,8 @@ impl Leasing for Miniature {
         let progress = self.lease_table.progress(has_purge, self.has(Rule::HoldersCounted), None);
         self.askers.holders.retain(|asker| asker.as_of >= horizon);
         let own = progress && (votes.synced || !self.has(Rule::SettledIsSynced));
-        if self.took_over.is_none_or(|at| at < horizon) {
+        let knows_all_leases = self.took_over.is_none_or(|at| at < horizon);
+        if knows_all_leases {
             self.askers.progress(own, self.has(Rule::AskersCounted), None);
         }
         let settled = self.askers.reported;
@@ -252,9 +259,16 @@ impl Leasing for Miniature {
             self.seen_saved.get_or_insert(now);
         }
         let needed = if self.has(Rule::MajoritySettles) { votes.majority } else { 1 };
-        let is_agreed = votes.others_settled + usize::from(settled) >= needed;
+        let askers = || self.askers.holders.iter().map(|asker| asker.name.incarnation);
+        let circle = circle_of(askers().chain([self.incarnation]).map(u64::from));
+        let is_applied_by_all = progress && askers().all(|asker| self.reported >> asker & 1 == 1);
+        let settles = |vote: &&Vote| {
+            let is_alike = vote.circle == Some(circle) || !self.has(Rule::SameCircle);
+            vote.settled || vote.synced && is_alike && is_applied_by_all
+        };
+        let is_agreed = votes.others.iter().filter(settles).count() + usize::from(settled) >= needed;
         let done = self.standing.done || self.seen_saved.is_some_and(|at| is_agreed || at < horizon);
-        self.standing = Standing { progress, settled, done };
+        self.standing = Standing { progress, settled, done, circle: knows_all_leases.then_some(circle) };
         self.standing
     }
 }

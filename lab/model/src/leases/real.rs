@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term, lease_wait};
 
 use super::bounds::{Bounds, Node};
-use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, Tick, Votes};
+use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, Tick, Vote, Votes};
 use crate::grants::{self, Lease, LeaseTable};
 use crate::peer_clocks::{self, PeerClocks};
 use crate::position::Progress;
@@ -19,6 +19,7 @@ use crate::wire::{self, Nonce, Report};
 use crate::{Position, Positions};
 use quorum::Quorum;
 use receipts::Receipts;
+pub(super) use receipts::circle_of;
 
 const START: Duration = Duration::from_secs(100);
 
@@ -67,7 +68,7 @@ fn address(node: Node) -> SocketAddr {
 
 /// Stands in for the quorum, which has a model of its own.
 mod quorum {
-    use super::{Position, Positions, Report, Votes, positions};
+    use super::{Position, Positions, Report, Vote, Votes, positions, progress};
     use crate::table::Registers;
 
     pub struct Quorum(pub Votes, pub Positions);
@@ -85,8 +86,15 @@ mod quorum {
             self.0.majority
         }
 
-        pub fn agreed(&self, settled: &Positions, _: impl Fn(&Report) -> &Positions) -> Positions {
-            positions(self.0.others_settled + usize::from(settled[0] > Position(0)) >= self.0.majority)
+        pub fn agreed(&self, settled: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {
+            let report = |Vote { synced, settled, circle }| Report {
+                synced: positions(synced),
+                settled: progress(settled),
+                circle,
+                ..Report::default()
+            };
+            let others = self.0.others.into_iter().filter(|&vote| theirs(&report(vote), 0) > Position(0));
+            positions(others.count() + usize::from(settled[0] > Position(0)) >= self.0.majority)
         }
 
         pub fn synced_version(&self) -> u64 {
@@ -215,6 +223,6 @@ impl Leasing for Real {
             (self.lease_table.progress(progress(own)), Quorum(votes, positions(votes.synced)));
         self.receipts.tick(self.scale.time(now), progress.clone(), &quorum, &self.clocks);
         let (settled, done) = (has_purge(self.receipts.settled()), has_purge(self.receipts.done()));
-        Standing { progress: has_purge(&progress), settled, done }
+        Standing { progress: has_purge(&progress), settled, done, circle: self.receipts.circle() }
     }
 }

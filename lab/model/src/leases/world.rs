@@ -2,10 +2,9 @@
 
 use arrayvec::ArrayVec;
 
-use super::bounds::{Action, Bounds, Clock, Node, Rule};
-use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, Tick, Votes};
+use super::bounds::{Action, Bounds, Clock, MAX_INTAKES, Node, Rule};
+use super::leasing::{Confirmation, HolderReport, Leasing, Name, Standing, Tick, Vote, Votes};
 
-const MAX_INTAKES: usize = 3;
 const MAX_NODES: usize = 6;
 const MAX_LINGERING: usize = 4;
 
@@ -19,9 +18,8 @@ struct Nonce {
 struct Report {
     nonce: Nonce,
     echo: Option<Nonce>,
-    synced: bool,
     progress: bool,
-    settled: bool,
+    vote: Vote,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -35,8 +33,7 @@ enum Message {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Peer {
     latest: Option<Nonce>,
-    synced: bool,
-    settled: bool,
+    vote: Vote,
     /// When the newest answer that this intake has caught up with was asked for, and one that it has not.
     met: Option<Tick>,
     unmet: Option<Tick>,
@@ -231,9 +228,14 @@ impl<L: Leasing> World<L> {
             let holder = HolderReport { released_at: machine.released_at[usize::from(to)], ..report };
             return Message::Ask { nonce, holder };
         }
-        let (Standing { progress, settled, .. }, echo) =
+        let (Standing { progress, settled, circle, .. }, echo) =
             (machine.standing, machine.peers[usize::from(to)].latest);
-        Message::Report(Report { nonce, echo, synced: machine.synced, progress, settled })
+        Message::Report(Report {
+            nonce,
+            echo,
+            progress,
+            vote: Vote { synced: machine.synced, settled, circle },
+        })
     }
 
     fn exchange(&mut self, to: Node, message: Message, bounds: &Bounds) {
@@ -286,10 +288,10 @@ impl<L: Leasing> World<L> {
         if !is_newest {
             return;
         }
-        (peer.latest, peer.synced, peer.settled) = (Some(report.nonce), report.synced, report.settled);
+        (peer.latest, peer.vote) = (Some(report.nonce), report.vote);
         if let Some(echo) = report.echo.filter(|echo| echo.name == machine.name) {
             process.hear_clock(machine.clock, echo.sent, sender, report.nonce.sent);
-            if machine.synced || !report.synced {
+            if machine.synced || !report.vote.synced {
                 (peer.met, peer.unmet) = (Some(echo.sent), None);
             } else {
                 peer.unmet.get_or_insert(echo.sent);
@@ -330,9 +332,9 @@ impl<L: Leasing> World<L> {
             process.offer(now, Confirmation { as_of, demand: synced, grantor: None });
         }
         machine.has_lease = process.keep_house(now, machine.has_purge);
-        let count = |says: fn(&&Peer) -> bool| machine.peers.iter().filter(says).count();
-        let saved = count(|peer| peer.synced) + usize::from(synced) >= majority;
-        let votes = Votes { synced, saved, others_settled: count(|peer| peer.settled), majority };
+        let others = machine.peers.map(|peer| peer.vote);
+        let saved = others.iter().filter(|vote| vote.synced).count() + usize::from(synced) >= majority;
+        let votes = Votes { synced, saved, others, majority };
         machine.standing = process.tick_receipts(now, machine.has_purge, votes);
     }
 }

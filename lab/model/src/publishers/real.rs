@@ -81,6 +81,7 @@ impl Seat for Real {
             table: self.table,
             progress: self.progress.clone(),
             settled: self.receipts.settled().clone(),
+            circle: self.receipts.circle(),
             ..Report::default()
         }
     }
