@@ -46,6 +46,8 @@ struct Sealer {
     /// With the last number used, by lane.
     sources: [(Source, u64); 2],
     rows: Vec<Row>,
+    /// Reused, since fresh pages cost more than compressing does.
+    compressed: Vec<u8>,
 }
 
 impl Block {
@@ -61,7 +63,10 @@ impl Block {
 impl Sealer {
     fn seal(&mut self, lane: Lane, owner: &str, block: &mut Block) {
         if !block.bytes.is_empty() {
-            let data = lz4_flex::compress_prepend_size(&block.bytes);
+            let room = lz4_flex::block::get_maximum_output_size(block.bytes.len());
+            self.compressed.resize(room.max(self.compressed.len()), 0);
+            let length = lz4_flex::compress_into(&block.bytes, &mut self.compressed).expect("there is room");
+            let data = [&(block.bytes.len() as u32).to_le_bytes(), &self.compressed[..length]].concat();
             block.bytes.clear();
             self.push(lane, owner, block.times_ms, block.positions, data);
         }
@@ -89,7 +94,7 @@ impl Packer {
     pub fn new(now_ms: u64, random: u64, stream: u8) -> Self {
         let lanes = [Lane::Quiet, Lane::Bulk];
         let sources = lanes.map(|lane| (Source::new(now_ms, random, stream, lane), 0));
-        let mut out = Sealer { sources, rows: Vec::new() };
+        let mut out = Sealer { sources, rows: Vec::new(), compressed: Vec::new() };
         lanes.into_iter().for_each(|lane| out.mark(lane, owner::START, now_ms));
         let (accounts, bulk, tail, done, encoded) = Default::default();
         let (done_through, done_sealed_ms, unfiled_bytes) = (0, 0, 0);
@@ -174,9 +179,7 @@ impl Packer {
 
     fn seal_newest(&mut self) {
         self.out.seal(Lane::Quiet, owner::TAIL, &mut self.tail);
-        for (publisher, mut block) in self.bulk.drain() {
-            self.out.seal(Lane::Bulk, &publisher, &mut block);
-        }
+        self.bulk.iter_mut().for_each(|(publisher, block)| self.out.seal(Lane::Bulk, publisher, block));
     }
 
     /// The wall clock can step either way.
@@ -187,6 +190,7 @@ impl Packer {
         self.filed_ms = now_ms;
         self.tail.bytes.clear();
         self.seal_newest();
+        self.bulk.clear();
         // In the order of the indexes, so that each of their pages is written once.
         let mut accounts: Vec<_> = self.accounts.iter_mut().collect();
         accounts.sort_unstable_by_key(|(publisher, _)| *publisher);

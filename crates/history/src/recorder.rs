@@ -124,10 +124,11 @@ impl Recorder {
     }
 
     /// Sees all that was recorded before the call.
-    pub async fn search(&self, query: Query) -> Result<Findings> {
+    pub async fn search(&self, mut query: Query) -> Result<Findings> {
         // A file that cannot be written lacks records, so it gives no answer.
         self.write(|_| ()).await?;
         let (run, expired_ms) = (Source(self.0.run.load(Relaxed)), self.0.expired_ms.load(Relaxed));
+        query.since_ms = query.since_ms.max(expired_ms);
         self.read(move |store| store.search(&query, run, expired_ms)).await
     }
 

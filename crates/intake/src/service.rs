@@ -37,7 +37,7 @@ const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
 const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Of a request's keys, a native reply lists so many bytes, and a vendor's header fewer.
-const REPLY_KEY_BYTES: usize = 8 << 10;
+const REPLY_KEY_BYTES: usize = 4 << 10;
 const HEADER_KEY_BYTES: usize = 512;
 
 pub struct Acknowledged {

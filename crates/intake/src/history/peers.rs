@@ -18,7 +18,7 @@ use larkspur_service::{Calls, LivePublishers};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, MutexGuard, Semaphore};
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -71,11 +71,15 @@ impl History {
         cities: Vec<String>,
         own: u8,
     ) -> Arc<Self> {
-        // Searches can take one core at most.
-        let answering = Arc::new((recorder.clone(), Arc::clone(&census), Semaphore::new(1)));
+        let answerer = Arc::new(Answerer {
+            recorder: recorder.clone(),
+            census: Arc::clone(&census),
+            searching: Mutex::default(),
+            finding: Mutex::default(),
+        });
         node.calls.answer_with(move |question| {
-            let answering = Arc::clone(&answering);
-            async move { answer(&answering, &question).await.unwrap_or_default() }
+            let answerer = Arc::clone(&answerer);
+            async move { answerer.answer(&question).await.unwrap_or_default() }
         });
         let history = Arc::new(Self {
             recorder,
@@ -196,19 +200,27 @@ impl History {
     }
 }
 
-async fn answer(
-    (recorder, census, searches): &(Recorder, Arc<Census>, Semaphore),
-    question: &[u8],
-) -> Result<Vec<u8>> {
-    Ok(match postcard::from_bytes(question)? {
-        Question::Rows(wanted) => postcard::to_stdvec(&recorder.rows_for(wanted).await?)?,
-        Question::Census => postcard::to_stdvec(&census.counts())?,
-        Question::Search(query) => {
-            let _turn = searches.acquire().await?;
-            postcard::to_stdvec(&recorder.search(query).await?)?
-        }
-        Question::Find { publisher, id, key_bytes } => {
-            postcard::to_stdvec(&recorder.find(publisher, id.id(), key_bytes).await?)?
-        }
-    })
+/// Searches take one core at most, and receipts another, so that purges keep the rest.
+struct Answerer {
+    recorder: Recorder,
+    census: Arc<Census>,
+    searching: Mutex<()>,
+    finding: Mutex<()>,
+}
+
+impl Answerer {
+    async fn answer(&self, question: &[u8]) -> Result<Vec<u8>> {
+        Ok(match postcard::from_bytes(question)? {
+            Question::Rows(wanted) => postcard::to_stdvec(&self.recorder.rows_for(wanted).await?)?,
+            Question::Census => postcard::to_stdvec(&self.census.counts())?,
+            Question::Search(query) => {
+                let _turn = self.searching.lock().await;
+                postcard::to_stdvec(&self.recorder.search(query).await?)?
+            }
+            Question::Find { publisher, id, key_bytes } => {
+                let _turn = self.finding.lock().await;
+                postcard::to_stdvec(&self.recorder.find(publisher, id.id(), key_bytes).await?)?
+            }
+        })
+    }
 }
