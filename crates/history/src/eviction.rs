@@ -3,11 +3,12 @@
 use anyhow::Result;
 use rusqlite::params;
 
-use crate::row::{Gap, MAX_SPAN_MS, Range, owner};
+use crate::row::{Gap, Range, owner};
 use crate::store::Store;
 
 const ROWS_PER_STEP: usize = 4096;
-const PAGES_PER_STEP: usize = 2048;
+/// Each is written to the write-ahead log first, so a step must need little room.
+const PAGES_PER_STEP: usize = 256;
 
 /// What is still to be evicted: so many bytes of each owner's oldest rows.
 #[derive(Default)]
@@ -34,25 +35,30 @@ impl Store {
 
 impl Eviction {
     /// Once seven eighths of `cap` are in use, it cuts the largest owners down to one level, which leaves three quarters.
-    pub fn step(&mut self, store: &Store, cap: u64, now_ms: u64) -> Result<()> {
-        // The newest tails are about to be filed, and are not any one publisher's to lose.
-        let tails_before_ms = now_ms.saturating_sub(2 * MAX_SPAN_MS);
+    /// Returns whether there is more to do.
+    pub fn step(&mut self, store: &Store, cap: u64) -> Result<bool> {
         let (used, file) = store.size()?;
         if self.0.is_empty() && used > cap / 8 * 7 {
-            let mut statement = store.0.prepare(
-                "SELECT owner, sum(bytes) FROM rows INDEXED BY by_owner WHERE owner != ? OR last_ms < ? GROUP BY owner",
-            )?;
-            let sizes = statement.query_map(params![owner::TAIL, tails_before_ms], |row| row.try_into())?;
-            self.0 = cuts(sizes.collect::<Result<_, _>>()?, used - cap / 4 * 3);
+            let mut statement =
+                store.0.prepare("SELECT owner, sum(bytes) FROM rows INDEXED BY by_owner GROUP BY owner")?;
+            let mut sizes: Vec<(String, u64)> =
+                statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+            // Tails are about to be filed, and are not any one publisher's to lose.
+            sizes.retain(|(owner, bytes)| owner != owner::TAIL || *bytes > cap / 2);
+            // In proportion, since pages hold more than the rows' bytes.
+            let bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
+            self.0 = cuts(sizes, (bytes as f64 * 0.75 * cap as f64 / used as f64) as u64);
         }
         if !self.0.is_empty() {
             self.evict(store)?;
         }
-        if file > cap {
+        if file > cap.max(used) {
             let mut vacuum = store.0.prepare(&format!("PRAGMA incremental_vacuum({PAGES_PER_STEP})"))?;
             vacuum.query_map([], |_| Ok(()))?.collect::<Result<(), _>>()?;
+            // Only this shortens the files.
+            store.0.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
         }
-        Ok(())
+        Ok(!self.0.is_empty() || file > cap.max(used))
     }
 
     fn evict(&mut self, store: &Store) -> Result<()> {
@@ -74,10 +80,9 @@ impl Eviction {
     }
 }
 
-/// What each owner must lose, so that `excess` is freed and none keeps more than one that loses any.
-fn cuts(mut sizes: Vec<(String, u64)>, excess: u64) -> Vec<(String, u64)> {
+/// What each owner must lose, so that all fit in `room` and none keeps more than one that loses any.
+fn cuts(mut sizes: Vec<(String, u64)>, mut room: u64) -> Vec<(String, u64)> {
     sizes.sort_unstable_by_key(|(_, bytes)| *bytes);
-    let mut room = sizes.iter().map(|(_, bytes)| bytes).sum::<u64>().saturating_sub(excess);
     let mut spared = 0;
     while spared < sizes.len() && sizes[spared].1 <= room / (sizes.len() - spared) as u64 {
         room -= sizes[spared].1;

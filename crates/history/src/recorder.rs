@@ -96,6 +96,7 @@ impl Recorder {
             cap: shared.options.max_disk_bytes,
             started: (Instant::now(), wall_ms()),
             next_upkeep: Instant::now(),
+            is_evicting: false,
             is_failing: false,
         };
         let handle = thread::Builder::new().name("history".into()).spawn(move || writer.run(done))?;
@@ -200,6 +201,7 @@ struct Writer {
     /// By both clocks.
     started: (Instant, u64),
     next_upkeep: Instant,
+    is_evicting: bool,
     is_failing: bool,
 }
 
@@ -216,7 +218,7 @@ impl Writer {
                 )
             };
             if saw_damage {
-                self.begin_again();
+                self.begin_again("is damaged");
             }
             records.drain(..).for_each(|record| self.packer.add(&record));
             spare = records;
@@ -281,8 +283,8 @@ impl Writer {
             store.expire(self.shared.expired_ms.load(Relaxed))?;
         }
         let mut batches = batches.filter(|batch| !batch.is_empty() || !batch.gaps.is_empty()).peekable();
-        if is_upkeep_due || batches.peek().is_some() {
-            self.eviction.step(store, self.cap, wall_ms())?;
+        if is_upkeep_due || self.is_evicting || batches.peek().is_some() {
+            self.is_evicting = self.eviction.step(store, self.cap)?;
         }
         for batch in batches {
             store.add(batch)?;
@@ -293,17 +295,23 @@ impl Writer {
 
     fn recover(&mut self, error: &anyhow::Error) {
         if is_damage(error) {
-            self.begin_again();
+            self.begin_again("is damaged");
+        } else if code(error) == Some(ErrorCode::DiskFull)
+            && self.shared.disk_bytes.load(Relaxed) > LEAST_CAP_BYTES
+        {
+            // Even deleting rows needs room, and the log comes first.
+            self.begin_again("is on a full disk");
         } else if !self.is_failing {
             let (folder, error) = (self.shared.options.folder.display(), format!("{error:#}"));
             tracing::error!(%folder, error, "cannot write the history of purges; purges go on");
         }
     }
 
-    fn begin_again(&mut self) {
+    fn begin_again(&mut self, cause: &str) {
         let folder = &self.shared.options.folder;
-        tracing::error!(folder = %folder.display(), "the history of purges is damaged, and will be copied from other intakes");
+        tracing::error!(folder = %folder.display(), "the history of purges {cause}, so it is deleted and copied afresh");
         self.store = None;
+        self.shared.disk_bytes.store(0, Relaxed);
         self.shared.written.send_replace(Vec::new());
         for suffix in ["", "-wal", "-shm"] {
             _ = fs::remove_file(folder.join(format!("{FILE_NAME}{suffix}")));
@@ -314,8 +322,11 @@ impl Writer {
     }
 }
 
+fn code(error: &anyhow::Error) -> Option<ErrorCode> {
+    error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code)
+}
+
 fn is_damage(error: &anyhow::Error) -> bool {
-    let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
-    matches!(code, Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+    matches!(code(error), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
         || error.is::<lz4_flex::block::DecompressError>()
 }

@@ -132,6 +132,35 @@ async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
 }
 
 #[tokio::test]
+async fn a_cap_that_falls_gives_the_disk_back_and_spares_the_quiet() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = start(options(folder.path(), 0));
+    first.record(id(1), noise("quiet", 32));
+    for position in 2..4_000 {
+        first.record(id(position), noise("flood", 2_500));
+        first.find("flood".into(), id(position), 0).await.unwrap();
+    }
+    first.end().await.unwrap();
+    let second = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
+    let bytes = || {
+        fs::read_dir(folder.path())
+            .unwrap()
+            .flatten()
+            .flat_map(|file| file.metadata())
+            .map(|file| file.len())
+            .sum::<u64>()
+    };
+    let shrinking = async {
+        while bytes() > 2 << 20 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(20), shrinking).await.unwrap();
+    let outcome = search(&[&second], &query(Some("quiet"))).await;
+    assert_eq!((outcome.found.len(), outcome.doubts), (1, vec![]));
+}
+
+#[tokio::test]
 async fn a_clean_stop_leaves_no_doubt_and_a_damaged_file_is_refilled_from_the_copy() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (first, next) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));

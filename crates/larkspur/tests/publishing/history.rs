@@ -119,6 +119,23 @@ fn any_intake_tells_a_publisher_its_own_purges_and_an_operator_all() {
 }
 
 #[test]
+fn a_purge_whose_sender_hangs_up_is_listed() {
+    let site = Site::start();
+    let delay = json!({"fault": "delay", "where": site.manifest.nodes[0].city, "ms": 300, "jitter_ms": 0, "for_ms": 600_000});
+    site.testbed.fault(&delay.to_string()).unwrap();
+    let is_answered = |tag| {
+        let request = site.client.post(format!("{}/v1/purges", site.intake(0))).bearer_auth(site.token());
+        request.json(&json!({"tags": [tag]})).timeout(Duration::from_millis(200)).send().is_ok()
+    };
+    eventually(|| (!is_answered("early")).then_some(()).ok_or(json!("the delay has not begun")));
+    eventually(|| {
+        assert!(!is_answered("left"));
+        let listing = site.list(0, &[("tag", "left")]);
+        (!ids(&listing).is_empty()).then_some(()).ok_or(listing)
+    });
+}
+
+#[test]
 fn hostile_text_stays_text() {
     let site = Site::start();
     let (url, tag) = ("p0.example/%1b%5b2J%0d%0a<b>'%22%ff/%2A", "<i>\u{202e}'--\u{9b}2J\\\"x");
