@@ -347,7 +347,7 @@ impl Edge {
             };
             self.node.send_ask(address, ask, network);
         }
-        if !asks_grantor {
+        if self.city.is_head() && !asks_grantor {
             let node = &mut self.node;
             self.grantors.tell_progress(now, node.progress(), &mut node.leases, &mut node.cx, network);
         }
