@@ -42,6 +42,18 @@ and ends its page after 48 MiB.
 A publisher over 16 KiB a second gets rows of its own at once, in a second lane that is copied separately. Without that, a flood would
 queue ahead of everyone's copies.
 
+## What it costs
+
+`perf record` of one of seven intakes under `benchmarks/intake/run.py`, a development build on a busy machine, one run each:
+
+| Load | The history's thread | Writing the reply's JSON, which is mostly `understood` |
+|---|---|---|
+| One purge a request, 47,000 a second | 3.2% of the process's time | 0.5% |
+| 1,000 URLs a request, 2.0 million a second | 8.8% | 1.3% |
+
+Copying the text and building `understood` add some more on the HTTP threads. The thread's share for batches was 12.3% at first, with
+three intakes. Fresh pages for each row cost as much as compressing did, so the buffers are now reused, and a reply lists 4 KiB of keys in place of 8.
+
 ## Checked on real processes
 
 Seven intakes and 14 edges on one busy machine, with the built-in world's delays:
