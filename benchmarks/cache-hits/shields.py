@@ -31,7 +31,8 @@ HOST = "p0.example"
 READS_PER_S = 2_000
 SECONDS = 6
 PURGERS = 20
-ACKNOWLEDGED = FORK.Value("q", 0)
+# It has no lock, since its writer is killed.
+ACKNOWLEDGED = FORK.RawValue("q", 0)
 
 
 def port_of(node: dict[str, Any]) -> int:
@@ -67,7 +68,8 @@ async def read_all(name: str, reads: list[tuple[int, str]]) -> None:
 
     async def read(port: int, path: str) -> None:
         began = time.monotonic()
-        reader = idle[port].pop() if idle[port] else await readers.enter_async_context(connect(port))
+        # The oldest, since Varnish closes one that is idle for 5 s.
+        reader = idle[port].pop(0) if idle[port] else await readers.enter_async_context(connect(port))
         statuses[(await reader.get(path, HOST)).status] += 1
         delays.append(time.monotonic() - began)
         idle[port].append(reader)
@@ -118,7 +120,9 @@ def measure(larkspur: Path, folder: Path, *options: str) -> None:
         nodes, chance = manifest["nodes"], random.Random(1)
         ports = [port_of(node) for node in nodes if node["role"] == "edge" and node["city"] != "washington"]
         intake = next(node for node in nodes if node["name"] == "frankfurt-intake")
-        purger = FORK.Process(target=purge, args=[port_of(intake), manifest["publishers"][1]["token"]])
+        purger = FORK.Process(
+            target=purge, args=[port_of(intake), manifest["publishers"][1]["token"]], daemon=True
+        )
         fault(fault="loss", where="all", percent=10)
         purger.start()
         time.sleep(3)

@@ -189,6 +189,9 @@ VCL_INT vmod_refusal(VRT_CTX, struct vmod_priv *gate) {
         reader->child = larkspur_child_admit(gate->priv, text(reader->demand));
         while ((reader->refusal = larkspur_child_standing(gate->priv, reader->child)) < 0)
             VTIM_sleep(-reader->refusal / 1e3);
+        double gather_s = reader->refusal ? 0 : larkspur_gather_s(gate->priv, text(reader->asked_host));
+        if (gather_s > 0)
+            VTIM_sleep(gather_s);
     }
     http_Unset(ctx->http_req, H_DEMAND);
     return reader->refusal;

@@ -83,7 +83,12 @@ class Site(unittest.TestCase):
             {"id": "p0", "hosts": HOSTS[:2], "origin": "http://127.0.0.1:1", "tokens": [token]},
             {"id": "p1", "hosts": HOSTS[2:], "origin": "http://127.0.0.1:1", "tokens": []},
         ]
-        fields = {"folder": self.folder, "modules": LARKSPUR.parent, "port": self.port, "origin": origin.server_port}
+        fields = {
+            "folder": self.folder,
+            "modules": LARKSPUR.parent,
+            "port": self.port,
+            "origin": origin.server_port,
+        }
         for name, text in {
             "secrets.toml": f'fingerprint_key = "{os.urandom(32).hex()}"\npacket_key = "{os.urandom(32).hex()}"',
             "publishers.jsonl": "\n".join(map(json.dumps, publishers)),

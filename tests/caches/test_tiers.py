@@ -253,17 +253,15 @@ class Outages(TierTest):
         time.sleep(2)
         self.change(routes)
         self.assert_served(routes, b"2", fetches=1, host="p2.example")
-        for route in (route for route in routes if not route.name.endswith("nginx")):
-            hold = route.page.hold = threading.Event()
+        # An nginx child asks its shield for every read.
+        for route in (it for it in routes if it.name in ("nginx under built-in", "nginx under varnish")):
             route.page.requests.clear()
-            with ThreadPoolExecutor(9) as pool:
-                pool.submit(read, route.child, route.path, "p2.example")
-                eventually("the origin is asked", route.page.requests.__len__)
-                for port in [route.child, route.shield] * 4:
-                    pool.submit(read, port, route.path, "p2.example")
-                time.sleep(0.2)
-                hold.set()
-            self.assertLess(len(route.page.requests), 6, route.name)
+            began = time.monotonic()
+            with ThreadPoolExecutor(4) as pool:
+                for _ in range(80):
+                    pool.submit(read, route.child, route.path, "p2.example")
+            # Twenty a second, and as many for those who just missed one.
+            self.assertLess(len(route.page.requests), 2 + 40 * (time.monotonic() - began), route.name)
         self.cluster.purge(tags=["healed"])
 
     def test_the_benchmarks_checker_finds_no_fault(self) -> None:

@@ -98,6 +98,9 @@ larkspur_child *larkspur_child_admit(const larkspur_gate *gate, larkspur_text de
  */
 int larkspur_child_standing(const larkspur_gate *gate, const larkspur_child *child);
 
+/* Seconds for which to hold a child back next, so that children share revalidations while the gate is unconfirmed. */
+double larkspur_gather_s(const larkspur_gate *gate, larkspur_text host);
+
 /* If it is false, check the copy for a child as if it had no stamp. */
 bool larkspur_child_may_have(larkspur_text stamp);
 

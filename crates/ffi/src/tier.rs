@@ -42,6 +42,11 @@ pub extern "C" fn larkspur_child_standing(gate: &Gate, child: &Child) -> i32 {
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_gather_s(gate: &Gate, host: Text) -> f64 {
+    gate.gather_for(unsafe { host.bytes() }).as_secs_f64()
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_child_may_have(stamp: Text) -> bool {
     larkspur_shm::Child::may_have(unsafe { stamp.bytes() })
 }

@@ -9,7 +9,7 @@ use crate::{Gate, Stamp};
 
 /// The least time between two fetches of a page, while the cache is unconfirmed or the origin fails. Readers
 /// gather for the next, so a hot page costs its origin 20 requests a second, however fast that answers.
-const GATHER: Duration = Duration::from_millis(50);
+pub const GATHER: Duration = Duration::from_millis(50);
 
 /// An origin request in flight. Until it is finished or dropped, the gate remembers every purge for it.
 pub struct Fetch {

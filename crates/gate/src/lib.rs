@@ -31,7 +31,7 @@ mod recent;
 pub mod rule;
 mod stamp;
 
-pub use fetch::Fetch;
+pub use fetch::{Fetch, GATHER};
 pub use gate::{Gate, Usage};
 pub use reader::{Delivery, FetchState, Reader, Step};
 pub use recent::MAX_RECENT_BYTES;

@@ -2,14 +2,17 @@
 
 use std::net::IpAddr;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use larkspur_clock::boot_time;
+use larkspur_gate::{GATHER, rule};
 use larkspur_keys::Host;
 use larkspur_tier::{Demand, Label, Member, Refusal, Standing, TierKey};
 use larkspur_types::Time;
 
 use crate::fetch::Fetch;
 use crate::gate::Gate;
+use crate::hosts::HostEntry;
 use crate::listing;
 use crate::region::Region;
 
@@ -63,13 +66,28 @@ impl Gate {
         }
     }
 
+    /// How long an unconfirmed shield holds a child back. All that came in one interval then look up together,
+    /// and can share the fetch that the first begins.
+    pub fn gather_for(&self, host: &[u8]) -> Duration {
+        let now = boot_time();
+        let is_confirmed = |region: &Region| {
+            let entry = std::iter::once_with(|| entry_of(region, host)).flatten();
+            rule::covers(region.confirmed_for(now), entry.map(HostEntry::shortening))
+        };
+        if self.region(now).as_deref().is_some_and(is_confirmed) {
+            return Duration::ZERO;
+        }
+        GATHER - Duration::from_nanos(now.as_nanos() % GATHER.as_nanos() as u64)
+    }
+
     /// Tells an intake who sent a purge to `host`. `None` if no publisher has the host.
     pub fn vouch(&self, host: &[u8], sender: IpAddr) -> Option<String> {
-        let (region, host) = (self.region(boot_time()), Host::parse(host).ok()?);
-        let region = region.as_deref()?;
-        let entry = region.tenure_keys(&host).find_map(|tenure| region.hosts().find(tenure))?;
-        Some(entry.owner().vouch(sender))
+        Some(entry_of(self.region(boot_time()).as_deref()?, host)?.owner().vouch(sender))
     }
+}
+
+fn entry_of<'a>(region: &'a Region, host: &[u8]) -> Option<&'a HostEntry> {
+    region.tenure_keys(&Host::parse(host).ok()?).find_map(|tenure| region.hosts().find(tenure))
 }
 
 impl Child {

@@ -145,6 +145,7 @@ fn nginx(Site { module, folder, listen, origin, shields, intakes, .. }: &Site) -
     let config = format!(
         r#"load_module "{module}";
 daemon off;
+user root;
 master_process off;
 pid nginx.pid;
 events {{ worker_connections 8192; }}
