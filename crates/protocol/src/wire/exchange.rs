@@ -173,8 +173,8 @@ pub(crate) struct CityView {
     pub catch_up_source: SocketAddr,
     /// Drawn afresh for each answer.
     pub gossip_peer: SocketAddr,
-    /// For a city's only member, which has no peer to compare the head with: the nearest other city, and the
-    /// head's round trip to it.
+    /// In a city with too few members to compare the head with: the nearest other city, and the head's round
+    /// trip to it.
     pub far_witness: Option<(SocketAddr, Duration)>,
     /// The line of succession.
     pub standbys: ArrayVec<SocketAddr, STANDBYS>,

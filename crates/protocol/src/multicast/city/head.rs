@@ -17,6 +17,9 @@ use crate::wire::{
     StreamMask,
 };
 
+/// Among so few, the one peer that a member asks may well be at fault too.
+const FEW_MEMBERS: usize = 3;
+
 pub(super) struct Head {
     rank: Rank,
     overlay: Overlay,
@@ -80,7 +83,8 @@ impl Head {
         let place = self.roster.hear(now, from, ask.member?, progress)?;
         // It outranks a joiner that has made itself head for want of an answer.
         self.rank.term = self.rank.term.max(1);
-        let nearest = self.overlay.neighbours().first().filter(|_| self.roster.members().len() == 1);
+        let nearest =
+            self.overlay.neighbours().first().filter(|_| self.roster.members().len() <= FEW_MEMBERS);
         let is_root = self.roster.root() == Some(from);
         Some(Placement::View(Box::new(CityView {
             far_parents: self.far_parents(if is_root { ask.digest.len() as u8 } else { 0 }),

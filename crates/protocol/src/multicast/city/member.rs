@@ -206,7 +206,8 @@ impl Member {
             self.next_gossip = now + Duration::from_millis(cx.tuning().gossip_ms) - TICK / 2;
         }
         let peer = self.view.as_ref().filter(|_| is_round || asks_head && self.health.has_just_missed());
-        let peer = peer.map(|view| view.far_witness.unwrap_or((view.gossip_peer, Duration::ZERO)));
+        let peer = peer
+            .map(|view| view.far_witness.filter(|_| !is_round).unwrap_or((view.gossip_peer, Duration::ZERO)));
         let peer = peer.filter(|&(address, _)| address != self.head.address);
         if asks_head {
             self.health.ask(now, peer.map(|(address, round_trip)| Source { address, round_trip }));

@@ -120,7 +120,7 @@ impl Roster {
     }
 
     pub fn blames_head(&self) -> bool {
-        2 * self.entries.iter().filter(|entry| entry.report.blames_head).count() > self.entries.len()
+        2 * self.entries.iter().filter(|entry| entry.report.blames_head).count() >= self.entries.len().max(1)
     }
 
     fn is_fit(&self, entry: &Entry) -> bool {

@@ -85,6 +85,13 @@ fn in_a_city_of_two_the_healthy_one_ends_as_head_and_stays() {
 }
 
 #[test]
+fn the_one_healthy_server_of_three_ends_as_head() {
+    let (mut net, [head, slow, healthy]) = deep_city();
+    [head, slow].into_iter().for_each(|victim| afflict(&mut net, victim, Grey::Slow));
+    net.run_until(secs(3), |net| net.is_head(healthy));
+}
+
+#[test]
 fn an_overloaded_member_takes_no_spare_that_would_add_to_its_load() {
     let (mut net, [.., leaf]) = deep_city::<6>();
     afflict(&mut net, leaf, Grey::Swamped);
