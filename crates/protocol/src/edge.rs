@@ -321,7 +321,9 @@ impl Edge {
             }
             None => {
                 catch_up.suggest_source(now, self.city.assigned_catch_up_source(), true);
-                [self.city.assigned_grantor(now), None]
+                // Former heads that held leases from each other in a circle would all wait for one another.
+                let is_draining = self.leaves_by != Time::NEVER && self.node.leases.has_holders();
+                [self.city.assigned_grantor(now).filter(|_| !is_draining), None]
             }
         };
         self.grantors.choose(now, grantors, &mut self.node.cx.events);

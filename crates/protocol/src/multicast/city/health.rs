@@ -53,8 +53,9 @@ impl Health {
         Self { handicap: LATE, ..Self::default() }
     }
 
+    /// Without those that are the head's fault.
     pub fn misses(&self) -> Score {
-        Score::new(self.misses + self.handicap)
+        Score::new(self.own_misses() + self.handicap)
     }
 
     pub fn blames_head(&self) -> bool {

@@ -35,6 +35,27 @@ fn every_server_of_a_city_can_be_restarted_in_turn_unnoticed() {
 }
 
 #[test]
+fn a_head_that_hands_over_to_another_leaver_delays_no_receipt() {
+    let (mut net, [head, root, ..]) = deep_city::<5>();
+    // Far enough that both hand-overs come before the first release.
+    (3..8).for_each(|edge| (0..3).for_each(|intake| net.set_delay(edge, intake, ms(60))));
+    net.run(secs(3));
+    net.hand_over(head);
+    net.run_with_purges(ms(130), 0, ms(10));
+    assert!(net.is_head(root));
+    net.hand_over(root);
+    for _ in 0..150 {
+        net.run_with_purges(ms(10), 0, ms(10));
+        [head, root]
+            .into_iter()
+            .for_each(|leaver| _ = net.has_handed_over(leaver).then(|| net.leave(leaver)));
+    }
+    assert!(!net[head].is_running() && !net[root].is_running());
+    let purge = net.acknowledged_purge(0);
+    net.run_until(ms(600), |net| net.is_done(purge));
+}
+
+#[test]
 fn a_lone_head_sends_the_cities_behind_it_elsewhere_before_it_stops() {
     let mut net = Net::starting(3, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
     let [[first], [second], [behind]] = ["first", "second", "behind"].map(|city| net.add_city(city));
