@@ -51,6 +51,8 @@ pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result
         .block_on(async { Daemon::start(config, seams, folder, table_folder, trust_disks)?.stopped().await })
 }
 
+const HAND_OVER_POLL: Duration = Duration::from_millis(20);
+
 pub struct Daemon {
     /// Where it takes purges.
     pub address: SocketAddr,
@@ -148,9 +150,13 @@ impl Daemon {
         Ok(Self { address, shutdown, serving, protocol, recorder })
     }
 
-    /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers.
+    /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers,
+    /// and heads have turned to other intakes.
     pub async fn stopped(self) -> Result<()> {
         self.serving.await?;
+        while self.protocol.call(IntakeMachine::hand_over).await == Some(false) {
+            tokio::time::sleep(HAND_OVER_POLL).await;
+        }
         self.protocol.stop().await;
         // It has logged any failure.
         _ = self.recorder.end().await;

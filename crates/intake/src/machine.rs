@@ -138,6 +138,11 @@ impl IntakeMachine {
         &self.intake
     }
 
+    /// Returns whether heads have turned to other intakes.
+    pub fn hand_over(&mut self, now: Time) -> bool {
+        self.intake.hand_over(now)
+    }
+
     pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId) -> Receipt {
         self.intake.receipt(now, id, self.terms(publisher))
     }
@@ -233,6 +238,10 @@ impl Machine for IntakeMachine {
     fn report(&self, now: Time) -> Report {
         let status = self.intake.status(now);
         Report::Intake(IntakeStatus { cities: self.census.complete(status.cities), ..status })
+    }
+
+    fn stop(self, now: Time, outbox: &mut Outbox) {
+        self.intake.leave(now, outbox);
     }
 }
 

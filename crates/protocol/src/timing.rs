@@ -245,7 +245,7 @@ pub(crate) const PROMPT_ANSWER: Duration = ms(10);
 /// too much for any of them.
 pub(crate) const HEAD_BLAMED_FOR: Duration = ms(500);
 pub(crate) const SUCCESSOR_KEPT_FOR: Duration = secs(10);
-/// An edge that is stopping waits no longer for others to do without it.
+/// A node that is stopping waits no longer for others to do without it.
 pub(crate) const HAND_OVER_TIMEOUT: Duration = secs(2);
 /// What a head assumes of a member, whose round trip it does not measure.
 pub(crate) const MEMBER_ROUND_TRIP: Duration = ms(1);

@@ -77,9 +77,13 @@ impl Process {
 
     /// Begins a graceful end or goes on with it, and returns whether the process is ready to stop.
     pub fn hand_over(&mut self, now: Time) -> bool {
-        let Self::Edge(edge) = self else { return true };
-        edge.core.hand_over(now);
-        edge.core.has_handed_over(now)
+        match self {
+            Self::Edge(edge) => {
+                edge.core.hand_over(now);
+                edge.core.has_handed_over(now)
+            }
+            Self::Intake(intake) => intake.core.hand_over(now),
+        }
     }
 
     /// Ends the process. A graceful end gives up the lease.
@@ -101,7 +105,12 @@ impl Process {
                 }
                 Some(Kept { cache: edge.server.cache.map(Cache::outlive_process), bookmark })
             }
-            Self::Intake(_) => None,
+            Self::Intake(intake) => {
+                if graceful {
+                    intake.core.leave(host.now(), host);
+                }
+                None
+            }
         }
     }
 

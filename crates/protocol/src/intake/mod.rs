@@ -15,14 +15,16 @@ use crate::disk::{Read, Stored};
 use crate::event::{Event, Events};
 use crate::frame::{Frame, PurgeId};
 use crate::host::IntakeHost;
-use crate::lease::{CityCounts, Receipts, Terms};
+use crate::lease::{CityCounts, GOODBYES, Receipts, Terms};
 use crate::multicast::{Overlay, forward, send_to_intake};
 use crate::node::Node;
 use crate::position::{Positions, Progress};
 use crate::replication::{Recovery, Replication};
 use crate::status::{IntakeStatus, Receipt, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
-use crate::timing::{FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, LONG_HISTORY, TICK, next_beat};
+use crate::timing::{
+    FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, next_beat,
+};
 use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
 
@@ -38,6 +40,8 @@ pub struct Intake {
     capacity: Capacity,
     next_tick: Time,
     next_count: Time,
+    /// Set once it has begun to hand over.
+    leaves_by: Option<Time>,
 }
 
 impl Intake {
@@ -59,6 +63,7 @@ impl Intake {
             cities: CityCounts::default(),
             next_tick: now,
             next_count: now,
+            leaves_by: None,
             node,
             overlay,
             table,
@@ -90,7 +95,12 @@ impl Intake {
                 node.cx.events.emit(now, crate::Event::EdgeJoined { edge: from });
                 node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, join, from)), host)
             }
-            Body::Leave { incarnation, has_holders } => node.leases.handle_leave(incarnation, has_holders),
+            Body::Leave { incarnation, has_holders } => {
+                node.leases.handle_leave(incarnation, has_holders);
+                if !has_holders {
+                    self.receipts.handle_leave(incarnation);
+                }
+            }
             Body::Progress(nonce, report) => node.leases.record(now, (from, nonce), &report),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links((from, &links), &mut node.cx, host),
@@ -138,7 +148,7 @@ impl Intake {
         let role = OverlayRole::Intake { index: replication.index(), epoch };
         let depth = self.node.leases.own().fresh_depth(now).filter(|_| replication.is_recovered());
         let is_lagging = self.node.leases.own().age(now) > Some(GRANTOR_LAGS_AFTER);
-        let depth = depth.map(|_| u8::from(is_lagging));
+        let depth = depth.filter(|_| self.leaves_by.is_none()).map(|_| u8::from(is_lagging));
         let log = depth.map(|_| replication.log_standing(now));
         (!replication.is_superseded()).then(|| self.overlay.profile(role, depth, log))
     }
@@ -318,6 +328,21 @@ impl Intake {
             for index in self.overlay.other_intakes() {
                 send_to_intake(now, &self.overlay, index, (&body, &[]), &mut self.node.cx.outbox, network);
             }
+        }
+    }
+
+    /// Begins a planned stop or goes on with it: heads turn to other grantors. Returns whether they all have, or it
+    /// has waited long enough.
+    pub fn hand_over(&mut self, now: Time) -> bool {
+        *self.leaves_by.get_or_insert(now + HAND_OVER_TIMEOUT) <= now || !self.node.leases.has_holders()
+    }
+
+    /// Tells receipts not to wait for this intake. Call it only once it has stopped taking tokens for good.
+    pub fn leave(mut self, now: Time, network: &mut impl Network) {
+        let (has_holders, cx) = (self.node.leases.has_holders(), &mut self.node.cx);
+        let leave = Body::Leave { incarnation: cx.incarnation(), has_holders };
+        for index in (0..GOODBYES).flat_map(|_| self.overlay.other_intakes()) {
+            send_to_intake(now, &self.overlay, index, (&leave, &[]), &mut cx.outbox, network);
         }
     }
 

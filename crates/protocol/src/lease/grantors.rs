@@ -12,7 +12,7 @@ use crate::wire::Body;
 
 const MAX_FORMER: usize = 8;
 /// A goodbye gets no answer, so it is simply said several times.
-const GOODBYES: usize = 4;
+pub(crate) const GOODBYES: usize = 4;
 
 struct Former {
     address: SocketAddr,

@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 pub(crate) use city_counts::CityCounts;
-pub(crate) use grantors::Grantors;
+pub(crate) use grantors::{GOODBYES, Grantors};
 pub(crate) use receipts::Receipts;
 pub use receipts::Terms;
 pub(crate) use tokens::TokenLease;

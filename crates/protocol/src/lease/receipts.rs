@@ -19,7 +19,7 @@ use super::Quorum;
 use super::grants::LeaseTable;
 use super::peer_clocks::PeerClocks;
 use crate::frame::PurgeId;
-use crate::position::{Positions, Progress};
+use crate::position::{Position, Positions, Progress};
 use crate::table::saved_version;
 use crate::wire::Report;
 
@@ -103,9 +103,21 @@ impl Receipts {
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, answered: bool) {
         if answered {
             self.askers.enrol(now, from, report.nonce.incarnation);
-            self.reported.insert(report.nonce.incarnation, report.progress.clone());
+            self.reported
+                .entry(report.nonce.incarnation)
+                .or_insert_with(|| report.progress.clone())
+                .raise_to(&report.progress);
         }
         self.askers.record(report.nonce.incarnation, &report.progress);
+    }
+
+    /// That intake has stopped for good, and nobody holds a lease through it. It keeps its place, so that a late
+    /// report cannot enrol it afresh.
+    pub fn handle_leave(&mut self, incarnation: u64) {
+        let positions = self.done.positions.iter().map(|_| Position(u64::MAX)).collect();
+        let all = Progress { positions, table: u64::MAX };
+        self.askers.record(incarnation, &all);
+        self.reported.entry(incarnation).and_modify(|reported| *reported = all);
     }
 
     pub fn progress(&self) -> &Progress {

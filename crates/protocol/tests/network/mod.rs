@@ -169,6 +169,18 @@ impl Net {
         self[node].edge().is_some_and(|edge| edge.has_handed_over(self[node].now()))
     }
 
+    /// Runs until an intake has handed over, and stops it with a goodbye.
+    pub fn stop_intake(&mut self, node: NodeId) {
+        while !self.with_intake(node, |intake, now, _| intake.hand_over(now)) {
+            self.advance();
+        }
+        let (now, machine) = (self[node].now(), &mut self[node]);
+        if let Process::Intake(intake) = std::mem::replace(&mut machine.process, Process::Stopped) {
+            intake.leave(now, &mut machine.host);
+        }
+        self.flush(node);
+    }
+
     /// Stops an edge at once, with a goodbye.
     pub fn leave(&mut self, node: NodeId) {
         let machine = &mut self[node];

@@ -239,3 +239,20 @@ fn a_receipt_takes_little_more_than_the_round_trip_to_the_farthest_head() {
         net.run(ms(7));
     }
 }
+
+#[test]
+fn an_intake_that_is_stopped_holds_up_receipts_only_for_a_head_that_it_could_not_hand_over() {
+    for is_cut_off in [false, true] {
+        let mut net = Net::new(3);
+        let head = net.add_edge("north");
+        (1..3).for_each(|intake| net.set_delay(head, intake, ms(30)));
+        net.run(secs(2));
+        if is_cut_off {
+            net.isolate(&[head]);
+        }
+        net.stop_intake(0);
+        let purge = net.acknowledged_purge(1);
+        let took = net.run_until(secs(11), |net| net.is_done(purge));
+        assert_eq!(took > ms(200), is_cut_off, "{took:?}");
+    }
+}

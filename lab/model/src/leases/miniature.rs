@@ -239,8 +239,7 @@ impl Leasing for Miniature {
     fn hear_intake(&mut self, now: Tick, intake: Name, progress: bool, answered: bool) {
         if answered {
             self.askers.enrol(now, intake);
-            self.reported =
-                self.reported & !(1 << intake.incarnation) | u16::from(progress) << intake.incarnation;
+            self.reported |= u16::from(progress) << intake.incarnation;
         }
         self.askers.record(intake, progress);
     }
@@ -249,6 +248,7 @@ impl Leasing for Miniature {
         let horizon = self.horizon(now);
         let progress = self.lease_table.progress(has_purge, self.has(Rule::HoldersCounted), None);
         self.askers.holders.retain(|asker| asker.as_of >= horizon);
+        self.reported &= self.askers.holders.iter().fold(0, |bits, asker| bits | 1 << asker.name.incarnation);
         let own = progress && (votes.synced || !self.has(Rule::SettledIsSynced));
         let knows_all_leases = self.took_over.is_none_or(|at| at < horizon);
         if knows_all_leases {
