@@ -241,9 +241,7 @@ pub(crate) const MEMBER_SILENT_AFTER: Duration = ms(400);
 pub(crate) const HEAD_ISOLATED_AFTER: Duration = secs(4);
 /// An answer from inside the city that takes longer counts against the health of both ends.
 pub(crate) const PROMPT_ANSWER: Duration = ms(10);
-/// A head that its members blame for this long hands over. Its successor waits longer, since the load may be
-/// too much for any of them.
-pub(crate) const HEAD_BLAMED_FOR: Duration = ms(500);
+/// A head that its members blame hands over, but a successor stays this long. The load may be too much for any of them.
 pub(crate) const SUCCESSOR_KEPT_FOR: Duration = secs(10);
 /// A node that is stopping waits no longer for others to do without it.
 pub(crate) const HAND_OVER_TIMEOUT: Duration = secs(2);

@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::event::HeadCause;
 use crate::multicast::overlay::Overlay;
 use crate::position::Progress;
-use crate::timing::{CITY_ROW_INTERVAL, HEAD_BLAMED_FOR, HEAD_ISOLATED_AFTER, SUCCESSOR_KEPT_FOR};
+use crate::timing::{CITY_ROW_INTERVAL, HEAD_ISOLATED_AFTER, SUCCESSOR_KEPT_FOR};
 use crate::wire::{
     Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, Slack,
     StreamMask,
@@ -25,8 +25,8 @@ pub(super) struct Head {
     overlay: Overlay,
     roster: Roster,
     last_row: Time,
-    /// When it hands over if its members go on blaming it.
-    resigns_at: Time,
+    /// Until then it stays even if its members blame it.
+    kept_until: Time,
 }
 
 impl Head {
@@ -45,7 +45,7 @@ impl Head {
             overlay,
             roster: Roster::new(config.address, config.tuning.fan_out),
             last_row: now,
-            resigns_at: now + HEAD_BLAMED_FOR,
+            kept_until: now,
         }
     }
 
@@ -55,8 +55,7 @@ impl Head {
         let city = others.chain([was.head()]);
         let mut head = Self::new(now, config, was.term().saturating_add(1), neighbours, city.clone());
         city.for_each(|address| head.roster.miss(address, now));
-        was.far_parents().iter().for_each(|&(parent, _)| head.overlay.learn(now, parent));
-        head.resigns_at = now + SUCCESSOR_KEPT_FOR;
+        head.kept_until = now + SUCCESSOR_KEPT_FOR;
         head
     }
 
@@ -139,14 +138,11 @@ impl Head {
         (is_leaving, cities_fed): (bool, usize),
     ) -> Option<(SocketAddr, HeadCause)> {
         self.roster.review(now, cities_fed);
-        if !self.roster.blames_head() {
-            self.resigns_at = self.resigns_at.max(now + HEAD_BLAMED_FOR);
-        }
         let cause = match self.overlay.heads_of(now, CityId::of(&config.city)).max() {
             Some((rank, rival)) if rank > self.rank => return Some((rival, HeadCause::Outranked)),
             _ if is_leaving => HeadCause::Leaving,
             _ if self.overlay.silent_for(now) > HEAD_ISOLATED_AFTER => HeadCause::Isolated,
-            _ if self.resigns_at <= now => HeadCause::Unfit,
+            _ if self.kept_until <= now && self.roster.blames_head() => HeadCause::Unfit,
             _ => return None,
         };
         Some((self.roster.root()?, cause))

@@ -108,14 +108,13 @@ impl Member {
         self.view.as_ref().map(|view| self.source(view.catch_up_source))
     }
 
-    /// The parent, the spare parent and the gossip peer in turn, or only spares while the parent is failing.
+    /// The parent, the spare parent and the gossip peer in turn. A root whose head is failing asks far parents.
     pub fn repair_source(&self, stream: u8, tries: u8, parents: &Parents) -> Option<Source> {
         let (view, turn) = (self.view.as_ref()?, usize::from(tries));
         let far =
             view.far_parents.iter().filter(|(_, streams)| self.needs_spare && streams >> stream & 1 == 1);
         let far = far.cycle().nth(turn).map(|&(far, _)| parents.far_source(far).unwrap_or(self.source(far)));
-        let turn = if self.needs_spare { 1 + turn % 2 } else { turn % 3 };
-        Some(far.unwrap_or(self.source(*view.parents.get(turn).unwrap_or(&view.gossip_peer))))
+        Some(far.unwrap_or(self.source(*view.parents.get(turn % 3).unwrap_or(&view.gossip_peer))))
     }
 
     pub fn excuse_silence(&mut self) {
@@ -177,7 +176,9 @@ impl Member {
         else {
             return;
         };
-        let doubts_head = self.suspicion.is_some() || self.health.blames_head();
+        // While pushes come, they say more than a few lost answers do.
+        let doubts_head =
+            (self.suspicion.is_some() && !parents.expects_push(now)) || self.health.blames_head();
         let is_failing = parents.is_silent(now, parent) || (parent == self.head.address && doubts_head);
         self.needs_spare = is_failing && !self.health.is_overloaded();
         let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };

@@ -78,7 +78,6 @@ impl Roster {
             self.places.insert(address, self.entries.len());
             self.entries.push(entry);
             self.by_address.insert(self.rank(address), address);
-            self.demote_unfit();
         }
         debug_assert!(self.places.len() == self.entries.len() && self.by_address.len() == self.entries.len());
         self.places.get(&address).copied()
@@ -136,10 +135,7 @@ impl Roster {
                 continue;
             }
             let fit = (place..self.entries.len()).filter(|&other| self.is_fit(&self.entries[other]));
-            let best = fit.min_by_key(|&other| {
-                let report = &self.entries[other].report;
-                (other < relays, !report.confirmed, report.misses)
-            });
+            let best = fit.min_by_key(|&other| (other < relays, self.entries[other].report.misses));
             let Some(best) = best else { return };
             self.entries.swap(place, best);
             self.places.extend([place, best].map(|place| (self.entries[place].address, place)));

@@ -51,7 +51,16 @@ fn a_city_that_loses_its_head_and_every_standby_finds_another_within_a_second() 
 fn a_standby_that_alone_cannot_hear_the_head_leaves_it_be_and_stays_confirmed() {
     let (mut net, city @ [head, root, ..]) = deep_city::<5>();
     net.cut(head, root);
-    net.run_while(secs(12), |net| head_changes(net, &city) == 0 && net.is_serving(root));
+    let asks = net.record(|net| net.run(secs(2)));
+    let probes =
+        city.map(|to| asks.iter().filter(|it| (it.from, it.to, it.kind()) == (root, to, kind::ASK)).count());
+    assert_eq!(probes.iter().filter(|&&count| count > 60).count(), 1, "one standby is enough: {probes:?}");
+
+    let mut random = fastrand::Rng::with_seed(1);
+    net.drop_if(move |packet| packet.involves(root) && random.f32() < 0.2);
+    net.run_while(secs(30), |net| head_changes(net, &city) == 0 && net.is_serving(root));
+    net.heal();
+    net.cut(head, root);
     assert!(slowest(&mut net, secs(1), &city, |_, _| {}) < FAR + ms(30));
 }
 
@@ -88,4 +97,53 @@ fn a_joiner_that_cannot_hear_the_head_serves_alone_and_does_not_depose_it_later(
     net.heal();
     net.run_until(secs(5), |net| !net.is_head(joiner));
     assert!(net.is_head(head) && head_changes(&net, &city) == 0);
+}
+
+#[test]
+fn the_root_turns_to_the_heads_second_parent_if_the_first_dies_too() {
+    let (mut net, [first, _], city @ [head, ..], _) = transit_city(2, [ms(20), ms(25)]);
+    let took = slowest_as_they_die(&mut net, &city, &[head, first]);
+    assert!(took < ms(200), "{took:?}");
+}
+
+#[test]
+fn the_root_turns_to_other_cities_when_the_head_dies_in_a_lull() {
+    let (mut net, [head, root]) = deep_city();
+    net.crash(head);
+    net.run_until(ms(220), |net| net.status(root).parents.len() > 1);
+    assert!(!net.is_head(root));
+}
+
+#[test]
+fn a_lone_purge_comes_through_the_spare_when_the_parents_copies_are_all_lost() {
+    let mut net = Net::new(3);
+    let [head, _, member] = net.add_city("north");
+    net.run(secs(1));
+    let parent = net.status(member).parents[0];
+    net.drop_if(move |packet| {
+        address(packet.from) == parent && packet.to == member && packet.carries_frames()
+    });
+    net.drop_if(move |packet| packet.kind() == kind::PULL && packet.from == member);
+    let purge = net.submit(0, 1);
+    net.run_until(ms(15), |net| !net.lacks(head, purge) && !net.lacks(member, purge));
+}
+
+#[test]
+fn a_head_that_had_to_step_down_is_not_next_in_line() {
+    let (mut net, city @ [head, root, ..]) = deep_city::<4>();
+    (0..3).for_each(|intake| net.cut(head, intake));
+    net.run_until(secs(5), |net| net.is_head(root));
+    net.run(ms(500));
+    net.crash(root);
+    net.run_until(secs(1), |net| city.iter().any(|&edge| net.is_head(edge)));
+    assert!(!net.is_head(head));
+}
+
+#[test]
+fn a_head_that_pushes_on_needs_no_spare_though_its_answers_are_lost() {
+    let (mut net, [head, root]) = deep_city();
+    net.run_with_purges(ms(100), 0, ms(4));
+    net.drop_if(move |packet| packet.from == head && packet.kind() == kind::ANSWER);
+    net.run_with_purges(ms(200), 0, ms(4));
+    assert_eq!(net.status(root).parents, [address(head)]);
 }

@@ -13,7 +13,7 @@ fn assert_unnoticed(net: &mut Net, leaver: NodeId, watched: &[NodeId]) {
             left_after_ms = Some(elapsed_ms);
         }
         if elapsed_ms % 50 == 0 {
-            receipts.push((net.submit(1, 1), net.now()));
+            receipts.push((net.submit(0, 1), net.now()));
         }
         receipts.retain(|&(purge, _)| !net.is_done(purge));
         slowest_receipt =
@@ -21,7 +21,7 @@ fn assert_unnoticed(net: &mut Net, leaver: NodeId, watched: &[NodeId]) {
     });
     assert!(left_after_ms.is_some_and(|elapsed_ms| elapsed_ms < 1500), "{leaver} {left_after_ms:?}");
     assert!(took < usual + ms(10), "{took:?} against {usual:?}");
-    assert!(slowest_receipt < ms(600), "{slowest_receipt:?}");
+    assert!(slowest_receipt < 2 * usual + ms(550), "{slowest_receipt:?}");
 }
 
 #[test]
@@ -53,6 +53,32 @@ fn a_head_that_hands_over_to_another_leaver_delays_no_receipt() {
     assert!(!net[head].is_running() && !net[root].is_running());
     let purge = net.acknowledged_purge(0);
     net.run_until(ms(600), |net| net.is_done(purge));
+}
+
+#[test]
+fn a_far_transit_citys_head_stops_unnoticed_by_the_cities_behind_it() {
+    let (mut net, _, [head, root, member], [east, west]) = transit_city(1, [ms(110), ms(160)]);
+    assert!(net.status(east).parents.contains(&address(head)), "the script has missed its aim");
+    assert_unnoticed(&mut net, head, &[root, member, east, west]);
+}
+
+#[test]
+fn the_cities_behind_a_head_are_told_at_once_that_it_has_stepped_down() {
+    let (mut net, _, [head, ..], behind) = transit_city(1, [ms(20), ms(25)]);
+    net.run_with_purges(secs(3), 0, ms(4));
+    net.hand_over(head);
+    net.run_with_purges(ms(500), 0, ms(4));
+    assert!(behind.iter().all(|&edge| !net.status(edge).parents.contains(&address(head))));
+}
+
+#[test]
+fn a_lone_head_sends_its_leaseholders_elsewhere_before_it_stops() {
+    let mut net = Net::new(3);
+    let [[first], [second], [behind]] = ["first", "second", "behind"].map(|city| net.add_city(city));
+    (0..3).for_each(|intake| net.cut(behind, intake));
+    net.set_delay(behind, second, ms(6));
+    net.run(secs(12));
+    assert_unnoticed(&mut net, first, &[behind]);
 }
 
 #[test]

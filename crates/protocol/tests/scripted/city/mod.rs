@@ -23,6 +23,22 @@ fn deep_city<const EDGES: usize>() -> (Net, [NodeId; EDGES]) {
     (net, city)
 }
 
+/// A city that is fed through `upstream`, each at its distance, and feeds two near cities. The intakes are far
+/// from all three.
+fn transit_city(parents: u8, upstream: [Duration; 2]) -> (Net, [NodeId; 2], [NodeId; 3], [NodeId; 2]) {
+    let mut net = Net::starting(1, Tuning { parents, sparse_frames_per_s: 0, ..Tuning::default() });
+    let [[first], [second], [east], [west]] = ["first", "second", "east", "west"].map(|it| net.add_city(it));
+    let city = net.add_city("transit");
+    for edge in city.into_iter().chain([east, west]) {
+        let detour = if city.contains(&edge) { ms(0) } else { ms(70) };
+        net.set_delay(edge, 0, ms(240));
+        net.set_delay(edge, first, upstream[0] + detour);
+        net.set_delay(edge, second, upstream[1] + detour);
+    }
+    net.run(secs(15));
+    (net, [first, second], city, [east, west])
+}
+
 fn parent(net: &Net, member: NodeId) -> NodeId {
     let parents = net.status(member).parents;
     net.ids().find(|&node| parents.last() == Some(&address(node))).expect("a member has a parent")
