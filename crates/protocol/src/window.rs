@@ -46,7 +46,7 @@ pub(crate) struct Window {
     delivered: usize,
     lost: usize,
     /// By the latest sample.
-    is_queueing: bool,
+    queueing: Duration,
 }
 
 impl Window {
@@ -60,7 +60,7 @@ impl Window {
             caution: LEAST_CAUTION,
             delivered: 0,
             lost: 0,
-            is_queueing: false,
+            queueing: Duration::ZERO,
         }
     }
 
@@ -76,7 +76,7 @@ impl Window {
     pub fn count_piece(&mut self, is_lost: bool) {
         *(if is_lost { &mut self.lost } else { &mut self.delivered }) += 1;
         if self.lost + self.delivered >= self.pieces.max(MIN_PIECES_IN_A_CITY) {
-            if self.lost > self.delivered && self.is_queueing {
+            if self.lost > self.delivered && self.queueing > TARGET_QUEUEING {
                 self.shrink_to(self.delivered.min(self.pieces));
             }
             (self.lost, self.delivered) = (0, 0);
@@ -91,15 +91,18 @@ impl Window {
 
     pub fn measure(&mut self, now: Time, sample: Sample, on_order: usize) {
         self.round_trip = (self.round_trip * 3 + sample.round_trip) / 4;
-        self.is_queueing = self.queueing(&sample) > TARGET_QUEUEING;
-        *(if self.is_queueing { &mut self.round.late } else { &mut self.round.prompt }) += 1;
+        self.queueing = self.gauge(&sample);
+        *(if self.queueing > TARGET_QUEUEING { &mut self.round.late } else { &mut self.round.prompt }) += 1;
         self.round.most_on_order = self.round.most_on_order.max(on_order);
         if now - self.round.began < self.round_trip {
             return;
         }
         let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
         if round.late > round.prompt {
-            self.shrink_to(self.pieces * 7 / 8);
+            // The push waits in the same queue, so a long one is drained at once.
+            let least = self.least_round_trip;
+            let share = (least + TARGET_QUEUEING).div_duration_f32(least + self.queueing).clamp(0.5, 0.875);
+            self.shrink_to((self.pieces as f32 * share) as usize);
         } else if 2 * round.most_on_order >= self.pieces {
             let growth = self.pieces.div_ceil(self.caution);
             self.caution = (self.caution - LEAST_CAUTION).max(LEAST_CAUTION);
@@ -110,7 +113,7 @@ impl Window {
 
     /// Only the way back counts. A source that is itself catching up keeps its own inbound queue full, and
     /// requests wait in it however few they are. The round trip bounds the error from the clocks' drift.
-    fn queueing(&mut self, sample: &Sample) -> Duration {
+    fn gauge(&mut self, sample: &Sample) -> Duration {
         self.least_round_trip = self.least_round_trip.min(sample.round_trip);
         self.way_back.queueing(sample.way_back_us).min(sample.round_trip - self.least_round_trip)
     }

@@ -37,7 +37,7 @@ impl Backlog {
     }
 
     /// The goal as it stood when the node fell behind. Later frames are a matter for the push and for repair.
-    pub fn first_goal(&self) -> Option<&Positions> {
+    fn first_goal(&self) -> Option<&Positions> {
         self.unreached.as_ref().map(|(goal, _)| goal).or(self.goal())
     }
 

@@ -396,7 +396,9 @@ impl CatchUp {
         network: &mut impl Network,
     ) -> Option<()> {
         let (source, is_in_city) = self.source?;
-        let wants = Some(self.wanted(streams)).filter(|(wanted, _)| !wanted.is_empty())?;
+        // A source that is still sending must hear that nothing more is wanted.
+        let is_sending = self.upstream.as_ref().is_some_and(|it| now - it.last_heard < WANTS_INTERVAL * 4);
+        let wants = Some(self.wanted(streams)).filter(|(wanted, _)| is_sending || !wanted.is_empty())?;
         // A node with readers needs whole chunks for them. Between cities nearly every node has some.
         let sieve = self.sieve.iter().flatten().find(|_| is_in_city && self.readers.is_empty());
         self.upstream.get_or_insert_with(|| Upstream::new(now, source)).ask(now, wants, sieve, cx, network);

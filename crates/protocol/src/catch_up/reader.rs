@@ -152,3 +152,29 @@ fn in_history(streams: &Streams) -> impl Iterator<Item = (u8, Span)> {
         stream.held.within(kept).map(move |span| (index, span))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::Frame;
+    use crate::wire::MAX_LISTED_SPANS;
+
+    #[test]
+    fn a_reader_at_half_speed_is_left_with_few_enough_gaps_to_list() {
+        let wants = ChunkWants { spans: Vec::new(), hops: 0, sieve: None, round_trip_ms: 1 };
+        let mut reader =
+            Reader::new(Time::ZERO, ([192, 0, 2, 1], 1).into(), &wants, 0, TokenBucket::default());
+        reader.wanted.extend([(0, Span { after: Position(0), through: Position(640) })]);
+        reader.cursor = 0;
+        let mut cache = ChunkCache::default();
+        for position in (1..=640).map(Position) {
+            let frame =
+                Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload: vec![0; 160_000].into() };
+            cache.push(Chunk::cut(0, frame.span(), [&frame]).unwrap());
+            if let Some(chunk) = reader.advance(&cache).filter(|_| position.0 % 2 == 0) {
+                reader.wanted.remove(0, chunk.span);
+            }
+        }
+        assert!(reader.wanted.iter().count() < MAX_LISTED_SPANS / 6);
+    }
+}

@@ -25,6 +25,7 @@ pub struct Host {
     /// What an edge says of its cache. Without it nothing is sifted, so the promises can follow every purge.
     pub held_keys: Option<HeldKeys>,
     pub disk: Disk,
+    pub log_reads: usize,
     pub table: Table,
     /// When the present process started, in true time.
     pub started: Duration,
@@ -39,6 +40,7 @@ impl Host {
             told: Vec::new(),
             held_keys: None,
             disk,
+            log_reads: 0,
             table: Table::default(),
             started: now,
             now,
@@ -111,6 +113,7 @@ impl IntakeHost for Host {
     }
 
     fn read(&mut self, read: Read) {
+        self.log_reads += 1;
         self.reads.push(read);
     }
 

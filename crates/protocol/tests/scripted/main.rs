@@ -3,6 +3,7 @@
 #[path = "../network/mod.rs"]
 mod network;
 
+mod catch_up;
 mod city;
 mod clocks;
 mod damaged_logs;
@@ -17,5 +18,6 @@ mod newer_releases;
 mod outages;
 mod quorum;
 mod receipts;
+mod sifting;
 mod starts;
 mod table;

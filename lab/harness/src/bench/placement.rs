@@ -15,7 +15,7 @@ use crate::blueprint::Addresses;
 const INTAKE_COST: f64 = 50.0;
 const HEAD_COST: f64 = 20.0;
 const CATCHING_UP_COST: f64 = 3.0;
-const LONG_SPLIT_US: Micros = 120 * SECOND;
+const LONG_SPLIT_US: Micros = 40 * SECOND;
 /// What feeding each server adds to its city's head.
 const HEAD_COST_PER_SERVER: f64 = 0.05;
 /// A machine takes up to this many times its share, if that keeps a city whole.
@@ -23,7 +23,7 @@ const SLACK: f64 = 1.7;
 /// With this many parts for each intake, part 0 only keeps time and each intake has a part to itself.
 const ROOMY_PARTS_PER_INTAKE: usize = 2;
 
-/// Whether the plan leaves this edge with minutes of purges to catch up.
+/// Whether the plan leaves this edge with a long backlog to catch up.
 pub fn will_catch_up(plan: &Plan, edge: usize) -> bool {
     let intakes = plan.world.intakes().len();
     plan.schedule.faults.iter().filter(|fault| fault.end_us - fault.start_us >= LONG_SPLIT_US).any(|fault| {

@@ -41,22 +41,25 @@ impl Receiver {
     /// Returns the bundle that this piece completes.
     pub fn handle_piece(&mut self, now: Time, piece: ChunkPiece, bytes: &[u8]) -> Option<Vec<u8>> {
         let (length, offset) = (piece.bundle_bytes as usize, usize::from(piece.index) * CHUNK_PIECE_BYTES);
-        let end = piece.first.checked_add(length.div_ceil(CHUNK_PIECE_BYTES) as u64)?;
+        let whole = pieces_of(piece.first, length);
         let fits = offset < length && bytes.len() == (length - offset).min(CHUNK_PIECE_BYTES);
-        if !fits || length > MAX_OPEN_BYTES - MAX_UNFINISHED_BYTES {
+        if !fits || whole.through == Position(u64::MAX) || length > MAX_OPEN_BYTES - MAX_UNFINISHED_BYTES {
             return None;
         }
-        if piece.channel != self.channel
-            || self.open_bytes > MAX_OPEN_BYTES
-            || self.received.above().len() > MAX_HOLES
-        {
+        if piece.channel != self.channel || self.received.above().len() > MAX_HOLES {
             *self = Self { channel: piece.channel, ..Self::default() };
+        }
+        // The oldest may have had pieces acknowledged before this receiver began, which will never come again.
+        while self.open_bytes > MAX_OPEN_BYTES
+            && let Some((first, bundle)) = self.open.pop_first()
+        {
+            self.open_bytes -= bundle.len();
+            self.received.insert(pieces_of(first, bundle.len()));
         }
         let number = piece.first + u64::from(piece.index);
         self.note_for_ack(now, number, piece.sent_us);
 
-        let span = |after, through| Span { after: Position(after), through: Position(through) };
-        if self.received.contains(span(number, number + 1)) {
+        if self.received.contains(pieces_of(number, 1)) {
             return None;
         }
         let bundle = self.open.entry(piece.first).or_insert_with(|| {
@@ -67,8 +70,8 @@ impl Receiver {
             return None;
         }
         bundle[offset..offset + bytes.len()].copy_from_slice(bytes);
-        self.received.insert(span(number, number + 1));
-        if !self.received.contains(span(piece.first, end)) {
+        self.received.insert(pieces_of(number, 1));
+        if !self.received.contains(whole) {
             return None;
         }
         self.open_bytes -= length;
@@ -119,5 +122,13 @@ impl Receiver {
             };
             outbox.send(to, &Body::ChunkAck(ack), network);
         }
+    }
+}
+
+/// The numbers of the pieces that hold so many bytes.
+fn pieces_of(first: u64, bytes: usize) -> Span {
+    Span {
+        after: Position(first),
+        through: Position(first.saturating_add(bytes.div_ceil(CHUNK_PIECE_BYTES) as u64)),
     }
 }

@@ -1,0 +1,213 @@
+//! Edges that are alone in their cities miss more than the history holds, and read it from the logs.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkspur_protocol::{Position, Skip, Tuning};
+
+use crate::network::{Fate, Net, NodeId, Packet, kind, ms, secs};
+
+/// The edges are 40 ms from the first intake, further from the others, and 5 ms from each other.
+fn far_cities(count: usize, tuning: Tuning) -> (Net, Vec<NodeId>) {
+    let mut net = Net::starting(3, tuning);
+    let edges: Vec<_> = (0..count).map(|number| net.add_edge(&format!("city-{number}"))).collect();
+    for (&edge, further) in edges.iter().zip(0..) {
+        (0..3).for_each(|intake| net.set_delay(edge, intake, ms(40 + further + 30 * intake as u64)));
+        (3..edge).for_each(|other| net.set_delay(edge, other, ms(5)));
+    }
+    net.settle();
+    net.run(secs(2));
+    (net, edges)
+}
+
+/// About 4 MB in 3,500 frames.
+fn miss_a_minute(net: &mut Net, edges: &[NodeId]) {
+    net.checks_promises = false;
+    net.isolate(edges);
+    for _ in 0..3500 {
+        net.submit(0, 140);
+        net.run(ms(20));
+    }
+    net.heal();
+}
+
+/// At this rate that takes about four seconds.
+fn thin() -> Tuning {
+    Tuning { catch_up_mbit_s: 16, catch_up_root_mbit_s: 8, ..Tuning::default() }
+}
+
+/// Each source and reader between which pieces were acknowledged.
+fn links_during(net: &mut Net, duration: Duration) -> BTreeSet<(NodeId, NodeId)> {
+    let packets = net.record(|net| net.run(duration));
+    let acks = packets.iter().filter(|packet| packet.kind() == kind::CHUNK_ACK);
+    acks.map(|packet| (packet.to, packet.from)).collect()
+}
+
+#[test]
+fn a_source_that_is_flowing_is_kept_although_another_now_seems_nearer() {
+    let (mut net, edges) = far_cities(1, thin());
+    miss_a_minute(&mut net, &edges);
+    net.run(ms(1800));
+    net.set_delay(edges[0], 1, ms(5));
+    assert_eq!(links_during(&mut net, secs(2)), [(0, edges[0])].into());
+}
+
+#[test]
+fn the_first_source_to_be_heard_is_left_for_a_nearer_one() {
+    let (mut net, edges) = far_cities(1, thin());
+    miss_a_minute(&mut net, &edges);
+    (0..2).for_each(|intake| net.cut(edges[0], intake));
+    while links_during(&mut net, ms(20)).is_empty() {}
+    net.heal();
+    net.run(ms(1200));
+    assert_eq!(links_during(&mut net, secs(1)), [(0, edges[0])].into());
+}
+
+#[test]
+fn a_source_with_more_readers_than_its_link_can_feed_sends_the_furthest_elsewhere() {
+    let (mut net, edges) = far_cities(6, thin());
+    // The first is the nearest source for all the rest.
+    edges[1..].iter().for_each(|&edge| net.set_delay(edges[0], edge, ms(2)));
+    miss_a_minute(&mut net, &edges);
+    net.run(secs(2));
+    let links = links_during(&mut net, secs(1));
+    assert_eq!(links.len(), edges.len(), "{links:?}");
+    assert!(net.ids().all(|node| links.iter().filter(|(from, _)| *from == node).count() <= 2), "{links:?}");
+}
+
+#[test]
+fn it_takes_seconds_although_four_datagrams_in_five_are_lost() {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    net.isolate(&edges);
+    net.run_with_purges(secs(70), 0, ms(4));
+    net.heal();
+    let mut random = fastrand::Rng::with_seed(1);
+    let is_catch_up = |packet: &Packet| (kind::CHUNK_WANTS..=kind::CHUNK_GONE).contains(&packet.kind());
+    net.drop_if(move |packet| (is_catch_up(packet) || packet.kind() == kind::REPAIR) && random.u8(..5) > 0);
+    net.run_until(secs(6), |net| net.is_serving(edges[0]));
+    assert_eq!(net[edges[0]].host.last_resorts(), []);
+}
+
+#[test]
+fn an_epochs_opening_that_the_nearest_log_cannot_read_comes_from_a_further_one() {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    net.isolate(&edges);
+    net.run_with_purges(secs(2), 0, ms(20));
+    net.restart(0);
+    net.run(secs(5));
+    net.run_with_purges(secs(70), 0, ms(20));
+    let frames = &mut net[0].host.disk.frames;
+    let before = frames.len();
+    frames.retain(|frame| (frame.stream, frame.position) != (0, Position::new(2, 0)));
+    assert!(frames.len() < before, "the script has missed its aim");
+    net.heal();
+    (1..3).for_each(|intake| net.set_delay(0, intake, ms(50)));
+    net.run_until(secs(3), |net| net.is_serving(edges[0]));
+    // The opening covers a trillion positions, which are not to be tried a chunk at a time.
+    assert!(net[0].host.log_reads < 300, "{} reads", net[0].host.log_reads);
+    assert_eq!(net[edges[0]].host.last_resorts(), []);
+}
+
+/// The logs' retention ends in the middle of a chunk, so many frames before or after the last that the edge holds.
+fn return_at_the_edge_of_retention(frames_lost: i64) -> (Vec<Skip>, usize) {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    let last_held = *net.run_with_purges(secs(2), 0, ms(20)).last().unwrap();
+    net.run(secs(1));
+    net.isolate(&edges);
+    net.run_with_purges(secs(70), 0, ms(20));
+    let discarded = net.outcome(last_held).unwrap().unwrap().position.0.saturating_add_signed(frames_lost);
+    (0..3).for_each(|intake| net[intake].host.disk.marks.discarded[0] = Position(discarded));
+    net.run_with_purges(secs(1), 0, ms(20));
+    net.heal();
+    let wants = Rc::new(Cell::new(0));
+    let counter = wants.clone();
+    net.drop_if(move |packet| {
+        counter.set(counter.get() + usize::from(packet.kind() == kind::CHUNK_WANTS));
+        false
+    });
+    net.run_until(secs(2), |net| net.is_serving(edges[0]));
+    net.run(secs(3));
+    (net[edges[0]].host.last_resorts(), wants.get())
+}
+
+#[test]
+fn retention_that_ends_inside_a_chunk_costs_the_cache_only_if_the_edge_lacks_a_frame_before_it() {
+    for (frames_lost, expected) in [(-5, &[][..]), (0, &[]), (1, &[Skip::PastRetention])] {
+        let (last_resorts, wants) = return_at_the_edge_of_retention(frames_lost);
+        assert_eq!(last_resorts, expected);
+        assert!(wants < 50, "it asked {wants} times for what is gone");
+    }
+}
+
+#[test]
+fn a_relay_that_gets_nothing_for_itself_takes_the_last_resort_on_time() {
+    let (mut net, edges) = far_cities(2, Tuning::default());
+    let [relay, reader] = edges[..] else { unreachable!() };
+    (0..3).for_each(|intake| net.set_delay(reader, intake, ms(200)));
+    net.checks_promises = false;
+    // The reader lacks 20 MB that the relay holds, and both lack one frame that no message will bring.
+    net.isolate(&[reader]);
+    for _ in 0..18_000 {
+        net.submit(0, 140);
+        net.run(ms(4));
+    }
+    net.run(secs(61));
+    net.heal();
+    let marker = larkspur_types::Purge::from_bytes(*b"unheard!");
+    net.drop_if(move |packet| {
+        packet.to == relay && packet.bytes.windows(8).any(|bytes| bytes == b"unheard!")
+    });
+    net.with_intake(1, |intake, now, host| intake.submit(now, u64::MAX, &[marker], host));
+    let took = net.run_until(secs(60), |net| !net[relay].host.last_resorts().is_empty());
+    assert!(net.status(relay).counters.catch_up_bytes_sent > 18 << 20, "the script has missed its aim");
+    assert!(took < secs(27), "{took:?}");
+}
+
+#[test]
+fn a_slow_relay_is_replaced_and_delays_only_itself() {
+    let mut net = Net::starting(3, thin());
+    let mut city = net.add_city::<3>("north");
+    miss_a_minute(&mut net, &city);
+    net.run_until(secs(2), |net| city.iter().all(|&edge| net.status(edge).catching_up));
+    city.sort_by_key(|&edge| !net.is_head(edge));
+    let [_, relay, leaf] = city;
+    // It takes in about 2 Mbit/s of chunks.
+    let mut free_at = Duration::ZERO;
+    net.filter(move |packet| match packet.to == relay && packet.kind() == kind::CHUNK_PIECE {
+        true if free_at > packet.sent + ms(50) => Fate::Drop,
+        true => {
+            free_at = free_at.max(packet.sent) + ms(5);
+            Fate::Delay(free_at - packet.sent)
+        }
+        false => Fate::Deliver,
+    });
+    net.run_until(secs(8), |net| net.is_serving(leaf));
+    assert!(!net.is_serving(relay));
+}
+
+#[test]
+fn the_last_minute_comes_before_what_is_older() {
+    let (mut net, edges) = far_cities(1, thin());
+    miss_a_minute(&mut net, &edges);
+
+    net.run_until(secs(3), |net| !net.lacks(edges[0], 140 * 1000));
+    assert!(net.lacks(edges[0], 140 * 200));
+}
+
+#[test]
+fn a_source_is_told_at_once_that_nothing_more_is_wanted() {
+    let (mut net, edges) = far_cities(2, thin());
+    let [relay, reader] = edges[..] else { unreachable!() };
+    (0..3).for_each(|intake| net.set_delay(reader, intake, ms(200)));
+    miss_a_minute(&mut net, &[reader]);
+    net.isolate(&[reader]);
+    net.run(secs(61));
+    net.heal();
+    net.run_until(secs(5), |net| net.status(relay).counters.catch_up_bytes_sent > 500_000);
+    // Its wants are forgotten after a second, and the relay then has none.
+    net.crash(reader);
+    net.run(ms(1500));
+    assert_eq!(links_during(&mut net, secs(1)), [].into());
+}

@@ -1,0 +1,156 @@
+//! A city misses more than the history holds. Its members read through the first, which sifts for the others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur_types::{Fingerprint, HeldKeys, KeyFilter, Purge, Time};
+
+use crate::network::{Net, NodeId, Packet, Told, kind, ms, secs};
+
+const PURGES_IN_A_FRAME: u64 = 20;
+const FRAMES: u64 = 3500;
+/// A message starts with its version and its sender.
+const SENDER_END: usize = 7;
+
+fn purge(number: u64) -> Purge {
+    Purge::new(Fingerprint::from_hash(fastrand::Rng::with_seed(number).u64(..)), number.is_multiple_of(3))
+}
+
+/// Gives the edge a copy for each of these purges.
+fn hold(net: &mut Net, edge: NodeId, numbers: impl Iterator<Item = u64> + Clone, complete_before: Time) {
+    let mut filter = KeyFilter::sized_for(numbers.clone().count()).unwrap();
+    numbers.for_each(|number| filter.insert(purge(number).fingerprint()));
+    net[edge].host.held_keys = Some(HeldKeys { filter, complete_before });
+}
+
+fn one_in_a_hundred(first: u64) -> impl Iterator<Item = u64> + Clone {
+    (first..FRAMES * PURGES_IN_A_FRAME).step_by(100)
+}
+
+/// A head, a relay and two leaves that are still cut off, and the true time of each frame's request.
+fn split() -> (Net, [NodeId; 4], Vec<Duration>) {
+    let mut net = Net::new(3);
+    let mut city = net.add_city("north");
+    net.isolate(&city);
+    let submit = |frame: u64| {
+        let purges: Vec<_> =
+            (0..PURGES_IN_A_FRAME).map(|index| purge(frame * PURGES_IN_A_FRAME + index)).collect();
+        net.with_intake(0, |intake, now, host| intake.submit(now, frame, &purges, host));
+        net.run(ms(20));
+        net.now() - ms(20)
+    };
+    let times = (0..FRAMES).map(submit).collect();
+    // A city that is cut off tries one head after another.
+    let head = city.into_iter().find(|&edge| net.is_head(edge));
+    net.run_until(secs(9), |net| head.is_none_or(|head| !net.is_head(head)));
+    net.run(secs(1));
+    city.sort_by_key(|&edge| !net.is_head(edge));
+    (net, city, times)
+}
+
+/// The date that the edge gave each purge.
+fn applied(net: &Net, edge: NodeId) -> BTreeMap<[u8; 8], Time> {
+    let frames = net[edge].host.told.iter().filter_map(|(_, told)| match told {
+        Told::Apply { frame, issued_by } => Some(frame.purges().map(|purge| (purge.to_bytes(), *issued_by))),
+        _ => None,
+    });
+    frames.flatten().collect()
+}
+
+/// Each has its own frame's date, and its soft flag.
+#[track_caller]
+fn assert_applied(net: &Net, edge: NodeId, numbers: impl Iterator<Item = u64>, times: &[Duration]) {
+    let applied = applied(net, edge);
+    for number in numbers {
+        let submitted = net[edge].now() - (net.now() - times[(number / PURGES_IN_A_FRAME) as usize]);
+        let date = applied.get(&purge(number).to_bytes());
+        assert!(
+            date.is_some_and(|date| (submitted..submitted + secs(1)).contains(date)),
+            "{number}: {date:?}, {submitted:?}"
+        );
+    }
+    assert_eq!(net[edge].host.last_resorts(), []);
+}
+
+#[test]
+fn a_leaf_is_sent_the_purges_of_its_own_keys_and_few_others() {
+    let (mut net, city @ [.., leaf, whole], times) = split();
+    // Whatever the head and the relay leave out for themselves, those behind them must still get.
+    city[..3].iter().for_each(|&edge| hold(&mut net, edge, one_in_a_hundred(edge as u64), Time::NEVER));
+    net.heal();
+    let packets = net.record(Net::settle);
+
+    city[..3].iter().for_each(|&edge| assert_applied(&net, edge, one_in_a_hundred(edge as u64), &times));
+    assert_applied(&net, whole, 0..FRAMES * PURGES_IN_A_FRAME, &times);
+    let (sifted, all) = (applied(&net, leaf), applied(&net, whole));
+    let age = |edge: NodeId, date: Time| (net[edge].now() - date).as_millis();
+    assert!(sifted.iter().all(|(purge, &date)| age(leaf, date).abs_diff(age(whole, all[purge])) < 150));
+    let bytes_to = |edge| {
+        let pieces = packets.iter().filter(|packet| packet.to == edge && packet.kind() == kind::CHUNK_PIECE);
+        pieces.map(|packet| packet.bytes.len()).sum::<usize>()
+    };
+    assert!(bytes_to(leaf) < bytes_to(whole) / 5, "{} against {}", bytes_to(leaf), bytes_to(whole));
+    assert!(
+        applied(&net, city[1]).len() < applied(&net, whole).len() / 3,
+        "the relay spares its own gate too"
+    );
+}
+
+#[test]
+fn a_fetch_in_flight_is_shown_every_purge_since_it_began() {
+    let (mut net, [.., leaf], times) = split();
+    let began = net[leaf].now() - (net.now() - times[1000]);
+    hold(&mut net, leaf, one_in_a_hundred(0), began);
+    net.heal();
+    net.settle();
+    assert_applied(&net, leaf, 1000 * PURGES_IN_A_FRAME..FRAMES * PURGES_IN_A_FRAME, &times);
+    assert!(applied(&net, leaf).len() < ((FRAMES - 500) * PURGES_IN_A_FRAME) as usize);
+}
+
+#[test]
+fn a_member_that_comes_late_gets_its_own_purges_from_edges_that_were_sifted_for() {
+    let (mut net, city @ [.., late], times) = split();
+    city.iter().for_each(|&edge| hold(&mut net, edge, one_in_a_hundred(edge as u64), Time::NEVER));
+    net.heal();
+    net.isolate(&[late]);
+    net.run(secs(5));
+    net.heal();
+    net.settle();
+    assert_applied(&net, late, one_in_a_hundred(late as u64), &times);
+}
+
+#[test]
+fn chunks_that_were_sifted_for_an_earlier_catch_up_are_ignored() {
+    let (mut net, city @ [.., leaf], times) = split();
+    hold(&mut net, leaf, one_in_a_hundred(0), Time::NEVER);
+    net.heal();
+    let is_piece = move |packet: &Packet| packet.to == leaf && packet.kind() == kind::CHUNK_PIECE;
+    net.drop_if(is_piece);
+    let stale: Vec<_> = net.record(|net| net.run(secs(1))).into_iter().filter(is_piece).collect();
+    net.isolate(&city);
+    net.run_until(secs(20), |net| !net.status(leaf).catching_up);
+
+    hold(&mut net, leaf, one_in_a_hundred(1), Time::NEVER);
+    net.heal();
+    net.drop_if(is_piece);
+    let source = net.record(|net| net.run(secs(1))).into_iter().rfind(is_piece).unwrap();
+    for Packet { mut bytes, .. } in stale {
+        bytes[..SENDER_END].copy_from_slice(&source.bytes[..SENDER_END]);
+        net.inject(leaf, &bytes);
+    }
+    net.heal();
+    net.settle();
+    assert_applied(&net, leaf, one_in_a_hundred(1), &times);
+}
+
+#[test]
+fn an_edge_names_no_positions_to_a_shield_while_it_has_a_sieve() {
+    let (mut net, [.., leaf], _) = split();
+    hold(&mut net, leaf, one_in_a_hundred(0), Time::NEVER);
+    let names_positions = |net: &Net| net[leaf].edge().unwrap().held().is_some();
+    assert!(names_positions(&net));
+    net.heal();
+    net.run_until(secs(3), |net| !names_positions(net));
+    net.run_until(secs(3), names_positions);
+    assert!(!net.status(leaf).catching_up);
+}
