@@ -63,15 +63,32 @@ One more over-purge came in the next 700 seeds (201347). I first blamed the forg
 held: read back from that log, it passed for a fresh reading. Intakes now work out how late such a frame is.
 
 The next 600 seeds had a stale page (202061 at 0928d82, 100 purges a second). One intake ran at a third of its speed, another at three times, and all restarted. I guessed that the slow one had taken its new
-clock from the fast one. A script showed that this can happen, so a new epoch now starts from whichever estimate is nearest to the intake's own disk's (15670f2). But that commit is wrong to name the seed, **which still fails**.
+clock from the fast one. A script showed that this can happen, so a new epoch now starts from whichever estimate is nearest to the intake's own disk's (15670f2). But that commit is wrong to name the seed.
 There the slow intake was still silent at the heal, and the fast one overstated the age of its last reading. That hid the rise in the offset, and the purge was dated a second early.
 
-It takes two wild clocks and a silent intake, and I left it. Without those ages, every intake that dies in a split costs the cut-off edges their refetched pages. Taking the least age that anyone reports would let one slow
+It takes two wild clocks and a silent intake. Without those ages, every intake that dies in a split costs the cut-off edges their refetched pages. Taking the least age that anyone reports would let one slow
 clock do the same. The checker does not excuse it.
 
-A last 1,000 seeds at the full rate had two over-purges. In 310254, under 90% loss, the cause really was the forgetting of old intervals, which now keep their offset. **310748 still fails.** An edge woke from a
+A last 1,000 seeds at the full rate had two over-purges. In 310254, under 90% loss, the cause really was the forgetting of old intervals, which now keep their offset. In 310748 an edge woke from a
 pause of 20 s, and read a dead intake's last readings from its receive queue, so that stream's offset was 20 s too great. It was cut off before any newer reading could correct that, and dated the intake's later purges 20 s late.
-Other nodes knew the true age, but hearsay may not lower an offset. The kernel's receive timestamps would mend it.
+Other nodes knew the true age, but hearsay may not lower an offset.
+
+### Mending those two
+
+For 310748, kernel receive timestamps would have needed the wall clock, and a second time for each message in the driver, the emulator and the simulator. Instead a node remembers its offset from before
+a sharp rise, and goes back to it when a peer's age for the same reading agrees with it. Hearsay then only chooses between two values that the node measured itself.
+
+For 202061:
+
+| Option | Result |
+|---|---|
+| The edge doubts any age that disagrees with its offset ("Believe a reading's reported age only when it agrees with the known offset") | Mends it, but `no-over-purge` failed in 4 of 1,200 chaos seeds. Two of those had no worse than slewed clocks |
+| The same, beyond a tenth of the gap | 202061 fails again: its two errors nearly cancel |
+| The same, limited by any fresher reading | Two of five trial seeds still failed |
+| **A node that outruns most of its peers does not count the time that it held a reading** | Chosen. At first it reported no age at all, and seed 1046 lost good copies, so it takes a peer's count |
+
+The edge cannot tell two errors from one that is their difference, so no rule there is both safe and sparing. The relay can tell. What is left needs a slow intake that then falls silent, and a relay that is
+fast by under a quarter, or for under half a second, or together with most of its peers.
 
 ## Leases
 

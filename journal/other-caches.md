@@ -46,8 +46,7 @@ Caches do not report evictions, and their workers can be killed or frozen anywhe
 - A host's change of owner is a purge of a key that all its copies carry. So the table of hosts needs no sequence lock: a
   fetch that read a torn entry began before that purge.
 
-All state is in the file, with no pointers, and stamps name an epoch rather than a process. A restart makes a new file today.
-To keep the cache, an agent would adopt the old file and its epoch, and would need its stream positions saved in it.
+All state is in the file, with no pointers, and stamps name an epoch rather than a process. So a new agent can [take it over](restarts.md).
 
 ## Varnish
 

@@ -265,6 +265,17 @@ mod tests {
     }
 
     #[test]
+    fn a_discounted_age_gives_way_to_a_peers_and_no_other_does() {
+        let (mut clock, now) = (listening(), at(590 * SECOND_US));
+        let told = |age_ms| StreamTime { reading: stamp(100 * SECOND_US), age_ms };
+        clock.observe(now, told(200_000));
+        assert_eq!(clock.time(now).age_ms, 90_000);
+        clock.discount_age(now);
+        clock.observe(now, told(30_000));
+        assert_eq!(clock.time(now).age_ms, 30_000);
+    }
+
+    #[test]
     fn a_forgotten_interval_does_not_borrow_the_offset_of_a_later_one() {
         let mut clock = listening();
         // The stream's clock jumps ahead by 50 s.

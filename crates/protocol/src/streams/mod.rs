@@ -195,3 +195,20 @@ impl Streams {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::Payload;
+
+    #[test]
+    fn a_frame_from_long_before_the_first_reading_is_dated_by_that_but_is_not_fresh() {
+        let now = Time::ZERO + Duration::from_secs(500);
+        let mut streams = Streams::new(&Stored::empty(1), now);
+        streams.observe_clocks(now, [ClockReading { epoch: 1, micros: 90_000_000 }.into()].into_iter());
+        let position = Position::new(1, 5);
+        let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 30_000_000, payload: Payload(&[]) };
+        let arrival = streams.accept(now, frame, Lateness::default()).unwrap();
+        assert_eq!((arrival.issued_by, arrival.late), (now, Duration::from_secs(60)));
+    }
+}

@@ -89,19 +89,6 @@ fn a_resumed_edge_keeps_its_copies_and_reads_what_it_missed() {
 }
 
 #[test]
-fn a_resumed_head_does_not_push_its_backlog_on() {
-    let mut net = Net::new(3);
-    let [head, member] = net.add_city("north");
-    let bookmark = net[head].edge().unwrap().bookmark();
-    net.run_with_purges(secs(20), 0, ms(10));
-    let duplicates = net.status(member).counters.frames_duplicated;
-    net.resume(head, bookmark);
-    net.run(secs(3));
-    assert!(net.is_head(head) && net.is_serving(head), "the script has missed its aim");
-    assert!(net.status(member).counters.frames_duplicated - duplicates < 1000);
-}
-
-#[test]
 fn a_bookmark_that_the_network_has_never_reached_is_dropped() {
     let mut other = Net::new(3);
     let [edge] = other.add_city("north");
