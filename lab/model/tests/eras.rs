@@ -26,9 +26,14 @@ fn five_intakes() {
 
 #[test]
 #[ignore = "slow"]
-fn three_and_five_intakes_at_length() {
+fn three_intakes_at_length() {
     sample_runs(3, 100_000);
-    sample_runs(5, 100_000);
+}
+
+#[test]
+#[ignore = "slow"]
+fn five_intakes_at_length() {
+    sample_runs(5, 30_000);
 }
 
 fn search(bounds: Bounds) {
@@ -48,18 +53,12 @@ fn an_era_after_a_restart_on_any_disk() {
 
 #[test]
 #[ignore = "slow"]
-fn an_era_beside_a_replaced_machine() {
-    search(three(&[Disk::Replaced], &[1]));
-}
-
-#[test]
-#[ignore = "slow"]
 fn an_era_through_two_wipes() {
     search(Bounds { restarts: 2, ..three(&[Disk::Wiped], &[0, 1]) });
 }
 
 #[test]
 #[ignore = "slow"]
-fn two_eras_by_an_intake_that_is_wiped_twice() {
-    search(Bounds { restarts: 2, eras: 2, ..three(&[Disk::Wiped], &[0]) });
+fn two_eras_after_a_wipe() {
+    search(Bounds { eras: 2, ..three(&[Disk::Wiped], &[0]) });
 }

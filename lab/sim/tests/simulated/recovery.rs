@@ -152,6 +152,17 @@ fn six_of_seven_go_on_without_the_last_copy_of_some_purges() {
 }
 
 #[test]
+fn four_of_seven_serve_again_with_three_of_their_disks_empty_or_old() {
+    for kind in ["wipe", "rollback"] {
+        let trial = Trial::lasting(75).lossy(0.0..75.0).cut_off(1.0..35.0, &["oc"]);
+        let trial = trial.intakes("kill", 5.0..70.0, &THREE).intakes(kind, 5.0..7.0, &OTHER_THREE);
+        let run = trial.run();
+        run.is_safe().passes(&["accepts", "not-hiding", "catch-up"]).acknowledges(32.0..70.0, &OTHER_FOUR);
+        assert_eq!(run.hits(40.0..75.0, &["all"]).report.last_resorts, 32);
+    }
+}
+
+#[test]
 fn edges_that_start_in_a_split_keep_their_copies() {
     let trial = Trial::lasting(35).cut_off(2.0..28.0, &["eu"]);
     trial.fault("kill", 13.0..14.0, "where = 'eu', role = 'edge'").run().recovers().hits(30.0..35.0, &["eu"]);
