@@ -19,10 +19,47 @@ There is no roster and no waiting period for a new server. It must only hold wha
 
 The price is that confirmations follow sticky partners and not random ones, and that one dead server holds receipts for 10 s. No true receipt can avoid the second.
 
-## Numbers
+## Making receipts quicker
 
-Simulated, 4,000 servers, 10% loss: receipts take 0.70 to 0.88 s at p95 over a dozen runs. The slowest city's push is 0.14 s of that. The rest is
-the members' 100 ms round and its retries, the way back to an intake, and a round among the intakes. Each member sends ten such asks a second, whatever the load.
+The goal is 450 ms at p95 in `lossy`, with no more datagrams. Receipts took 789. Progress waited for a member's ask (100 ms), a head's ask (60 ms, and as long again for each loss), three ticks and two reports.
+
+The floor is higher than it looks. On the measured world, the way to the farthest city, on to its intake, through a majority and back to the publisher takes 386 ms at p95 with no waiting at all.
+Straight from each intake to the purge's own it is 363, and a plain round trip to the farthest city is 331. The simulator's polls add about 12.
+
+Each row adds to those above it. They are single simulated runs of `lossy --seconds 4` on the measured world, with seed 0. Other work landed between the first three, so their datagrams do not compare.
+
+| Step | p50 / p95, 1,000 servers | The same, 4,000 | Datagrams/s, 4,000 |
+|---|---|---|---|
+| Before | 600 / 693 | | |
+| Heads send new progress at each tick, unanswered. Intakes count it on the beat | 498 / 549 | | |
+| An intake works out what its peers will settle (9527f52, **chosen**) | 445 / 514 | 470 / 538 | 311 |
+| Members over 100 ms from an intake send progress at each tick too | 418 / 494 | | |
+| All members do (715819f) | 376 / 442 | 401 / 456 | 366 |
+
+So the goal is missed. What is left is the members' round, and cost comes before the last millisecond. I had guessed that only the remote cities matter, but every city is far from some intake.
+Unanswered reports in place of asks would be worse at the same cost: among hundreds of members some lose three in a row, where an ask is soon repeated.
+One way is untried. Pushes could acknowledge members' reports, so that no answer is needed for most of them.
+
+**Working out a peer's verdict.** A peer's `settled` is the least progress of the processes that it has answered, and they all report to this intake too. So a report names that set by a hash. If it is the set that this intake
+answers for, the peer's vote follows from its synced position and what this intake has heard itself. The model breaks a receipt in five steps if the sets are not compared.
+
+## Keeping the shortest lease
+
+A bound of 2 s gives a lease of 1.29 s, of which a far member's confirmation has used half when it arrives. In 26 of 600 `chaos` seeds, such pages revalidated for a second or two after an intake died, lagged or could not sync.
+A head kept its grantor until that one's confirmation was 2.5 s old. And a new grantor's first grants were of no use, since a grant is dated by an earlier reading of the same clock.
+
+| Option | Verdict |
+|---|---|
+| Confirm from memory, without waiting for the disk | Not built. It mends only slow disks. |
+| Two grantors at once | Not built. Progress would go to both, and receipts would wait for the farther. |
+| Read a spare's clock five times a second, and leave a grantor that lags by 500 ms or is 200 ms overdue | Chosen. Of those 26 seeds, one still misses. |
+
+A lagging intake still outranks every head, so a delay on all links changes nobody's grantor.
+
+## Stopping an intake
+
+Its peers answer for its leaseholders, so receipts waited a whole lease after each planned stop. It now advertises no confirmation, its heads turn to their spares and release it, and its goodbye counts as endless progress.
+Dropping its entry would not do, because a late report would enrol it again.
 
 ## What was wrong
 
