@@ -1,5 +1,7 @@
+use larkspur_harness::NodeEntry;
 use serde_json::json;
 
+use crate::common::eventually;
 use crate::site::{Site, page};
 
 #[test]
@@ -27,4 +29,21 @@ fn a_receipt_waits_for_a_cut_off_city_until_it_is_barred() {
         );
         assert!(late["servers"]["barred"].as_u64() >= Some(1) && late["lagging"] == json!([far]), "{late}");
     });
+}
+
+#[test]
+fn a_head_that_is_told_to_stop_hands_over_and_holds_up_no_receipt() {
+    let site = Site::start();
+    let is_head = |edge: &&NodeEntry| {
+        site.send(site.client.get(format!("{}/status", edge.admin))).1.to_string().contains(r#""role":"head""#)
+    };
+    let has_members = |head: &&NodeEntry| site.manifest.edges().filter(|it| it.city == head.city).count() > 1;
+    let head = site.manifest.edges().filter(has_members).find(is_head).expect("a city has two edges");
+    site.testbed.fault(&json!({"fault": "leave", "where": head.name, "for_ms": 600_000}).to_string()).unwrap();
+    eventually("the head has stopped", || {
+        site.testbed.manifest().unwrap().edges().any(|edge| edge.name == head.name && edge.pid.is_none())
+    });
+    // A lease that was left to run out would take twice as long.
+    let (status, receipt) = site.post("wait=applied&timeout_s=4", &json!({"urls": ["p0.example/a"]}));
+    assert_eq!((status, &receipt["done"]), (200, &json!(true)), "{receipt}");
 }
