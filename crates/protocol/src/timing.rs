@@ -203,7 +203,7 @@ pub(crate) const PEER_CLOCK_WATCH: Duration = ms(500);
 pub(crate) const STOPPED_PEER_IGNORED_FOR: Duration = secs(10);
 
 // An edge replaces a stale grantor, or a head that is cut off, within its lease.
-fits!(CONFIRMATION_FRESH_FOR, HEAD_ISOLATED_AFTER => lease_term(STALENESS_BOUND));
+fits!(CONFIRMATION_FRESH_FOR, HEAD_TRIED_FOR => lease_term(STALENESS_BOUND));
 // A former grantor hears of progress for as long as it would wait for it.
 fits!(lease_wait(STALENESS_BOUND), HOUSEKEEPING_INTERVAL => FORMER_GRANTOR_KEPT_FOR);
 // The lowest bound that a publisher may choose outlasts a change of head.
@@ -237,12 +237,11 @@ pub(crate) const SUSPECT_AFTER: Duration = ms(60);
 pub(crate) const DEAD_AFTER: Duration = ms(160);
 /// A head takes a member out of the tree, and a member that hears neither head nor standby joins afresh.
 pub(crate) const MEMBER_SILENT_AFTER: Duration = ms(400);
-/// A head that hears no other city for this long lets a standby try, in case the fault is its own.
-pub(crate) const HEAD_ISOLATED_AFTER: Duration = secs(4);
+/// A head that hears no other city for this long lets a standby try, in case the fault is its own. A successor that
+/// its members blame gets as long, since the load may be too much for any of them.
+pub(crate) const HEAD_TRIED_FOR: Duration = secs(4);
 /// An answer from inside the city that takes longer counts against the health of both ends.
 pub(crate) const PROMPT_ANSWER: Duration = ms(10);
-/// A head that its members blame hands over, but a successor stays this long. The load may be too much for any of them.
-pub(crate) const SUCCESSOR_KEPT_FOR: Duration = secs(10);
 /// A node that is stopping waits no longer for others to do without it.
 pub(crate) const HAND_OVER_TIMEOUT: Duration = secs(2);
 /// What a head assumes of a member, whose round trip it does not measure.

@@ -35,11 +35,16 @@ fn a_receipt_waits_for_a_cut_off_city_until_it_is_barred() {
 fn a_head_that_is_told_to_stop_hands_over_and_holds_up_no_receipt() {
     let site = Site::start();
     let is_head = |edge: &&NodeEntry| {
-        site.send(site.client.get(format!("{}/status", edge.admin))).1.to_string().contains(r#""role":"head""#)
+        site.send(site.client.get(format!("{}/status", edge.admin)))
+            .1
+            .to_string()
+            .contains(r#""role":"head""#)
     };
     let has_members = |head: &&NodeEntry| site.manifest.edges().filter(|it| it.city == head.city).count() > 1;
     let head = site.manifest.edges().filter(has_members).find(is_head).expect("a city has two edges");
-    site.testbed.fault(&json!({"fault": "leave", "where": head.name, "for_ms": 600_000}).to_string()).unwrap();
+    site.testbed
+        .fault(&json!({"fault": "leave", "where": head.name, "for_ms": 600_000}).to_string())
+        .unwrap();
     eventually("the head has stopped", || {
         site.testbed.manifest().unwrap().edges().any(|edge| edge.name == head.name && edge.pid.is_none())
     });

@@ -11,14 +11,11 @@ use crate::config::Config;
 use crate::event::HeadCause;
 use crate::multicast::overlay::Overlay;
 use crate::position::Progress;
-use crate::timing::{CITY_ROW_INTERVAL, HEAD_ISOLATED_AFTER, SUCCESSOR_KEPT_FOR};
+use crate::timing::{CITY_ROW_INTERVAL, HEAD_TRIED_FOR};
 use crate::wire::{
-    Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, Slack,
-    StreamMask,
+    Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, STANDBYS,
+    Slack, StreamMask,
 };
-
-/// Among so few, the one peer that a member asks may well be at fault too.
-const FEW_MEMBERS: usize = 3;
 
 pub(super) struct Head {
     rank: Rank,
@@ -55,7 +52,7 @@ impl Head {
         let city = others.chain([was.head()]);
         let mut head = Self::new(now, config, was.term().saturating_add(1), neighbours, city.clone());
         city.for_each(|address| head.roster.miss(address, now));
-        head.kept_until = now + SUCCESSOR_KEPT_FOR;
+        head.kept_until = now + HEAD_TRIED_FOR;
         head
     }
 
@@ -82,8 +79,8 @@ impl Head {
         let place = self.roster.hear(now, from, ask.member?, progress)?;
         // It outranks a joiner that has made itself head for want of an answer.
         self.rank.term = self.rank.term.max(1);
-        let nearest =
-            self.overlay.neighbours().first().filter(|_| self.roster.members().len() <= FEW_MEMBERS);
+        // Where every member is a standby, the one peer that it asks may well be at fault too.
+        let nearest = self.overlay.neighbours().first().filter(|_| self.roster.members().len() <= STANDBYS);
         let is_root = self.roster.root() == Some(from);
         Some(Placement::View(Box::new(CityView {
             far_parents: self.far_parents(if is_root { ask.digest.len() as u8 } else { 0 }),
@@ -141,7 +138,7 @@ impl Head {
         let cause = match self.overlay.heads_of(now, CityId::of(&config.city)).max() {
             Some((rank, rival)) if rank > self.rank => return Some((rival, HeadCause::Outranked)),
             _ if is_leaving => HeadCause::Leaving,
-            _ if self.overlay.silent_for(now) > HEAD_ISOLATED_AFTER => HeadCause::Isolated,
+            _ if self.overlay.silent_for(now) > HEAD_TRIED_FOR => HeadCause::Isolated,
             _ if self.kept_until <= now && self.roster.blames_head() => HeadCause::Unfit,
             _ => return None,
         };

@@ -3,21 +3,19 @@
 //! A member's own fault sets it apart from the other members. To find the head's, a member that has missed an
 //! answer asks a witness together with the head, and compares the two. A fault of the whole city shows in neither.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::Time;
 
 use crate::contact::Source;
-use crate::timing::PROMPT_ANSWER;
+use crate::timing::{MEMBER_SILENT_AFTER, PROMPT_ANSWER};
 use crate::wire::Score;
 
 /// Chance alone makes a fifth of this difference in misses, at the worst rate of loss.
 const LEAST_MARGIN: f32 = 1.0 / 3.0;
 /// The weight of each ask in the averages.
 const GAIN: f32 = 1.0 / 32.0;
-const KEPT_WITNESSES: usize = 16;
 const LOST: f32 = 1.0;
 /// Chance loses many answers and delays few, so a late one is stronger evidence.
 const LATE: f32 = 3.0;
@@ -39,7 +37,7 @@ struct Trial {
 pub(super) struct Health {
     trial: Option<Trial>,
     /// The latest asks to witnesses that have yet to be answered, each with when that will be late.
-    witnesses: VecDeque<(SocketAddr, Time, Time)>,
+    witnesses: Vec<(SocketAddr, Time, Time)>,
     misses: f32,
     /// How many of those a witness did not miss.
     head_blame: f32,
@@ -76,8 +74,8 @@ impl Health {
         wait.mul_f32(1.0 + 2.0 * self.own_misses().powi(2))
     }
 
-    pub fn has_just_missed(&self) -> bool {
-        self.trial.as_ref().is_some_and(|trial| trial.cost > 0.0)
+    pub fn needs_witness(&self) -> bool {
+        self.misses > LEAST_MARGIN || self.trial.as_ref().is_some_and(|trial| trial.cost > 0.0)
     }
 
     pub fn ask(&mut self, now: Time, witness: Option<Source>) {
@@ -88,9 +86,9 @@ impl Health {
             // A witness counts as lost until it answers.
             self.head_blame += GAIN * (if has_witness { cost - LOST } else { 0.0 } - self.head_blame);
         }
-        self.witnesses.truncate(KEPT_WITNESSES);
+        self.witnesses.retain(|&(_, asked, _)| now - asked < MEMBER_SILENT_AFTER);
         if let Some(Source { address, round_trip }) = witness {
-            self.witnesses.push_front((address, now, now + round_trip + PROMPT_ANSWER));
+            self.witnesses.push((address, now, now + round_trip + PROMPT_ANSWER));
         }
     }
 
@@ -99,9 +97,8 @@ impl Health {
         if is_from_head {
             let trial = self.trial.iter_mut().filter(|trial| trial.asked == asked);
             trial.for_each(|trial| trial.cost = cost(asked + PROMPT_ANSWER));
-        } else if let Some(index) = self.witnesses.iter().position(|it| (it.0, it.1) == (from, asked))
-            && let Some((.., late_at)) = self.witnesses.remove(index)
-        {
+        } else if let Some(index) = self.witnesses.iter().position(|it| (it.0, it.1) == (from, asked)) {
+            let (.., late_at) = self.witnesses.swap_remove(index);
             self.head_blame += GAIN * (LOST - cost(late_at));
         }
     }

@@ -82,9 +82,8 @@ impl Member {
         self.head.last_answered().filter(|_| self.suspicion.is_none()).map(|_| self.head.address)
     }
 
-    /// Answers an indirect probe: names the head if that has only just answered, and asks it again.
-    pub fn vouch(&mut self, now: Time) -> Option<SocketAddr> {
-        self.head.ask_soon();
+    /// Answers an indirect probe: names the head if that has only just answered.
+    pub fn vouch(&self, now: Time) -> Option<SocketAddr> {
         self.head.last_answered().filter(|&at| now - at < SUSPECT_AFTER).map(|_| self.head.address)
     }
 
@@ -206,7 +205,7 @@ impl Member {
         if is_round {
             self.next_gossip = now + Duration::from_millis(cx.tuning().gossip_ms) - TICK / 2;
         }
-        let peer = self.view.as_ref().filter(|_| is_round || asks_head && self.health.has_just_missed());
+        let peer = self.view.as_ref().filter(|_| is_round || asks_head && self.health.needs_witness());
         let peer = peer
             .map(|view| view.far_witness.filter(|_| !is_round).unwrap_or((view.gossip_peer, Duration::ZERO)));
         let peer = peer.filter(|&(address, _)| address != self.head.address);

@@ -47,6 +47,14 @@ fn a_grey_head_hands_over() {
 }
 
 #[test]
+fn a_lossy_head_hands_over_although_its_whole_city_is_lossy_too() {
+    let (mut net, [head, ..]) = deep_city::<8>();
+    let mut random = fastrand::Rng::with_seed(1);
+    net.drop_if(move |packet| random.f32() < if packet.involves(head) { 0.4 } else { 0.1 });
+    net.run_until(secs(6), |net| !net.is_head(head));
+}
+
+#[test]
 fn a_grey_standby_loses_its_place() {
     assert_harm_stays_with(|_, [_, root, ..]| root);
 }
@@ -61,12 +69,11 @@ fn the_root_turns_to_other_cities_before_a_slow_head_may_hand_over() {
     let (mut net, [old, head, root, other]) = deep_city();
     net.crash(old);
     net.run(secs(1));
-    let [root, _] = if net.status(root).parents[0] == address(head) { [root, other] } else { [other, root] };
     afflict(&mut net, head, Grey::Slow);
     net.run_with_purges(secs(2), 0, ms(4));
-    let took = [root, other].map(|edge| slowest(&mut net, secs(1), &[edge], |_, _| {}));
+    let took = slowest(&mut net, secs(1), &[root, other], |_, _| {});
     assert!(net.is_head(head), "a successor is kept for a while");
-    assert!(took.iter().all(|&took| took < FAR + ms(15)), "{took:?}");
+    assert!(took < FAR + ms(15), "{took:?}");
 }
 
 #[test]
