@@ -7,7 +7,7 @@ use larkspur_types::Time;
 use super::entry::{Base, MAX_TABLE_BYTES, TableContent, TableEntry};
 use super::replica::Replica;
 use super::rules::Revision;
-use crate::timing::{LEADER_TURN, PROPOSAL_TIMEOUT};
+use crate::timing::{LEADER_TURN, PROPOSAL_TIMEOUT, TICK};
 
 const MAX_DOUBLINGS: u32 = 3;
 
@@ -48,6 +48,8 @@ pub(super) struct Proposer {
     losses: u64,
     /// The round in which to bid once, now that a change has been chosen.
     next_round: Option<u64>,
+    /// When a host whose change has lost is taken not to offer it again.
+    idle_at: Option<Time>,
     /// Rivals' bids since the last change was chosen.
     rival_bids: u32,
 }
@@ -67,6 +69,7 @@ impl Proposer {
             return Err(TableRefusal::Busy);
         }
         let deadline = now + PROPOSAL_TIMEOUT + Duration::from_secs(content.bytes() as u64 >> 20);
+        self.idle_at = None;
         self.request = Some(Request { ticket, base, content, deadline, sent: None });
         Ok(())
     }
@@ -104,6 +107,15 @@ impl Proposer {
         (self.rival_bids, self.quiet_until) = (0, Time::ZERO);
     }
 
+    /// Whether the bid that it made on losing has just turned out to be needless.
+    pub fn take_idle(&mut self, now: Time) -> bool {
+        self.idle_at.take_if(|at| *at <= now).is_some()
+    }
+
+    pub fn notice_withdrawal(&mut self) {
+        self.quiet_until = Time::ZERO;
+    }
+
     pub fn take_next_round(&mut self) -> Option<u64> {
         self.next_round.take()
     }
@@ -119,8 +131,9 @@ impl Proposer {
                     _ => Err(TableRefusal::Unknown),
                 }
             });
-            if outcome != Err(TableRefusal::Conflict) {
-                self.losses = 0;
+            match outcome {
+                Err(TableRefusal::Conflict) => self.idle_at = Some(now + TICK),
+                _ => self.losses = 0,
             }
             Some((self.request.take()?.ticket, outcome))
         } else if request.deadline <= now {

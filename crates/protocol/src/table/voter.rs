@@ -10,6 +10,9 @@ use super::replica::{Replica, whole_piece};
 use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
 use crate::timing::PROPOSAL_ABANDONED_AFTER;
 
+/// Registers never fall, so an intake withdraws its bid with a higher ballot that has no owner.
+const NOBODY: u8 = u8::MAX;
+
 /// What a recovered intake knows of the others.
 pub(crate) struct Voting<'a> {
     pub index: u8,
@@ -113,7 +116,9 @@ impl Voter {
             replica.history.extend(chosen.into_iter().map(|(entry, _)| entry).collect());
             self.proposer.notice_commit(self.registers.committed, before.promised.round);
         }
-        if self.registers.promised != before.promised {
+        if self.registers.promised.intake == NOBODY {
+            self.proposer.notice_withdrawal();
+        } else if self.registers.promised != before.promised {
             self.proposer.notice_rival(now, &mut self.rng);
         }
         result
@@ -133,6 +138,10 @@ impl Voter {
 
         if let Some(round) = self.proposer.take_next_round().filter(|_| voting.is_in_touch) {
             self.registers.bid_in(round, voting.index, voting.epoch);
+        }
+
+        if self.proposer.take_idle(now) && self.registers.is_led_by(voting.index, voting.epoch) {
+            self.registers.bid(NOBODY, 0);
         }
 
         let base = self.registers.committed;

@@ -280,6 +280,15 @@ fn an_outbid_intake_does_not_sit_out_a_turn_that_has_ended() {
 }
 
 #[test]
+fn nobody_sits_out_the_turn_of_a_loser_that_does_not_try_again() {
+    let mut net = Net::new(3);
+    let [outbid, _] = [net.propose(0, b"a"), net.propose(2, b"b")];
+    assert_eq!(outcome(&mut net, outbid), Err(TableRefusal::Conflict));
+    let next = net.propose(1, b"c");
+    net.run_until(ms(200), |net| net.table_outcome(next) == Some(Ok(2)));
+}
+
+#[test]
 fn duelling_proposers_all_get_turns_and_lose_nothing() {
     let (mut net, mut editors) = (far_apart(5), Editors::default());
     add_loss(&mut net, 10, 1);
