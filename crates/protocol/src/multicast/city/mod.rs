@@ -47,8 +47,6 @@ pub(crate) struct Membership {
     neighbours: Neighbours,
     /// They outlast a change of place too, so the push flows meanwhile.
     parents: Parents,
-    /// The cities that it fed as head, which seldom ask and have yet to be told that it has stepped down.
-    former_children: Vec<SocketAddr>,
     is_leaving: bool,
 }
 
@@ -58,7 +56,6 @@ impl Membership {
             place: Place::Joining { next_try: now, acquaintances: Vec::new(), dead_head: None },
             neighbours: Neighbours::new(),
             parents: Parents::default(),
-            former_children: Vec::new(),
             is_leaving: false,
         }
     }
@@ -345,7 +342,6 @@ impl Membership {
             Place::Head(head) => {
                 let (next, cause) = head.review(now, config, (self.is_leaving, cities_fed))?;
                 let overlay = head.overlay();
-                self.former_children = overlay.children();
                 for parent in overlay.all_parents() {
                     self.parents.want(now, parent, overlay.subscription(parent), true);
                 }
@@ -401,7 +397,7 @@ impl Membership {
             Place::Member(member) => member.turns(now, cx),
             Place::Joining { .. } => Vec::new(),
         };
-        for address in self.parents.take_due(now).into_iter().chain(self.former_children.drain(..)) {
+        for address in self.parents.take_due(now) {
             if turns.iter().all(|turn| turn.address != address) {
                 turns.push(Turn::plain(address));
             }

@@ -20,11 +20,7 @@ const PEERS_IN_A_LIST: usize = 64;
 
 impl Overlay {
     pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask) {
-        let Some(profile) = &ask.profile else {
-            // A head that has stepped down says so by asking without one.
-            let former = self.peers.all.get_mut(&from).filter(|peer| peer.profile.is_some());
-            return former.into_iter().for_each(|peer| peer.tell(now));
-        };
+        let Some(profile) = &ask.profile else { return };
         self.place(now, from, profile);
         if let Some(planner) = &mut self.planner {
             planner.notice(now, from, profile.site(), profile.is_impaired);
@@ -70,10 +66,6 @@ impl Overlay {
         if let OverlayRole::Intake { index, epoch: epoch @ 1.. } = profile.role {
             self.place_intake(now, index, address, epoch);
         }
-    }
-
-    pub fn children(&self) -> Vec<SocketAddr> {
-        self.peers.all.values().filter(|peer| peer.is_child).map(|peer| peer.contact.address).collect()
     }
 
     pub fn list(&self, now: Time, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {

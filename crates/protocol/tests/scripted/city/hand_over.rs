@@ -63,26 +63,16 @@ fn a_far_transit_citys_head_stops_unnoticed_by_the_cities_behind_it() {
 }
 
 #[test]
-fn the_cities_behind_a_head_are_told_at_once_that_it_has_stepped_down() {
-    // They ask it by themselves now and then, so the moment matters.
-    for wait_ms in (0..1000).step_by(200) {
-        let (mut net, _, [head, ..], behind) = transit_city(1, [ms(20), ms(25)]);
-        let feeds = |net: &Net| behind.map(|edge| net.status(edge).parents.contains(&address(head)));
-        net.run_with_purges(ms(3000 + wait_ms), 0, ms(4));
-        assert!(feeds(&net).contains(&true), "the script has missed its aim");
-        net.hand_over(head);
-        net.run_with_purges(ms(480), 0, ms(4));
-        assert_eq!(feeds(&net), [false; 2]);
-    }
-}
-
-#[test]
 fn a_former_head_is_fed_until_its_successor_is() {
-    let mut net = Net::starting(1, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
-    let city @ [head, root] = net.add_city("north");
-    city.iter().for_each(|&edge| net.set_delay(edge, 0, ms(60)));
-    net.run(secs(3));
-    assert_unnoticed(&mut net, head, &[root]);
+    // The two ticks fall in any order.
+    for wait_ms in (0..20).step_by(4) {
+        let mut net = Net::starting(1, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
+        let city @ [head, root] = net.add_city("north");
+        city.iter().for_each(|&edge| net.set_delay(edge, 0, ms(60)));
+        net[root].jump_clock(ms(wait_ms));
+        net.run(secs(3));
+        assert_unnoticed(&mut net, head, &[root]);
+    }
 }
 
 #[test]
