@@ -30,8 +30,24 @@ run to run, so all of this is rough.
 The sidecar costs 2.6 to 5.5 times as much as shared memory, which settles the choice even through this noise. The goal of 90% of
 a cache's own rate was not shown: at a million pages both keep 84% by this measure, and the other columns give 69% to 97%.
 Against xkey the goal was twice. With one tag a request it is 1.6 to 2.5 times, while xkey mostly took well under the 40,000
-purges offered. With batches they are level. The figures need a quiet machine, and the hit path has not been profiled. On Varnish
-the first suspect is the stamp, which is decoded and twice logged on each hit.
+purges offered. With batches they are level.
+
+## The hit path
+
+`perf record` on the caches' cores during that benchmark, with each function's share compared between a cache with the module and one without.
+In percent of a hit, at 300,000 pages and then 400,000, on a busy machine:
+
+| nginx | Before | After | Change |
+|---|---|---|---|
+| Reading the index | 2.4 | 2.0 | All of a copy's slots are loaded before any is judged. What is left is one miss of the cache and the TLB |
+| Decoding the stamp | 0.7 | under 0.3 | Eight digits at a time |
+| Finding the stamp | 0.35 | under 0.1 | `memrchr` |
+
+The agent took about 2% of the four cores, a third of it in serial misses of the index, so it now loads 16 purges' slots together.
+
+I had blamed decoding the stamp for Varnish's cost, and that was wrong. No one thing dominates there: 2% is the index, 1.2% the first read of the
+stamp from the object, 1.1% thread-local state that is cold because Varnish has hundreds of threads, and about 5% is Varnish itself running more VCL, and
+logging and sending more headers. Huge pages for the shared file and a shorter stamp were not tried. [performance.md](../docs/performance.md#varnish-and-nginx) has the result.
 
 ## The index
 

@@ -262,10 +262,13 @@ VCL_VOID vmod_deliver(VRT_CTX) {
     }
     http_Unset(ctx->http_resp, H_STAMP);
     http_Unset(ctx->http_resp, H_EDGE);
-    char name[LARKSPUR_NAME_BYTES];
-    int length = reader->gate ? (int)larkspur_name(reader->gate, name, sizeof name) : 0;
-    if (length)
-        http_PrintfHeader(ctx->http_resp, "%s %.*s", H_EDGE + 1, length, name);
+    /* Without printf, which took 1% of a hit. */
+    char line[sizeof H_EDGE + LARKSPUR_NAME_BYTES], *name = stpcpy(stpcpy(line, H_EDGE + 1), " ");
+    size_t length = reader->gate ? larkspur_name(reader->gate, name, LARKSPUR_NAME_BYTES) : 0;
+    name[length] = 0;
+    const char *edge = length ? WS_Copy(ctx->ws, line, -1) : NULL;
+    if (edge)
+        http_SetHeader(ctx->http_resp, edge);
     if (reader->child) {
         /* A page that is assembled here has keys that are not known yet. */
         bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);

@@ -76,7 +76,7 @@ class Site(unittest.TestCase):
         self.checkpoint = self.folder / "checkpoint"
         self.port, self.admin, self.api, intake = 8080, 7411, 7402, 7400
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.addCleanup(lambda: [self.stop(name, signal.SIGKILL) for name in list(self.processes)])
+        self.addCleanup(self.kill_all)
         network = f'city = "here"\nintakes = [{{ city = "here", address = "127.0.0.1:{intake}" }}]\n'
         token = hashlib.sha256(TOKEN.encode()).hexdigest()
         publishers = [
@@ -115,6 +115,10 @@ class Site(unittest.TestCase):
         process.wait()
         port = {"agent": self.admin, "cache": self.port, "intake": self.api}[name]
         eventually(f"the {name} has ended", lambda: not is_listening(port))
+
+    def kill_all(self) -> None:
+        for name in list(self.processes):
+            self.stop(name, signal.SIGKILL)
 
     def start_intake(self) -> None:
         self.start("intake", LARKSPUR, "intake", "--config", self.folder / "intake.toml")
@@ -206,7 +210,7 @@ class Site(unittest.TestCase):
         return sum(reply.is_hit for reply in self.read(paths, host))
 
     def publisher(self, *arguments: str) -> None:
-        command = [LARKSPUR, "publisher", "--file", self.folder / "publishers.jsonl", "--no-wait"]
+        command = [str(LARKSPUR), "publisher", "--file", f"{self.folder}/publishers.jsonl", "--no-wait"]
         subprocess.check_output([*command, *arguments], stderr=subprocess.STDOUT)
 
 
@@ -347,7 +351,12 @@ class NginxPastRetention(Site):
         self.shut_down()
         self.change(changed)
         last = max((self.folder / "data").glob("*.segment"))
-        eventually("the log drops it", lambda: self.purge(["other"]) or not last.exists())
+
+        def is_dropped() -> bool:
+            self.purge(["other"])
+            return not last.exists()
+
+        eventually("the log drops it", is_dropped)
         # Its history in memory would still reach back.
         self.stop("intake", signal.SIGTERM)
         self.start_intake()
