@@ -220,8 +220,7 @@ impl CatchUp {
                 let bundle = match upstream {
                     Some(upstream) => {
                         let full_mbit_s = cx.tuning().catch_up_root_mbit_s;
-                        let is_strained =
-                            upstream.strain.notice_piece(now, piece.sent_us, tail.len(), full_mbit_s);
+                        let is_strained = upstream.strain.notice_piece(now, &piece, tail.len(), full_mbit_s);
                         self.is_slow |= is_strained && !self.readers.is_empty();
                         upstream.handle_piece(now, (piece, tail), cx, network)
                     }
@@ -398,10 +397,19 @@ impl CatchUp {
         let (source, is_in_city) = self.source?;
         // A source that is still sending must hear that nothing more is wanted.
         let is_sending = self.upstream.as_ref().is_some_and(|it| now - it.last_heard < WANTS_INTERVAL * 4);
-        let wants = Some(self.wanted(streams)).filter(|(wanted, _)| is_sending || !wanted.is_empty())?;
+        let wants = match self.readers.are_all_behind(now, &self.cache) {
+            true => Default::default(),
+            false => Some(self.wanted(streams)).filter(|(wanted, _)| is_sending || !wanted.is_empty())?,
+        };
         // A node with readers needs whole chunks for them. Between cities nearly every node has some.
         let sieve = self.sieve.iter().flatten().find(|_| is_in_city && self.readers.is_empty());
-        self.upstream.get_or_insert_with(|| Upstream::new(now, source)).ask(now, wants, sieve, cx, network);
+        self.upstream.get_or_insert_with(|| Upstream::new(now, source)).ask(
+            now,
+            wants,
+            (sieve, is_in_city),
+            cx,
+            network,
+        );
         Some(())
     }
 

@@ -35,6 +35,7 @@ pub(super) struct Reader {
     pub heard: Time,
     pub hops: u8,
     pub round_trip: Duration,
+    pub is_in_city: bool,
     pub is_far_behind: bool,
     /// Less what is on its way.
     wanted: Ranges,
@@ -60,6 +61,7 @@ impl Reader {
             heard: now,
             hops: wants.hops,
             round_trip,
+            is_in_city: wants.is_in_city,
             is_far_behind: false,
             wanted,
             from_log,
@@ -110,6 +112,7 @@ impl Reader {
     /// Starts a chunk that is at hand, if there is room for one. The history comes first, or it would
     /// wait for every turn of the carousel.
     pub fn start_chunk(&mut self, cache: &ChunkCache, streams: &Streams, counters: &mut Counters) {
+        self.sender.is_backlogged = self.credit_lag(cache).is_none_or(|lag| lag > CREDIT_BYTES / 4);
         if !self.is_ready() || !self.sender.is_starved() {
             return;
         }
@@ -161,7 +164,8 @@ mod tests {
 
     #[test]
     fn a_reader_at_half_speed_is_left_with_few_enough_gaps_to_list() {
-        let wants = ChunkWants { spans: Vec::new(), hops: 0, sieve: None, round_trip_ms: 1 };
+        let wants =
+            ChunkWants { spans: Vec::new(), hops: 0, sieve: None, round_trip_ms: 1, is_in_city: true };
         let mut reader =
             Reader::new(Time::ZERO, ([192, 0, 2, 1], 1).into(), &wants, 0, TokenBucket::default());
         reader.wanted.extend([(0, Span { after: Position(0), through: Position(640) })]);

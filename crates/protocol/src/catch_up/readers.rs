@@ -12,7 +12,9 @@ use crate::config::Tuning;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::Streams;
-use crate::timing::{CHUNK_BURST, CHUNK_BURST_PER_READER, WANTS_INTERVAL, WANTS_KEPT_FOR};
+use crate::timing::{
+    CHUNK_BURST, CHUNK_BURST_PER_READER, SOURCE_SILENT_AFTER, WANTS_INTERVAL, WANTS_KEPT_FOR,
+};
 use crate::wire::{ChunkKey, ChunkWants};
 
 const MAX_READERS: usize = 256;
@@ -110,6 +112,13 @@ impl Readers {
     /// Each with how far it is behind in the cache.
     pub fn with_credit<'a>(&'a self, cache: &'a ChunkCache) -> impl Iterator<Item = (u64, &'a Reader)> {
         self.all.iter().filter_map(|reader| Some((reader.credit_lag(cache)?, reader)))
+    }
+
+    /// Whether reading on would only push out chunks that every reader has yet to take. A node waits for its own
+    /// city alone, where a slow relay is soon replaced.
+    pub fn are_all_behind(&self, now: Time, cache: &ChunkCache) -> bool {
+        let mut present = self.all.iter().filter(|it| it.sender.unanswered_for(now) < SOURCE_SILENT_AFTER);
+        present.clone().any(|reader| reader.is_in_city) && present.all(|it| it.credit_lag(cache).is_none())
     }
 
     /// The log is read as a carousel, round and round. This is the next chunk for the reader that is least behind.

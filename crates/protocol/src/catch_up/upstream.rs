@@ -55,7 +55,7 @@ impl Upstream {
         &mut self,
         now: Time,
         (wanted, hops): (Ranges, u8),
-        sieve: Option<&Sieve>,
+        (sieve, is_in_city): (Option<&Sieve>, bool),
         cx: &mut Context,
         network: &mut impl Network,
     ) {
@@ -66,7 +66,7 @@ impl Upstream {
         self.last_asked = now;
         self.receiver.repeat_ack(now);
         let round_trip_ms = u16::try_from(self.source.round_trip.as_millis()).unwrap_or(u16::MAX);
-        let wants = ChunkWants { spans, hops, sieve: sieve.map(|sieve| sieve.id), round_trip_ms };
+        let wants = ChunkWants { spans, hops, sieve: sieve.map(|sieve| sieve.id), round_trip_ms, is_in_city };
         cx.outbox.send(self.source.address, &Body::ChunkWants(wants), network);
     }
 

@@ -42,6 +42,7 @@ pub(crate) struct ChunkWants {
     pub sieve: Option<u64>,
     /// To the source, which sizes its first window by it.
     pub round_trip_ms: u16,
+    pub is_in_city: bool,
 }
 
 /// Starts each bundle, and says what the rest of it is.
@@ -79,6 +80,8 @@ pub(crate) struct ChunkPiece {
     pub bundle_bytes: u32,
     /// On the sender's clock, and different each time.
     pub sent_us: u64,
+    /// The sender has much more waiting.
+    pub is_backlogged: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

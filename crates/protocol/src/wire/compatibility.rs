@@ -188,8 +188,14 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let (late_frame, frame) = (encoded((Lateness::new(Duration::from_millis(700)), FRAME)), encoded(FRAME));
     let piece = |header: Bundle, rest: &[u8]| {
         let bundle = [&encoded(header), rest].concat();
-        let piece =
-            ChunkPiece { channel: 4, first: 300, index: 0, bundle_bytes: bundle.len() as u32, sent_us: 55 };
+        let piece = ChunkPiece {
+            channel: 4,
+            first: 300,
+            index: 0,
+            bundle_bytes: bundle.len() as u32,
+            sent_us: 55,
+            is_backlogged: true,
+        };
         (Body::ChunkPiece(piece), bundle)
     };
     let cutoffs = vec![Cutoff { newest: READING, before_us: 900 }];
@@ -234,6 +240,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
                 hops: 3,
                 sieve: Some(0xabc),
                 round_trip_ms: 80,
+                is_in_city: true,
             }),
         ),
         ("sieve_wanted", Body::SieveWanted),

@@ -62,7 +62,19 @@ fn piece(random: &mut Rng, wanted: (u8, u64)) -> Vec<u8> {
     let length = bytes.len() as u32;
     let claimed = random.choice([length, length, length, 512 * 1152, u32::MAX]).unwrap();
     let index = random.choice([0, 0, 0, 511, u16::MAX]).unwrap();
-    [body((CHUNK_PIECE, random.u32(..2), position(random), index, claimed, position(random))), bytes].concat()
+    [
+        body((
+            CHUNK_PIECE,
+            random.u32(..2),
+            position(random),
+            index,
+            claimed,
+            position(random),
+            random.bool(),
+        )),
+        bytes,
+    ]
+    .concat()
 }
 
 /// Makes one node want some spans for a reader, and then plays both that reader and the node's source.
@@ -79,7 +91,14 @@ fn conversation(random: &mut Rng) -> Vec<u8> {
         send(
             0,
             reader,
-            &body((CHUNK_WANTS, &wanted, hops, sieve, random.choice([0, 80, u16::MAX]).unwrap())),
+            &body((
+                CHUNK_WANTS,
+                &wanted,
+                hops,
+                sieve,
+                random.choice([0, 80, u16::MAX]).unwrap(),
+                random.bool(),
+            )),
         );
     }
     for (turn, &(stream, after, through)) in wanted.iter().enumerate() {

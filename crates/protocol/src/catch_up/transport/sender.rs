@@ -22,6 +22,8 @@ struct Unfinished<B> {
 }
 
 pub struct Sender<B> {
+    /// Its user has much more waiting, which each piece says.
+    pub is_backlogged: bool,
     to: SocketAddr,
     channel: u32,
     window: Window,
@@ -44,6 +46,7 @@ impl<B: AsRef<[u8]>> Sender<B> {
     pub fn new(now: Time, to: Source, channel: u32) -> Self {
         let (bundles, unacked, in_flight, lost, probes) = Default::default();
         Self {
+            is_backlogged: false,
             to: to.address,
             channel,
             window: Window::new(now, to.round_trip),
@@ -61,6 +64,11 @@ impl<B: AsRef<[u8]>> Sender<B> {
 
     pub fn unfinished(&self) -> impl Iterator<Item = &B> {
         self.bundles.values().map(|unfinished| &unfinished.bundle)
+    }
+
+    /// How long ago the newest piece that is known to have arrived was sent.
+    pub fn unanswered_for(&self, now: Time) -> Duration {
+        now - at(self.newest_acked_us)
     }
 
     /// Whether another bundle would start at once.
@@ -159,8 +167,14 @@ impl<B: AsRef<[u8]>> Sender<B> {
         self.in_flight.insert(sent_us, piece);
 
         let (bytes, index) = (bundle.as_ref(), (piece - first) as u16);
-        let header =
-            ChunkPiece { channel: self.channel, first, index, bundle_bytes: bytes.len() as u32, sent_us };
+        let header = ChunkPiece {
+            channel: self.channel,
+            first,
+            index,
+            bundle_bytes: bytes.len() as u32,
+            sent_us,
+            is_backlogged: self.is_backlogged,
+        };
         let tail = bytes.chunks(CHUNK_PIECE_BYTES).nth(index.into())?;
         Some(outbox.send_with_tail(self.to, &Body::ChunkPiece(header), tail, network))
     }
