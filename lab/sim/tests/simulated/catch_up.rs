@@ -58,16 +58,27 @@ fn on_a_link_too_thin_the_last_resort_brings_the_hits_back() {
     run.is_safe().hits(0.0..125.0, &["na", "eu"]).hits(118.0..125.0, &["oc"]);
 }
 
-/// Europe lacks several caches' worth, and its edges drift apart as they read it.
+/// Europe lacks several caches' worth, and its edges drift apart as they read it. The backlog gathers quickly, while
+/// the other continents' edges are down, since their part in that is most of the cost of simulating it.
 #[test]
 fn slow_edges_do_not_drag_the_rest_down() {
-    let mut trial = Trial::lasting(110).args(|args| args.servers = Some(120)).burst(100_000);
-    trial = trial.cut_off(1.0..90.0, &["eu"]).lossy(90.0..110.0);
+    let mut trial = Trial::lasting(48).args(|args| args.servers = Some(120)).burst(100_000);
+    trial = trial.and_load(
+        "purges_per_s = 320000, batch = 140, from = 'washington', distinct = true, publishers = 20, from_s = 2, to_s = 23",
+    );
+    trial = trial.cut_off(1.0..28.0, &["eu"]).lossy(28.0..48.0);
+    for continent in ["na", "as", "sa", "oc", "af"] {
+        trial = trial.fault("kill", 1.0..24.0, &format!("where = '{continent}', role = 'edge'"));
+    }
     for (percent, mbit_s) in [(50, 170), (30, 120), (15, 90)] {
         let fields = format!("where = 'eu', role = 'edge', percent = {percent}, mbit_s = {mbit_s}");
-        trial = trial.fault("slow_cpu", 90.0..120.0, &fields);
+        trial = trial.fault("slow_cpu", 28.0..58.0, &fields);
     }
-    trial.run().recovers().passes(&["catch-up"]);
+    let run = trial.run();
+    let missed =
+        run.outcome.record.attempts.iter().filter(|it| it.saved().is_some() && it.sent_us < 28_000_000);
+    assert!(missed.map(|it| u64::from(it.purges)).sum::<u64>() > 8_900_000);
+    assert!(run.recovers().passes(&["catch-up"]).report.catch_up_s.0 < 15.0, "{}", run.report);
 }
 
 #[test]
