@@ -401,7 +401,9 @@ impl Edge {
     }
 
     fn report_queueing(&mut self, now: Time, network: &mut impl Network) {
-        let delay = self.node.meter.take_load(now).and_then(|load| load.delay);
+        // The gap and the queue of a city that is back from a split say nothing of what the push can carry.
+        let is_returning = self.node.catch_up.backlog().is_long() && !self.node.leases.own().is_valid(now);
+        let delay = self.node.meter.take_load(now).and_then(|load| load.delay).filter(|_| !is_returning);
         if let Some((delay, overlay)) = delay.zip(self.city.overlay()) {
             let intakes =
                 Vec::from_iter(self.node.streams.iter().map(|(index, _)| overlay.intake_address(index)));

@@ -2,8 +2,8 @@ use std::collections::VecDeque;
 
 use super::chunk::Chunk;
 
-/// A third of a second at full speed.
-pub(super) const CACHE_BYTES: u64 = 14 << 20;
+/// About 0.4 s at full speed.
+pub(super) const CACHE_BYTES: u64 = 12 << 20;
 const CHUNK_OVERHEAD_BYTES: u64 = 128;
 
 /// The chunks that have just passed through, for the nodes behind this one. Each has an offset, which counts

@@ -268,7 +268,7 @@ impl CatchUp {
         if !reader.from_source.is_empty() {
             self.start_asking(now);
         }
-        if self.is_slow || self.readers.is_one_too_many(now, from) {
+        if self.is_slow || self.readers.is_one_too_many(now, from, &self.cache) {
             cx.outbox.send(from, &Body::ChunkBusy, network);
         }
     }

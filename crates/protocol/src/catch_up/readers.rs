@@ -18,6 +18,8 @@ use crate::timing::{
 use crate::wire::{ChunkKey, ChunkWants};
 
 const MAX_READERS: usize = 256;
+/// With fewer the tree would be a chain.
+const LEAST_STREAMS: usize = 2;
 const MAX_SIEVES_BYTES: usize = 10 * KeyFilter::MAX_BYTES;
 /// Pieces for one reader go out in runs, which the host can send as one train.
 const RUN_PIECES: usize = 8;
@@ -44,7 +46,7 @@ impl Readers {
             all: VecDeque::new(),
             total: budget(total_mbit_s, CHUNK_BURST),
             share: budget(share_mbit_s, CHUNK_BURST_PER_READER),
-            most_streams: (total_mbit_s / root_mbit_s.max(1)).max(2) as usize,
+            most_streams: (total_mbit_s / root_mbit_s.max(1)).max(LEAST_STREAMS as u32) as usize,
             due: Time::NEVER,
         }
     }
@@ -99,10 +101,12 @@ impl Readers {
     }
 
     /// The nearest are kept, since the others have more sources to choose from.
-    pub fn is_one_too_many(&self, now: Time, address: SocketAddr) -> bool {
+    pub fn is_one_too_many(&self, now: Time, address: SocketAddr, cache: &ChunkCache) -> bool {
+        // The push or a slow processor may leave room for fewer than the link's rate suggests.
+        let most = if self.are_all_behind(now, cache) { LEAST_STREAMS } else { self.most_streams };
         let ranks = self.streams(now).map(|reader| (reader.round_trip, reader.address));
         let own = ranks.clone().find(|&(_, other)| other == address);
-        own.is_some_and(|own| ranks.filter(|&other| other < own).count() >= self.most_streams)
+        own.is_some_and(|own| ranks.filter(|&other| other < own).count() >= most)
     }
 
     pub fn expire(&mut self, now: Time) {

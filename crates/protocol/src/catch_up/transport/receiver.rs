@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use larkspur_types::Time;
+use larkspur_types::{KeyFilter, Time};
 
 use super::sender::MAX_UNFINISHED_BYTES;
 use crate::datagram::Network;
@@ -14,8 +14,10 @@ use crate::wire::{Body, CHUNK_PIECE_BYTES, ChunkAck, ChunkPiece, Outbox};
 const PIECES_FOR_AN_ACK: usize = 32;
 /// How many acks name each piece.
 const ACK_COPIES: usize = 3;
+/// Room for the largest sieve, and so for any chunk.
+const MAX_BUNDLE_BYTES: usize = KeyFilter::MAX_BYTES + (4 << 10);
 /// A sender that keeps to its limit stays below these.
-const MAX_OPEN_BYTES: usize = MAX_UNFINISHED_BYTES * 5 / 4;
+const MAX_OPEN_BYTES: usize = MAX_UNFINISHED_BYTES + MAX_BUNDLE_BYTES;
 const MAX_HOLES: usize = MAX_OPEN_BYTES / CHUNK_PIECE_BYTES;
 
 /// Takes one sender's latest channel.
@@ -43,7 +45,7 @@ impl Receiver {
         let (length, offset) = (piece.bundle_bytes as usize, usize::from(piece.index) * CHUNK_PIECE_BYTES);
         let whole = pieces_of(piece.first, length);
         let fits = offset < length && bytes.len() == (length - offset).min(CHUNK_PIECE_BYTES);
-        if !fits || whole.through == Position(u64::MAX) || length > MAX_OPEN_BYTES - MAX_UNFINISHED_BYTES {
+        if !fits || whole.through == Position(u64::MAX) || length > MAX_BUNDLE_BYTES {
             return None;
         }
         if piece.channel != self.channel || self.received.above().len() > MAX_HOLES {

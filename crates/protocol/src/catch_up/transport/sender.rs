@@ -12,7 +12,7 @@ use crate::window::{Sample, Window};
 use crate::wire::{Body, CHUNK_PIECE_BYTES, ChunkAck, ChunkPiece, Outbox};
 
 /// Across an ocean at 10% loss a bundle takes three round trips, and this much is unfinished at full speed.
-pub(super) const MAX_UNFINISHED_BYTES: usize = 12 << 20;
+pub(super) const MAX_UNFINISHED_BYTES: usize = 10 << 20;
 
 const PROBE_PIECES: usize = 8;
 
