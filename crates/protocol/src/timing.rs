@@ -147,8 +147,6 @@ pub(crate) const ERA_TURN: Duration = secs(1);
 pub(crate) const LOSS_AGREED_AFTER: Duration = ms(500);
 /// Frames that every peer's log has dropped are given up after this, since one may still be in a peer's memory.
 pub(crate) const DISCARDED_FRAMES_WAIT: Duration = secs(1);
-/// A log that has just caught up is a poor source for this long, while those around it are still reading.
-pub(crate) const LOG_SETTLES_AFTER: Duration = secs(20);
 /// An intake whose disk has failed has nothing left to do on time.
 pub(crate) const FAILED_POLL_INTERVAL: Duration = secs(1);
 
@@ -312,6 +310,7 @@ pub(crate) const GOAL_KEPT_FOR: Duration = secs(3);
 pub(crate) const LAST_RESORT_AFTER: Duration = secs(25);
 pub(crate) const LAST_RESORT_AT_LATEST: Duration = secs(60);
 pub(crate) const WANTS_INTERVAL: Duration = ms(20);
+/// Both ends forget each other after this long without wants, and then free their chunks.
 pub(crate) const WANTS_KEPT_FOR: Duration = secs(1);
 /// The longest that a piece waits to be acknowledged.
 pub(crate) const ACK_DELAY: Duration = ms(2);
@@ -325,8 +324,6 @@ pub(crate) const SOURCE_KEPT_AFTER: Duration = secs(1);
 pub(crate) const STRAIN_JUDGED_OVER: Duration = ms(400);
 /// A source that has said that it is busy counts as this much further away.
 pub(crate) const BUSY_SOURCE_HANDICAP: Duration = ms(120);
-/// A node that has wanted nothing for this long, and has no readers, frees its chunks.
-pub(crate) const CATCH_UP_IDLE_AFTER: Duration = secs(1);
 /// A chunk that the log could not supply is sought from peers for this long, before the log is tried again.
 pub(crate) const CHUNK_UNREADABLE_FOR: Duration = secs(2);
 /// No more than this much sending goes out in one go, so fresh frames never queue long behind chunks.

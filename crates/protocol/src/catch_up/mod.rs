@@ -34,7 +34,7 @@ use crate::host::Skip;
 use crate::position::{Position, Positions};
 use crate::span::Span;
 use crate::streams::Streams;
-use crate::timing::{CATCH_UP_IDLE_AFTER, WANTS_INTERVAL};
+use crate::timing::{WANTS_INTERVAL, WANTS_KEPT_FOR};
 use crate::wire::{Body, Bundle, ChunkKey, ChunkPiece, ChunkWants, Message};
 use backlog::Backlog;
 use cache::ChunkCache;
@@ -360,7 +360,7 @@ impl CatchUp {
     pub fn expire(&mut self, now: Time) {
         self.readers.expire(now);
         self.log_reads.expire(now);
-        if self.upstream.take_if(|upstream| now - upstream.last_asked > CATCH_UP_IDLE_AFTER).is_some() {
+        if self.upstream.take_if(|upstream| now - upstream.last_asked > WANTS_KEPT_FOR).is_some() {
             (self.busy, self.is_slow) = (Vec::new(), false);
         }
         if self.upstream.is_none() && self.readers.is_empty() {

@@ -13,8 +13,8 @@ use crate::event::Events;
 use crate::multicast::Overlay;
 use crate::position::{Position, Positions};
 use crate::streams::Streams;
-use crate::timing::{DISCARDED_FRAMES_WAIT, INTAKE_STALLED_AFTER, LOG_SETTLES_AFTER};
-use crate::wire::{ChunkKey, LogStanding, log_distance_us};
+use crate::timing::{DISCARDED_FRAMES_WAIT, INTAKE_STALLED_AFTER};
+use crate::wire::{ChunkKey, log_distance_us};
 
 const MAX_DAMAGED_CHUNKS: usize = 1024;
 
@@ -35,7 +35,6 @@ pub(super) struct Backfill {
     /// Time enough for a reader to try every source. An unreadable chunk that is wanted for longer is given up.
     patience: Duration,
     stalls: usize,
-    settles: Time,
 }
 
 impl Backfill {
@@ -45,7 +44,6 @@ impl Backfill {
             damaged: Vec::new(),
             patience: INTAKE_STALLED_AFTER * 3 / 2 * intakes as u32,
             stalls: 0,
-            settles: Time::ZERO,
         }
     }
 
@@ -55,10 +53,6 @@ impl Backfill {
 
     pub fn give_up(&mut self, through: &Positions) {
         self.given_up.raise_to(through);
-    }
-
-    pub fn standing(&self, now: Time) -> LogStanding {
-        if now < self.settles { LogStanding::JustComplete } else { LogStanding::Settled }
     }
 
     pub fn notice_damage(&mut self, now: Time, read: Read, streams: &Streams) {
@@ -92,9 +86,6 @@ impl Backfill {
         quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
         catch_up.set_goal(now, now, goal);
         catch_up.review(now, streams, events);
-        if catch_up.backlog().target().is_some() {
-            self.settles = now + LOG_SETTLES_AFTER;
-        }
         let best = self.best_source(now, quorum, overlay, &streams.prefixes(), catch_up);
         catch_up.suggest_source(now, best, false);
     }

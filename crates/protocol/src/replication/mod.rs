@@ -35,7 +35,7 @@ use crate::status::{IntakeState, PeerStatus};
 use crate::streams::Streams;
 use crate::table::Registers;
 use crate::timing::{INDEX_FREE_AFTER, REPLACED_AFTER, TICK};
-use crate::wire::{Body, LogStanding, Report, StreamTime};
+use crate::wire::{Body, Report, StreamTime};
 use backfill::Backfill;
 use era_timer::EraTimer;
 use framer::Framer;
@@ -131,10 +131,6 @@ impl Replication {
 
     pub fn discarded(&self) -> &Positions {
         self.writer.discarded()
-    }
-
-    pub fn log_standing(&self, now: Time) -> LogStanding {
-        self.backfill.standing(now)
     }
 
     pub fn state(&self) -> IntakeState {
