@@ -1,10 +1,12 @@
-//! On real processes: one of three intakes stays down, and another comes back with an empty disk.
+//! On real processes: one of three intakes stays down.
 
 mod common;
 
+use std::time::Duration;
+
 use common::{LARKSPUR, client, eventually};
 use larkspur_harness::Testbed;
-use serde_json::json;
+use serde_json::{Value, json};
 
 #[test]
 fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
@@ -43,4 +45,26 @@ fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
         request.bearer_auth(&cluster.publishers[0].token).send().is_ok_and(|reply| reply.status() == 200)
     });
     eventually("the new page is a hit", || read() == ("new".into(), true));
+}
+
+/// A dead intake would hold the receipt for a whole lease, which is longer than this request waits.
+#[test]
+fn receipts_do_not_wait_for_an_intake_that_was_stopped() {
+    let testbed =
+        Testbed::start(LARKSPUR, &["--servers", "10", "--intakes", "london,paris,washington"]).unwrap();
+    let cluster = testbed.manifest().unwrap();
+    let [stopped, asked] =
+        ["washington", "london"].map(|city| cluster.intakes().find(|it| it.name.starts_with(city)).unwrap());
+    let is_done = || {
+        let request =
+            client().post(format!("{}/v1/purges?wait=applied", asked.http)).json(&json!({"all": true}));
+        let reply = request.bearer_auth(&cluster.publishers[0].token).timeout(Duration::from_secs(6)).send();
+        reply.and_then(|reply| reply.json::<Value>()).is_ok_and(|receipt| receipt["done"] == true)
+    };
+    eventually("a receipt is done", is_done);
+
+    let fault = json!({"fault": "leave", "where": "washington", "role": "intake", "for_ms": 600_000});
+    testbed.fault(&fault.to_string()).unwrap();
+    eventually("it has stopped", || client().get(format!("{}/metrics", stopped.admin)).send().is_err());
+    assert!(is_done());
 }
