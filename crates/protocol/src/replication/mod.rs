@@ -5,6 +5,7 @@
 
 mod backfill;
 mod era_timer;
+mod founding;
 mod framer;
 mod pending;
 mod quorum;

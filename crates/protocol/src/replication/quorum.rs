@@ -4,14 +4,12 @@
 //! report. Whatever an intake said in an older epoch stops counting at once, since its disk may have been
 //! lost since. If a majority still counts such a stale report, one of its members either knows of the new
 //! epoch, or has handed its frames to the recovering intake.
-//!
-//! A bare majority cannot show that it holds every frame, so it *founds* an [`Era`] instead. One process draws the
-//! era's name, and so knows that nobody has voted in it. Those whose answers it counts are the founders.
 
 use std::time::Duration;
 
 use larkspur_types::Time;
 
+use super::founding::Founding;
 use crate::disk::{EraMarks, Fence};
 use crate::era::Era;
 use crate::position::{PerIntake, Position, Positions};
@@ -72,12 +70,7 @@ pub(crate) struct Quorum {
     fences: PerIntake<Fence>,
     /// Peers are only ever told what is on disk.
     synced_fences: PerIntake<Fence>,
-    era_marks: EraMarks,
-    synced_moved: u16,
-    /// Whether this process drew the era's name, and has yet to open it.
-    has_drawn_era: bool,
-    /// The claims whose answers it counted when it did.
-    founders: PerIntake<Option<Fence>>,
+    founding: Founding,
     synced: Positions,
     synced_table: Registers,
     peers: Vec<Peer>,
@@ -100,11 +93,8 @@ impl Quorum {
             epoch: 0,
             peers: fences.iter().map(|_| Peer::default()).collect(),
             synced_fences: fences.clone(),
-            founders: fences.iter().map(|_| None).collect(),
             fences,
-            era_marks,
-            synced_moved: era_marks.moved,
-            has_drawn_era: false,
+            founding: Founding::new(era_marks),
             synced,
             synced_table,
             index_taken_until: Time::ZERO,
@@ -123,7 +113,7 @@ impl Quorum {
     }
 
     pub fn era_marks(&self) -> EraMarks {
-        self.era_marks
+        self.founding.marks()
     }
 
     pub fn fences(&self) -> &PerIntake<Fence> {
@@ -176,10 +166,10 @@ impl Quorum {
             return;
         }
         let next = Era::of_epoch(self.fences[self.own].epoch.saturating_add(1));
-        if next.number() > self.era_marks.era.number() {
+        if next.number() > self.founding.era().number() {
             self.meet_era(next);
         }
-        if !self.era_marks.era.is_last() {
+        if !self.founding.era().is_last() {
             (self.phase, self.epoch) = (Phase::Recovering, self.fences[self.own].epoch + 1);
             self.fences[self.own] = self.claim();
             self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
@@ -188,12 +178,7 @@ impl Quorum {
 
     /// A higher era ends this process's epoch, and voids whatever its peers have said.
     pub fn meet_era(&mut self, era: Era) {
-        let before = self.era_marks.era;
-        if before.merge(era) != before {
-            self.era_marks.era = before.merge(era);
-            self.era_marks.has_strayed |= before != Era::default();
-            self.has_drawn_era = false;
-            self.founders.fill(None);
+        if self.founding.meet(era) {
             self.peers.fill_with(Peer::default);
             self.raise_fences_to_era();
             if self.phase != Phase::DiskFailed {
@@ -203,16 +188,17 @@ impl Quorum {
     }
 
     fn raise_fences_to_era(&mut self) {
-        let floor = Fence { epoch: self.era_marks.era.floor_epoch(), claimant: None };
+        let floor = Fence { epoch: self.founding.era().floor_epoch(), claimant: None };
         self.fences.iter_mut().filter(|fence| fence.epoch < floor.epoch).for_each(|fence| *fence = floor);
     }
 
     /// Whether a majority is in touch that can found an era, and has no other way to recover.
     pub fn needs_era(&self, now: Time) -> bool {
         let answering = || self.in_touch(now).filter(|report| report.fences[self.own] == self.claim());
-        let backers = answering().filter(|report| self.may_found_with(report.index.into(), report.standing));
+        let backers =
+            answering().filter(|report| self.founding.may_found_with(report.index.into(), report.standing));
         self.phase == Phase::Recovering
-            && !self.has_drawn_era
+            && !self.founding.has_drawn()
             && backers.count() + 1 >= self.majority()
             && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
     }
@@ -220,30 +206,19 @@ impl Quorum {
     /// `name` is random, and not zero.
     pub fn draw_era(&mut self, name: u32) {
         if self.phase == Phase::Recovering {
-            self.meet_era(Era::new(self.era_marks.era.number() + 1, name));
-            (self.has_drawn_era, self.era_marks.has_strayed) = (true, true);
+            self.meet_era(Era::new(self.founding.era().number() + 1, name));
+            self.founding.note_drawn();
         }
     }
 
-    /// An index that has been claimed from another address may have two machines, each with a majority of its own.
-    fn has_moved(&self, index: usize) -> bool {
-        self.era_marks.moved >> index & 1 == 1
-    }
-
-    fn may_found_with(&self, index: usize, theirs: EraStanding) -> bool {
-        !self.has_moved(index) && !theirs.has_receiver_moved
-    }
-
-    /// What to echo to a peer, and where the two stand. A peer that has moved is answered once that is on disk.
+    /// What to echo to a peer, and where the two stand.
     pub fn answer_for(&self, index: u8) -> (Option<Nonce>, EraStanding) {
-        let at = usize::from(index);
-        let is_noted = !self.has_moved(at) || self.synced_moved >> at & 1 == 1;
-        let standing = EraStanding {
-            has_strayed: self.era_marks.has_strayed,
-            has_receiver_moved: self.has_moved(at),
-            is_receiver_founder: self.founders[at] == Some(self.fences[at]),
-        };
-        (self.latest(index).map(|(report, _)| report.nonce).filter(|_| is_noted), standing)
+        let echo = self.latest(index).map(|(report, _)| report.nonce);
+        let index = usize::from(index);
+        (
+            echo.filter(|_| self.founding.may_answer(index)),
+            self.founding.standing_for(index, self.fences[index]),
+        )
     }
 
     /// Some other process has used `epoch` in this index, though no intake has it on record. It may still be
@@ -280,11 +255,7 @@ impl Quorum {
             _ => {}
         }
         peer.latest = Some((report.clone(), now));
-        if !is_at_home {
-            self.era_marks.moved |= 1 << index;
-        } else if report.recovered {
-            self.era_marks.moved &= !(1 << index);
-        }
+        self.founding.hear(index, is_at_home, report.recovered);
         if report.index_taken && echo.is_none() {
             self.index_taken_until = self.index_taken_until.max(now + taken_for);
         }
@@ -335,7 +306,8 @@ impl Quorum {
     }
 
     pub fn handle_synced(&mut self, (fences, era_marks): (PerIntake<Fence>, EraMarks), synced: Positions) {
-        (self.synced_fences, self.synced_moved, self.synced) = (fences, era_marks.moved, synced);
+        (self.synced_fences, self.synced) = (fences, synced);
+        self.founding.handle_synced(era_marks);
         self.meet_answers();
     }
 
@@ -361,7 +333,7 @@ impl Quorum {
         let recovered = answers.clone().filter(|&(recovered, _)| recovered).count();
         let loyal = answers.clone().filter(|(_, standing)| !standing.has_strayed).count();
         recovered >= self.majority()
-            || loyal + usize::from(!self.era_marks.has_strayed) == self.peers.len()
+            || loyal + usize::from(!self.founding.marks().has_strayed) == self.peers.len()
             || self.trust_disks && answers.count() + 1 >= self.majority()
     }
 
@@ -382,11 +354,11 @@ impl Quorum {
             return None;
         }
         let met = || (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)));
-        let backers = met().filter(|&(index, answer)| self.may_found_with(index, answer.standing));
+        let backers = met().filter(|&(index, answer)| self.founding.may_found_with(index, answer.standing));
         let backers: PerIntake<usize> = backers.map(|(index, _)| index).collect();
         let is_founder = met().any(|(_, answer)| answer.standing.is_receiver_founder);
-        let recovery = if self.has_drawn_era && backers.len() + 1 >= self.majority() {
-            backers.into_iter().for_each(|index| self.founders[index] = Some(self.fences[index]));
+        let recovery = if self.founding.has_drawn() && backers.len() + 1 >= self.majority() {
+            backers.into_iter().for_each(|index| self.founding.add_founder(index, self.fences[index]));
             Recovery::Founded
         } else if is_founder && met().count() + 1 >= self.majority() {
             Recovery::Founded
@@ -394,7 +366,8 @@ impl Quorum {
             let answers = met().map(|(_, answer)| (answer.recovered, answer.standing));
             self.suffices(answers).then_some(Recovery::Copied)?
         };
-        (self.phase, self.has_drawn_era, self.era_marks.has_strayed) = (Phase::Recovered, false, false);
+        self.phase = Phase::Recovered;
+        self.founding.note_recovered();
         Some(recovery)
     }
 
