@@ -197,7 +197,7 @@ pub(crate) const PEER_CLOCK_TOLERANCE: Duration = ms(10);
 pub(crate) const PEER_CLOCK_COMPARISON: Duration = secs(60);
 /// A grantor's clock is watched for this long at a time to see whether it has stopped. One that has is then
 /// taken for silent until it moves again, or for the longer time if it is asked no more.
-pub(crate) const PEER_CLOCK_WATCH: Duration = ms(500);
+pub(crate) const PEER_CLOCK_WATCH: Duration = ms(200);
 pub(crate) const STOPPED_PEER_IGNORED_FOR: Duration = secs(10);
 
 // An edge replaces a stale grantor, or a head that is cut off, within its lease.
