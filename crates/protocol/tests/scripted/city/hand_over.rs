@@ -64,13 +64,14 @@ fn a_far_transit_citys_head_stops_unnoticed_by_the_cities_behind_it() {
 
 #[test]
 fn a_former_head_is_fed_until_its_successor_is() {
-    // The two ticks fall in any order.
-    for wait_ms in (0..20).step_by(4) {
+    // Its report to its grantor, which would end the subscription, may come before the successor's first ask.
+    for (tick_ms, report_ms) in [0, 10].into_iter().flat_map(|tick| [0, 20, 40, 60, 80].map(|it| (tick, it)))
+    {
         let mut net = Net::starting(1, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
         let city @ [head, root] = net.add_city("north");
         city.iter().for_each(|&edge| net.set_delay(edge, 0, ms(60)));
-        net[root].jump_clock(ms(wait_ms));
-        net.run(secs(3));
+        net[root].jump_clock(ms(tick_ms));
+        net.run(ms(3000 + report_ms));
         assert_unnoticed(&mut net, head, &[root]);
     }
 }
