@@ -33,7 +33,7 @@ fn a_receipt_waits_for_a_cut_off_city_until_it_is_barred() {
 
 #[test]
 fn a_head_that_is_told_to_stop_hands_over_and_holds_up_no_receipt() {
-    let site = Site::start();
+    let site = Site::with_servers("16");
     let is_head = |edge: &&NodeEntry| {
         site.send(site.client.get(format!("{}/status", edge.admin)))
             .1

@@ -42,10 +42,14 @@ impl Page {
 
 impl Site {
     pub fn start() -> Self {
+        Self::with_servers("6")
+    }
+
+    pub fn with_servers(servers: &str) -> Self {
         let (origin, version) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicU32>::default());
         let (url, served) = (format!("http://{}", origin.local_addr().unwrap()), Arc::clone(&version));
         std::thread::spawn(move || origin.incoming().flatten().for_each(|stream| answer(&stream, &served)));
-        let options = ["--servers", "6", "--intakes", "london,frankfurt,chicago", "--origin", &url];
+        let options = ["--servers", servers, "--intakes", "london,frankfurt,chicago", "--origin", &url];
         let testbed = Testbed::start(LARKSPUR, &options).unwrap();
         Self { manifest: testbed.manifest().unwrap(), testbed, client: client(), version }
     }
