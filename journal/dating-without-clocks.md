@@ -82,9 +82,9 @@ For 202061:
 
 | Option | Result |
 |---|---|
-| The edge doubts any age that disagrees with its offset ("Believe a reading's reported age only when it agrees with the known offset") | Mends it, but `no-over-purge` failed in 4 of 1,200 chaos seeds. Two of those had no worse than slewed clocks |
+| The edge doubts any age that disagrees with its offset (ca649e7) | Mends it, but `no-over-purge` failed in 4 of 1,200 chaos seeds. Two of those had no worse than slewed clocks |
 | The same, beyond a tenth of the gap | 202061 fails again: its two errors nearly cancel |
-| The same, limited by any fresher reading | Two of five trial seeds still failed |
+| The same, limited by any fresher reading (2ba561c) | Two of five trial seeds still failed |
 | **A node that outruns most of its peers does not count the time that it held a reading** | Chosen. At first it reported no age at all, and seed 1046 lost good copies, so it takes a peer's count |
 
 The edge cannot tell two errors from one that is their difference, so no rule there is both safe and sparing. The relay can tell. What is left needs a slow intake that then falls silent, and a relay that is

@@ -94,10 +94,12 @@ impl Checkpoints {
             journal.append(&self.region, commit)?;
             return Ok(self.journal.insert(journal).file.bytes - before);
         }
+        // A mistyped path must not cost another file.
+        File::open(&self.path).iter().try_for_each(chunks::check_magic)?;
         let draft = self.path.with_added_extension("new");
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         let mut journal = Journal {
-            file: Appender::new(file),
+            file: Appender::new(file)?,
             full_at_bytes: 0,
             hosts: vec![hash(&[[0; 4]; BLOCK_ROWS]); self.region.hosts().0.len() / BLOCK_ROWS],
             slots: vec![hash(&[[0; 3]; BLOCK_ROWS]); self.region.index().slots.len() / BLOCK_ROWS],
@@ -155,6 +157,7 @@ pub(crate) struct Saved {
 impl Saved {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
+        chunks::check_magic(&file)?;
         let commits = chunks::read(&file).enumerate().filter_map(|(number, chunk)| match chunk {
             Chunk::Commit(commit, ended) => Some((number, commit, ended)),
             _ => None,
@@ -175,6 +178,7 @@ impl Saved {
         let (header, index, changed) =
             (region.header(), region.index(), || io::Error::other("it has changed"));
         self.file.rewind()?;
+        chunks::check_magic(&self.file)?;
         let mut chunks = chunks::read(&self.file);
         for _ in 0..self.chunks {
             match chunks.next().ok_or_else(changed)? {

@@ -1,6 +1,6 @@
 //! A file of checksummed chunks, of which any intact prefix can be read.
 //!
-//! A chunk is its length and a CRC-32 of all chunks so far, each in four bytes, and then Postcard.
+//! It begins with [`MAGIC`]. A chunk is its length and a CRC-32 of all chunks so far, each in four bytes, and then Postcard.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
@@ -9,6 +9,7 @@ use std::iter;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+const MAGIC: &[u8] = b"larkspur checkpoint\n";
 /// A longer length is damage.
 const MAX_CHUNK_BYTES: u32 = 16 << 20;
 
@@ -20,8 +21,9 @@ pub struct Appender {
 
 impl Appender {
     /// `file` is empty.
-    pub fn new(file: File) -> Self {
-        Self { file, crc: crc32fast::Hasher::new(), bytes: 0 }
+    pub fn new(mut file: File) -> io::Result<Self> {
+        file.write_all(MAGIC)?;
+        Ok(Self { file, crc: crc32fast::Hasher::new(), bytes: MAGIC.len() as u64 })
     }
 
     pub fn append(&mut self, value: &impl Serialize) -> io::Result<()> {
@@ -38,7 +40,15 @@ impl Appender {
     }
 }
 
-/// Ends at the first chunk that is torn, damaged or out of place.
+/// Reads past the magic, or as much of it as a torn file has.
+pub fn check_magic(file: impl Read) -> io::Result<()> {
+    let mut start = Vec::new();
+    file.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    let refusal = || io::Error::other("it is not a checkpoint: delete it, or name another file");
+    MAGIC.starts_with(&start).then_some(()).ok_or_else(refusal)
+}
+
+/// Call it after [`check_magic`]. Ends at the first chunk that is torn, damaged or out of place.
 pub fn read<T: DeserializeOwned>(file: &File) -> impl Iterator<Item = T> {
     let (mut file, mut crc) = (BufReader::new(file), crc32fast::Hasher::new());
     iter::from_fn(move || {

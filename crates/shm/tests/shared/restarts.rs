@@ -190,6 +190,15 @@ fn a_checkpoint_that_is_cut_short_or_damaged_anywhere_is_an_older_one_or_none() 
 }
 
 #[test]
+fn a_file_that_is_no_checkpoint_is_left_alone() {
+    let mut machine = Machine::new(TINY);
+    fs::write(machine.site.checkpoint_path(), "secrets").unwrap();
+    let error = machine.checkpoints.save(machine.site.agent.commit()).unwrap_err();
+    assert!(error.to_string().contains("not a checkpoint"));
+    assert_eq!(fs::read(machine.site.checkpoint_path()).unwrap(), b"secrets");
+}
+
+#[test]
 fn a_checkpoint_writes_only_what_changed_and_its_file_stays_bounded() {
     let mut machine = Machine::new(ROOMY);
     let copies: Vec<_> = (0..20_000).map(|tag| machine.fill(&tag.to_string())).collect();
