@@ -84,7 +84,7 @@ impl Default for Tuning {
             parents: 2,
             sparse_frames_per_s: 150,
             fan_out: 8,
-            wide_fan_out: 8,
+            wide_fan_out: 6,
             frame_spacing_us: 2000,
             wide_spacing_us: 16_000,
             city_spacing_us: 8000,

@@ -4,7 +4,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
-use crate::timing::{Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
+use crate::timing::{BASE_ROUND_TRIP_KEPT_FOR, Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
 
 /// Even at 30% loss each way, this many failures in a row are one in a thousand.
 const TRIES_BEFORE_LOST: u32 = 10;
@@ -43,6 +43,8 @@ pub(crate) struct Contact {
     samples: ArrayVec<(Time, Duration), 8>,
     round_trip: Duration,
     jitter: Duration,
+    /// The least round trip of a long while, and when it was measured.
+    base: (Duration, Time),
 }
 
 impl Contact {
@@ -56,6 +58,7 @@ impl Contact {
             samples: ArrayVec::new(),
             round_trip: Duration::ZERO,
             jitter: Duration::ZERO,
+            base: (Duration::MAX, Time::ZERO),
         }
     }
 
@@ -67,6 +70,11 @@ impl Contact {
     /// How much longer than the least the slowest recent round trip took. It shows a busy machine.
     fn jitter(&self) -> Duration {
         self.jitter
+    }
+
+    /// What the round trip is without any queue, unless the path has grown.
+    pub fn base_round_trip(&self) -> Duration {
+        self.base.0
     }
 
     pub fn source(&self) -> Source {
@@ -128,6 +136,9 @@ impl Contact {
         self.samples.push((now, now - asked));
         let round_trips = self.samples.iter().map(|&(_, sample)| sample);
         self.round_trip = round_trips.clone().min().unwrap_or_default();
+        if self.round_trip <= self.base.0 || now - self.base.1 > BASE_ROUND_TRIP_KEPT_FOR {
+            self.base = (self.round_trip, now);
+        }
         self.jitter = round_trips.max().unwrap_or_default() - self.round_trip;
     }
 

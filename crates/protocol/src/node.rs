@@ -138,10 +138,9 @@ impl Node {
                 }
             }
             Body::Repair => {
-                let duplicated = self.cx.counters.frames_duplicated;
                 let repaired = self.accept_all(now, prefixed_frames(tail, intakes));
                 self.cx.counters.frames_repaired += repaired;
-                self.multicast.notice_repair(now, repaired, self.cx.counters.frames_duplicated - duplicated);
+                self.multicast.notice_repair(repaired);
             }
             Body::Pull(pull) => {
                 self.multicast.handle_pull(now, (from, &pull), &self.streams, &mut self.cx, network)
@@ -230,7 +229,6 @@ impl Node {
     }
 
     pub fn send_ask(&mut self, to: SocketAddr, ask: Ask, network: &mut impl Network) {
-        self.multicast.notice_own_ask(&ask);
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }
 

@@ -39,6 +39,8 @@ pub(crate) const FROZEN_AFTER: Duration = ms(100);
 pub(crate) const HOUSEKEEPING_INTERVAL: Duration = ms(250);
 /// Round trips this much older than the newest no longer count, so a slower link shows within a second or two.
 pub(crate) const ROUND_TRIPS_KEPT_FOR: Duration = ms(1500);
+/// The least round trip is remembered for longer too, so that a queue which has stood for a while still shows.
+pub(crate) const BASE_ROUND_TRIP_KEPT_FOR: Duration = secs(600);
 /// The most that a measured round trip adds to a timeout. An answer that lay in a frozen process's queue shows a
 /// round trip as long as the freeze, and allowing that long for the next would keep a dead node alive.
 pub(crate) const LONGEST_ROUND_TRIP_ALLOWANCE: Duration = ms(500);
@@ -260,6 +262,8 @@ pub(crate) const ASK_CALMLY: Cadence = Cadence { interval: secs(1), retry: ms(20
 pub(crate) const ASK_IN_TURN: Cadence = Cadence { interval: secs(3600), ..ASK_CALMLY };
 /// After a change of routes or peers, a node watches its parents, its neighbours and the intakes closely.
 pub(crate) const ALERT_FOR: Duration = secs(2);
+/// Otherwise it weighs its routes only this often.
+pub(crate) const CALM_CHOICE_INTERVAL: Duration = ms(200);
 /// No route or lease is taken from a peer that has not been heard for this long.
 pub(crate) const PEER_STALE_AFTER: Duration = secs(3);
 pub(crate) const PEER_LIST_INTERVAL: Duration = ms(300);
@@ -275,14 +279,13 @@ pub(crate) const CALM_LINKS_INTERVAL: Duration = secs(2);
 pub(crate) const PLAN_INTERVAL: Duration = secs(1);
 /// An answer that takes this much longer than the least recent round trip has met a queue, or jitter.
 pub(crate) const ANSWER_LATE_AFTER: Duration = ms(20);
-/// A node whose link has choked takes its traffic back in steps this far apart. The step that choked it waits for
-/// the first of the other two times, which doubles at each failure up to the second.
+/// A node whose link has choked takes its traffic back in steps this far apart, except the step that choked it.
 pub(crate) const SHEDDING_STEP: Duration = secs(1);
-pub(crate) const CHOKE_REMEMBERED_FOR: [Duration; 2] = [secs(8), secs(64)];
-/// A head whose link has just choked feeds no other city, so that the news which sends them elsewhere gets out.
-pub(crate) const CHOKED_LINK_DRAINS_FOR: Duration = ms(400);
+pub(crate) const CHOKE_REMEMBERED_FOR: Duration = secs(20);
 
 fits!(ASK_CALMLY.interval, ASK_CALMLY.retry.saturating_mul(9) => PEER_STALE_AFTER);
+// Catch-up keeps a queue on purpose.
+fits!(TARGET_QUEUEING => ANSWER_LATE_AFTER);
 fits!(PEER_STALE_AFTER => PEER_FORGOTTEN_AFTER);
 
 // ---- Multicast: the push and repair ----

@@ -26,7 +26,7 @@ use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::{Arrival, Streams};
-use crate::timing::{CHOKED_LINK_DRAINS_FOR, FRAME_FRESH_FOR};
+use crate::timing::FRAME_FRESH_FOR;
 use crate::wire::{Ask, Body, Digest, Lateness, Pull};
 use pace::Pace;
 use push::Push;
@@ -41,8 +41,6 @@ pub(crate) struct Multicast {
     push: Push,
     puller: Puller,
     responder: Responder,
-    /// Until then no other city is fed.
-    drains_until: Time,
     is_sparse: bool,
     /// New frames that were pushed to this node since the last housekeeping.
     frames_pushed: usize,
@@ -54,7 +52,6 @@ impl Multicast {
             push: Push::new(),
             puller: Puller::new(tuning),
             responder: Responder::new(tuning),
-            drains_until: Time::ZERO,
             is_sparse: false,
             frames_pushed: 0,
         }
@@ -96,7 +93,7 @@ impl Multicast {
 
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
         if arrival.late < FRAME_FRESH_FOR {
-            self.push.enqueue(now, &arrival.frame, Lateness::new(arrival.late), self.drains_until <= now);
+            self.push.enqueue(now, &arrival.frame, Lateness::new(arrival.late));
         }
     }
 
@@ -109,19 +106,8 @@ impl Multicast {
         self.puller.hear_push(now, new, next, streams);
     }
 
-    /// Takes an ask of this node's own. If the push that it asks for must be lean, so must repairs.
-    pub fn notice_own_ask(&mut self, ask: &Ask) {
-        if ask.subscribe.streams != 0 {
-            let was_lean = std::mem::replace(&mut self.puller.is_lean, ask.subscribe.lean);
-            let is_head = ask.profile.as_ref().is_some_and(|profile| profile.intake().is_none());
-            if is_head && ask.subscribe.lean && !was_lean {
-                self.drains_until = ask.nonce.sent + CHOKED_LINK_DRAINS_FOR;
-            }
-        }
-    }
-
-    pub fn notice_repair(&mut self, now: Time, new_frames: u64, known_frames: u64) {
-        self.puller.hear_repair(now, new_frames as usize, known_frames as usize);
+    pub fn notice_repair(&mut self, new_frames: u64) {
+        self.puller.hear_repair(new_frames as usize);
     }
 
     /// What it offers and this node lacks is pulled at the next poll.

@@ -119,16 +119,14 @@ impl Push {
         });
     }
 
-    pub fn enqueue(&mut self, now: Time, frame: &Frame, late: Lateness, feeds_cities: bool) {
+    pub fn enqueue(&mut self, now: Time, frame: &Frame, late: Lateness) {
         let feeds_spares = self.spare_budget.is_ready(now);
         if feeds_spares {
             self.spare_budget.spend(now, frame.payload.len());
         }
         let fed =
             |wants: Subscription| if feeds_spares { wants.streams } else { wants.streams & !wants.spare };
-        let groups =
-            self.groups.iter_mut().filter(|group| feeds_cities || !group.queue.pace().is_between_cities);
-        for group in groups.filter(|group| fed(group.wants) >> frame.stream & 1 == 1) {
+        for group in self.groups.iter_mut().filter(|group| fed(group.wants) >> frame.stream & 1 == 1) {
             group.queue.push(now, frame, late, urgency(group.wants, frame.stream));
             self.due = self.due.min(group.queue.due());
         }

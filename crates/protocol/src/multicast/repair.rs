@@ -21,11 +21,8 @@ const MAX_WANTS: usize = 512;
 const MAX_SPANS_IN_A_PULL: usize = 48;
 /// After that, only a digest that offers the frame starts another try.
 const MAX_TRIES: u8 = 8;
-/// The most bytes on order, usually and on a link that has choked.
-const WINDOW_BYTES: usize = 256 << 10;
-const LEAN_WINDOW_BYTES: usize = 12 << 10;
-/// Every wait doubles while repairs that were not needed come to more than one part in so many of all new frames.
-const WASTE_PARTS: usize = 4;
+/// The most bytes on order. Each step of backoff halves it, and doubles every wait.
+const WINDOW_BYTES: usize = 192 << 10;
 const MAX_BACKOFF: u32 = 4;
 
 pub(super) type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
@@ -47,11 +44,11 @@ pub(super) struct Puller {
     least_loss_delay: Duration,
     backoff: u32,
     /// Since the last review.
-    new_frames: usize,
-    wasted_frames: usize,
-    pub is_lean: bool,
+    pushed_frames: usize,
+    ordered_frames: usize,
+    repaired_frames: usize,
     last_pushed: [Time; MAX_INTAKES],
-    /// When the next push is overdue, and how many probes have brought nothing since.
+    /// When the next push is overdue, and how many probes have been sent since the last.
     probe_due: Time,
     probes: u8,
 }
@@ -62,9 +59,9 @@ impl Puller {
             wants: Vec::new(),
             least_loss_delay: Duration::from_micros(tuning.repair_grace_us),
             backoff: 0,
-            new_frames: 0,
-            wasted_frames: 0,
-            is_lean: false,
+            pushed_frames: 0,
+            ordered_frames: 0,
+            repaired_frames: 0,
             last_pushed: [Time::ZERO; MAX_INTAKES],
             probe_due: Time::NEVER,
             probes: 0,
@@ -87,19 +84,13 @@ impl Puller {
             self.last_pushed[usize::from(arrival.frame.stream)] = now;
             self.notice(now, arrival.frame.stream, arrival.overtook, None, streams);
         }
-        self.new_frames += new.len();
+        self.pushed_frames += new.len();
         self.probes = 0;
         self.probe_due = next.map_or(Time::NEVER, |next| now + next + self.loss_delay());
     }
 
-    pub fn hear_repair(&mut self, now: Time, new_frames: usize, known_frames: usize) {
-        self.new_frames += new_frames;
-        self.wasted_frames += known_frames;
-        // While probes bring frames, they stand in for the parent.
-        if self.probes > 0 && new_frames > 0 {
-            self.probes = 1;
-            self.probe_due = self.probe_due.min(now + self.timeout(Duration::ZERO, 2));
-        }
+    pub fn hear_repair(&mut self, new_frames: usize) {
+        self.repaired_frames += new_frames;
     }
 
     pub fn hear_digest(&mut self, now: Time, holder: Source, digest: &Digest, streams: &Streams) {
@@ -133,10 +124,12 @@ impl Puller {
         self.wants.extend(wants.take(MAX_WANTS - self.wants.len()));
     }
 
-    /// Duplicates mean that nodes are slow, and not that frames are lost. Asking more would only slow them further.
+    /// Backs off while much is ordered in vain. Then nodes are slow or the link is full, and asking more makes it worse.
     pub fn review(&mut self) {
-        let (new, wasted) = (std::mem::take(&mut self.new_frames), std::mem::take(&mut self.wasted_frames));
-        let is_wasteful = wasted > usize::from(MAX_TRIES) + new / WASTE_PARTS;
+        let [pushed, ordered, repaired] =
+            [&mut self.pushed_frames, &mut self.ordered_frames, &mut self.repaired_frames]
+                .map(std::mem::take);
+        let is_wasteful = ordered.saturating_sub(repaired) > usize::from(MAX_TRIES) + (pushed + repaired) / 2;
         self.backoff =
             if is_wasteful { MAX_BACKOFF.min(self.backoff + 2) } else { self.backoff.saturating_sub(1) };
     }
@@ -165,7 +158,7 @@ impl Puller {
         // Taking those nearly due as well lets them share a request.
         let soon = now + self.loss_delay() / 3;
         let on_order = self.wants.iter().filter(|want| want.due > soon).map(|want| want.ordered_bytes).sum();
-        let mut room = if self.is_lean { LEAN_WINDOW_BYTES } else { WINDOW_BYTES }.saturating_sub(on_order);
+        let mut room = (WINDOW_BYTES >> self.backoff).saturating_sub(on_order);
         let mut wants = std::mem::take(&mut self.wants);
         let mut remainders = Vec::new();
         // The newest can still be on time.
@@ -181,17 +174,19 @@ impl Puller {
                 remainders.push(Want { span: Span { through: cut, ..want.span }, ..*want });
                 want.span.after = cut;
             }
+            let is_offered = want.holder.is_some();
             let asked = want.holder.take().or_else(|| source(want.stream, want.tries));
             want.tries += 1;
             let Some(asked) = asked else { continue };
             let wanted = pulls.entry(asked.address).or_default();
             for gap in stream.held.gaps(want.span).take(MAX_SPANS_IN_A_PULL.saturating_sub(wanted.len())) {
                 want.ordered_bytes += gap.len() as usize * stream.history.mean_frame_bytes();
+                self.ordered_frames += gap.len() as usize;
                 wanted.push((want.stream, gap));
             }
             room -= want.ordered_bytes;
-            // A far source is not waited for if the next is nearer, unless the link has no room for both replies.
-            let next = source(want.stream, want.tries).filter(|_| !self.is_lean);
+            // A far source is not waited for if the next is nearer, unless it has said that it holds the frames.
+            let next = source(want.stream, want.tries).filter(|_| !is_offered);
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
             want.due = now + self.timeout(round_trip, want.tries - 1);
         }
@@ -203,9 +198,10 @@ impl Puller {
     /// The tail-loss probe. In a spell of loss, or when a parent dies, nothing comes that could reveal a gap.
     fn probe(&mut self, now: Time, streams: &Streams, source: Option<Source>, pulls: &mut Pulls) {
         self.probe_due = Time::NEVER;
-        let Some(source) = source.filter(|_| self.probes < MAX_TRIES && !self.is_lean) else { return };
+        let Some(source) = source.filter(|_| self.probes < MAX_TRIES) else { return };
         self.probe_due = now + self.timeout(source.round_trip, self.probes);
         self.probes += 1;
+        self.ordered_frames += 1;
         let beyond =
             |after: Position| Span { after, through: Position(after.0.saturating_add(LONG_GAP_FRAMES)) };
         let wanted = streams.iter().map(|(index, stream)| (index, beyond(stream.held.highest())));

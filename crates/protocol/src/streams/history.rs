@@ -6,6 +6,8 @@ use crate::span::Span;
 
 /// What a kept frame costs beyond its purges: its slot, with room to grow, and its allocation.
 const FRAME_OVERHEAD_BYTES: usize = 96;
+/// About what it costs beyond them on the wire.
+const FRAME_HEADER_BYTES: usize = 16;
 
 /// One stream's recent frames, in order, with holes where frames are missing.
 #[derive(Default)]
@@ -29,8 +31,9 @@ impl History {
         self.frames.len()
     }
 
+    /// In a datagram.
     pub fn mean_frame_bytes(&self) -> usize {
-        self.bytes.checked_div(self.frames.len()).unwrap_or(FRAME_OVERHEAD_BYTES)
+        FRAME_HEADER_BYTES + (self.bytes / self.frames.len().max(1)).saturating_sub(FRAME_OVERHEAD_BYTES)
     }
 
     pub fn oldest(&self) -> Option<&Frame> {

@@ -138,6 +138,24 @@ impl Net {
         self.filter(move |packet| if is_lost(packet) { Fate::Drop } else { Fate::Deliver });
     }
 
+    /// Caps what a node takes in, and what it sends, with a queue of about 50 ms each way. It drops a little at
+    /// random, or the order of nodes within a step would decide whose packets pass.
+    pub fn throttle(&mut self, node: NodeId, mbit_s: f64) {
+        let (mut free_at, mut random) = ([Duration::ZERO; 2], fastrand::Rng::with_seed(1));
+        self.filter(move |packet| {
+            let free_at = &mut free_at[usize::from(packet.to == node)];
+            if !packet.involves(node) {
+                Fate::Deliver
+            } else if *free_at > packet.sent + Duration::from_millis(random.u64(42..50)) {
+                Fate::Drop
+            } else {
+                let sending = Duration::from_secs_f64(packet.bytes.len() as f64 * 8e-6 / mbit_s);
+                *free_at = packet.sent.max(*free_at) + sending;
+                Fate::Delay(*free_at - packet.sent)
+            }
+        });
+    }
+
     pub fn hold_if(&mut self, mut is_held: impl FnMut(&Packet) -> bool + 'static) {
         self.filter(move |packet| if is_held(packet) { Fate::Hold } else { Fate::Deliver });
     }

@@ -18,6 +18,8 @@ mod newer_releases;
 mod outages;
 mod quorum;
 mod receipts;
+mod repair;
+mod routes;
 mod sifting;
 mod starts;
 mod table;

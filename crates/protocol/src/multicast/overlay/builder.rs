@@ -10,6 +10,11 @@ use arrayvec::ArrayVec;
 
 use super::tree::{Graph, ROOT, Tree};
 
+/// Sites beyond this percentile of distance decide how late the slowest purges are.
+const FARTHEST_PERCENTILE: usize = 92;
+/// A site may have so many times its usual children while traffic is sparse.
+const SPARSE_FAN_OUT_FACTOR: usize = 5;
+
 /// How many children a site may have, second parents' included.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct FanOut {
@@ -125,11 +130,12 @@ impl Builder {
     }
 
     fn weigh(&mut self) {
-        let mean_us =
-            self.costs_us.iter().flatten().map(|&us| u64::from(us)).sum::<u64>() / self.order.len() as u64;
-        // It is twice the least at the mean distance, and nine times at double that.
-        let weight =
-            |cost_us: &Option<u32>| 64 + (4 * u64::from(cost_us.unwrap_or(0)) / mean_us.max(1)).pow(3);
+        let far_us = self.costs_us[self.order[self.order.len() * FARTHEST_PERCENTILE / 100]].unwrap_or(0);
+        // The farthest sites weigh 13 times as much as near ones, and one at three quarters of their distance thrice.
+        let weight = |cost_us: &Option<u32>| {
+            let share = u64::from(cost_us.unwrap_or(0).min(far_us)) * 100 / u64::from(far_us.max(1));
+            80 + share.pow(6) / 100_u64.pow(6).div_ceil(1000)
+        };
         self.weights = self.costs_us.iter().map(weight).collect();
         for (child, parent) in self.tree.first.iter().enumerate() {
             parent.iter().for_each(|&parent| self.children[parent].push(child));
@@ -229,9 +235,11 @@ impl Builder {
         true
     }
 
-    /// These are bounded too, since a burst may begin while they are in use.
+    /// With so much room it is often faster than the first.
     fn add_third_parent(&mut self, child: usize) {
-        let is_allowed = |parent| self.may_also_feed(parent, child, self.bound(parent) * 3 / 2).then_some(0);
+        let is_allowed = |parent| {
+            self.may_also_feed(parent, child, self.bound(parent) * SPARSE_FAN_OUT_FACTOR).then_some(0)
+        };
         if let Some((_, parent)) = self.best_parent(child, is_allowed).filter(|_| child != ROOT) {
             self.add_parent(child, parent);
         }

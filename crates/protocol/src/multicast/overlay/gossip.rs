@@ -29,6 +29,10 @@ impl Overlay {
         if peer.known_profile(now).is_none() {
             peer.contact.ask_soon();
         }
+        // A parent seldom asks unless it has news.
+        if peer.subscription.streams != 0 {
+            self.next_choice = now;
+        }
         (peer.profile, peer.heard, peer.is_child) = (Some(profile.clone()), now, ask.subscribe.streams != 0);
     }
 
@@ -44,9 +48,9 @@ impl Overlay {
             }
             if !was_known {
                 self.alert_until = now + ALERT_FOR;
-            } else if profile.city != self.city {
-                let late = (now - asked).saturating_sub(peer.contact.round_trip());
-                self.health.hear(now, late, peer.contact.shows_loss(asked));
+            }
+            if profile.city != self.city {
+                self.health.hear(now, &peer.contact, asked);
             }
         }
         peer.contact.answered(now, asked);

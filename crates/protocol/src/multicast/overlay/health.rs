@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
+use crate::contact::Contact;
 use crate::event::Shedding;
 use crate::timing::{ANSWER_LATE_AFTER, CHOKE_REMEMBERED_FOR, SHEDDING_STEP};
 
@@ -41,15 +42,26 @@ pub(super) struct Health {
     delays: ArrayVec<Duration, ANSWERS_IN_A_QUEUE>,
     /// Whether any of them showed a loss. A queue that only stands and never overflows is a longer path.
     has_overflowed: bool,
+    /// Whether shedding has been seen to empty the queue, which proves that the base round trips still hold.
+    has_drained: bool,
     shedding: Shedding,
     stepped: Time,
-    /// The step at which the link last choked, and how long to wait before trying that again.
-    choke: Option<(Shedding, Duration)>,
+    /// The step at which the link last choked.
+    choked_at: Shedding,
 }
 
 impl Health {
-    /// Takes an answer from another city, which was `late` beyond the least round trip.
-    pub fn hear(&mut self, now: Time, late: Duration, shows_loss: Option<bool>) {
+    /// Takes another city's answer to an ask that was sent at `asked`, before the contact does.
+    pub fn hear(&mut self, now: Time, contact: &Contact, asked: Time) {
+        // A queue that has stood for long is in every recent round trip.
+        let may_have_queued = (now - asked).saturating_sub(contact.base_round_trip()) > ANSWER_LATE_AFTER;
+        // Otherwise the end of a split would look like heavy loss.
+        if !may_have_queued && (contact.is_lost(now) || contact.last_answered().is_none()) {
+            return;
+        }
+        self.has_drained |= self.shedding == Shedding::Copies && !may_have_queued;
+        let least = if self.has_drained { contact.base_round_trip() } else { contact.round_trip() };
+        let (late, shows_loss) = ((now - asked).saturating_sub(least), contact.shows_loss(asked));
         let is_late = late > ANSWER_LATE_AFTER;
         if let Some(was_lost) = shows_loss {
             self.lost.add(was_lost);
@@ -61,8 +73,7 @@ impl Health {
         self.delays.push(late);
         self.delays.retain(|delay| is_late && *delay * 2 < late * 3 && late * 2 < *delay * 3);
         self.has_overflowed = is_late && (self.has_overflowed || shows_loss == Some(true));
-        // A queue that has stood for long looks like distance, and then only its overflow shows.
-        if self.delays.is_full() && self.has_overflowed || self.is_thin() && self.lost.is_bad {
+        if self.delays.is_full() && self.has_overflowed || may_have_queued && self.lost.is_bad {
             self.choke(now);
         }
     }
@@ -70,9 +81,7 @@ impl Health {
     /// Sheds all at once, since each step takes round trips to show its effect.
     fn choke(&mut self, now: Time) {
         if self.shedding != Shedding::Copies {
-            let [least, most] = CHOKE_REMEMBERED_FOR;
-            let again = self.choke.filter(|&(step, _)| step == self.shedding);
-            self.choke = Some((self.shedding, again.map_or(least, |(_, wait)| most.min(wait * 2))));
+            self.choked_at = self.shedding;
         }
         (self.shedding, self.stepped) = (Shedding::Copies, now);
     }
@@ -84,11 +93,11 @@ impl Health {
             Shedding::FurtherParents => Shedding::Transit,
             Shedding::Transit => Shedding::Nothing,
             Shedding::Nothing => {
-                self.choke.take_if(|_| now - self.stepped > CHOKE_REMEMBERED_FOR[1]);
+                self.has_drained &= now - self.stepped < CHOKE_REMEMBERED_FOR;
                 return;
             }
         };
-        let wait = self.choke.filter(|&(step, _)| step == less).map_or(SHEDDING_STEP, |(_, wait)| wait);
+        let wait = if less == self.choked_at { CHOKE_REMEMBERED_FOR } else { SHEDDING_STEP };
         if now - self.stepped >= wait {
             (self.shedding, self.stepped) = (less, now);
         }

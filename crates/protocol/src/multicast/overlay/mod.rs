@@ -48,6 +48,7 @@ pub(crate) struct Overlay {
     /// Joiners that were told to be head, so that those who come just after are sent to them.
     designated: BTreeMap<CityId, (SocketAddr, Time)>,
     alert_until: Time,
+    next_choice: Time,
     next_round: Time,
     next_list: Time,
     last_answer: Time,
@@ -70,6 +71,7 @@ impl Overlay {
             links_sent: 0,
             designated: BTreeMap::new(),
             alert_until: now,
+            next_choice: now,
             next_round: now,
             next_list: now,
             last_answer: now,

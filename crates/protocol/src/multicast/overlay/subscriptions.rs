@@ -11,7 +11,7 @@ use crate::config::Tuning;
 use crate::context::Context;
 use crate::event::{Event, RouteCause, Shedding};
 use crate::position::PerIntake;
-use crate::timing::ALERT_FOR;
+use crate::timing::{ALERT_FOR, CALM_CHOICE_INTERVAL};
 use crate::wire::{LogStanding, Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
 
 impl Overlay {
@@ -52,12 +52,15 @@ impl Overlay {
     /// Chooses parents and neighbours afresh.
     pub fn revise(&mut self, now: Time, is_sparse: bool, cx: &mut Context) {
         self.health.review(now);
-        self.peers.review(now);
         let is_thin = self.health.is_thin();
         let usual_parents = usize::from(cx.tuning().parents.max(1));
-        let choices = self.choose(now, if is_thin { 1 } else { usual_parents + usize::from(is_sparse) });
-        self.announce(now, &choices, cx);
-        self.choices = choices;
+        if self.next_choice <= now || now < self.alert_until || self.is_disturbed(now) {
+            self.next_choice = now + CALM_CHOICE_INTERVAL;
+            self.peers.review(now);
+            let choices = self.choose(now, if is_thin { 1 } else { usual_parents + usize::from(is_sparse) });
+            self.announce(now, &choices, cx);
+            self.choices = choices;
+        }
 
         for (stream, choice) in self.choices.iter().enumerate() {
             // A usual parent that is avoided for its health must be rid of this city's traffic.
@@ -72,6 +75,11 @@ impl Overlay {
                 });
             }
         }
+    }
+
+    fn is_disturbed(&self, now: Time) -> bool {
+        let mut firsts = self.choices.iter().filter_map(|choice| choice.parents.first());
+        self.link.1 != self.health.shedding() || firsts.any(|&parent| self.reach(now, parent).is_none())
     }
 
     fn choose(&self, now: Time, parents: usize) -> PerIntake<Choice> {

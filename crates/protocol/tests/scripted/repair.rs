@@ -1,0 +1,90 @@
+//! Pull repair. Each script shows what one of its rules gains.
+
+use larkspur_protocol::Tuning;
+
+use crate::network::{Fate, Net, NodeId, kind, ms, secs};
+
+/// An intake that is 40 ms from two neighbouring cities, each with it as its only parent.
+fn far_pair() -> (Net, [NodeId; 2]) {
+    let mut net = Net::starting(1, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
+    let heads = ["north", "south"].map(|city| net.add_city::<1>(city)[0]);
+    heads.iter().for_each(|&head| net.set_delay(0, head, ms(40)));
+    net.run(secs(6));
+    net.run_with_purges(secs(1), 0, ms(2));
+    (net, heads)
+}
+
+fn pulls(net: &Net, node: NodeId) -> u64 {
+    net.status(node).counters.repair_requests_sent
+}
+
+fn drop_gossip(net: &mut Net) {
+    net.drop_if(|packet| matches!(packet.kind(), kind::ASK | kind::ANSWER));
+}
+
+#[test]
+fn a_gap_is_filled_from_a_neighbour_before_a_far_parent_could_answer() {
+    let (mut net, [north, _]) = far_pair();
+    drop_gossip(&mut net);
+    let until = net.now() + ms(14);
+    net.drop_if(move |packet| packet.to == north && packet.kind() == kind::PUSH && packet.sent < until);
+    let lost = net.run_with_purges(ms(80), 0, ms(2))[0];
+    assert!(!net.lacks(north, lost) && pulls(&net, north) > 0);
+}
+
+#[test]
+fn a_parent_that_falls_silent_is_covered_without_gossip() {
+    let (mut net, [north, _]) = far_pair();
+    drop_gossip(&mut net);
+    net.cut_one_way(0, north);
+    let purges = net.run_with_purges(ms(250), 0, ms(2));
+    assert!(purges[..80].iter().all(|&purge| !net.lacks(north, purge)));
+}
+
+#[test]
+fn frames_that_are_only_on_their_way_are_not_pulled() {
+    let (mut net, [north, _]) = far_pair();
+    // The neighbour's digests are now ahead, though by too little to make it a better parent.
+    net.filter(move |packet| match packet.to == north && packet.kind() == kind::PUSH {
+        true => Fate::Delay(ms(8)),
+        false => Fate::Deliver,
+    });
+    net.run_with_purges(ms(200), 0, ms(2));
+    let before = pulls(&net, north);
+    net.run_with_purges(secs(2), 0, ms(2));
+    assert_eq!(pulls(&net, north), before);
+}
+
+#[test]
+fn tries_back_off_when_nobody_answers() {
+    let (mut net, [north, _]) = far_pair();
+    net.drop_if(move |packet| packet.to == north && packet.carries_frames());
+    net.submit(0, 1);
+    let sent = net.record(|net| net.run(ms(280)));
+    let count = sent.iter().filter(|packet| packet.from == north && packet.kind() == kind::PULL).count();
+    assert!((2..=18).contains(&count), "{count} pulls");
+}
+
+#[test]
+fn repairs_keep_to_their_budget() {
+    let tuning = Tuning { push: false, repair_mbit_s: 1, ..Tuning::default() };
+    let mut net = Net::starting(1, tuning);
+    let [edge] = net.add_city("north");
+    let purge = net.submit(0, 10_000);
+    net.run(ms(200));
+    let sent = net.status(0).counters.repair_bytes_sent;
+    assert!((1..30_000).contains(&sent), "{sent} bytes");
+    net.run_until(secs(2), |net| !net.lacks(edge, purge));
+}
+
+#[test]
+fn with_the_push_off_gossip_delivers_everything() {
+    let mut net = Net::starting(3, Tuning { push: false, ..Tuning::default() });
+    let edges = [net.add_city::<3>("north"), net.add_city("south")].concat();
+    let purges = net.run_with_purges(secs(1), 0, ms(5));
+    net.run(ms(400));
+    for edge in edges {
+        assert!(purges.iter().all(|&purge| !net.lacks(edge, purge)));
+        assert_eq!(net.status(edge).counters.frames_pushed, 0);
+    }
+}

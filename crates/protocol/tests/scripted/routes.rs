@@ -1,0 +1,233 @@
+//! Routes between cities. Each script shows what one of their rules gains.
+
+use std::time::Duration;
+
+use larkspur_protocol::Tuning;
+
+use crate::network::{Fate, Net, NodeId, Packet, address, kind, ms, secs};
+
+/// The fastest way from the one intake to each of the far cities is through the hub, and the next through the bypass.
+struct World {
+    net: Net,
+    hub: NodeId,
+    bypass: NodeId,
+    far: Vec<NodeId>,
+}
+
+impl World {
+    fn new(parents: u8, sparse_frames_per_s: u32) -> Self {
+        let mut net = Net::starting(1, Tuning { parents, sparse_frames_per_s, ..Tuning::default() });
+        // They would cost more than all the rest of a burst, and no promise rests on routes.
+        net.checks_promises = false;
+        let (hub, bypass, far) = (1, 2, Vec::from_iter(3..8));
+        net.set_delay(0, hub, ms(10));
+        net.set_delay(0, bypass, ms(15));
+        net.set_delay(hub, bypass, ms(8));
+        for &head in &far {
+            for (other, delay) in [(0, 60), (hub, 10), (bypass, 10)] {
+                net.set_delay(head, other, ms(delay));
+            }
+            far.iter().for_each(|&other| net.set_delay(head, other, ms(15)));
+        }
+        (1..8).for_each(|head| assert_eq!(net.add_edge(&format!("city-{head}")), head));
+        net.run(secs(10));
+        Self { net, hub, bypass, far }
+    }
+
+    fn fed_by(&self, parent: NodeId) -> usize {
+        self.far.iter().filter(|&&head| self.net.status(head).parents.contains(&address(parent))).count()
+    }
+
+    /// 2.6 Mbit/s of purges. Returns the first of each request.
+    fn burst(&mut self, duration: Duration) -> Vec<u64> {
+        let mut submit = |_| {
+            let ticket = self.net.submit(0, 80);
+            self.net.run(ms(2));
+            ticket
+        };
+        (0..duration.as_millis() / 2).map(&mut submit).collect()
+    }
+
+    fn record_burst(&mut self, duration: Duration) -> Vec<Packet> {
+        self.net.record(|net| {
+            for _ in 0..duration.as_millis() / 2 {
+                net.submit(0, 80);
+                net.run(ms(2));
+            }
+        })
+    }
+
+    #[track_caller]
+    fn burst_until(&mut self, is_met: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.net.now();
+        while !is_met(self) {
+            assert!(self.net.now() - began < secs(3), "the condition is met in time");
+            self.burst(ms(2));
+        }
+        self.net.now() - began
+    }
+}
+
+#[test]
+fn a_lossy_transit_city_is_avoided_until_it_mends() {
+    let mut world = World::new(1, 0);
+    let World { hub, bypass, .. } = world;
+    assert_eq!(world.fed_by(hub), 5);
+    let mut random = fastrand::Rng::with_seed(1);
+    world.net.drop_if(move |packet| packet.involves(hub) && random.u8(..100) < 35);
+    world.net.run_with_purges(secs(5), 0, ms(10));
+    assert_eq!((world.fed_by(hub), world.fed_by(bypass)), (0, 5));
+    world.net.heal();
+    world.net.run_with_purges(secs(8), 0, ms(10));
+    assert_eq!(world.fed_by(hub), 5);
+}
+
+#[test]
+fn a_jittery_transit_city_is_avoided() {
+    let mut world = World::new(2, 0);
+    let hub = world.hub;
+    let mut random = fastrand::Rng::with_seed(1);
+    // The least round trips stay as they were.
+    world.net.filter(move |packet| match packet.involves(hub) && random.u8(..5) < 2 {
+        true => Fate::Delay(ms(random.u64(20..200))),
+        false => Fate::Deliver,
+    });
+    world.net.run_with_purges(secs(5), 0, ms(10));
+    assert_eq!(world.fed_by(hub), 0);
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    let World { mut net, far, .. } = World::new(2, 0);
+    let (head, mut random) = (far[0], fastrand::Rng::with_seed(1));
+    net.filter(move |packet| Fate::Delay(ms(if packet.to == head { random.u64(..250) } else { 0 })));
+    net.run_while(secs(3), |net| net.status(head).parents.len() >= 2);
+}
+
+#[test]
+fn loss_everywhere_changes_no_route() {
+    let mut world = World::new(1, 0);
+    let hub = world.hub;
+    let mut random = fastrand::Rng::with_seed(1);
+    world.net.drop_if(move |_| random.u8(..100) < 30);
+    world.net.run_with_purges(secs(8), 0, ms(10));
+    assert_eq!(world.fed_by(hub), 5);
+}
+
+#[test]
+fn a_longer_path_is_not_taken_for_a_queue() {
+    let World { mut net, far, .. } = World::new(2, 0);
+    net.ids().for_each(|other| net.set_delay(far[0], other, ms(90)));
+    net.run_while(secs(3), |net| net.status(far[0]).parents.len() >= 2);
+}
+
+#[test]
+fn a_thin_transit_city_is_soon_rid_of_its_children() {
+    let mut world = World::new(2, 0);
+    let hub = world.hub;
+    world.burst(ms(500));
+    world.net.throttle(hub, 3.5);
+    world.burst_until(|world| world.net.status(hub).parents.len() == 1);
+    let took = world.burst_until(|world| world.net.status(hub).subscribers == 0);
+    assert!(took < secs(1), "{took:?}");
+}
+
+#[test]
+fn a_city_that_has_room_only_for_the_purges_keeps_up_and_seldom_tries_for_more() {
+    let mut world = World::new(2, 0);
+    let thin = world.far[0];
+    world.net.throttle(thin, 3.4);
+    world.burst(secs(2));
+    let mut tries = 0;
+    for _ in 0..100 {
+        let sent = world.record_burst(ms(250));
+        tries += usize::from(sent.iter().any(|packet| packet.to == thin && packet.kind() == kind::PARITY));
+    }
+    assert!(tries <= 45, "parity in {tries} quarters of a second");
+    let purges = world.burst(secs(1));
+    assert!(purges[..250].iter().all(|&purge| !world.net.lacks(thin, purge)));
+}
+
+#[test]
+fn a_city_without_room_even_for_the_purges_adds_nothing_to_its_trouble() {
+    let mut world = World::new(2, 0);
+    let thin = world.far[0];
+    world.net.throttle(thin, 1.8);
+    world.burst(secs(2));
+    let sent = world.record_burst(secs(5));
+    let bytes =
+        |kind| sent.iter().filter(move |it| it.to == thin && it.kind() == kind).map(|it| it.bytes.len());
+    let [pushed, parity, repaired] =
+        [kind::PUSH, kind::PARITY, kind::REPAIR].map(|kind| bytes(kind).sum::<usize>());
+    assert!(parity < pushed / 5 && repaired < pushed, "{pushed}, {parity} and {repaired} bytes");
+}
+
+#[test]
+fn an_intake_on_a_thin_link_feeds_fewer_cities() {
+    let mut net = Net::starting(1, Tuning { sparse_frames_per_s: 0, ..Tuning::default() });
+    let far = Vec::from_iter((0..9).map(|city| net.add_city::<1>(&format!("city-{city}"))[0]));
+    net.run(secs(3));
+    let mut world = World { net, hub: far[0], bypass: far[1], far };
+    assert_eq!(world.fed_by(0), 6);
+    world.net.throttle(0, 16.0);
+    world.burst_until(|world| world.fed_by(0) == 3);
+}
+
+#[test]
+fn a_thin_city_takes_its_second_parent_back_once_there_is_room() {
+    let mut world = World::new(2, 0);
+    let thin = world.far[0];
+    world.net.throttle(thin, 4.5);
+    world.burst(ms(1000));
+    assert_eq!(world.net.status(thin).parents.len(), 1);
+    world.net.run_until(secs(4), |net| net.status(thin).parents.len() == 2);
+}
+
+#[test]
+fn the_death_of_a_transit_city_delays_nothing() {
+    let mut world = World::new(2, 0);
+    let hub = world.hub;
+    world.net.run_with_purges(ms(500), 0, ms(2));
+    world.net.crash(hub);
+    world.net.drop_if(|packet| packet.kind() == kind::PULL);
+    let purges = world.net.run_with_purges(ms(100), 0, ms(2));
+    assert!(world.far.iter().all(|&head| purges[..25].iter().all(|&purge| !world.net.lacks(head, purge))));
+}
+
+#[test]
+fn sparse_traffic_survives_the_loss_of_both_usual_parents() {
+    let mut world = World::new(2, 150);
+    let World { hub, bypass, .. } = world;
+    let head = world.far[0];
+    world.net.cut(hub, head);
+    world.net.cut(bypass, head);
+    world.net.drop_if(|packet| packet.kind() == kind::PULL);
+    let purge = world.net.submit(0, 1);
+    world.net.run_until(ms(70), |net| !net.lacks(head, purge));
+}
+
+#[test]
+fn a_city_tells_all_its_children_at_once_when_its_route_changes() {
+    let World { mut net, hub, far, .. } = World::new(1, 0);
+    net.cut(0, hub);
+    let changes = |net: &Net| net.status(hub).counters.route_changes;
+    let before = changes(&net);
+    let sent = net.record(|net| {
+        net.run_until(secs(2), |net| changes(net) > before);
+    });
+    let asks = sent.iter().filter(|it| it.from == hub && it.kind() == kind::ASK && it.sent == net.now());
+    assert_eq!(asks.filter(|ask| far.contains(&ask.to)).count(), far.len());
+}
+
+#[test]
+fn a_heads_gossip_does_not_grow_with_the_number_of_cities() {
+    let asks = |cities: usize| {
+        let mut net = Net::starting(3, Tuning::default());
+        let heads = Vec::from_iter((0..cities).map(|city| net.add_edge(&format!("city-{city}"))));
+        net.run(secs(8));
+        let sent = net.record(|net| drop(net.run_with_purges(secs(2), 0, ms(10))));
+        sent.iter().filter(|it| heads.contains(&it.from) && it.kind() == kind::ASK).count() / cities
+    };
+    let (few, many) = (asks(15), asks(60));
+    assert!(many <= few * 11 / 10, "{few} and {many} asks");
+}
