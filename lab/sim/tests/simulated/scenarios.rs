@@ -90,6 +90,14 @@ fn peak_failure() {
 }
 
 #[test]
+fn rolling_restart() {
+    let run = small("rolling-restart", 100, 32.0, 500.0);
+    run.passes(&["fast"]);
+    let receipt_ms = run.report.latency.receipt_ms.p99_9.0;
+    assert!(receipt_ms < 5000.0, "a receipt waited for a lease:\n{}", run.report);
+}
+
+#[test]
 fn long_split() {
     small("long-split", 30, 85.0, 4000.0).passes(&["catch-up"]);
 }
