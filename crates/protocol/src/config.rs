@@ -69,7 +69,7 @@ pub struct Tuning {
     pub repair_grace_us: u64,
     /// The time between gossip rounds.
     pub gossip_ms: u64,
-    /// What a node may send in repairs. One asker gets a quarter of it.
+    /// What a node may send in repairs.
     pub repair_mbit_s: u32,
     /// What a node may send to those catching up, less what the push takes. Keep it below the link's rate.
     pub catch_up_mbit_s: u32,
