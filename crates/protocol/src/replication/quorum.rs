@@ -192,14 +192,15 @@ impl Quorum {
         self.fences.iter_mut().filter(|fence| fence.epoch < floor.epoch).for_each(|fence| *fence = floor);
     }
 
-    /// Whether a majority is in touch that can found an era, and has no other way to recover.
-    pub fn needs_era(&self, now: Time) -> bool {
+    /// Whether a majority has answered `since` then that can found an era, and has no other way to recover.
+    pub fn needs_era(&self, now: Time, since: Time) -> bool {
         let answering = || self.in_touch(now).filter(|report| report.fences[self.own] == self.claim());
         let backers =
             answering().filter(|report| self.founding.may_found_with(report.index.into(), report.standing));
         self.phase == Phase::Recovering
             && !self.founding.has_drawn()
-            && backers.count() + 1 >= self.majority()
+            && backers.filter(|report| report.echo.is_some_and(|echo| echo.sent >= since)).count() + 1
+                >= self.majority()
             && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
     }
 

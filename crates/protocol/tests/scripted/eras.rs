@@ -165,6 +165,20 @@ fn an_intake_that_has_used_its_eras_last_epoch_takes_everyone_to_the_next_unless
 }
 
 #[test]
+fn a_majority_that_breaks_up_at_the_last_moment_draws_no_era() {
+    let mut net = Net::new(3);
+    net.crash(2);
+    net.restart(0);
+    net.run(ms(19_600));
+    net.isolate(&[0]);
+    net.run(secs(3));
+    net.heal();
+    net.restart(2);
+    net.settle();
+    assert_eq!(net[0].host.disk.marks.era.era, Era::default());
+}
+
+#[test]
 fn an_intake_that_returns_in_time_saves_the_refetch() {
     let mut net = Net::new(5);
     let [edge] = net.add_city("north");
