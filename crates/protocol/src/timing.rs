@@ -35,7 +35,7 @@ pub(crate) struct Cadence {
 pub(crate) const TICK: Duration = ms(20);
 /// A tick this late means that the process was frozen or starved, so its peers are not to blame for the silence.
 pub(crate) const FROZEN_AFTER: Duration = ms(100);
-/// How often expired state is dropped and the rate of frames is measured.
+/// How often expired state is dropped, the rate of frames is measured, and routes are weighed while all is well.
 pub(crate) const HOUSEKEEPING_INTERVAL: Duration = ms(250);
 /// Round trips this much older than the newest no longer count, so a slower link shows within a second or two.
 pub(crate) const ROUND_TRIPS_KEPT_FOR: Duration = ms(1500);
@@ -262,11 +262,8 @@ pub(crate) const ASK_CALMLY: Cadence = Cadence { interval: secs(1), retry: ms(20
 pub(crate) const ASK_IN_TURN: Cadence = Cadence { interval: secs(3600), ..ASK_CALMLY };
 /// After a change of routes or peers, a node watches its parents, its neighbours and the intakes closely.
 pub(crate) const ALERT_FOR: Duration = secs(2);
-/// Otherwise it weighs its routes only this often.
-pub(crate) const CALM_CHOICE_INTERVAL: Duration = ms(200);
 /// No route or lease is taken from a peer that has not been heard for this long.
 pub(crate) const PEER_STALE_AFTER: Duration = secs(3);
-pub(crate) const PEER_LIST_INTERVAL: Duration = ms(300);
 pub(crate) const PEER_FORGOTTEN_AFTER: Duration = secs(20);
 /// A node stays subscribed to a parent that it has dropped, so that the change leaves no gap.
 pub(crate) const PARENT_LINGERS_FOR: Duration = ms(400);

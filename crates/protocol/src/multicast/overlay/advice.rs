@@ -13,15 +13,12 @@ use crate::event::Shedding;
 use crate::timing::{CALM_LINKS_INTERVAL, LINKS_INTERVAL};
 use crate::wire::{Advice, Body, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack, StreamMask};
 
-/// An intake whose link is thin feeds so many cities, and they feed the rest.
-const THIN_ROOT_FAN_OUT: usize = 3;
-
 impl Overlay {
     /// An intake works on its stream's plan, and sends out a new one.
     pub fn plan(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
         let others = cx.tuning().wide_fan_out.max(2).into();
-        let root = if self.health.shedding() >= Shedding::Transit { THIN_ROOT_FAN_OUT } else { others };
-        let fan_out = FanOut { root: root.min(others), others };
+        let root = if self.health.shedding() >= Shedding::Transit { others / 2 } else { others };
+        let fan_out = FanOut { root, others };
         for (to, advice) in self.planner.iter_mut().flat_map(|planner| planner.revise(now, fan_out)) {
             cx.outbox.send(to, &Body::Advice(advice), network);
         }
@@ -50,7 +47,7 @@ impl Overlay {
         {
             return;
         }
-        self.links_sent_at = now;
+        (self.links_sent_at, self.wants_list) = (now, true);
         let mut all = BTreeMap::new();
         for peer in self.peers.all.values().filter(|peer| peer.contact.last_answered().is_some()) {
             // A city's former head may linger here beside its successor.

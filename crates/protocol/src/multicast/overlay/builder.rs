@@ -12,8 +12,6 @@ use super::tree::{Graph, ROOT, Tree};
 
 /// Sites beyond this percentile of distance decide how late the slowest purges are.
 const FARTHEST_PERCENTILE: usize = 92;
-/// A site may have so many times its usual children while traffic is sparse.
-const SPARSE_FAN_OUT_FACTOR: usize = 5;
 
 /// How many children a site may have, second parents' included.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -235,11 +233,9 @@ impl Builder {
         true
     }
 
-    /// With so much room it is often faster than the first.
+    /// Sparse traffic is cheap, so a site may have as many of these as its children would. It is often the fastest.
     fn add_third_parent(&mut self, child: usize) {
-        let is_allowed = |parent| {
-            self.may_also_feed(parent, child, self.bound(parent) * SPARSE_FAN_OUT_FACTOR).then_some(0)
-        };
+        let is_allowed = |parent| self.may_also_feed(parent, child, self.bound(parent).pow(2)).then_some(0);
         if let Some((_, parent)) = self.best_parent(child, is_allowed).filter(|_| child != ROOT) {
             self.add_parent(child, parent);
         }

@@ -10,10 +10,7 @@ use larkspur_types::Time;
 use super::Overlay;
 use crate::config::Tuning;
 use crate::contact::Turn;
-use crate::timing::{
-    ALERT_FOR, ASK_CALMLY, ASK_GRANTOR, ASK_IN_TURN, ASK_INTAKE, Cadence, PEER_LIST_INTERVAL, TICK,
-    WIDE_RETRY,
-};
+use crate::timing::{ALERT_FOR, ASK_CALMLY, ASK_GRANTOR, ASK_IN_TURN, ASK_INTAKE, Cadence, TICK, WIDE_RETRY};
 use crate::wire::{Ask, OverlayRole, Profile};
 
 const PEERS_IN_A_LIST: usize = 64;
@@ -113,10 +110,7 @@ impl Overlay {
             };
             if peer.contact.take_turn(now, cadence) {
                 // An intake that comes back into reach knows everyone who came back with it.
-                let wants_peers = if is_known { self.next_list <= now } else { is_intake };
-                if is_known && wants_peers {
-                    self.next_list = now + PEER_LIST_INTERVAL;
-                }
+                let wants_peers = if is_known { std::mem::take(&mut self.wants_list) } else { is_intake };
                 turns.push(Turn { wants_peers, ..Turn::plain(address) });
             }
         }

@@ -50,7 +50,8 @@ pub(crate) struct Overlay {
     alert_until: Time,
     next_choice: Time,
     next_round: Time,
-    next_list: Time,
+    /// Whether to ask the next peer whom it knows.
+    wants_list: bool,
     last_answer: Time,
 }
 
@@ -73,7 +74,7 @@ impl Overlay {
             alert_until: now,
             next_choice: now,
             next_round: now,
-            next_list: now,
+            wants_list: true,
             last_answer: now,
         }
     }

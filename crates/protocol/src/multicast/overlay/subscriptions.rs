@@ -11,7 +11,7 @@ use crate::config::Tuning;
 use crate::context::Context;
 use crate::event::{Event, RouteCause, Shedding};
 use crate::position::PerIntake;
-use crate::timing::{ALERT_FOR, CALM_CHOICE_INTERVAL};
+use crate::timing::{ALERT_FOR, HOUSEKEEPING_INTERVAL};
 use crate::wire::{LogStanding, Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
 
 impl Overlay {
@@ -55,7 +55,7 @@ impl Overlay {
         let is_thin = self.health.is_thin();
         let usual_parents = usize::from(cx.tuning().parents.max(1));
         if self.next_choice <= now || now < self.alert_until || self.is_disturbed(now) {
-            self.next_choice = now + CALM_CHOICE_INTERVAL;
+            self.next_choice = now + HOUSEKEEPING_INTERVAL;
             self.peers.review(now);
             let choices = self.choose(now, if is_thin { 1 } else { usual_parents + usize::from(is_sparse) });
             self.announce(now, &choices, cx);
