@@ -17,6 +17,8 @@ pub struct Traffic {
     pub bytes_received: u64,
     pub datagrams_sent: u64,
     pub bytes_sent: u64,
+    /// Runs of datagrams for one peer, each of which went down the network stack once.
+    pub trains_sent: u64,
     /// Forged, cut short, or sealed with other keys or another list of intakes.
     pub datagrams_rejected: u64,
     /// Dropped by the kernel because the receive buffer was full.
@@ -67,6 +69,7 @@ impl Wire {
         if let Some(transport) = &mut self.transport {
             transport.release_outgoing(boot_time(), &mut self.batch);
         }
+        self.traffic.trains_sent += self.batch.trains.all.len() as u64;
         self.traffic.send_failures += self.socket.send(&mut self.batch);
     }
 

@@ -1,11 +1,17 @@
 //! The processor time of a node's protocol thread. The costs were measured on real processes, as
 //! journal/honest-lab.md describes.
 
+use std::net::SocketAddr;
+
+use larkspur_runtime::Trains;
+
 /// One turn of the thread's loop: waking, polling the protocol and going back to sleep.
-pub const TURN_NS: u64 = 37_000;
-const RECEIVE_NS: u64 = 9_000;
-/// For each recipient.
-const SEND_NS: u64 = 2_000;
+const TURN_NS: u64 = 30_000;
+const RECEIVE_NS: u64 = 6_000;
+/// Taking one train down the network stack.
+const TRAIN_NS: u64 = 6_000;
+/// Each datagram in it.
+const SEND_NS: u64 = 1_000;
 /// Each way, mostly for authentication.
 const BYTE_NS: u64 = 1;
 /// Taking one request from an intake's HTTP threads.
@@ -26,6 +32,8 @@ pub struct Cpu {
     /// When the work charged so far is done. During a turn, this is the thread's own present.
     pub busy_until_ns: u64,
     pub used_ns: u64,
+    /// Those of this turn that later datagrams may still join.
+    trains: Trains,
 }
 
 impl Cpu {
@@ -35,6 +43,7 @@ impl Cpu {
             slowness: range.start + random.f64() * (range.end - range.start),
             busy_until_ns: 0,
             used_ns: 0,
+            trains: Trains::default(),
         }
     }
 
@@ -48,13 +57,23 @@ impl Cpu {
     }
 
     #[inline]
+    pub fn begin_turn(&mut self, now_ns: u64) {
+        self.trains.clear();
+        self.charge(now_ns, TURN_NS);
+    }
+
+    #[inline]
     pub fn receive(&mut self, now_ns: u64, bytes: usize) -> u64 {
         self.charge(now_ns, RECEIVE_NS + bytes as u64 * BYTE_NS)
     }
 
     #[inline]
-    pub fn send(&mut self, now_ns: u64, bytes: usize) -> u64 {
-        self.charge(now_ns, SEND_NS + bytes as u64 * BYTE_NS)
+    pub fn send(&mut self, now_ns: u64, to: SocketAddr, bytes: usize) -> u64 {
+        if self.trains.is_full() {
+            self.trains.clear();
+        }
+        let (_, is_first) = self.trains.add(to, bytes);
+        self.charge(now_ns, u64::from(is_first) * TRAIN_NS + SEND_NS + bytes as u64 * BYTE_NS)
     }
 }
 
@@ -72,7 +91,7 @@ mod tests {
 
     #[test]
     fn work_queues_behind_work_but_not_behind_idleness() {
-        let mut cpu = Cpu { slowness: 2.0, busy_until_ns: 0, used_ns: 0 };
+        let mut cpu = Cpu { slowness: 2.0, busy_until_ns: 0, used_ns: 0, trains: Trains::default() };
         assert_eq!([100, 110, 500].map(|now_ns| cpu.charge(now_ns, 10)), [120, 140, 520]);
         assert_eq!(cpu.used_ns, 60);
     }

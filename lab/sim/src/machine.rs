@@ -9,7 +9,7 @@ use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate, mix};
 use crate::backlog::{Backlog, socket_bytes};
 use crate::cache::Cache;
 use crate::clock::Clock;
-use crate::cpu::{Cpu, REQUEST_NS, TURN_NS};
+use crate::cpu::{Cpu, REQUEST_NS};
 use crate::disk::Disk;
 use crate::environment::{Environment, Notice, Platform};
 use crate::event::{EventKind, Input};
@@ -162,7 +162,7 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         let (now_ns, now) = (env.now_ns, self.platform.clock.read(env.now_ns));
         let host = &mut self.platform.host(env);
-        host.cpu.charge(now_ns, TURN_NS);
+        host.cpu.begin_turn(now_ns);
         for input in inputs.drain(..) {
             match &input {
                 Input::Admitted(_) => {

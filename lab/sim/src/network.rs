@@ -131,7 +131,7 @@ impl CityNetwork {
         assert!(bytes <= MAX_DATAGRAM_BYTES, "the protocol sent a datagram of {bytes} bytes");
         let message: Arc<[u8]> = message.into();
         for &address in to {
-            let ready_ns = cpu.send(now_ns, bytes);
+            let ready_ns = cpu.send(now_ns, address, bytes);
             nic.traffic.datagrams_sent += 1;
             nic.traffic.bytes_sent += bytes as u64;
             let Some(node) = node_at(address).filter(|&node| node < self.nodes) else { continue };

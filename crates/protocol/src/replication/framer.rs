@@ -28,8 +28,9 @@ pub(super) struct Framer {
     /// The stream's clock at the time of opening. From there it runs with the local clock.
     clock_start: (u64, Time),
     last_stamp_us: u64,
-    /// The position that the open frame will have.
+    /// The position that the next frame will have.
     next: Position,
+    /// Purges wait here even when they would fill a frame, so that a flood crosses each link in trains.
     open: Vec<u8>,
     sealed: Vec<Frame>,
     spacing: Duration,
@@ -59,7 +60,7 @@ impl Framer {
             unsaved: VecDeque::new(),
             unsaved_purges: 0,
         };
-        framer.seal(now, skipped);
+        framer.seal(now, skipped, &[]);
         framer
     }
 
@@ -94,33 +95,26 @@ impl Framer {
         if self.unsaved_purges + purges.len() > MAX_UNSAVED_PURGES {
             return Err(Refusal::Overloaded);
         }
-        let (first, index) = (self.next, self.open.len() / Purge::BYTES);
-        let mut last = first;
-        for purge in purges {
-            last = self.next;
-            self.open.extend_from_slice(&purge.to_bytes());
-            if self.open.len() == MAX_FRAME_PURGES * Purge::BYTES {
-                self.seal(now, 0);
-            }
-        }
+        let first = self.open.len() / Purge::BYTES;
+        self.open.extend(purges.iter().flat_map(|purge| purge.to_bytes()));
+        let [first_frame, last_frame] = [first, first + purges.len() - 1].map(|it| it / MAX_FRAME_PURGES);
         let id = PurgeId {
             stream: self.stream,
-            position: last,
-            frames: (last.0 - first.0 + 1) as u8,
-            index: index as u8,
+            position: Position(self.next.0 + last_frame as u64),
+            frames: (last_frame - first_frame + 1) as u8,
+            index: (first % MAX_FRAME_PURGES) as u8,
         };
         self.unsaved.push_back(Unsaved { ticket, id, purges: purges.len(), deadline: now + SAVE_TIMEOUT });
         self.unsaved_purges += purges.len();
         Ok(())
     }
 
-    fn seal(&mut self, now: Time, skipped: u64) {
+    fn seal(&mut self, now: Time, skipped: u64, payload: &[u8]) {
         let stamp_us = self.stamp(now).micros;
         debug_assert_eq!(self.next.epoch(), self.opening.epoch(), "a frame lies outside its epoch");
-        debug_assert!(skipped == 0 || self.open.is_empty(), "a frame with purges covers other positions");
-        let payload = self.open[..].into();
+        debug_assert!(skipped == 0 || payload.is_empty(), "a frame with purges covers other positions");
+        let payload = payload.into();
         self.sealed.push(Frame { stream: self.stream, position: self.next, skipped, stamp_us, payload });
-        self.open.clear();
         (self.next, self.last_sealed) = (self.next.next(), now);
     }
 
@@ -128,10 +122,12 @@ impl Framer {
         self.sealed.drain(..)
     }
 
-    /// Seals the open frame if it is time, and returns when it next will be.
+    /// Seals the open purges if it is time, and returns when it next will be.
     pub fn poll(&mut self, now: Time) -> Time {
         if !self.open.is_empty() && self.last_sealed + self.spacing <= now {
-            self.seal(now, 0);
+            for payload in std::mem::take(&mut self.open).chunks(MAX_FRAME_PURGES * Purge::BYTES) {
+                self.seal(now, 0, payload);
+            }
         }
         // In a long split only this log holds the frames of refused requests, and retention may drop them. An empty
         // frame covers their positions from time to time, or every edge would be left with a gap for good.
@@ -139,7 +135,7 @@ impl Framer {
             && self.saved.next() < self.next
             && now - self.last_sealed > WRITE_OFF_INTERVAL
         {
-            self.seal(now, self.next.0 - self.saved.next().0);
+            self.seal(now, self.next.0 - self.saved.next().0, &[]);
         }
         if self.open.is_empty() { Time::NEVER } else { self.last_sealed + self.spacing }
     }
