@@ -30,6 +30,8 @@ pub(super) struct Pace {
     pub is_between_cities: bool,
     /// The subscriber's link is thin, so bytes count for more than time or loss.
     pub is_lean: bool,
+    pub relays: bool,
+    pub top: bool,
     /// Copies that get a datagram of their own if need be.
     pub sure_copies: u8,
     /// Copies in all, room permitting.
@@ -49,7 +51,7 @@ impl Pace {
     }
 
     pub fn from_head(tuning: &Tuning) -> Self {
-        Self { spacing: Duration::from_micros(tuning.city_spacing_us), ..Self::from_relay(tuning) }
+        Self { top: true, spacing: Duration::from_micros(tuning.city_spacing_us), ..Self::from_relay(tuning) }
     }
 
     /// The head has batched already.
@@ -59,6 +61,8 @@ impl Pace {
             repeat_after: Duration::from_micros(tuning.repeat_after_us),
             is_between_cities: false,
             is_lean: false,
+            relays: false,
+            top: false,
             sure_copies: 1,
             copies: tuning.copies.max(1),
             tail_copies: tuning.tail_copies.min(10),
@@ -83,7 +87,19 @@ impl Pace {
     /// leave only as one arrives, or on the beat, and so need no wake-up of their own.
     pub fn due(&self, now: Time, last_sent: Time, urgency: Urgency, urgent: u32) -> Time {
         let spacing = self.spacing(urgency);
-        if now - last_sent >= spacing / urgent.max(1) { now } else { nearest_beat(last_sent + spacing) }
+        if now - last_sent
+            >= (if self.is_between_cities && urgency == Urgency::Patient {
+                Duration::from_micros(crate::k!("PS", 4000))
+            } else if self.is_between_cities || urgent == 0 {
+                spacing
+            } else {
+                spacing * crate::k!("CA", 100) as u32 / 100 / urgent
+            })
+        {
+            now
+        } else {
+            nearest_beat(last_sent + spacing)
+        }
     }
 
     /// When frames that have been repeated so often go again, unless newer ones have come. The wait doubles.

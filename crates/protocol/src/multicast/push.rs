@@ -82,6 +82,8 @@ impl Push {
     pub fn subscribe(&mut self, now: Time, address: SocketAddr, ask: &Ask, pace: Pace) {
         let (wants, speaks_for) =
             (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
+        let mut pace = pace;
+        pace.relays = wants.relays && (pace.top || crate::k!("TOP", 0) == 0);
         let pace = if wants.lean { pace.lean() } else { pace };
         if speaks_for.is_some() {
             let all = self.groups.iter_mut().flat_map(|group| &mut group.subscribers);
@@ -162,6 +164,7 @@ fn urgency(wants: Subscription, stream: u8) -> Urgency {
     match [wants.slack, wants.backup].map(|mask| wants.lean || mask >> stream & 1 == 1) {
         [false, false] => Urgency::Urgent,
         [true, true] => Urgency::Backup,
+        [false, true] if crate::k!("UB", 0) == 1 => Urgency::Backup,
         _ => Urgency::Patient,
     }
 }

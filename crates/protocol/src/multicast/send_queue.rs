@@ -110,7 +110,9 @@ impl SendQueue {
         let is_urgent = self.urgency == Urgency::Urgent && repeats == 0;
         let is_patient = self.pace.is_between_cities && !is_urgent && !is_sparse;
         // A loss between cities delays a whole subtree, and a twin right behind a datagram wakes nobody.
-        let has_twin = self.pace.is_between_cities && is_urgent && !is_sparse && !self.has_new_large_frames();
+        let has_twin = (self.pace.is_between_cities && is_urgent || self.pace.relays && repeats == 0)
+            && !is_sparse
+            && !self.has_new_large_frames();
         let twice = has_twin.then(|| to.repeat(2));
         let frames_to = twice.as_deref().unwrap_or(to);
 

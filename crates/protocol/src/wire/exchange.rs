@@ -45,6 +45,7 @@ pub(crate) struct Subscription {
     pub backup: StreamMask,
     /// Its link is thin, so it wants each frame once, in few datagrams.
     pub lean: bool,
+    pub relays: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

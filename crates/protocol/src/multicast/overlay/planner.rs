@@ -103,10 +103,11 @@ fn slack(tree: &Tree, graph: &Graph) -> Vec<Slack> {
     let costs_us: Vec<_> = (0..graph.len()).map(|site| tree.cost_us(graph, site)).collect();
     let mut sorted_us: Vec<_> = costs_us.iter().flatten().copied().collect();
     sorted_us.sort_unstable();
-    let far_us = sorted_us[sorted_us.len() * NEAR_PERCENT / 100].min(FAR_US);
+    let far_us = sorted_us[sorted_us.len() * crate::k!("NP", NEAR_PERCENT as u64) as usize / 100].min(FAR_US);
     let mut slack = vec![Slack::Everywhere; costs_us.len()];
     let far = || (0..costs_us.len()).filter(|&site| costs_us[site].is_none_or(|cost_us| cost_us >= far_us));
     far().flat_map(|site| tree.route(site)).for_each(|site| slack[site] = Slack::InCity);
-    far().for_each(|site| slack[site] = Slack::Nowhere);
+    let last = sorted_us[sorted_us.len() * crate::k!("CP", 0) as usize / 100].min(crate::k!("CF", 0) as u32);
+    far().filter(|&s| costs_us[s].is_none_or(|c| c >= last)).for_each(|site| slack[site] = Slack::Nowhere);
     slack
 }

@@ -148,6 +148,7 @@ impl Overlay {
                 slack: streams & slack,
                 spare: streams & peer.spare,
                 backup: streams & backup.fold(0, |mask, (stream, _)| mask | 1 << stream),
+                relays: false,
                 lean: self.health.shedding() == Shedding::Copies,
             };
             if std::mem::replace(&mut peer.subscription, subscription) != subscription {
