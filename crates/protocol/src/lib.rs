@@ -56,10 +56,3 @@ pub use table::{
     MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
 };
 pub use timing::{BEAT, next_beat};
-#[macro_export]
-macro_rules! k {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()))
-    }};
-} //TMP

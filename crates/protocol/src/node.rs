@@ -228,7 +228,8 @@ impl Node {
         }
     }
 
-    pub fn send_ask(&mut self, to: SocketAddr, ask: Ask, network: &mut impl Network) {
+    pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
+        ask.subscribe.relays = ask.profile.is_none() && self.multicast.is_busy_relay();
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }
 
@@ -298,7 +299,7 @@ impl Node {
             self.last_housekeeping = now;
             self.streams.trim_history(now, history);
             self.leases.expire(now);
-            self.multicast.keep_house(now, elapsed, self.cx.tuning());
+            self.multicast.keep_house(now, elapsed);
             self.catch_up.expire(now);
         }
     }

@@ -26,7 +26,7 @@ use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::{Arrival, Streams};
-use crate::timing::FRAME_FRESH_FOR;
+use crate::timing::{FRAME_FRESH_FOR, HOUSEKEEPING_INTERVAL};
 use crate::wire::{Ask, Body, Digest, Lateness, Pull};
 use pace::Pace;
 use push::Push;
@@ -36,14 +36,17 @@ use responder::Responder;
 /// In judging whether traffic is sparse, a frame counts once more for each so many purges. A few large frames
 /// from one more parent can fill a thin link.
 const SMALL_FRAME_PURGES: usize = 16;
+/// With fewer, a twin for the relay would save less waiting than the same datagram spent on shorter spacing.
+const BUSY_RELAY_SUBSCRIBERS: usize = 6;
 
 pub(crate) struct Multicast {
     push: Push,
     puller: Puller,
     responder: Responder,
     is_sparse: bool,
-    /// New frames that were pushed to this node since the last housekeeping.
-    frames_pushed: usize,
+    sparse_frames_per_s: f64,
+    /// Those that came since the last housekeeping.
+    fresh_frames: usize,
 }
 
 impl Multicast {
@@ -53,13 +56,18 @@ impl Multicast {
             puller: Puller::new(tuning),
             responder: Responder::new(tuning),
             is_sparse: false,
-            frames_pushed: 0,
+            sparse_frames_per_s: tuning.sparse_frames_per_s.into(),
+            fresh_frames: 0,
         }
     }
 
     /// Whether so few frames come that another parent costs little.
     pub fn is_sparse(&self) -> bool {
         self.is_sparse
+    }
+
+    pub fn is_busy_relay(&self) -> bool {
+        self.subscribers() >= BUSY_RELAY_SUBSCRIBERS
     }
 
     pub fn subscribers(&self) -> usize {
@@ -93,14 +101,16 @@ impl Multicast {
 
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
         if arrival.late < FRAME_FRESH_FOR {
-            self.push.enqueue(now, &arrival.frame, Lateness::new(arrival.late));
+            self.fresh_frames += 1 + arrival.frame.purges().len() / SMALL_FRAME_PURGES;
+            // Datagrams are dear from the first moment of a burst.
+            self.is_sparse &=
+                (self.fresh_frames as f64) < self.sparse_frames_per_s * HOUSEKEEPING_INTERVAL.as_secs_f64();
+            self.push.enqueue((now, self.is_sparse), &arrival.frame, Lateness::new(arrival.late));
         }
     }
 
     /// A push has brought these new frames, and has said when the next is due.
     pub fn notice_push(&mut self, now: Time, new: &[Arrival], next_ms: u8, streams: &Streams) {
-        self.frames_pushed +=
-            new.iter().map(|arrival| 1 + arrival.frame.purges().len() / SMALL_FRAME_PURGES).sum::<usize>();
         // When traffic is sparse, a spare parent covers the first.
         let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()));
         self.puller.hear_push(now, new, next, streams);
@@ -149,9 +159,9 @@ impl Multicast {
     }
 
     /// `elapsed` is the time since the last call.
-    pub fn keep_house(&mut self, now: Time, elapsed: Duration, tuning: &Tuning) {
-        let frames_per_s = std::mem::take(&mut self.frames_pushed) as f64 / elapsed.as_secs_f64();
-        let limit = f64::from(tuning.sparse_frames_per_s);
+    pub fn keep_house(&mut self, now: Time, elapsed: Duration) {
+        let frames_per_s = std::mem::take(&mut self.fresh_frames) as f64 / elapsed.as_secs_f64();
+        let limit = self.sparse_frames_per_s;
         self.is_sparse = frames_per_s < if self.is_sparse { limit } else { limit / 2.0 };
         self.push.expire(now);
         self.puller.review();

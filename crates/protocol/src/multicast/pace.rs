@@ -6,6 +6,7 @@ use larkspur_types::Time;
 
 use crate::config::Tuning;
 use crate::timing::{BEAT, nearest_beat};
+use crate::wire::Subscription;
 
 /// On a busy link new frames carry the repeats, so a lull must be this many times longer to get its own.
 const BUSY_LULL_FACTOR: u32 = 3;
@@ -15,9 +16,9 @@ const BUSY_LULL_FACTOR: u32 = 3;
 pub(super) enum Urgency {
     /// It is bound for a far city, and this is its fastest way.
     Urgent,
-    /// It has slack, or comes faster from another parent.
+    /// It has slack.
     Patient,
-    /// Both.
+    /// It is needed only if the first parent's is lost, or the link is thin.
     Backup,
 }
 
@@ -30,8 +31,8 @@ pub(super) struct Pace {
     pub is_between_cities: bool,
     /// The subscriber's link is thin, so bytes count for more than time or loss.
     pub is_lean: bool,
-    pub relays: bool,
-    pub top: bool,
+    /// The subscriber relays to many.
+    feeds_relay: bool,
     /// Copies that get a datagram of their own if need be.
     pub sure_copies: u8,
     /// Copies in all, room permitting.
@@ -51,7 +52,7 @@ impl Pace {
     }
 
     pub fn from_head(tuning: &Tuning) -> Self {
-        Self { top: true, spacing: Duration::from_micros(tuning.city_spacing_us), ..Self::from_relay(tuning) }
+        Self { spacing: Duration::from_micros(tuning.city_spacing_us), ..Self::from_relay(tuning) }
     }
 
     /// The head has batched already.
@@ -61,22 +62,36 @@ impl Pace {
             repeat_after: Duration::from_micros(tuning.repeat_after_us),
             is_between_cities: false,
             is_lean: false,
-            relays: false,
-            top: false,
+            feeds_relay: false,
             sure_copies: 1,
             copies: tuning.copies.max(1),
             tail_copies: tuning.tail_copies.min(10),
         }
     }
 
-    pub fn lean(self) -> Self {
-        Self { is_lean: true, sure_copies: 1, copies: 1, tail_copies: self.tail_copies.min(2), ..self }
+    pub fn adapted_to(self, wants: Subscription) -> Self {
+        match wants.lean {
+            true => Self {
+                is_lean: true,
+                sure_copies: 1,
+                copies: 1,
+                tail_copies: self.tail_copies.min(2),
+                ..self
+            },
+            false => Self { feeds_relay: wants.relays, ..self },
+        }
+    }
+
+    /// Whether a datagram of small new frames goes twice. It does where a loss would delay many nodes. The twin
+    /// leaves in the same train, and wakes nobody.
+    pub fn has_twin(&self, urgency: Urgency) -> bool {
+        if self.is_between_cities { urgency == Urgency::Urgent } else { self.feeds_relay }
     }
 
     fn spacing(&self, urgency: Urgency) -> Duration {
         match urgency {
             Urgency::Urgent if self.is_between_cities => Duration::ZERO,
-            Urgency::Patient if self.is_between_cities => self.spacing.min(BEAT),
+            Urgency::Patient if self.is_between_cities => self.spacing.min(BEAT / 2),
             _ => self.spacing,
         }
     }
@@ -87,19 +102,7 @@ impl Pace {
     /// leave only as one arrives, or on the beat, and so need no wake-up of their own.
     pub fn due(&self, now: Time, last_sent: Time, urgency: Urgency, urgent: u32) -> Time {
         let spacing = self.spacing(urgency);
-        if now - last_sent
-            >= (if self.is_between_cities && urgency == Urgency::Patient {
-                Duration::from_micros(crate::k!("PS", 4000))
-            } else if self.is_between_cities || urgent == 0 {
-                spacing
-            } else {
-                spacing * crate::k!("CA", 100) as u32 / 100 / urgent
-            })
-        {
-            now
-        } else {
-            nearest_beat(last_sent + spacing)
-        }
+        if now - last_sent >= spacing / urgent.max(1) { now } else { nearest_beat(last_sent + spacing) }
     }
 
     /// When frames that have been repeated so often go again, unless newer ones have come. The wait doubles.

@@ -1,9 +1,8 @@
 //! The push: passes each new frame to whoever subscribes to its stream.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use larkspur_types::{Time, TokenBucket};
+use larkspur_types::Time;
 
 use super::pace::{Pace, Urgency};
 use super::send_queue::SendQueue;
@@ -13,8 +12,6 @@ use crate::timing::{SUBSCRIPTION_LASTS_FOR, TREE_OUTLASTS_SPLIT_FOR};
 use crate::wire::{Ask, CityId, Lateness, Outbox, Subscription};
 
 const MAX_SUBSCRIBERS: usize = 1024;
-/// A spare parent passes on no more payload than this, averaged over a second.
-const SPARE_BYTES_PER_S: u64 = 16 << 10;
 
 struct Subscriber {
     renewed: Time,
@@ -50,17 +47,12 @@ impl Group {
 
 pub(super) struct Push {
     groups: Vec<Group>,
-    spare_budget: TokenBucket,
     due: Time,
 }
 
 impl Push {
     pub fn new() -> Self {
-        Self {
-            groups: Vec::new(),
-            spare_budget: TokenBucket::new(SPARE_BYTES_PER_S, Duration::from_secs(1)),
-            due: Time::NEVER,
-        }
+        Self { groups: Vec::new(), due: Time::NEVER }
     }
 
     pub fn subscribers(&self) -> usize {
@@ -82,9 +74,7 @@ impl Push {
     pub fn subscribe(&mut self, now: Time, address: SocketAddr, ask: &Ask, pace: Pace) {
         let (wants, speaks_for) =
             (ask.subscribe, ask.profile.as_ref().map(|profile| (profile.city, profile.intake())));
-        let mut pace = pace;
-        pace.relays = wants.relays && (pace.top || crate::k!("TOP", 0) == 0);
-        let pace = if wants.lean { pace.lean() } else { pace };
+        let pace = pace.adapted_to(wants);
         if speaks_for.is_some() {
             let all = self.groups.iter_mut().flat_map(|group| &mut group.subscribers);
             all.filter(|earlier| earlier.speaks_for == speaks_for)
@@ -121,15 +111,10 @@ impl Push {
         });
     }
 
-    pub fn enqueue(&mut self, now: Time, frame: &Frame, late: Lateness) {
-        let feeds_spares = self.spare_budget.is_ready(now);
-        if feeds_spares {
-            self.spare_budget.spend(now, frame.payload.len());
-        }
-        let fed =
-            |wants: Subscription| if feeds_spares { wants.streams } else { wants.streams & !wants.spare };
+    pub fn enqueue(&mut self, (now, is_sparse): (Time, bool), frame: &Frame, late: Lateness) {
+        let fed = |wants: Subscription| if is_sparse { wants.streams } else { wants.streams & !wants.spare };
         for group in self.groups.iter_mut().filter(|group| fed(group.wants) >> frame.stream & 1 == 1) {
-            group.queue.push(now, frame, late, urgency(group.wants, frame.stream));
+            group.queue.push((now, is_sparse), frame, late, urgency(group.wants, frame.stream));
             self.due = self.due.min(group.queue.due());
         }
     }
@@ -161,10 +146,9 @@ impl Push {
 }
 
 fn urgency(wants: Subscription, stream: u8) -> Urgency {
-    match [wants.slack, wants.backup].map(|mask| wants.lean || mask >> stream & 1 == 1) {
-        [false, false] => Urgency::Urgent,
-        [true, true] => Urgency::Backup,
-        [false, true] if crate::k!("UB", 0) == 1 => Urgency::Backup,
-        _ => Urgency::Patient,
+    match () {
+        () if wants.lean || wants.backup >> stream & 1 == 1 => Urgency::Backup,
+        () if wants.slack >> stream & 1 == 1 => Urgency::Patient,
+        () => Urgency::Urgent,
     }
 }

@@ -77,7 +77,7 @@ impl SendQueue {
         self.due
     }
 
-    pub fn push(&mut self, now: Time, frame: &Frame, late: Lateness, urgency: Urgency) {
+    pub fn push(&mut self, (now, is_sparse): (Time, bool), frame: &Frame, late: Lateness, urgency: Urgency) {
         match self.newest.iter_mut().find(|(stream, _)| *stream == frame.stream) {
             Some((_, newest)) => *newest = frame.position.max(*newest),
             None => self.newest.push_back((frame.stream, frame.position)),
@@ -89,7 +89,7 @@ impl SendQueue {
         self.urgent_frames += u32::from(urgency == Urgency::Urgent);
         let queued = Queued { frame: frame.clone(), late, sends: 0 };
         let due = self.pace.due(now, self.last_sent, urgency, self.urgent_frames);
-        self.due = self.due.min(if queued.is_large() { now } else { due });
+        self.due = self.due.min(if is_sparse || queued.is_large() { now } else { due });
         self.queue.push_back(queued);
     }
 
@@ -109,10 +109,7 @@ impl SendQueue {
         let next = self.pace.next_repeat(now, self.urgency, repeats, is_sparse);
         let is_urgent = self.urgency == Urgency::Urgent && repeats == 0;
         let is_patient = self.pace.is_between_cities && !is_urgent && !is_sparse;
-        // A loss between cities delays a whole subtree, and a twin right behind a datagram wakes nobody.
-        let has_twin = (self.pace.is_between_cities && is_urgent || self.pace.relays && repeats == 0)
-            && !is_sparse
-            && !self.has_new_large_frames();
+        let has_twin = repeats == 0 && self.pace.has_twin(self.urgency) && !self.has_new_large_frames();
         let twice = has_twin.then(|| to.repeat(2));
         let frames_to = twice.as_deref().unwrap_or(to);
 

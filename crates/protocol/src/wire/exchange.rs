@@ -45,6 +45,7 @@ pub(crate) struct Subscription {
     pub backup: StreamMask,
     /// Its link is thin, so it wants each frame once, in few datagrams.
     pub lean: bool,
+    /// It passes the push on to many in its city, so a loss on the way to it costs more than a twin does.
     pub relays: bool,
 }
 

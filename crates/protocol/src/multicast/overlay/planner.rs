@@ -14,10 +14,10 @@ use crate::wire::{Advice, Links, Site, Slack};
 const MAX_SITES: usize = 1024;
 /// A new tree must save one part in so many of the delay, or noise would keep every route changing.
 const LEAST_GAIN: u64 = 50;
-/// At most this share of the sites have slack.
-const NEAR_PERCENT: usize = 85;
-/// Two thirds of the 150 ms that are promised.
-const FAR_US: u32 = 100_000;
+/// Four fifths of the 150 ms that are promised.
+const LATEST_AIM_US: u32 = 120_000;
+/// What a frame with slack may wait inside a city, and again on its way there.
+const SLACK_US: u32 = 10_000;
 /// Each tick takes as many of the builder's steps as visit about so many sites.
 const VISITS_IN_A_TICK: usize = 30_000;
 
@@ -98,16 +98,19 @@ impl Planner {
     }
 }
 
-/// A site is far if the stream reaches most others well before it, or takes most of the promised time to get there.
+/// A site has slack if waiting would not put it among the slowest twentieth, nor near the promise.
 fn slack(tree: &Tree, graph: &Graph) -> Vec<Slack> {
     let costs_us: Vec<_> = (0..graph.len()).map(|site| tree.cost_us(graph, site)).collect();
     let mut sorted_us: Vec<_> = costs_us.iter().flatten().copied().collect();
     sorted_us.sort_unstable();
-    let far_us = sorted_us[sorted_us.len() * crate::k!("NP", NEAR_PERCENT as u64) as usize / 100].min(FAR_US);
+    let aim_us = sorted_us[sorted_us.len() * 19 / 20].min(LATEST_AIM_US);
+    let costs_us = &costs_us;
+    let late_after = |wait_us: u32| {
+        (0..costs_us.len())
+            .filter(move |&site| costs_us[site].is_none_or(|it| it.saturating_add(wait_us) >= aim_us))
+    };
     let mut slack = vec![Slack::Everywhere; costs_us.len()];
-    let far = || (0..costs_us.len()).filter(|&site| costs_us[site].is_none_or(|cost_us| cost_us >= far_us));
-    far().flat_map(|site| tree.route(site)).for_each(|site| slack[site] = Slack::InCity);
-    let last = sorted_us[sorted_us.len() * crate::k!("CP", 0) as usize / 100].min(crate::k!("CF", 0) as u32);
-    far().filter(|&s| costs_us[s].is_none_or(|c| c >= last)).for_each(|site| slack[site] = Slack::Nowhere);
+    late_after(2 * SLACK_US).flat_map(|site| tree.route(site)).for_each(|site| slack[site] = Slack::InCity);
+    late_after(SLACK_US).for_each(|site| slack[site] = Slack::Nowhere);
     slack
 }
