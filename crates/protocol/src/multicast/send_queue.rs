@@ -12,7 +12,6 @@ use larkspur_types::Time;
 use super::pace::{Pace, Urgency};
 use crate::datagram::Network;
 use crate::frame::Frame;
-use crate::position::Position;
 use crate::timing::PARITY_WAIT;
 use crate::wire::{Body, Lateness, Outbox, Parity};
 
@@ -43,8 +42,6 @@ pub(super) struct SendQueue {
     pace: Pace,
     /// Oldest first.
     queue: VecDeque<Queued>,
-    /// The newest frame queued of each stream, in the order that datagrams will name them.
-    newest: VecDeque<(u8, Position)>,
     parity: Option<OpenParity>,
     /// When new frames were last sent. Repeats do not make a link busy.
     last_sent: Time,
@@ -56,11 +53,9 @@ pub(super) struct SendQueue {
 
 impl SendQueue {
     pub fn new(pace: Pace) -> Self {
-        let (queue, newest) = Default::default();
         Self {
             pace,
-            queue,
-            newest,
+            queue: VecDeque::new(),
             parity: None,
             last_sent: Time::ZERO,
             urgency: Urgency::Urgent,
@@ -78,10 +73,6 @@ impl SendQueue {
     }
 
     pub fn push(&mut self, (now, is_sparse): (Time, bool), frame: &Frame, late: Lateness, urgency: Urgency) {
-        match self.newest.iter_mut().find(|(stream, _)| *stream == frame.stream) {
-            Some((_, newest)) => *newest = frame.position.max(*newest),
-            None => self.newest.push_back((frame.stream, frame.position)),
-        }
         if self.queue.back().is_none_or(|newest| newest.sends > 0) {
             (self.urgency, self.urgent_frames) = (urgency, 0);
         }
@@ -137,10 +128,11 @@ impl SendQueue {
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) -> usize {
-        let Some(&(stream, newest)) = self.newest.front().filter(|_| !to.is_empty()) else { return 0 };
-        self.newest.rotate_left(1);
+        if to.is_empty() {
+            return 0;
+        }
         let next_ms = next.and_then(|next| next.as_micros().div_ceil(1000).try_into().ok()).unwrap_or(0);
-        let mut packer = outbox.pack(to, &Body::Push { stream, newest, next_ms }, network);
+        let mut packer = outbox.pack(to, &Body::Push { next_ms }, network);
         if is_patient {
             packer.mark_patient();
         }

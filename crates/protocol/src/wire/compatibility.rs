@@ -270,7 +270,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("advice_for_a_near_site", advice(Slack::Everywhere)),
     ];
     let with_tails = [
-        ("push", Body::Push { stream: 1, newest: SPAN.through, next_ms: 5 }, late_frame.clone()),
+        ("push", Body::Push { next_ms: 5 }, late_frame.clone()),
         ("repair", Body::Repair, late_frame),
         ("forward", Body::Forward { intake: 1, hops_left: 6 }, b"a message".to_vec()),
         ("table_piece", Body::TablePiece(table_piece), b"entries".to_vec()),
@@ -340,8 +340,8 @@ fn a_later_release_reads_its_own_fields_and_does_without_them_from_this_one() {
         let Envelope::<Newer> { body, appended, tail, .. } = Envelope::decode(bytes, |_| true).unwrap();
         (body, postcard::from_bytes::<u32>(appended).ok(), tail.to_vec())
     };
-    let push = || Newer::Push { stream: 1, newest: Position(9), next_ms: 5 };
-    let older = message(Body::Push { stream: 1, newest: Position(9), next_ms: 5 }, &[], b"frames");
+    let push = || Newer::Push { next_ms: 5 };
+    let older = message(Body::Push { next_ms: 5 }, &[], b"frames");
     assert_eq!(read(&older), (push(), None, b"frames".to_vec()));
     assert_eq!(read(&message(push(), &encoded(500u32), b"frames")), (push(), Some(500), b"frames".to_vec()));
 }

@@ -20,11 +20,8 @@ use crate::table::{Registers, TablePiece, TableRequest};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Frames follow. It names the newest frame sent so far of one stream after another, so that the loss
-    /// of a quiet stream's last frame shows without waiting for gossip.
+    /// Frames follow.
     Push {
-        stream: u8,
-        newest: Position,
         /// Another push follows within this time, unless it is zero.
         next_ms: u8,
     },
@@ -189,8 +186,7 @@ impl Body {
                 ];
                 exists(report.index) && lengths == [intakes; 6]
             }
-            Self::Push { stream, .. }
-            | Self::Advice(Advice { stream, .. })
+            Self::Advice(Advice { stream, .. })
             | Self::Forward { intake: stream, .. }
             | Self::ChunkGone { stream, .. } => exists(*stream),
             Self::Parity(parity) => parity.frames.iter().all(|&(stream, _)| exists(stream)),

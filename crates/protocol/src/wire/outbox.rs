@@ -141,8 +141,7 @@ mod tests {
         let (address, position) = ((Ipv6Addr::LOCALHOST, u16::MAX).into(), Position(u64::MAX));
         let (mut outbox, to, mut sizes) = (Outbox::new(address), [address], Vec::new());
         outbox.era = Era::new(u32::MAX, u32::MAX);
-        let mut packer =
-            outbox.pack(&to, &Body::Push { stream: 12, newest: position, next_ms: 9 }, &mut sizes);
+        let mut packer = outbox.pack(&to, &Body::Push { next_ms: 9 }, &mut sizes);
         for purges in [MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, 1] {
             let payload = vec![0; 8 * purges].into();
             packer.add(

@@ -98,19 +98,26 @@ impl Planner {
     }
 }
 
-/// A site has slack if waiting would not put it among the slowest twentieth, nor near the promise.
+/// A site has slack unless it is among this stream's slowest twentieth, or waiting would put it among the slowest
+/// twentieth of all streams, or near the promise.
 fn slack(tree: &Tree, graph: &Graph) -> Vec<Slack> {
-    let costs_us: Vec<_> = (0..graph.len()).map(|site| tree.cost_us(graph, site)).collect();
-    let mut sorted_us: Vec<_> = costs_us.iter().flatten().copied().collect();
-    sorted_us.sort_unstable();
-    let aim_us = sorted_us[sorted_us.len() * 19 / 20].min(LATEST_AIM_US);
-    let costs_us = &costs_us;
+    let sites = || 0..graph.len();
+    let costs_us: &Vec<_> = &sites().map(|site| tree.cost_us(graph, site)).collect();
+    let own_us = p95(costs_us.iter().flatten().copied().collect());
+    let intakes = sites().filter(|&site| graph.vertices[site].site.is_intake);
+    let direct_us = intakes.flat_map(|intake| sites().filter_map(move |site| graph.hop_us(intake, site)));
+    let aim_us = p95(direct_us.collect()).min(LATEST_AIM_US);
     let late_after = |wait_us: u32| {
-        (0..costs_us.len())
-            .filter(move |&site| costs_us[site].is_none_or(|it| it.saturating_add(wait_us) >= aim_us))
+        let far_us = own_us.min(aim_us.saturating_sub(wait_us));
+        sites().filter(move |&site| costs_us[site].is_none_or(|cost_us| cost_us >= far_us))
     };
-    let mut slack = vec![Slack::Everywhere; costs_us.len()];
+    let mut slack = vec![Slack::Everywhere; graph.len()];
     late_after(2 * SLACK_US).flat_map(|site| tree.route(site)).for_each(|site| slack[site] = Slack::InCity);
     late_after(SLACK_US).for_each(|site| slack[site] = Slack::Nowhere);
     slack
+}
+
+fn p95(mut values: Vec<u32>) -> u32 {
+    values.sort_unstable();
+    values.get(values.len() * 19 / 20).copied().unwrap_or(0)
 }
