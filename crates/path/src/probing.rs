@@ -6,9 +6,9 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 /// How often a path in use is probed.
-const RECHECK: Duration = Duration::from_secs(1);
-/// A busy path has more to lose, and is probed once in so many large messages, up to twenty times as often.
-const BUSY_MESSAGES: u32 = 250;
+const RECHECK: Duration = Duration::from_millis(500);
+/// A busy path has more to lose, and is probed once in so many large messages, up to ten times as often.
+const BUSY_MESSAGES: u32 = 100;
 const BUSY_RECHECK: Duration = Duration::from_millis(50);
 /// A path that has carried nothing large for so long may have changed unseen, and must prove itself again.
 const TRUST_IDLE_FOR: Duration = Duration::from_millis(500);

@@ -55,10 +55,10 @@ impl Pace {
         Self { spacing: Duration::from_micros(tuning.city_spacing_us), ..Self::from_relay(tuning) }
     }
 
-    /// The head has batched already.
+    /// What the head has batched passes at once. Only what comes another way, as when the head fails, waits.
     pub fn from_relay(tuning: &Tuning) -> Self {
         Self {
-            spacing: Duration::ZERO,
+            spacing: Duration::from_micros(tuning.city_spacing_us / 2),
             repeat_after: Duration::from_micros(tuning.repeat_after_us),
             is_between_cities: false,
             is_lean: false,

@@ -334,7 +334,7 @@ fn fields_that_a_later_release_appends_leave_every_message_as_it_was() {
 fn a_later_release_reads_its_own_fields_and_does_without_them_from_this_one() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Newer {
-        Push { stream: u8, newest: Position, next_ms: u8 },
+        Push { next_ms: u8 },
     }
     let read = |bytes: &[u8]| {
         let Envelope::<Newer> { body, appended, tail, .. } = Envelope::decode(bytes, |_| true).unwrap();
