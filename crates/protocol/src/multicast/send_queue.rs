@@ -174,3 +174,53 @@ impl SendQueue {
         bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Tuning;
+    use crate::datagram::is_patient;
+    use crate::position::Position;
+    use crate::wire::Subscription;
+
+    /// Whether each datagram was patient.
+    impl Network for Vec<bool> {
+        fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+            self.extend(to.iter().map(|_| is_patient(message)));
+        }
+    }
+
+    /// Feeds one subscriber a small frame every millisecond for a second. Returns the prompt and patient datagrams.
+    fn datagrams(pace: Pace, urgency: Urgency, is_sparse: bool) -> [usize; 2] {
+        let address = ([127, 0, 0, 1], 1).into();
+        let (mut queue, mut outbox, mut sent) = (SendQueue::new(pace), Outbox::new(address), Vec::new());
+        for ms in 1000..2000 {
+            let now = (Time::ZERO + Duration::from_millis(ms), is_sparse);
+            let frame =
+                Frame { stream: 0, position: Position(ms), skipped: 0, stamp_us: ms, payload: [0; 8].into() };
+            queue.push(now, &frame, Lateness::default(), urgency);
+            if queue.due() <= now.0 {
+                queue.send(now, &[address], &mut outbox, &mut sent);
+            }
+        }
+        [false, true].map(|is_patient| sent.iter().filter(|&&it| it == is_patient).count())
+    }
+
+    #[test]
+    fn between_cities_only_urgent_frames_wake_the_receiver_and_they_go_twice() {
+        let pace = Pace::between_cities(&Tuning::default());
+        assert_eq!(datagrams(pace, Urgency::Urgent, false), [2000, 0]);
+        assert_eq!(datagrams(pace, Urgency::Patient, false), [0, 500]);
+        assert_eq!(datagrams(pace, Urgency::Backup, false), [0, 63]);
+        assert_eq!(datagrams(pace, Urgency::Backup, true), [1000, 0]);
+    }
+
+    #[test]
+    fn in_a_city_urgent_frames_shorten_the_spacing_and_a_busy_relay_gets_twins() {
+        let pace = Pace::from_head(&Tuning { city_spacing_us: 8000, ..Tuning::default() });
+        assert_eq!(datagrams(pace, Urgency::Patient, false), [125, 0]);
+        assert_eq!(datagrams(pace, Urgency::Urgent, false), [334, 0]);
+        let to_relay = pace.adapted_to(Subscription { relays: true, ..Subscription::default() });
+        assert_eq!(datagrams(to_relay, Urgency::Patient, false), [250, 0]);
+    }
+}

@@ -108,3 +108,37 @@ impl Writer {
         &self.marks.discarded
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In a second with a frame every millisecond, on a disk that takes no time.
+    fn commits(round_trip_ms: u64) -> usize {
+        let stored = Stored::empty(1);
+        let marks = stored.marks.clone();
+        let mut writer = Writer::new(stored, Time::ZERO);
+        writer.pace(Duration::from_millis(round_trip_ms));
+        let commits = (0..1000).filter(|&ms| {
+            let now = Time::ZERO + Duration::from_millis(ms);
+            writer.add(Frame {
+                stream: 0,
+                position: Position(ms + 1),
+                skipped: 0,
+                stamp_us: ms,
+                payload: [].into(),
+            });
+            let is_due = writer.due() <= now;
+            let batch =
+                writer.next_batch(now, (&marks.fences, marks.era), marks.clocks.clone(), &marks.discarded);
+            assert_eq!(batch.is_some(), is_due);
+            batch.map(|_| writer.handle_synced(&marks.discarded)).is_some()
+        });
+        commits.count()
+    }
+
+    #[test]
+    fn commits_are_spaced_only_where_a_majority_is_far_away() {
+        assert_eq!([1, 48, 300].map(commits), [1000, 125, 84]);
+    }
+}

@@ -1,8 +1,8 @@
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
-use larkspur_runtime::Protocol;
+use larkspur_protocol::{BEAT, MAX_DATAGRAM_BYTES, PATIENT_MARK, TAG_BYTES};
+use larkspur_runtime::{Protocol, boot_time};
 
 use crate::fixture::{Files, Relay, Running, free_address};
 
@@ -106,4 +106,21 @@ fn the_command_queue_is_bounded() {
     let protocol = Protocol::<Relay>::new();
     let accepted = (0..100_000).filter(|_| protocol.try_send(Default::default()).is_ok()).count();
     assert_eq!(accepted, 65_536);
+}
+
+#[tokio::test]
+async fn patient_datagrams_all_arrive_and_wake_a_node_twice_a_beat_at_most() {
+    let files = Files::new();
+    let [sender, mut receiver] = [(); 2].map(|()| Running::start(&files.config()));
+    let began = boot_time();
+    for number in 0..=255 {
+        sender.say(&receiver, &[PATIENT_MARK, number]);
+        std::thread::sleep(Duration::from_micros(200));
+    }
+    for number in 0..=255 {
+        assert_eq!(receiver.hear().await, [PATIENT_MARK, number]);
+    }
+    let wakeups = receiver.protocol.call_driver(|driver| driver.traffic().protocol_wakeups).await.unwrap();
+    let beats = (boot_time() - began).div_duration_f64(BEAT) as u64;
+    assert!(wakeups <= 2 * beats + 20, "{wakeups} wake-ups in {beats} beats");
 }
