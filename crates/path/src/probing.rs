@@ -10,6 +10,9 @@ const RECHECK: Duration = Duration::from_millis(500);
 /// A busy path has more to lose, and is probed once in so many large messages, up to ten times as often.
 const BUSY_MESSAGES: u32 = 100;
 const BUSY_RECHECK: Duration = Duration::from_millis(50);
+/// Most paths lie inside a city, where an MTU seldom changes and repair is quick. They are probed more rarely.
+const LOCAL_ROUND_TRIP: Duration = Duration::from_millis(3);
+const LOCAL_RARITY: u32 = 4;
 /// A path that has carried nothing large for so long may have changed unseen, and must prove itself again.
 const TRUST_IDLE_FOR: Duration = Duration::from_millis(500);
 /// So must one whose steady flow stops this much longer than usual. The likely cause is a path upstream that
@@ -88,11 +91,12 @@ impl Path {
             self.is_congested() || pause < TRUST_IDLE_FOR.min(2 * self.longest_pause + UNUSUAL_PAUSE);
         (self.last_used, self.longest_pause) = (now, self.longest_pause.max(pause));
         self.messages_since_probe = self.messages_since_probe.saturating_add(1);
+        let rarity = if self.least_round_trip < LOCAL_ROUND_TRIP { LOCAL_RARITY } else { 1 };
         let wait = match self.rounds {
             0 if !self.takes_full_size => Duration::ZERO,
-            0 if self.messages_since_probe >= BUSY_MESSAGES => BUSY_RECHECK,
+            0 if self.messages_since_probe >= BUSY_MESSAGES * rarity => BUSY_RECHECK,
             1..QUICK_ROUNDS => (self.round_trip * 5 / 4 + ECHO_MARGIN).min(SLOW_ROUND),
-            0 => RECHECK,
+            0 => RECHECK * rarity,
             _ => SLOW_ROUND,
         };
         if now - self.last_probed < wait {

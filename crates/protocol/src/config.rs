@@ -87,7 +87,7 @@ impl Default for Tuning {
             wide_fan_out: 6,
             frame_spacing_us: 2000,
             wide_spacing_us: 16_000,
-            city_spacing_us: 8000,
+            city_spacing_us: 10_000,
             copies: 3,
             wide_sure_copies: 2,
             tail_copies: 5,

@@ -1,15 +1,15 @@
 //! The processor time of a node's protocol thread. The costs were measured on real processes, as
-//! journal/honest-lab.md describes.
+//! journal/wake-ups.md describes.
 
 use std::net::SocketAddr;
 
 use larkspur_runtime::Trains;
 
 /// One turn of the thread's loop: waking, polling the protocol and going back to sleep.
-const TURN_NS: u64 = 30_000;
-const RECEIVE_NS: u64 = 6_000;
+const TURN_NS: u64 = 51_000;
+const RECEIVE_NS: u64 = 3_500;
 /// Taking one train down the network stack.
-const TRAIN_NS: u64 = 6_000;
+const TRAIN_NS: u64 = 8_000;
 /// Each datagram in it.
 const SEND_NS: u64 = 1_000;
 /// Each way, mostly for authentication.
