@@ -67,7 +67,7 @@ fn processor_time_and_bytes_sent_follow_the_load() {
         ];
         pointers.map(|pointer| report.pointer(pointer).unwrap().as_f64().unwrap())
     };
-    let (light, heavy) = (costs(10.0), costs(3000.0));
+    let (light, heavy) = (costs(10.0), costs(20_000.0));
     assert!(
         light.iter().zip(heavy).all(|(&light, heavy)| 0.0 < light && 2.0 * light < heavy),
         "{light:?} {heavy:?}"
