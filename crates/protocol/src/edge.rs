@@ -19,7 +19,9 @@ use crate::span::SpanSet;
 use crate::start::{Bookmark, Resumption, Start};
 use crate::status::{Counters, NodeStatus};
 use crate::table::TableContent;
-use crate::timing::{FROZEN_AFTER, HAND_OVER_TIMEOUT, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK};
+use crate::timing::{
+    FROZEN_AFTER, HAND_OVER_TIMEOUT, HEAD_RESTART_GRACE, LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat,
+};
 use crate::wire::{
     Answer, Ask, Body, Digest, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Message, OverlayRole, Profile,
 };
@@ -262,7 +264,7 @@ impl Edge {
             if now - self.next_tick > FROZEN_AFTER {
                 self.city.excuse_silence(now);
             }
-            self.next_tick = now + TICK;
+            self.next_tick = if self.city.is_head() { nearest_beat(now + TICK) } else { now + TICK };
             self.tick(now, host);
         }
         let (node, city) = (&mut self.node, &self.city);

@@ -23,7 +23,7 @@ use crate::replication::{Recovery, Replication};
 use crate::status::{IntakeStatus, Receipt, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{
-    FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, next_beat,
+    FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat, next_beat,
 };
 use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
@@ -245,7 +245,7 @@ impl Intake {
             self.node.poll(now, |stream, tries| self.overlay.repair_source(now, stream, tries), host);
         self.replication.settle(now, host);
         if self.next_tick <= now {
-            self.next_tick = now + TICK;
+            self.next_tick = nearest_beat(now + TICK);
             self.tick(now, host);
         }
         self.use_disk(now, host);

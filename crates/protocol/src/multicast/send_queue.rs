@@ -184,16 +184,19 @@ mod tests {
     use crate::wire::Subscription;
 
     /// Whether each datagram was patient.
-    impl Network for Vec<bool> {
+    struct Sent(Vec<bool>);
+
+    impl Network for Sent {
         fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
-            self.extend(to.iter().map(|_| is_patient(message)));
+            self.0.extend(to.iter().map(|_| is_patient(message)));
         }
     }
 
     /// Feeds one subscriber a small frame every millisecond for a second. Returns the prompt and patient datagrams.
     fn datagrams(pace: Pace, urgency: Urgency, is_sparse: bool) -> [usize; 2] {
         let address = ([127, 0, 0, 1], 1).into();
-        let (mut queue, mut outbox, mut sent) = (SendQueue::new(pace), Outbox::new(address), Vec::new());
+        let (mut queue, mut outbox, mut sent) =
+            (SendQueue::new(pace), Outbox::new(address), Sent(Vec::new()));
         for ms in 1000..2000 {
             let now = (Time::ZERO + Duration::from_millis(ms), is_sparse);
             let frame =
@@ -203,7 +206,7 @@ mod tests {
                 queue.send(now, &[address], &mut outbox, &mut sent);
             }
         }
-        [false, true].map(|is_patient| sent.iter().filter(|&&it| it == is_patient).count())
+        [false, true].map(|is_patient| sent.0.iter().filter(|&&it| it == is_patient).count())
     }
 
     #[test]
