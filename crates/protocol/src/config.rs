@@ -52,7 +52,7 @@ pub struct Tuning {
     pub wide_fan_out: u8,
     /// The least time between an intake's frames.
     pub frame_spacing_us: u64,
-    /// The time between datagrams from a second parent in another city.
+    /// The time between datagrams from a second parent in another city, for frames that have slack.
     pub wide_spacing_us: u64,
     /// The time between datagrams inside a city, which frames that have come far divide by their number.
     /// It sets most of an edge's protocol CPU.

@@ -16,9 +16,9 @@ const BUSY_LULL_FACTOR: u32 = 3;
 pub(super) enum Urgency {
     /// It is bound for a far city, and this is its fastest way.
     Urgent,
-    /// It has slack.
+    /// It has slack, or is needed only if the first parent's is lost.
     Patient,
-    /// It is needed only if the first parent's is lost, or the link is thin.
+    /// Both, or the link is thin.
     Backup,
 }
 
@@ -111,7 +111,7 @@ impl Pace {
             if is_sparse {
                 return now + self.repeat_after * (1 << repeats);
             }
-            let lull = (self.repeat_after * BUSY_LULL_FACTOR).max(self.spacing(urgency) * 2);
+            let lull = (self.repeat_after * BUSY_LULL_FACTOR).max(self.spacing(urgency) * 3 / 2);
             nearest_beat(now + lull * (1 << repeats)).max(now + self.repeat_after)
         })
     }

@@ -146,9 +146,9 @@ impl Push {
 }
 
 fn urgency(wants: Subscription, stream: u8) -> Urgency {
-    match () {
-        () if wants.lean || wants.backup >> stream & 1 == 1 => Urgency::Backup,
-        () if wants.slack >> stream & 1 == 1 => Urgency::Patient,
-        () => Urgency::Urgent,
+    match [wants.slack, wants.backup].map(|mask| wants.lean || mask >> stream & 1 == 1) {
+        [false, false] => Urgency::Urgent,
+        [true, true] => Urgency::Backup,
+        _ => Urgency::Patient,
     }
 }
