@@ -78,7 +78,15 @@ fn a_leaf_is_sent_the_purges_of_its_own_keys_and_few_others() {
     // Whatever the head and the relay leave out for themselves, those behind them must still get.
     city[..3].iter().for_each(|&edge| hold(&mut net, edge, one_in_a_hundred(edge as u64), Time::NEVER));
     net.heal();
-    let packets = net.record(Net::settle);
+    // A relay that is asked before it learns of its own backlog has no sieve yet, and this network is so fast that
+    // it would be done by then.
+    let packets = net.record(|net| {
+        let relay = city[1];
+        net.drop_if(move |packet| packet.to == relay && packet.kind() == kind::CHUNK_WANTS);
+        net.run_until(secs(5), |net| net.status(relay).catching_up);
+        net.heal();
+        net.settle();
+    });
 
     city[..3].iter().for_each(|&edge| assert_applied(&net, edge, one_in_a_hundred(edge as u64), &times));
     assert_applied(&net, whole, 0..FRAMES * PURGES_IN_A_FRAME, &times);
