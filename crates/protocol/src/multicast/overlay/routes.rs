@@ -94,6 +94,8 @@ impl Choice {
                     own.transit.push(city.tag());
                 }
                 choice.route = Some(own);
+                // With a sound first parent, a further one is not worth the load on an impaired city.
+                offers.retain(|(other, route, _)| other.toll_us <= best.toll_us || route.transit.is_empty());
             }
             choice.parents.push(best.address);
             // Loss comes in spells that a pair of cities share.
