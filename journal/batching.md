@@ -51,3 +51,5 @@ a second where it had 563, and the p95 is 3.7. **Both goals are missed**: they a
 
 A member no longer knows how long its parent may be silent, so each push says when the next is due. One lost datagram now starts a tail-loss probe, and pulls have tripled.
 In spells of loss the p95 went from 5.2 to 5.5, the p99.9 from 35 to 29, and the worst server's p99.9 from 358 to 526 ms.
+
+[wake-ups.md](wake-ups.md) has the next steps, which replaced these spacings.

@@ -28,6 +28,8 @@ wake-up a datagram, and a killed relay takes only half a millisecond of traffic 
 datagram costs no system call. The emulator is never early, so its error counts against the system. On a cluster it is 4% of
 the protocol threads' time.
 
+A head is no longer awake anyway, so a waiting datagram now arrives in silence: see [wake-ups.md](wake-ups.md).
+
 **Faults come from a file.** The first plan was a call to each admin port. But a process restarted during a partition
 would then be connected until somebody told it, and 4,000 calls do not land together. One schedule file for each machine,
 checked with a `stat` every 50 ms (0.7% of the threads' time), has neither problem, and leaves the admin port read-only.
