@@ -17,6 +17,8 @@ would need two cores. Eight takes 30% off the heads for 0.3 ms in spells of loss
 
 ## One head or two
 
+[city-failover.md](city-failover.md) has the design that replaced this.
+
 Two active heads would make a death invisible, and double the wide-area traffic that already bounds the hubs. I built one head with deputies. A new head starts from the five nearest cities, so it needs three short round trips to be fed
 again, and pulls the gap from them.
 
