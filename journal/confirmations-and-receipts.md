@@ -54,7 +54,10 @@ A head kept its grantor until that one's confirmation was 2.5 s old. And a new g
 | Two grantors at once | Not built. Progress would go to both, and receipts would wait for the farther. |
 | Read a spare's clock five times a second, and leave a grantor that lags by 500 ms or is 200 ms overdue | Chosen. Of those 26 seeds, one still misses. |
 
-A lagging intake still outranks every head, so a delay on all links changes nobody's grantor.
+A lagging intake still outranks every head, so a delay on all links changes nobody's grantor. An intake whose clock has stopped never says that it lags, so that is now noticed in 200 ms, not 500.
+
+In 1,000 fresh seeds one then missed `not-hiding` in this way, and four missed `receipt-time`. Those of an earlier sweep that were read had two causes, and neither is mended. Every intake restarted before a change of terms was done, so its timer began again.
+Or the intake's clock was slewed slow, which stretches a wait that has little to spare.
 
 ## Stopping an intake
 

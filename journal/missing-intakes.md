@@ -40,6 +40,7 @@ The wait of 20 s is not for safety. It only gives the missing intakes a chance t
 - **That anyone in a new era may open it on a bare majority.** A wiped intake cannot tell a new era from one that has been in use. Only the process that drew the name can, so it names the founders.
 - **That the highest era is the newest.** Two intakes found era 2. One is wiped, and founds era 1 with the third. When all three meet they move to era 2, and recover from each other without the purges of era 1. Hence the mark of a stray.
 - **That a peer with a majority shows that no era is needed.** An intake with a full disk still counted as part of one, and 6 of 300 aimed seeds refused purges for as long as it was full. A majority now counts only if it has synced the waiting intake's claim.
+- **That a peer in touch is still there.** It counts for a second after it is cut off. In `chaos` seed 801 an era was drawn in that second, and cost a refetch when everyone met again. A majority must now answer after the wait.
 
 ## What is impossible
 
@@ -60,7 +61,7 @@ It takes an old or empty disk on every running intake that had the change. With 
 | The model | [Its page](../lab/model/README.md#eras) has the searches. Each of the four rules breaks an invariant when it is removed. |
 | The scripted network | Two of three, three of five and four of seven serve within 23 s, also with every running disk wiped. Each edge empties its cache once. |
 | Real processes | Of three intakes, one is dead and one wiped. The edge refetches and purges work again. The test takes 24 s. |
-| 300 simulated runs of 100 to 150 s, aimed at crashes, bad disks and splits | No safety check failed. |
+| 800 simulated runs of 100 to 150 s, aimed at crashes, bad disks and splits | Nothing stale was served. One run with no era in it refetched two pages needlessly, as it does at ade1563. |
 
 The lab's schedule now counts a bare majority as recovered after 30 s, so `accepts` is judged from then and `not-hiding` from 60 s. It excuses one refetch, and only where the faults allow an era.
 Its first version took any break in the wait for a fresh start, though the intakes do not notice one of 100 ms, and so called three true eras over-purges.
