@@ -80,7 +80,7 @@ wait on. Between them they make 122 to 158 changes in 40 s, against 145 to 181, 
 the number of times that it has lost, so the longest waiter wins with no timer. Five intakes that propose without pause now make 25, 29, 31, 29 and 25 changes in 40 s. A bid that its host did not use cost the others a whole turn, so it is now withdrawn.
 
 **That did not move `in-force`.** Of 15 `chaos` seeds that had missed it, 7 still did, but fresh seeds miss as often as before: 28 of 1,000. With a trial check that starts each change's second when the one before it is acknowledged,
-none of 33 such seeds misses.
+none of those 28 misses.
 
 So what misses is a queue: several changes within half a second, or the retries after an outage. Each change is checked against the one before it, so each takes two round trips to a majority.
 Forwarding to one proposer would take as long, by my count, since a refused change must go back to its own host. Only a proposer that takes the *edits*, and saves several at once, can do better. That was not built.
