@@ -95,7 +95,7 @@ impl Overlay {
             let is_advised = profile
                 .is_some_and(|it| self.advice.iter().any(|advice| advice.parents.contains(&it.site())));
             let is_intake = self.peers.intakes.iter().any(|&(intake, _)| intake == address);
-            let is_parent = peer.wanted(now, is_thin) != 0;
+            let is_parent = peer.wanted(now, &self.health) != 0;
             let is_pushing = now - peer.pushed <= close.interval;
             let is_first = || self.choices.iter().any(|choice| choice.parents.first() == Some(&address));
             let cadence = match () {

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use larkspur_types::Time;
 
+use super::health::Health;
+use super::routes::toll_us;
 use crate::config::Config;
 use crate::contact::Contact;
 use crate::position::{MAX_INTAKES, PerIntake};
@@ -43,13 +45,15 @@ impl Peer {
         if now - self.heard < PEER_STALE_AFTER { self.known_profile(now) } else { None }
     }
 
-    pub fn is_impaired(&self) -> bool {
-        self.profile.as_ref().is_some_and(|profile| profile.is_impaired)
+    /// Whether it must be rid of any traffic that is not needed, for its link's sake or this node's.
+    pub fn is_spared(&self, own: &Health) -> bool {
+        own.is_thin()
+            || self.profile.as_ref().is_some_and(|it| toll_us(it.is_impaired, own.is_impaired()) > 0)
     }
 
-    /// The streams to take from it. A dropped parent lingers, unless either end's link has no room for that.
-    pub fn wanted(&self, now: Time, is_thin: bool) -> StreamMask {
-        let lingers_for = if is_thin || self.is_impaired() { TICK } else { PARENT_LINGERS_FOR };
+    /// The streams to take from it. A dropped parent lingers, unless it is spared.
+    pub fn wanted(&self, now: Time, own: &Health) -> StreamMask {
+        let lingers_for = if self.is_spared(own) { TICK } else { PARENT_LINGERS_FOR };
         let wanted = (0..).zip(self.chosen).filter(|(_, at)| at.is_some_and(|at| now - at < lingers_for));
         wanted.fold(0, |mask, (stream, _)| mask | 1 << stream)
     }

@@ -63,10 +63,9 @@ impl Overlay {
         }
 
         for (stream, choice) in self.choices.iter().enumerate() {
-            // A usual parent that is avoided for its health must be rid of this city's traffic.
-            let sticky = self.sticky_parents[stream].revise(now, choice).filter(|usual| {
-                !is_thin && self.peers.all.get(usual).is_some_and(|peer| !peer.is_impaired())
-            });
+            let sticky = self.sticky_parents[stream].revise(now, choice);
+            let sticky =
+                sticky.filter(|it| self.peers.all.get(it).is_some_and(|it| !it.is_spared(&self.health)));
             for parent in choice.parents.iter().chain(&sticky) {
                 let is_spare = choice.parents.get(usual_parents) == Some(parent);
                 self.peers.all.entry(*parent).and_modify(|peer| {
@@ -139,7 +138,7 @@ impl Overlay {
     pub(super) fn renew_subscriptions(&mut self, now: Time, tuning: &Tuning) {
         let slack = self.streams_with(Slack::Everywhere);
         for peer in self.peers.all.values_mut().filter(|_| tuning.push) {
-            let streams = peer.wanted(now, self.health.is_thin());
+            let streams = peer.wanted(now, &self.health);
             let is_backup =
                 |choice: &Choice| choice.parents.first().is_some_and(|&it| it != peer.contact.address);
             let backup = (0..).zip(&self.choices).filter(|(_, choice)| is_backup(choice));
