@@ -81,6 +81,7 @@ fn profile(role: OverlayRole, log: LogStanding) -> Option<Profile> {
         routes: [Some(route), None].into_iter().collect(),
         depth: Some(2),
         is_impaired: true,
+        is_choked: false,
     })
 }
 

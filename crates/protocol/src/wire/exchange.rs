@@ -91,6 +91,8 @@ pub(crate) struct Profile {
     pub depth: Option<u8>,
     /// Its own link is lossy, jittery or thin.
     pub is_impaired: bool,
+    /// It is thin, so children that leave must do so at once.
+    pub is_choked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

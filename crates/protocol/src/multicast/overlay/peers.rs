@@ -45,15 +45,14 @@ impl Peer {
         if now - self.heard < PEER_STALE_AFTER { self.known_profile(now) } else { None }
     }
 
-    /// Whether it must be rid of any traffic that is not needed, for its link's sake or this node's.
-    pub fn is_spared(&self, own: &Health) -> bool {
-        own.is_thin()
-            || self.profile.as_ref().is_some_and(|it| toll_us(it.is_impaired, own.is_impaired()) > 0)
+    pub fn is_avoided(&self, own: &Health) -> bool {
+        self.profile.as_ref().is_some_and(|it| toll_us(it.is_impaired, own.is_impaired()) > 0)
     }
 
-    /// The streams to take from it. A dropped parent lingers, unless it is spared.
+    /// The streams to take from it. A dropped parent lingers, unless either end's link has no room for that.
     pub fn wanted(&self, now: Time, own: &Health) -> StreamMask {
-        let lingers_for = if self.is_spared(own) { TICK } else { PARENT_LINGERS_FOR };
+        let is_choked = own.is_thin() || self.profile.as_ref().is_some_and(|it| it.is_choked);
+        let lingers_for = if is_choked { TICK } else { PARENT_LINGERS_FOR };
         let wanted = (0..).zip(self.chosen).filter(|(_, at)| at.is_some_and(|at| now - at < lingers_for));
         wanted.fold(0, |mask, (stream, _)| mask | 1 << stream)
     }

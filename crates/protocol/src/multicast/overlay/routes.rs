@@ -124,6 +124,7 @@ mod tests {
             routes,
             depth: None,
             is_impaired: false,
+            is_choked: false,
         }
     }
 

@@ -46,7 +46,8 @@ impl Overlay {
                 Some(Route { cost_us: route.cost_us.saturating_add(INTAKE_TRANSIT_US), ..route })
             }
         });
-        Profile { city: self.city, role, routes: routes.collect(), depth, is_impaired: self.link.0 }
+        let (is_impaired, is_choked) = (self.link.0, self.link.1 > Shedding::Nothing);
+        Profile { city: self.city, role, routes: routes.collect(), depth, is_impaired, is_choked }
     }
 
     /// Chooses parents and neighbours afresh.
@@ -64,8 +65,9 @@ impl Overlay {
 
         for (stream, choice) in self.choices.iter().enumerate() {
             let sticky = self.sticky_parents[stream].revise(now, choice);
-            let sticky =
-                sticky.filter(|it| self.peers.all.get(it).is_some_and(|it| !it.is_spared(&self.health)));
+            let sticky = sticky.filter(|it| {
+                self.peers.all.get(it).is_some_and(|it| !is_thin && !it.is_avoided(&self.health))
+            });
             for parent in choice.parents.iter().chain(&sticky) {
                 let is_spare = choice.parents.get(usual_parents) == Some(parent);
                 self.peers.all.entry(*parent).and_modify(|peer| {
@@ -103,7 +105,7 @@ impl Overlay {
     /// Logs each change of route, and tells the cities that this one feeds, since they seldom ask.
     fn announce(&mut self, now: Time, choices: &[Choice], cx: &mut Context) {
         let link @ (is_impaired, shedding) = (self.health.is_impaired(), self.health.shedding());
-        let mut has_news = self.link.0 != is_impaired;
+        let mut has_news = self.link != link;
         if std::mem::replace(&mut self.link, link) != link {
             cx.events.emit(now, Event::LinkChanged { is_impaired, shedding });
         }
