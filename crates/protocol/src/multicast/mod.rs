@@ -74,7 +74,7 @@ impl Multicast {
         self.push.subscribers()
     }
 
-    /// The most cities that this node feeds with any one stream.
+    /// How many cities this node would feed in a burst, with a share for its other streams.
     pub fn cities_fed(&self) -> usize {
         self.push.cities_fed()
     }

@@ -64,7 +64,10 @@ impl Push {
             let groups = self.groups.iter().filter(|group| group.wants.streams >> stream & 1 == 1);
             groups.flat_map(|group| &group.subscribers).filter(|it| it.speaks_for.is_some()).count()
         };
-        (0..crate::MAX_INTAKES).map(fed).max().unwrap_or(0)
+        let counts = (0..crate::MAX_INTAKES).map(fed);
+        let most = counts.clone().max().unwrap_or(0);
+        // At normal load, five of the other streams' subscriptions cost about what one to a burst does.
+        most + (counts.sum::<usize>() - most) / 5
     }
 
     pub fn addresses(&self) -> Vec<SocketAddr> {

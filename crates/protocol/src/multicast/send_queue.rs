@@ -18,7 +18,18 @@ use crate::wire::{Body, Lateness, Outbox, Parity};
 /// A frame this large is worth a datagram of its own, so it never waits.
 const LARGE_FRAME_BYTES: usize = 256;
 
+/// What stands in for a large frame that is lost.
+#[derive(Clone, Copy, PartialEq)]
+enum Cover {
+    /// A second copy at once, for a frame that has no time to wait for a parity.
+    Twin,
+    Parity,
+    /// The frame is small, or is itself the stand-in for another parent's.
+    Nothing,
+}
+
 struct Queued {
+    cover: Cover,
     frame: Frame,
     late: Lateness,
     /// Sends since it was queued, whether or not they had room for it.
@@ -45,6 +56,7 @@ pub(super) struct SendQueue {
     parity: Option<OpenParity>,
     /// When new frames were last sent. Repeats do not make a link busy.
     last_sent: Time,
+    last_large: Time,
     /// Both are of the newest frames, which leave or have left together.
     urgency: Urgency,
     urgent_frames: u32,
@@ -58,6 +70,7 @@ impl SendQueue {
             queue: VecDeque::new(),
             parity: None,
             last_sent: Time::ZERO,
+            last_large: Time::ZERO,
             urgency: Urgency::Urgent,
             urgent_frames: 0,
             due: Time::NEVER,
@@ -78,7 +91,16 @@ impl SendQueue {
         }
         self.urgency = self.urgency.min(urgency);
         self.urgent_frames += u32::from(urgency == Urgency::Urgent);
-        let queued = Queued { frame: frame.clone(), late, sends: 0 };
+        let mut queued = Queued { cover: Cover::Nothing, frame: frame.clone(), late, sends: 0 };
+        if queued.is_large() && !self.pace.is_lean {
+            // In a flood a parity fills at once, and twins would not fit the link.
+            let is_parity_slow = now - std::mem::replace(&mut self.last_large, now) >= PARITY_WAIT / 4;
+            queued.cover = match urgency {
+                Urgency::Urgent if is_parity_slow => Cover::Twin,
+                Urgency::Backup => Cover::Nothing,
+                _ => Cover::Parity,
+            };
+        }
         let due = self.pace.due(now, self.last_sent, urgency, self.urgent_frames);
         self.due = self.due.min(if is_sparse || queued.is_large() { now } else { due });
         self.queue.push_back(queued);
@@ -142,7 +164,15 @@ impl SendQueue {
         for queued in self.queue.range(..sure).rev().filter(goes) {
             packer.offer(&queued.frame, queued.late);
         }
-        packer.finish()
+        let bytes = packer.finish();
+        let mut twins =
+            self.queue.iter().filter(|queued| queued.sends == 0 && queued.cover == Cover::Twin).peekable();
+        if twins.peek().is_none() {
+            return bytes;
+        }
+        let mut packer = outbox.pack(to, &Body::Push { next_ms }, network);
+        twins.for_each(|queued| packer.add(&queued.frame, queued.late));
+        bytes + packer.finish()
     }
 
     /// Adds the new large frames to the parity, which goes when it is full or they have stopped coming.
@@ -153,9 +183,6 @@ impl SendQueue {
         outbox: &mut Outbox,
         network: &mut impl Network,
     ) -> usize {
-        if self.pace.is_lean {
-            return 0;
-        }
         let mut bytes = 0;
         let mut send = |closed: Option<OpenParity>| {
             if let Some(OpenParity { parity, payloads, .. }) = closed.filter(|_| !to.is_empty()) {
@@ -164,7 +191,7 @@ impl SendQueue {
                 bytes += message.len();
             }
         };
-        for queued in self.queue.iter().filter(|queued| queued.sends == 0 && queued.is_large()) {
+        for queued in self.queue.iter().filter(|queued| queued.sends == 0 && queued.cover == Cover::Parity) {
             let fresh = || OpenParity { parity: Parity::default(), payloads: Vec::new(), began: now };
             let open = self.parity.get_or_insert_with(fresh);
             open.parity.add(&queued.frame, queued.late, &mut open.payloads);
@@ -207,6 +234,28 @@ mod tests {
             }
         }
         [false, true].map(|is_patient| sent.0.iter().filter(|&&it| it == is_patient).count())
+    }
+
+    #[test]
+    fn large_frames_have_twins_only_if_they_are_urgent_and_too_few_for_a_quick_parity() {
+        let count = |urgency, spacing_us: u64| {
+            let address = ([127, 0, 0, 1], 1).into();
+            let mut queue = SendQueue::new(Pace::between_cities(&Tuning::default()));
+            let (mut outbox, mut sent) = (Outbox::new(address), Sent(Vec::new()));
+            for number in 0..30 {
+                let now = (Time::ZERO + Duration::from_micros(number * spacing_us), false);
+                let (position, payload) = (Position(number), [0; 600].into());
+                let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload };
+                queue.push(now, &frame, Lateness::default(), urgency);
+                queue.send(now, &[address], &mut outbox, &mut sent);
+            }
+            sent.0.len()
+        };
+        assert_eq!(
+            [Urgency::Urgent, Urgency::Patient, Urgency::Backup].map(|it| count(it, 2000)),
+            [60, 40, 30]
+        );
+        assert_eq!(count(Urgency::Urgent, 300), 40);
     }
 
     #[test]
