@@ -32,6 +32,15 @@ struct Victim {
     length_before: u64,
 }
 
+impl Victim {
+    fn await_growth(&self) {
+        eventually("the log grows", || {
+            segments(&self.folder).last() != Some(&self.segment)
+                || self.segment.metadata().unwrap().len() > self.length_before
+        });
+    }
+}
+
 fn signal(node: &NodeEntry, signal: Signal) {
     kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), signal).unwrap();
 }
@@ -171,6 +180,12 @@ impl Site {
             }
             Place::Newest | Place::NewestAfterRetention => true,
         });
+        // A majority is enough for the reply, and a log that has yet to save the purge has nothing to lose.
+        // One commit ends before the next begins, so a log that has grown twice has finished the first.
+        victims.iter().for_each(Victim::await_growth);
+        let ends: Vec<_> = self.folders().into_iter().map(victim).collect();
+        self.purge(&json!({"tags": ["one-more-commit"]}));
+        ends.iter().for_each(Victim::await_growth);
         (id, victims)
     }
 
