@@ -70,11 +70,12 @@ async fn a_node_is_born_into_a_partition_and_follows_the_schedule() {
     sender.say(&receiver, b"lost");
     sender.status_when(|status| status.traffic.datagrams_sent == 1).await;
 
-    // The clock's step shows when the sender has taken up the new schedule.
     let step = ClockFault { nodes: vec![0], at_ms: 0.0, for_ms: 1e9, ppm: 0.0, step_ms: 7.2e6 };
     Faults { zero: boot_time(), clocks: vec![step], ..Faults::default() }.write(&lab.config.faults).unwrap();
     let ahead = |node: &Running| node.node.clock.wall() > SystemTime::now() + Duration::from_secs(3600);
-    sender.status_when(|_| ahead(&sender)).await;
+    // The clock and the links each read the file again within this time, but not together.
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    assert!(ahead(&sender));
     sender.say(&receiver, b"healed");
     assert_eq!(receiver.hear().await, b"healed");
     assert!(!ahead(&receiver));
