@@ -67,6 +67,10 @@ impl<'a> Peer<'a> {
         peer
     }
 
+    pub fn without_demand(self) -> Self {
+        Self { child: None, ..self }
+    }
+
     /// A child says of the reader just what it would have told the origin.
     fn trusts(&self, address: IpAddr) -> bool {
         self.child.is_some() || self.trusted_proxies.iter().any(|network| network.contains(&address))

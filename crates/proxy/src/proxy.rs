@@ -120,7 +120,8 @@ impl Proxy {
         self.per_publisher.add(&site.publisher.id, [1, 0]);
         let mut read = Read::new(request, aim, site, peer, &self.fingerprinter)?;
         if is_purge {
-            read.headers = relay::headers(request, &read, peer.reader(headers));
+            // No child relays a purge, and a replayed demand must not earn an address in `purge_from`.
+            read.headers = relay::headers(request, &read, peer.without_demand().reader(headers));
             return Ok(Route::Relay(read.into()));
         }
         Ok(if is_cacheable { Route::Miss(read.into()) } else { Route::Pass(read.into()) })

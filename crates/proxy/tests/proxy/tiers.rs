@@ -5,7 +5,7 @@ use larkspur_runtime::boot_time;
 use larkspur_tier::{Holdings, Member, TierKey};
 use tokio::net::TcpListener;
 
-use crate::rig::{Asked, FINGERPRINTER, FRESH, Rig};
+use crate::rig::{Asked, FINGERPRINTER, FRESH, Rig, keys};
 
 async fn shielded() -> (Rig, TcpListener) {
     let shield = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -53,4 +53,14 @@ async fn the_origin_hears_of_the_reader_from_a_child_and_from_nobody_else() {
         let head = rig.read(&headers, "/", 200, FRESH).await.1.unwrap();
         assert_eq!([head.contains("192.0.2.7"), head.contains("proto: https")], [is_believed; 2]);
     }
+}
+
+#[tokio::test]
+async fn a_replayed_demand_cannot_claim_the_address_that_a_purge_came_from() {
+    let intake = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let purge_intakes = vec![format!("http://{}", intake.local_addr().unwrap()).parse().unwrap()];
+    let rig = Rig::with(Settings { purge_intakes, ..Settings::default() }).await;
+    let _sender = rig.send("PURGE", "/", &format!("{}\nX-Forwarded-For: 192.0.2.7", childs_demand()));
+    let head = Asked::read(intake.accept().await.unwrap().0).await.head;
+    assert!(head.contains(&keys().vouch([127, 0, 0, 1].into())), "{head}");
 }
