@@ -51,6 +51,8 @@ fn of_copy(copy: CopyView, history: &Listing, asked_ms: u64) -> Finding {
     let fetched_at = timestamp(asked_ms.saturating_sub(copy.fetched_ms_ago));
     let covers =
         |one: &Match| one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key));
+    // The history is searched after the slowest edge has answered, which can be seconds later.
+    let was_done = |purge: &Entry| purge.done && purge.done_at.is_none_or(|at| at <= timestamp(asked_ms));
     let cover = newest(history, covers);
     let by = cover.map(|(purge, one)| format!(" by {} ({})", purge.id, describe(one))).unwrap_or_default();
     let cover = cover.map(|(purge, _)| purge);
@@ -69,9 +71,9 @@ fn of_copy(copy: CopyView, history: &Listing, asked_ms: u64) -> Finding {
         (CopyState::Expired, ..) => {
             (Verdict::Expired, "the copy has expired, so the next read asks the origin".into(), None)
         }
-        (_, Some(purge), _) if !purge.done && purge.at > fetched_at => (
+        (_, Some(purge), _) if !was_done(purge) && purge.at > fetched_at => (
             Verdict::PurgePending,
-            format!("the copy is covered{by}, which has not reached this edge yet"),
+            format!("the copy is covered{by}, which had not reached this edge when it was asked"),
             cover,
         ),
         (.., Some((purge, one))) => {
@@ -126,4 +128,32 @@ fn missed(purge: &Entry, one: &Match) -> String {
 
 fn describe(one: &Match) -> String {
     if one.key.is_empty() { "everything".into() } else { format!("{} {}", one.kind, one.key) }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// For a copy that was fetched at 1 s and is served at 5 s, under a purge at 4 s that is done by now.
+    fn verdict(done_ms: u64) -> Verdict {
+        let copy = json!({"variant": [], "status": 200, "state": "served", "fetched_ms_ago": 4000,
+            "origin_age_s": 0, "tags": [], "omitted_tags": 0});
+        let purge = json!({"id": "1", "publisher": "p0", "at": timestamp(4000), "done": true,
+            "done_at": timestamp(done_ms), "from": "192.0.2.1", "intake": "lima", "api": "larkspur",
+            "understood": larkspur_history::Understood::default(),
+            "matches": [{"kind": "all", "key": "", "relation": "covers"}]});
+        let history =
+            json!({"purges": [purge], "kept_since": timestamp(0), "complete": true, "warnings": []});
+        let history = serde_json::from_value(history).unwrap();
+        of_copy(serde_json::from_value(copy).unwrap(), &history, 5000).verdict
+    }
+
+    #[test]
+    fn a_purge_that_was_done_only_after_the_edge_answered_does_not_blame_the_origin() {
+        assert!(verdict(6000) == Verdict::PurgePending);
+        // The gate knows better than two wall clocks.
+        assert!(verdict(4500) == Verdict::FetchedAfterPurge);
+    }
 }
