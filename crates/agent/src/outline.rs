@@ -6,11 +6,11 @@ use larkspur_shm::Writer;
 
 use crate::agent::Guard;
 
-pub fn look(gate: &Writer, guard: &Guard, Page { authority, target }: &Page) -> Holding {
+pub fn look(gate: &Writer, guard: &Guard, page @ Page { authority, target, .. }: &Page) -> Holding {
     let (publishers, Ok(host)) = (guard.publishers.current(), Host::parse(authority)) else {
         return Holding::UnknownHost;
     };
-    let Some(site) = publishers.by_host(host.as_str()) else { return Holding::UnknownHost };
+    let Some(site) = page.site(&publishers, host.as_str()) else { return Holding::UnknownHost };
     let (keys, url) = (guard.fingerprinter.publisher(&site.publisher.id), Url::from_request(host, target));
     // A copy is dead once any of its keys has left the index.
     let ages: Option<Vec<_>> = keys.implicit(&url).map(|key| gate.since_purge(key)).collect();

@@ -16,9 +16,9 @@ const MAX_TAG_BYTES: usize = 4 << 10;
 const MAX_VALIDATOR_BYTES: usize = 200;
 
 impl Proxy {
-    pub(crate) fn look(&self, Page { authority, target }: &Page) -> Holding {
+    pub fn look(&self, page @ Page { authority, target, .. }: &Page) -> Holding {
         let publishers = self.publishers.current();
-        let Some(site) = Host::parse(authority).ok().and_then(|host| publishers.by_host(host.as_str()))
+        let Some(site) = Host::parse(authority).ok().and_then(|host| page.site(&publishers, host.as_str()))
         else {
             return Holding::UnknownHost;
         };

@@ -1,5 +1,6 @@
 //! What an intake asks an edge for `larkspur explain`, and what it is told. Both are JSON, in [`crate::Calls`].
 
+use larkspur_publishers::{Publishers, Site};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -14,9 +15,18 @@ pub enum Inquiry {
 /// As a reader asks for it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Page {
+    /// The host's owner, by the intake's table.
+    pub publisher: String,
     /// The host, and perhaps a port.
     pub authority: String,
     pub target: String,
+}
+
+impl Page {
+    /// An edge whose table is behind may still hold the copies of the host's last owner, and must not show them.
+    pub fn site<'a>(&self, publishers: &'a Publishers, host: &str) -> Option<Site<'a>> {
+        publishers.by_host(host).filter(|site| site.publisher.id == self.publisher)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,7 +38,7 @@ pub struct EdgeView {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Holding {
-    /// The edge's table gives the host to nobody.
+    /// The edge's table gives the host to nobody, or to another publisher.
     UnknownHost,
     Copies(Vec<CopyView>),
     /// An agent sees only its gate. Its cache does not say what it stores or evicts.

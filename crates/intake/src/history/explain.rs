@@ -37,7 +37,7 @@ impl History {
                 asker.unwrap_or("any publisher")
             ))
         })?;
-        let inquiry = Inquiry::Page { page: as_read(&ticket.url)?, name: ticket.edge.clone() };
+        let inquiry = Inquiry::Page { page: as_read(&publisher, &ticket.url)?, name: ticket.edge.clone() };
         let mut warnings = Vec::new();
         let edges = self.edges(&ticket, &mut warnings).await?;
         let inquiry = &inquiry;
@@ -110,7 +110,10 @@ impl History {
                 return Err(Failure::NotFound("this intake knows of no edges in that city"));
             }
         } else if let Some(name) = &ticket.edge {
-            heads.retain(|(_, city)| name.starts_with(&format!("{}-", city_in_name(city))));
+            let name = name.to_ascii_lowercase();
+            heads.retain(|(_, city)| {
+                name.starts_with(&format!("{}-", city_in_name(city).to_ascii_lowercase()))
+            });
             if heads.is_empty() {
                 return Err(Failure::NotFound(
                     "that edge's name does not begin with a known city, so give the city too",
@@ -139,7 +142,7 @@ impl History {
 }
 
 /// Copies are stored by a request's exact spelling. A client escapes only what a request line cannot carry.
-fn as_read(url: &str) -> Result<Page, Failure> {
+fn as_read(publisher: &str, url: &str) -> Result<Page, Failure> {
     const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'"').add(b'<').add(b'>');
     let (host, port, target) =
         Url::split(url.as_bytes()).map_err(|cause| Failure::BadRequest(cause.to_string()))?;
@@ -151,7 +154,11 @@ fn as_read(url: &str) -> Result<Page, Failure> {
     let port =
         port.filter(|port| ![80, 443].contains(port)).map(|port| format!(":{port}")).unwrap_or_default();
     let slash = if target.starts_with('/') { "" } else { "/" };
-    Ok(Page { authority: format!("{host}{port}"), target: format!("{slash}{target}") })
+    Ok(Page {
+        publisher: publisher.into(),
+        authority: format!("{host}{port}"),
+        target: format!("{slash}{target}"),
+    })
 }
 
 fn carried_tags<'a>(views: impl Iterator<Item = &'a EdgeView>) -> Vec<Tag> {

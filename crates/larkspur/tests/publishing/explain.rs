@@ -15,7 +15,7 @@ fn explain_tells_why_an_edge_serves_a_copy_and_changes_nothing() {
     assert_eq!(name, edge.name);
     let purge = |body| site.purge_at(0, 0, "wait=applied", body);
     let explain = |url: &str, verdict: &str, purge: Option<&str>, words: &str| -> Value {
-        let (status, answer) = site.ask(1, 0, "/v1/explain", &[("url", url), ("edge", &name)]);
+        let (status, answer) = site.ask(1, 0, "/v1/explain", &[("url", url), ("edge", &name.to_uppercase())]);
         let finding = &answer["edges"][0]["findings"][0];
         assert_eq!(
             (status, &finding["verdict"], finding["purge"].as_str()),

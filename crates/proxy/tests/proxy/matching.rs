@@ -1,6 +1,7 @@
 //! A purge reaches every copy that it names, and no other.
 
 use larkspur_keys::{Host, Prefix};
+use larkspur_service::inquiry::{Holding, Page};
 
 use crate::rig::{FRESH, Rig, keys, publishers, tag, url};
 
@@ -126,4 +127,19 @@ async fn tags_written_for_varnish_can_be_purged_and_stay_hidden() {
         rig.purge(tag(name), false);
     }
     rig.miss("/", FRESH, "page").await;
+}
+
+#[tokio::test]
+async fn an_edge_that_has_yet_to_learn_of_a_hosts_new_owner_does_not_show_it_the_old_copies() {
+    let rig = Rig::new().await;
+    rig.miss("/", FRESH, "page").await;
+    let look = |publisher: &str| {
+        rig.proxy.look(&Page {
+            publisher: publisher.into(),
+            authority: "p0.example".into(),
+            target: "/".into(),
+        })
+    };
+    assert!(matches!(look("p0"), Holding::Copies(copies) if copies[0].tags == ["t"]));
+    assert!(matches!(look("p1"), Holding::UnknownHost));
 }
