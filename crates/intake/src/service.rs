@@ -199,7 +199,7 @@ impl Service {
     pub async fn admit_search(&self, publisher: &Publisher) -> Result<impl Send, Failure> {
         self.admit_question(publisher).await?;
         let _place = self.admission.park(publisher).ok_or(Failure::TooManyQuestions)?;
-        self.history.turn(&publisher.id).await
+        self.history.turns.take(&publisher.id).await
     }
 
     /// `None` if the history cannot tell promptly.

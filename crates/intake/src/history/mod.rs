@@ -9,5 +9,6 @@ mod explain;
 mod listing;
 pub mod messages;
 mod peers;
+mod turns;
 
 pub(crate) use peers::History;

@@ -1,7 +1,6 @@
 //! Each intake records what it takes, and the next intake in the list keeps a copy. A search asks them all.
 //! They copy each other's census in the same way.
 
-use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,13 +14,13 @@ use larkspur_protocol::{PeerStatus, PurgeId};
 use larkspur_runtime::{Machine, Protocol, Report};
 use larkspur_service::pool::Pool;
 use larkspur_service::{Calls, LivePublishers};
-use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use super::turns::Turns;
 use crate::census::Census;
 use crate::failure::Failure;
 use crate::id::IdKey;
@@ -33,11 +32,8 @@ const SHORT_PATIENCE: Duration = Duration::from_millis(700);
 /// After this, a copier asks afresh, since the other intake may have moved.
 const COPY_PATIENCE: Duration = Duration::from_secs(2);
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
-const TURN_PATIENCE: Duration = Duration::from_secs(10);
 const CENSUS_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_FINDS: usize = 128;
-/// Publishers share so many queues.
-const TURNS: usize = 256;
 
 /// In postcard. A later release may add variants, which an earlier one answers with nothing.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +46,7 @@ enum Question {
 
 pub struct History {
     pub recorder: Recorder,
+    pub turns: Turns,
     pub(super) census: Arc<Census>,
     pub(super) calls: Calls,
     pub(super) protocol: Protocol<IntakeMachine>,
@@ -58,7 +55,6 @@ pub struct History {
     /// Of the intakes, in order.
     pub(super) cities: Vec<String>,
     own: u8,
-    turns: Vec<Mutex<()>>,
     finds: Pool<String>,
 }
 
@@ -90,7 +86,7 @@ impl History {
             ids: IdKey::derive(&node.fingerprint_key),
             cities,
             own,
-            turns: (0..TURNS).map(|_| Mutex::default()).collect(),
+            turns: Turns::default(),
             finds: Pool::new(MAX_FINDS),
         });
         let previous = history.after(own, history.cities.len() - 1);
@@ -162,12 +158,6 @@ impl History {
 
     fn is_up(&self, index: u8, intake: &PeerStatus) -> bool {
         index == self.own || intake.is_heard()
-    }
-
-    /// One question costs every intake some work, so each publisher has one in progress at a time.
-    pub async fn turn(&self, publisher: &str) -> Result<MutexGuard<'_, ()>, Failure> {
-        let queue = &self.turns[FxBuildHasher.hash_one(publisher) as usize % TURNS];
-        timeout(TURN_PATIENCE, queue.lock()).await.map_err(|_| Failure::TooManyQuestions)
     }
 
     pub(super) async fn search(&self, query: &Query) -> Result<Outcome, Failure> {
