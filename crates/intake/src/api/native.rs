@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join;
 use http::{Method, StatusCode};
 use larkspur_history::{Api, Understood};
 use larkspur_protocol::{MAX_REQUEST_PURGES, Receipt, Refusal};
@@ -89,9 +90,9 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         let publisher = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
         let (text, wait) = (String::from_utf8_lossy(text), parse_wait(query)?);
         let id = Box::pin(service.look_up(&publisher, &text)).await?;
-        let understood = Box::pin(service.understood(&publisher, id)).await;
-        let receipt = Box::pin(service.receipt(&publisher, id, wait)).await.ok_or(Refusal::Overloaded)?;
-        Ok(progress(text.into(), understood, receipt, wait))
+        let both = join(service.understood(&publisher, id), service.receipt(&publisher, id, wait));
+        let (understood, receipt) = Box::pin(both).await;
+        Ok(progress(text.into(), understood, receipt.ok_or(Refusal::Overloaded)?, wait))
     } else if path == b"/v1/explain" {
         require_method(head, "GET")?;
         Box::pin(questions::explain(service, head, query)).await
