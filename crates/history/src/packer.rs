@@ -1,7 +1,7 @@
 //! Packs records into rows. A row for each request would cost the intake more than the purge does.
 //!
 //! Records go to disk within moments, all publishers together, as a tail. Once a minute they are filed again, in
-//! a row for each publisher, and the tails are dropped. A publisher that sends a great deal gets its own rows at once.
+//! a row for each publisher, and the tails are dropped. A publisher that sends a great deal gets its own rows instead.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::row::{Lane, MAX_SPAN_MS, Range, Row, Source, owner};
 const QUIET_BYTES_PER_S: u64 = 16 << 10;
 const QUIET_BURST: Duration = Duration::from_secs(16);
 const FULL_ROW_BYTES: usize = 256 << 10;
+/// Each row of a publisher's own rewrites pages of two indexes, which costs more than its data does.
+const BULK_INTERVAL_MS: u64 = 500;
 const DONE_INTERVAL_MS: u64 = 1000;
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ pub(crate) struct Packer {
     out: Sealer,
     accounts: FxHashMap<String, Account>,
     bulk: FxHashMap<String, Block>,
+    bulk_sealed_ms: u64,
     tail: Block,
     done: Block,
     done_through: u64,
@@ -102,6 +105,7 @@ impl Packer {
             out,
             accounts,
             bulk,
+            bulk_sealed_ms: 0,
             tail,
             done,
             done_through,
@@ -152,10 +156,15 @@ impl Packer {
         }
     }
 
-    /// Rows for every record so far. With `is_urgent`, they also have every time of being done.
+    /// Rows for every quiet record so far. With `is_urgent`, they have every record and every time of being done.
     pub fn take_rows(&mut self, now_ms: u64, most_unfiled_bytes: usize, is_urgent: bool) -> Vec<Row> {
         self.file_if_due(now_ms, most_unfiled_bytes);
-        self.seal_newest();
+        self.out.seal(Lane::Quiet, owner::TAIL, &mut self.tail);
+        // All at once, so that whatever a crash loses is newer than the last row.
+        let has_full_row = self.out.rows.iter().any(|row| row.source.lane() == Lane::Bulk);
+        if is_urgent || has_full_row || now_ms.abs_diff(self.bulk_sealed_ms) >= BULK_INTERVAL_MS {
+            self.seal_bulk(now_ms);
+        }
         if !self.done.bytes.is_empty()
             && (is_urgent || now_ms.abs_diff(self.done_sealed_ms) >= DONE_INTERVAL_MS)
         {
@@ -177,8 +186,8 @@ impl Packer {
         std::mem::take(&mut self.out.rows)
     }
 
-    fn seal_newest(&mut self) {
-        self.out.seal(Lane::Quiet, owner::TAIL, &mut self.tail);
+    fn seal_bulk(&mut self, now_ms: u64) {
+        self.bulk_sealed_ms = now_ms;
         self.bulk.iter_mut().for_each(|(publisher, block)| self.out.seal(Lane::Bulk, publisher, block));
     }
 
@@ -189,7 +198,7 @@ impl Packer {
         }
         self.filed_ms = now_ms;
         self.tail.bytes.clear();
-        self.seal_newest();
+        self.seal_bulk(now_ms);
         self.bulk.clear();
         // In the order of the indexes, so that each of their pages is written once.
         let mut accounts: Vec<_> = self.accounts.iter_mut().collect();
