@@ -229,6 +229,7 @@ impl Node {
     }
 
     pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
+        self.multicast.notice_own_ask(&ask);
         ask.subscribe.relays = ask.profile.is_none() && self.multicast.is_busy_relay();
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }

@@ -26,7 +26,7 @@ use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::{Arrival, Streams};
-use crate::timing::{FRAME_FRESH_FOR, HOUSEKEEPING_INTERVAL};
+use crate::timing::{FRAME_FRESH_FOR, HOUSEKEEPING_INTERVAL, PARENT_LINGERS_FOR};
 use crate::wire::{Ask, Body, Digest, Lateness, Pull};
 use pace::Pace;
 use push::Push;
@@ -43,6 +43,7 @@ pub(crate) struct Multicast {
     push: Push,
     puller: Puller,
     responder: Responder,
+    lean_since: Option<Time>,
     is_sparse: bool,
     sparse_frames_per_s: f64,
     /// Those that came since the last housekeeping.
@@ -55,6 +56,7 @@ impl Multicast {
             push: Push::new(),
             puller: Puller::new(tuning),
             responder: Responder::new(tuning),
+            lean_since: None,
             is_sparse: false,
             sparse_frames_per_s: tuning.sparse_frames_per_s.into(),
             fresh_frames: 0,
@@ -105,7 +107,14 @@ impl Multicast {
             // Datagrams are dear from the first moment of a burst.
             self.is_sparse &=
                 (self.fresh_frames as f64) < self.sparse_frames_per_s * HOUSEKEEPING_INTERVAL.as_secs_f64();
-            self.push.enqueue((now, self.is_sparse), &arrival.frame, Lateness::new(arrival.late));
+            // Until its children have left, they would keep the news that sends them away from getting out.
+            let feeds_cities = self.lean_since.is_none_or(|since| now - since > PARENT_LINGERS_FOR);
+            self.push.enqueue(
+                (now, self.is_sparse),
+                &arrival.frame,
+                Lateness::new(arrival.late),
+                feeds_cities,
+            );
         }
     }
 
@@ -114,6 +123,13 @@ impl Multicast {
         // When traffic is sparse, a spare parent covers the first.
         let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()));
         self.puller.hear_push(now, new, next, streams);
+    }
+
+    /// Takes an ask of this node's own. A head's first for a lean push shows that its link has just choked.
+    pub fn notice_own_ask(&mut self, ask: &Ask) {
+        if ask.subscribe.streams != 0 && ask.profile.as_ref().is_some_and(|it| it.intake().is_none()) {
+            self.lean_since = ask.subscribe.lean.then(|| self.lean_since.unwrap_or(ask.nonce.sent));
+        }
     }
 
     pub fn notice_repair(&mut self, new_frames: u64) {

@@ -114,9 +114,17 @@ impl Push {
         });
     }
 
-    pub fn enqueue(&mut self, (now, is_sparse): (Time, bool), frame: &Frame, late: Lateness) {
+    pub fn enqueue(
+        &mut self,
+        (now, is_sparse): (Time, bool),
+        frame: &Frame,
+        late: Lateness,
+        feeds_cities: bool,
+    ) {
         let fed = |wants: Subscription| if is_sparse { wants.streams } else { wants.streams & !wants.spare };
-        for group in self.groups.iter_mut().filter(|group| fed(group.wants) >> frame.stream & 1 == 1) {
+        let groups =
+            self.groups.iter_mut().filter(|group| feeds_cities || !group.queue.pace().is_between_cities);
+        for group in groups.filter(|group| fed(group.wants) >> frame.stream & 1 == 1) {
             group.queue.push((now, is_sparse), frame, late, urgency(group.wants, frame.stream));
             self.due = self.due.min(group.queue.due());
         }
