@@ -68,3 +68,5 @@ With CPU time charged, except in the rows marked "free". `flood` ran for 1 s.
 - `sparse` is 3 ms slower at p50 and 0.8 ms at p95, and `regional-loss` has a longer tail. One parity in four is probably too little at 30% loss.
 - `slow-servers` is no better. In three seeds 8, 27 and 3 healthy servers missed the promise, against 3, 20 and 8 before, and the pooled p99.9 was worse in two. A slow server still stays head.
 - A plan is worked out on the intake's protocol thread, every second. Its cost there, and all of this on real processes, is unmeasured.
+
+[link-health.md](link-health.md) takes up the sender's rate, and [calm-gossip.md](calm-gossip.md) the cost of planning.

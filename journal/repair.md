@@ -54,3 +54,5 @@ Those gains came from the simulator, where no node is ever slow. Timing real pro
 
 A late parent looked like a lossy one, every retry was answered, and the answers made everyone later. The damping cost the simulator's worst server 38 ms at p99.9 in 3 s of `burst`, and nothing at p95.
 It also exposed a bug, which a fault test caught: an edge that was always a little behind took the last resort (9249c52).
+
+[loss-timer.md](loss-timer.md) replaces these triggers and dampers.
