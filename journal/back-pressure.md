@@ -1,0 +1,49 @@
+# Closing the loop from the push to admission
+
+## The problem
+
+Each intake admitted 250,000 purges a second, whatever the push could carry. A refused request goes to the next intake, so three publishers could be admitted at all seven. In `overload` that was a collapse:
+0.3% of purges were acknowledged ([honest-lab.md](honest-lab.md)). The same limit refused half of `flood`. And a request over its rate waited up to 1 s before it left, which is a late purge.
+
+All figures are simulated on the measured world, 150 servers, one run each, with 10% loss. "Others" is the p95 in ms of the publishers that do not flood, before and during the flood.
+
+## Hold the reply, not the purge
+
+A client that waits for its reply is paced just as well if the reply is late. So the purge now leaves at once. That also takes a second of dead time out of any control loop, since held requests would have gone on
+leaving at the old rate. The price is that a client which does not wait can send its whole second of debt at once. So the intake has one more bucket, of 50 ms, and while that is overdrawn it refuses publishers that are far ahead of their rate.
+
+## What to measure
+
+| Signal | Verdict |
+|---|---|
+| The time to a receipt | Not built. It follows the slowest server, so one thin city would slow the world. |
+| Loss | Not built. The design load has 10% of it. |
+| Mean delay at each head | Not built. Jitter and repairs raise it with no queue. |
+| **The least delay in 100 ms, over the path's own**, as CoDel and LEDBAT have it | Kept. It needs no agreement of clocks. |
+
+## One loop or seven
+
+`thin-fleet` gives every city 200 Mbit/s, and offers 300,000 a second, which the limits admit.
+
+| Design | Others | Pooled p95 / p99.9 | Servers missing `fast` | Other failures |
+|---|---|---|---|---|
+| No loop, with the limit shared among intakes | 120 → 414 | 646 / 7,475 | 150 | `accepts`, `not-hiding` |
+| A loop for each stream, cut by a fifth when a third of cities complain (b456637) | 120 → 139 | 202 / 773 | 136 | |
+| **One estimate for the network, cut by 15 to 50% on the median city** | 120 → 126 | 139 / 434 | 21 | |
+| The same, two more seeds | 120 → 124, 124 | 142 / 338, 139 / 320 | 54, 40 | |
+| The same, with the push as it was at 5688fb3 | 122 → 125 | 138 / 245 | 10 | |
+
+I expected seven loops to share as TCP flows do. But a flood spills from intake to intake, and each newcomer began with no estimate, so the overshoot came seven times. Now every head tells every intake.
+
+## Wrong guesses
+
+- **A third of cities as the threshold.** Asia is a quarter of them, and 30 ms of jitter there with one thin city elsewhere refused 1% of a 200,000/s load. The median does not.
+- **Intakes can share by the rates that they see.** With the last interval's rates, all seven filled the same lull, and took 680,000 a second under a limit of 600,000. Each rate now falls slowly.
+- **A frame behind a gap is queueing.** Repairing half a second of lost frames then halved the allowance twice, and so did a region's return from a split. A gap now counts only after 2.5 s, and a head that is catching up reports nothing.
+
+## What is left
+
+- The first second of a flood on a thin fleet fills its queues before any report is back, and that is when servers miss. Starting low would cure it, but then `flood` would be refused for its first seconds.
+- A publisher's own limit is still each intake's, so one that retries elsewhere gets a multiple of it while there is room.
+- The network is never held below 50,000 a second, even if it cannot carry that.
+- Only heads report. Slow relays lose their roles instead.
