@@ -134,3 +134,8 @@ fn a_burst_fits_through_a_thin_link_at_its_intake() {
     let latency = &run.report.latency;
     assert!(latency.latency_ms.p95.0 <= latency.floor_ms.p95.0 + 8.0, "{}", run.report);
 }
+
+#[test]
+fn a_transit_city_whose_link_carries_twice_the_purges_keeps_the_promise() {
+    small("thin-city", 160, 5.0, 40_000.0).passes(&["fast"]);
+}
