@@ -108,7 +108,7 @@ impl<'a> Order<'a> {
         publishers: &Publishers,
         keys: PublisherKeys,
     ) -> Result<Purges, Failure> {
-        let text = KeyList::default();
+        let mut text = KeyList::with_capacity(self.keys.iter().map(|(_, key)| key.len() + 2).sum());
         let mut purges = Vec::with_capacity(self.size());
         for (index, (kind, key)) in self.keys.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
@@ -118,6 +118,7 @@ impl<'a> Order<'a> {
             let mut push = |key: &Parsed| {
                 if key.host().is_none_or(|host| publishers.is_owner(publisher, host)) {
                     purges.push(Purge::new(key.fingerprint(&keys), self.soft));
+                    key.write(&mut text);
                 }
             };
             push(&parsed);
@@ -177,7 +178,6 @@ impl Parsed {
         })
     }
 
-    #[expect(dead_code)]
     fn write(&self, list: &mut KeyList) {
         match self {
             Self::Url(url) => list.push_url(url),

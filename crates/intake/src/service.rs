@@ -126,13 +126,15 @@ impl Service {
             self.admit(publisher, body, translate).await?;
         let understood =
             keys.understood(soft, if api == Api::Larkspur { REPLY_KEY_BYTES } else { HEADER_KEY_BYTES });
+        let (token, from) = (publisher.token.map(|token| token.id_bytes()), publisher.address);
+        let request = Request { publisher: publisher.id.clone(), token, from, api, soft, keys };
         let count = purges.len();
         let admitted = self.clock.now();
         if purges.len() > MAX_REQUEST_PURGES {
             // Aliases can double a request. A stream is applied in order, so the last ID speaks for both parts.
             Box::pin(self.save(publisher, purges.split_off(MAX_REQUEST_PURGES), None, &verdict)).await?;
         }
-        let id = self.save(publisher, purges, None, &verdict).await?;
+        let id = self.save(publisher, purges, Some(request), &verdict).await?;
         tally.saved = count;
         // Slowing the reply paces a client just as well, and the purge itself is not late.
         self.hold_back(admitted, &verdict).await;

@@ -75,7 +75,7 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
         let Acknowledged { id, text, understood } =
             service.purge(&publisher, Api::Larkspur, body, translate).await?;
         if wait.is_none() {
-            return Ok(json_reply(StatusCode::OK, &Saved { id: text, understood: None }));
+            return Ok(json_reply(StatusCode::OK, &Saved { id: text, understood: Some(understood) }));
         }
         // The purge is saved, so even with no receipt the reply must give its ID.
         let unknown = Receipt { done: false, applied: 0, barred: 0, pending: 0, lagging: Vec::new() };
