@@ -21,7 +21,9 @@ fn trial_for(bug: Bug) -> (Trial, &'static str) {
             (trial.intakes("kill", 5.5..6.5, &["all"]), "never-lost")
         }
         Bug::TrustDelayedConfirmation => {
-            (trial.fault("delay", 2.0..30.0, "where = 'oc', ms = 13000"), "bounded-staleness")
+            // A round trip takes 26 s, and only after that do late confirmations keep coming.
+            let trial = Trial::lasting(60).args(|args| args.servers = Some(16));
+            (trial.fault("delay", 2.0..60.0, "where = 'oc', ms = 13000"), "bounded-staleness")
         }
         Bug::IgnoreFetchInFlight => (trial, "no-going-back"),
         Bug::FlushOnHeal => (trial.cut_off(2.0..25.0, &["eu"]), "no-over-purge"),
