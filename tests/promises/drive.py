@@ -21,7 +21,7 @@ from origin import Origin
 from privacy import Privacy
 from record import Phase, Recorder, Run
 from table_load import TABLE_SIZE, TableLoad
-from workload import Workload
+from workload import BULK, Workload
 
 TOPICS = ["dialects", "privacy", "table"]
 
@@ -131,7 +131,7 @@ async def drive_upgrade(args: argparse.Namespace, origin: Origin) -> None:
             upgrades, start = upgrade.Upgrades(deployment, workload.clients), workload.now()
             await getattr(upgrades, args.upgrade)()
             if await end_phase(f"upgrade {args.upgrade}", start, workload):
-                await upgrades.recall(before=start)
+                await upgrade.recall(workload.clients, start, upgrades.segments)
                 table = TableLoad(workload, args.binary, deployment.folder, origin_url)
                 await start_topics(args.topics, workload, table)
                 await asyncio.sleep(10)
@@ -143,13 +143,27 @@ async def drive_upgrade(args: argparse.Namespace, origin: Origin) -> None:
 async def drive_deployed(args: argparse.Namespace, origin: Origin) -> None:
     host, _, port = args.origin.rpartition(":")
     await origin.listen(host, int(port))
-    async with under_load(json.loads(args.cluster.read_text()), origin, args) as workload:
+    cluster, topics = json.loads(args.cluster.read_text()), ["upgrade"] * bool(args.upgraded_after)
+    async with under_load(cluster, origin, args, topics=topics) as workload:
+        clients, unready = workload.clients, set[str]()
+
+        async def burst() -> None:
+            """Through the first intake that is ready, as a publisher that fails over would send it."""
+            while workload.now() < args.seconds:
+                intake = min(clients.intakes, key=lambda name: name in unready)
+                await workload.flood(intake, BULK, args.burst, 1)
+
+        if args.burst:
+            clients.spawn(burst())
+        sweep = None
         while (start := workload.now()) < args.seconds:
-            await asyncio.sleep(2)
+            await asyncio.sleep(1)
+            unready = set(await clients.unready())
             # Only when all are ready, so that no unconfirmed edge replaces the evidence.
-            if not await workload.clients.unready():
-                await workload.sweep()
-        await end_phase("faults from outside", start, workload)
+            if not unready and (not sweep or sweep.done()):
+                sweep = clients.spawn(workload.sweep())
+        if await end_phase("faults from outside", start, workload) and args.upgraded_after:
+            await upgrade.recall(clients, args.upgraded_after, {})
 
 
 def main() -> None:
@@ -176,6 +190,10 @@ def main() -> None:
     deployed = parser.add_argument_group("with --cluster")
     deployed.add_argument("--origin", default="127.0.0.1:8000", help="where the origin listens")
     deployed.add_argument("--seconds", type=float, default=300)
+    deployed.add_argument("--burst", type=int, default=0, metavar="KEYS_PER_S", help="more load, throughout")
+    deployed.add_argument(
+        "--upgraded-after", type=float, metavar="SECONDS", help="you will upgrade it, no sooner than this"
+    )
     args = parser.parse_args()
     if not (args.cluster or args.binary) or bool(args.upgrade) != bool(args.released):
         parser.error("give --binary or --cluster, and --released together with --upgrade")

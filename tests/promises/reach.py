@@ -8,7 +8,9 @@ from collections.abc import Callable
 
 from record import Fault, Run
 
-RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss")
+RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss", "era")
+# They leave a node running, but perhaps unable to keep up.
+HINDRANCES = ("pause", "full_disk", "thin_link")
 # The time that docs/lab.md gives a process to start, and an intake to recover.
 RESTART_S = 3
 # The loss up to which speed is promised.
@@ -89,7 +91,7 @@ class Reach:
         grave = [
             fault
             for fault in faults
-            if fault.kind in (*RESTARTS, "pause")
+            if fault.kind in (*RESTARTS, *HINDRANCES)
             or fault.loss_percent > FAIR_LOSS_PERCENT
             or fault.delay_s
             or abs(fault.ppm) > SLEW_PPM

@@ -173,7 +173,8 @@ class Recall:
     status: int
     done: bool
     log_damage: float
-    segments_kept: bool  # The intake's segments still begin with every byte that the earlier release wrote.
+    # The intake's segments still begin with every byte that the earlier release wrote. None on another machine.
+    segments_kept: bool | None
 
 
 @dataclass
@@ -191,6 +192,7 @@ class Fault:
     loss_percent: float = 0
     delay_s: float = 0
     ppm: float = 0
+    kept: list[str] = field(default_factory=list)  # The nodes whose copies must outlive it.
 
 
 @dataclass

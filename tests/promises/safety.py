@@ -259,7 +259,7 @@ def upgrade_keeps_purges(history: History) -> Finding:
     finding = Finding()
     for recall in history.all(Recall):
         finding.judge(
-            recall.done and recall.segments_kept and not recall.log_damage,
+            recall.done and recall.segments_kept is not False and not recall.log_damage,
             recall,
             history.purges[recall.purge],
         )

@@ -121,33 +121,33 @@ class Upgrades:
         self.wipes = True
         await self.intakes_at_once()
 
-    async def recall(self, before: float) -> None:
-        """Asks every intake about the last purges that each acknowledged as the earlier release."""
-        newest = {
-            (purge.intake, purge.number % 3): (purge, id)
-            for purge, id in self.clients.purge_ids
-            if purge.end < before
-        }
 
-        async def ask(intake: str) -> None:
-            metrics = (await self.clients.admin[intake].ask("/metrics")).body.decode()
-            damage = float(re.findall(r"^larkspur_intake_log_damage\S* (\S+)", metrics, re.MULTILINE)[0])
-            old = self.segments[intake]
-            kept = bool(old) and all(
-                file.exists() and file.read_bytes().startswith(old[file]) for file in old
-            )
-            path = "/{}?wait=applied&timeout_s=25"
-            replies = await asyncio.gather(
-                *(
-                    self.clients.ask_intake(intake, purge.host, path.format(id))
-                    for purge, id in newest.values()
-                )
-            )
-            for (purge, _), reply in zip(newest.values(), replies, strict=True):
-                done = reply.status == 200 and json.loads(reply.body)["done"]
-                self.clients.recorder.add(Recall(purge.number, intake, reply.status, done, damage, kept))
+async def recall(clients: Clients, before: float, segments: dict[str, dict[Path, bytes]]) -> None:
+    """Asks every intake about the last purges that each acknowledged as the earlier release."""
+    newest = {
+        (purge.intake, purge.number % 3): (purge, id)
+        for purge, id in clients.purge_ids
+        if purge.end < before
+    }
 
-        await asyncio.gather(*map(ask, self.clients.intakes))
+    async def ask(intake: str) -> None:
+        metrics = (await clients.admin[intake].ask("/metrics")).body.decode()
+        damage = float(re.findall(r"^larkspur_intake_log_damage\S* (\S+)", metrics, re.MULTILINE)[0])
+        kept = None
+        if (old := segments.get(intake)) is not None:
+            kept = bool(old) and all(file.exists() and file.read_bytes().startswith(old[file]) for file in old)
+        path = "/{}?wait=applied&timeout_s=25"
+        replies = await asyncio.gather(
+            *(
+                clients.ask_intake(intake, purge.host, path.format(id))
+                for purge, id in newest.values()
+            )
+        )
+        for (purge, _), reply in zip(newest.values(), replies, strict=True):
+            done = reply.status == 200 and json.loads(reply.body)["done"]
+            clients.recorder.add(Recall(purge.number, intake, reply.status, done, damage, kept))
+
+    await asyncio.gather(*map(ask, clients.intakes))
 
 
 ORDERS = ["intakes_first", "edges_first", "intakes_at_once", "losing_the_logs"]

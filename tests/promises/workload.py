@@ -13,6 +13,7 @@ MAIN, NEIGHBOUR, BULK, GREEDY = (f"p{index}.example" for index in range(4))
 # The rest take turns at being purged whole.
 PUBLISHERS = 200
 FLOOD_REQUESTS_PER_S = 40
+SLEEPERS = 20
 Story = Callable[[], Coroutine[Any, Any, None]]
 
 
@@ -38,10 +39,16 @@ class Workload:
                 (f"{GREEDY}/logo", ["filler"]),
             ]
         ]
+        # Only sweeps read them, so no read in a fault can replace a copy that should have outlived it.
+        self.sleepers = [
+            origin.publish(Page(f"{MAIN}/asleep/{index}", [f"asleep-{index}"], bystander=True))
+            for index in range(SLEEPERS)
+        ]
 
     def start(self) -> None:
         spawn = self.clients.spawn
         spawn(self.clients.watch_machine())
+        spawn(self.read_everywhere(self.sleepers, "sleeper"))
         for edge in self.clients.edges:
             spawn(self.clients.watch_edge(edge))
             spawn(self.keep_reading(edge, self.bystanders, "bystander"))
@@ -237,3 +244,4 @@ class Workload:
         urls = [url for acknowledged, url in self.unswept if acknowledged < due]
         self.unswept = [(acknowledged, url) for acknowledged, url in self.unswept if acknowledged >= due]
         await asyncio.gather(*(self.read_everywhere(urls[lane::3], "sweep") for lane in range(3)))
+        await self.read_everywhere(self.sleepers, "sleeper")
