@@ -133,6 +133,7 @@ fn may_be_dated_on_arrival(evidence: &Evidence, reread: &Reread) -> bool {
             let kept_away = |gap: &Range<Micros>| {
                 gap.start <= fetched_us
                     && due_us + LONGEST_REQUEST_US >= gap.start
+                    && due_us < gap.end
                     && fetched_us < gap.end + CATCH_UP_US
             };
             due_us <= fetched_us && standing.absences().any(kept_away)

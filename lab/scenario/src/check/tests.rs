@@ -163,11 +163,14 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
     let restart_all = || fault("fault='kill', where='all', role='intake'", 10, 1);
     let cut_off = || fault("fault='partition', sides=[['frankfurt'], ['rest']]", 5, 45);
     let away = |for_s| stop("kill", "chicago", 10, for_s);
+    let hurry = |ppm| fault(&format!("fault='clock_rate', where='tokyo-intake', ppm={ppm}"), 10, 20);
     let cities = ["washington", "chicago", "frankfurt", "london", "tokyo"];
     for (case, intakes, faults, is_excused) in [
         ("one is dead", 5, vec![restart_all(), away(40)], true),
         ("one is cut off", 5, vec![restart_all(), cut_off()], true),
         ("it returns in time", 5, vec![restart_all(), away(20)], false),
+        ("a slew does not end the wait", 5, vec![restart_all(), away(15), hurry(83_333)], false),
+        ("a racing clock does", 5, vec![restart_all(), away(15), hurry(1_000_000)], true),
         ("one is dead and one cut off", 5, vec![restart_all(), away(40), cut_off()], true),
         ("half are left", 4, vec![restart_all(), away(40), cut_off()], false),
         (
@@ -201,11 +204,11 @@ fn a_late_purge_spares_a_copy_fetched_after_it_but_not_one_in_doubt() {
 
 #[test]
 fn behind_a_shield_only_a_purge_that_a_split_kept_away_counts_from_its_arrival() {
-    for (faults, violations) in [(&[SPLIT][..], 0), (&[], 1)] {
+    for (faults, purged_s, violations) in [(&[SPLIT][..], 20.0, 0), (&[], 20.0, 1), (&[SPLIT], 60.0, 1)] {
         let mut story = Story::new(faults);
         story.record.children = story.plan.world.select(FAR).unwrap();
-        story.purge(INTAKE, 20.0);
-        story.fetch(FAR, PAGE, 23.0);
+        story.purge(INTAKE, purged_s);
+        story.fetch(FAR, PAGE, purged_s + 3.0);
         story.fetch(FAR, PAGE, 85.0);
         assert_eq!(story.verdict("no-over-purge").1, violations);
     }

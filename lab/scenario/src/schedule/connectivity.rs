@@ -177,12 +177,16 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             let since =
                 wait.take().filter(|wait| now - wait.end < UNNOTICED_US).map_or(now, |wait| wait.start);
             *wait = Some(since..until);
-            let is_hurried = faults.iter().any(|fault| {
-                matches!(fault.action(), Some(NodeFault::ClockRate { ppm }) if ppm > 0.0)
-                    && fault.affected.contains(&intake)
-                    && fault.overlaps(since, until)
-            });
-            let due_us = if is_hurried { now } else { since + MISSING_INTAKES_WAIT_US };
+            // A fast clock shortens the wait by its own rate, and no more.
+            let gain: f64 = faults
+                .iter()
+                .filter(|fault| fault.affected.contains(&intake) && fault.overlaps(since, until))
+                .filter_map(|fault| match fault.action() {
+                    Some(NodeFault::ClockRate { ppm }) => Some(ppm.max(0.0) / 1e6),
+                    _ => None,
+                })
+                .sum();
+            let due_us = now.max(since + (MISSING_INTAKES_WAIT_US as f64 / (1.0 + gain)) as Micros);
             if due_us <= until {
                 result.first_era_us = result.first_era_us.or(Some(due_us)).min(Some(due_us));
                 // An era ends every epoch, so an intake that is cut off from it recovers again when it returns.
