@@ -9,27 +9,39 @@ from pathlib import Path
 
 import liveness
 import record
+import restart_checks
 import safety
 import table_checks
 from history import Finding, History
 
 Check = Callable[[History], Finding]
-# By the topic that a run must have had.
+# By the topic, phase or kind of fault that a run must have had.
 SAFETY: dict[str, list[Check]] = {
     "": [*safety.CHECKS],
     "dialects": [safety.a_200_purges],
     "privacy": [safety.no_shared_page],
     "table": [*table_checks.SAFETY],
     "upgrade": [safety.upgrade_keeps_purges],
+    "kept": [restart_checks.copies_kept],
+    "history_after_wipe": [restart_checks.history_lists_all],
+}
+# Their limits are long enough for a busy machine.
+RECOVERY: dict[str, list[Check]] = {
+    "": [liveness.recovers_unaided],
+    "era": [restart_checks.any_majority_serves],
 }
 LIVENESS: dict[str, list[Check]] = {
     "": [*liveness.CHECKS],
+    "lossy": [liveness.only_the_heavy_are_slowed],
+    "heads_leave": [restart_checks.leaving_delays_no_receipt],
     "table": [*table_checks.LIVENESS],
 }
 
 
 def for_topics(checks: dict[str, list[Check]], history: History) -> list[Check]:
-    return [check for topic in ["", *history.run.topics] for check in checks.get(topic, [])]
+    had = {"", *history.run.topics, *(phase.name for phase in history.all(record.Phase))}
+    had |= {"kept" if fault.kept else fault.kind for fault in history.faults}
+    return [check for topic in checks if topic in had for check in checks[topic]]
 
 
 def report(findings: dict[Check, dict[str, Finding]], failure: str, shown: int) -> bool:
@@ -86,7 +98,7 @@ def main() -> int:
             wrong[check][lane] = check(history)
         # Two releases cannot hear each other, which the faults do not tell.
         timed = not args.safety_only and "upgrade" not in history.run.topics
-        for check in for_topics(LIVENESS, history) if timed else [liveness.recovers_unaided]:
+        for check in for_topics(RECOVERY, history) + for_topics(LIVENESS, history) * timed:
             late[check][lane] = check(history)
     safe, timely = report(wrong, "WRONG", args.show), report(late, "LATE", args.show)
     return 1 if not safe else 0 if timely else 3

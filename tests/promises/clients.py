@@ -94,6 +94,7 @@ class Clients:
         filler: int = 0,
         expected_refusal: int = 0,
         may_refuse: bool = False,
+        meaning: dict[str, Any] | None = None,
     ) -> tuple[Purge, dict[str, Any]]:
         number = self.recorder.number()
         tags = [f"filler-{number}-{index}" for index in range(filler)]
@@ -105,7 +106,7 @@ class Clients:
             number,
             intake,
             host,
-            request,
+            meaning or request,
             now,
             now,
             NO_REPLY,
@@ -162,6 +163,12 @@ class Clients:
             for edge, reply in zip(self.edges, replies, strict=True)
             if reply.status == 200 and json.loads(reply.body)["edge"]["catching_up"]
         ]
+
+    async def sifting(self) -> int:
+        """How many edges say that they have sifted purges. It shows what a phase reached, and no check uses it."""
+        replies = await asyncio.gather(*(self.admin[edge].ask("/status") for edge in self.edges))
+        statuses = (json.loads(reply.body)["edge"] for reply in replies if reply.status == 200)
+        return sum(bool(status["counters"]["purges_sifted"]) for status in statuses)
 
     async def settle(self, timeout_s: float = 90) -> list[str]:
         """Waits for every node to be ready, and returns those that never were."""

@@ -17,6 +17,7 @@ import upgrade
 from clients import Clients
 from dialects import Dialects
 from faults import Faults
+from host_load import HostLoad
 from origin import Origin
 from privacy import Privacy
 from record import Phase, Recorder, Run
@@ -84,7 +85,7 @@ async def start_topics(topics: list[str], workload: Workload, table: TableLoad) 
     if "privacy" in topics:
         Privacy(workload).start()
     if "table" in topics:
-        await table.start()
+        await asyncio.gather(table.start(), HostLoad(table).start())
 
 
 async def end_phase(name: str, start: float, workload: Workload) -> bool:
@@ -101,14 +102,14 @@ async def end_phase(name: str, start: float, workload: Workload) -> bool:
 async def drive_local(args: argparse.Namespace, origin: Origin) -> None:
     names = args.phases
     if not names:
-        names = random.Random(args.seed).sample(lanes.FULL[args.lane], len(lanes.FULL[args.lane]))
+        names = random.Random(args.seed).sample(lanes.LANES[args.lane], len(lanes.LANES[args.lane]))
         names.sort(key=lambda name: name == lanes.LAST)
     topics = [topic for topic in args.topics if topic != "table" or lanes.LAST not in names]
     origin_url = f"http://127.0.0.1:{await origin.listen('127.0.0.1', 0)}"
     async with local_cluster(args, origin_url) as folder:
         cluster = json.loads((folder / "cluster.json").read_text())
         async with under_load(
-            cluster, origin, args, topics=topics, cache=args.cache, one_way_s=emulated_delays(folder)
+            cluster, origin, args, topics=topics, one_way_s=emulated_delays(folder)
         ) as workload:
             table = TableLoad(workload, args.binary, folder / "nodes", origin_url)
             await start_topics(topics, workload, table)
@@ -161,7 +162,8 @@ async def drive_deployed(args: argparse.Namespace, origin: Origin) -> None:
             unready = set(await clients.unready())
             # Only when all are ready, so that no unconfirmed edge replaces the evidence.
             if not unready and (not sweep or sweep.done()):
-                sweep = clients.spawn(workload.sweep())
+                # Wide, since a miss may cross a lossy ocean to its shield.
+                sweep = clients.spawn(workload.sweep(lanes=40))
         if await end_phase("faults from outside", start, workload) and args.upgraded_after:
             await upgrade.recall(clients, args.upgraded_after, {})
 
@@ -174,7 +176,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, help="the larkspur to check, unless --cluster is given")
     target = parser.add_mutually_exclusive_group(required=True)
     target.add_argument(
-        "--lane", choices=lanes.FULL, help="break a local cluster by these phases, in a drawn order"
+        "--lane", choices=lanes.LANES, help="break a local cluster by these phases, in a drawn order"
     )
     target.add_argument("--phases", nargs="+", choices=lanes.ALL, help="or by these, in the order given")
     target.add_argument("--upgrade", choices=upgrade.ORDERS, help="upgrade a local network from --released")

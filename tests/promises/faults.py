@@ -7,7 +7,7 @@ import json
 import os
 import re
 import signal
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -38,11 +38,14 @@ class Faults:
         cities = self.cities(selectors)
         return [name for name, city in self.city_of.items() if city in cities]
 
-    async def apply(self, kind: str, seconds: float, **fields: Any) -> None:
+    async def apply(
+        self, kind: str, seconds: float, strike: str = "", kept: Sequence[str] = (), **fields: Any
+    ) -> None:
         """Runs `larkspur fault`, and returns when the fault is over."""
         called = self.recorder.now()
         text = json.dumps({"fault": kind, "for_ms": int(seconds * 1000), **fields})
-        options = ["--dir", str(self.folder), "--strike", next(self.strikes) if kind in STOPS else "agent"]
+        strike = strike or (next(self.strikes) if kind in STOPS else "agent")
+        options = ["--dir", str(self.folder), "--strike", strike]
         failed, output, errors = await self.clients.execute(self.binary, "fault", *options, text)
         if failed:
             raise RuntimeError(f"larkspur fault refused {text}: {errors}")
@@ -61,6 +64,13 @@ class Faults:
         else:
             fault.nodes = [word for word in re.split(r"[\s,]+", output) if word in self.city_of]
             fault.ppm = fields.get("ppm", 0)
+        fault.kept = list(kept)
+        if kind in ("kill", "leave") and strike == "agent":
+            fault.kept += [
+                node["name"]
+                for node in self.clients.nodes
+                if node["name"] in fault.nodes and node.get("cache")
+            ]
         self.recorder.add(fault)
         await self.clients.sleep_until(fault.latest)
 

@@ -87,6 +87,7 @@ class History:
         self.faults = self.all(Fault)
         self.run = self.all(Run)[0]
         self.shields_of = {node["name"]: node.get("shields", []) for node in self.run.nodes}
+        self.agents = {node["name"] for node in self.run.nodes if node.get("cache")}
         self.reach = Reach(self.run, self.faults)
         self.clocks = ClockErrors(self.faults, self.reach)
         self.commands: dict[tuple[str, str], list[Command]] = defaultdict(list)
@@ -145,7 +146,7 @@ class History:
 
     def first_hit(self, edge: str, after: float) -> float:
         # A real cache goes on hitting under its dead agent's confirmation, which says nothing of the next agent.
-        for fault in self.reach.restarts[edge] if self.run.cache else []:
+        for fault in self.reach.restarts[edge] if edge in self.agents else []:
             if fault.earliest <= after <= fault.latest:
                 after = max(after, fault.start + STALENESS_BOUND_S)
         hits = self.hits_at[edge]

@@ -2,9 +2,10 @@
 
 from clock_phases import ClockPhases
 from data_phases import DataPhases
+from restart_phases import RestartPhases
 
 
-class Script(ClockPhases, DataPhases):
+class Script(ClockPhases, DataPhases, RestartPhases):
     """Every phase, by its name."""
 
 
@@ -17,14 +18,22 @@ QUICK = {
         "bad_disks",
         "old_and_short_files",
     ],
-    "clocks": ["slewed_clocks", "frozen_machines", "stopped_clocks", "racing_clocks", "small_mtus"],
+    "clocks": [
+        "slewed_clocks",
+        "frozen_machines",
+        "stopped_clocks",
+        "racing_clocks",
+        "small_mtus",
+        "history_after_wipe",
+    ],
     "splits": [
         "bad_edge_clocks_in_split",
         "bad_intake_clocks_in_split",
         "slew_after_outage",
         "partial_split",
+        "edge_starts_in_split",
     ],
-    "segments": ["segments_lost_on_three", "segments_lost_everywhere", "mixed"],
+    "segments": ["segments_lost_on_three", "segments_lost_everywhere", "mixed", "bare_majority"],
 }
 FULL = QUICK | {
     "links": [
@@ -37,9 +46,12 @@ FULL = QUICK | {
         "flapping_split",
         "late_packets",
         "edges_bounce",
+        "heads_leave",
     ],
-    "long": ["long_split", "lose_every_disk"],
+    "long": ["long_split", "sifted_catch_up", "bare_majority_on_bad_disks", "lose_every_disk"],
 }
 # It loses the table too, so it comes last, in a lane that leaves the table alone.
 LAST = "lose_every_disk"
-ALL = [*(phase for phases in FULL.values() for phase in phases), "deep_backlog", "control"]
+# This one needs real caches.
+LANES = FULL | {"agents": ["agents_restart", "gates_lost", "bare_majority", "sifted_catch_up"]}
+ALL = [*dict.fromkeys(phase for phases in LANES.values() for phase in phases), "deep_backlog", "control"]

@@ -12,6 +12,8 @@ FAST_S = 0.15
 OVER_THE_FLOOR_S = 0.01
 # A first read that starts later than this after it was due shows nothing about the deadline.
 PUNCTUAL_S = 0.025
+# A publisher's rate at one intake, and how far it may run ahead.
+KEYS_PER_S, KEYS_AHEAD = 50_000, 20_000
 DATAGRAM_BYTES = 1232
 PURGE_STATE_BYTES = 64 << 20
 # Of purges, by the edge and by whether they were late there.
@@ -45,6 +47,22 @@ def accepts(history: History) -> Finding:
         ):
             finding.judge(purge.acknowledged and purge.end - purge.sent <= 1, purge)
     return allowing(0.001, finding)
+
+
+def only_the_heavy_are_slowed(history: History) -> Finding:
+    """A publisher that offers over its rate gets no more than that, and no other is refused meanwhile."""
+    finding = Finding()
+    heavy = [purge for purge in history.purges.values() if purge.filler > 1000 and not purge.unfinished]
+    taken = sorted((purge for purge in heavy if purge.acknowledged), key=lambda purge: purge.end)
+    start, keys = min((purge.sent for purge in heavy), default=0), 0
+    for purge in taken:
+        finding.judge(keys <= KEYS_PER_S * (purge.end - start) + KEYS_AHEAD, f"after {keys} keys", purge)
+        keys += purge.filler
+    for purge in history.purges.values():
+        if taken and purge.host != taken[0].host and start <= purge.sent <= taken[-1].end:
+            finding.judge(purge.status != 429, purge)
+    finding.note = f"{keys} of {sum(purge.filler for purge in heavy)} heavy keys were taken"
+    return finding
 
 
 class Timings(Finding):
@@ -157,9 +175,9 @@ def bounded_cost(history: History) -> Finding:
     last_at: dict[str, float] = {}
     for status in sorted(history.all(Status), key=lambda status: status.at):
         small = status.digest_bytes <= DATAGRAM_BYTES and status.state_bytes <= PURGE_STATE_BYTES
-        # Lost frames force last resorts only until the edge gives hits again.
+        # Lost frames and eras force last resorts only until the edge gives hits again.
         if any(
-            fault.kind == "lost_frames"
+            fault.kind in ("lost_frames", "era")
             and fault.earliest <= status.at
             and last_at.get(status.node, -math.inf) <= history.first_hit(status.node, fault.latest)
             for fault in history.reach.restarts[status.node]
@@ -179,6 +197,5 @@ CHECKS = [
     fast_99_9_percent,
     not_hiding,
     catch_up,
-    recovers_unaided,
     bounded_cost,
 ]

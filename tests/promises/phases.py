@@ -81,7 +81,7 @@ class Phases:
     async def split_with_origin_down(self) -> None:
         """Two intake cities are cut off together, with slow and stepped clocks among their edges."""
         side = self.random.choice(["eu", "as"])
-        clocks = {"where": side, "role": "edge", "count": 2}
+        clocks: dict[str, Any] = {"where": side, "role": "edge", "count": 2}
         await asyncio.gather(
             self.split([side], ["rest"], seconds=16),
             self.faults.apply("clock_rate", 16, ppm=-500, **clocks),

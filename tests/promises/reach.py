@@ -13,6 +13,8 @@ RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_lo
 HINDRANCES = ("pause", "full_disk", "thin_link")
 # The time that docs/lab.md gives a process to start, and an intake to recover.
 RESTART_S = 3
+# With that, a bare majority has 30 s to found an era, and edges have 30 more to catch up.
+ERA_S = 27
 # The loss up to which speed is promised.
 FAIR_LOSS_PERCENT = 10
 # The most that Linux lets NTP slew a clock. Up to it, a node is held to every promise.

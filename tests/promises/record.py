@@ -17,7 +17,6 @@ class Run:
     nodes: list[dict[str, Any]]
     topics: list[str] = field(default_factory=list)  # The optional kinds of load that it had.
     one_way_s: dict[str, dict[str, float]] = field(default_factory=dict)  # From city to city, if emulated.
-    cache: str | None = None  # The real cache beside each edge's agent, which outlives the agent's faults.
 
 
 @dataclass
@@ -178,6 +177,18 @@ class Recall:
 
 
 @dataclass
+class Search:
+    """A publisher's whole history from `since`, as one intake listed it from `at` on."""
+
+    intake: str
+    host: str
+    since: float
+    at: float
+    listed: list[int]
+    complete: bool
+
+
+@dataclass
 class Fault:
     """It may have been in force from `earliest` to `latest`, and surely was from `start` to `end`."""
 
@@ -231,7 +242,7 @@ class Phase:
     unready: list[str]
 
 
-Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Listing | Visit | Recall
+Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Listing | Visit | Recall | Search
 Event = Run | Page | Change | Traffic | Fault | Status | Stall | Turn | Phase
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 

@@ -8,6 +8,7 @@ from typing import Any
 
 import check
 import liveness
+import restart_checks
 import safety
 import table_checks
 from history import History
@@ -25,6 +26,7 @@ from record import (
     Recall,
     Receipt,
     Run,
+    Search,
     Status,
     TokenUse,
     Turn,
@@ -72,6 +74,12 @@ class Story:
             "sale": Purge(106, "a", "tickets.example", {"urls": [f"https://{SEAT}"]}, 90, 90.2, 200),
             "waited": Purge(107, "a", "tickets.example", {"tags": ["none"]}, 95, 97, 200, waited=True),
             "waited receipt": Receipt(107, "a", 97, 200, DONE),
+            "search": Search("b", "site", 0, 20, [1], True),
+            "heavy": Purge(108, "a", "greedy", {}, 100, 100.1, 200, filler=30_000),
+            "light": Purge(109, "a", "site", {}, 100.2, 100.3, 200),
+            "held back": Purge(110, "a", "greedy", {}, 100.1, 100.9, 200, filler=30_000),
+            "past a leave": Purge(111, "a", "site", {}, 121, 121.5, 200, waited=True),
+            "in the era": Purge(112, "a", "site", {}, 225, 225.1, 200),
         }
         self.events: list[Event] = [
             Run(0, 0, NODES, one_way_s=ONE_WAY_S),
@@ -79,6 +87,8 @@ class Story:
             *(Change(url, 2, 9.9) for url in (ONE, TWO, MOVED, SEAT, HOME)),
             Fault("wipe", 12, 12, 13, 13, ["a"]),
             Fault("partition", 40, 40, 60, 60, sides=[["c"], ["a", "b"]]),
+            Fault("leave", 120, 120, 125, 125, ["near"], kept=["near"]),
+            Fault("era", 199, 200, 200, 222, ["a", "b", "near", "far"]),
         ]
         self.held: dict[tuple[str, str], Fetch] = {}
         for edge in ("near", "far"):
@@ -97,6 +107,10 @@ class Story:
         self.read("moved, later", "near", MOVED, 75, "hit")
         self.read("added", "near", HOME, 75, "fwd=uri-miss; stored", "in force")
         self.read("sold", "near", SEAT, 92.3, "fwd=miss; detail=purged; stored")
+        self.read("asleep", "near", LOGO, 110, "hit", "sleeper")
+        self.read("kept", "near", LOGO, 140, "hit", "sleeper")
+        for edge in ("near", "far"):
+            self.read(f"{edge} in the era", edge, LOGO, 225, "hit")
 
     def read(self, name: str, edge: str, url: str, at: float, outcome: str, purpose: str = "") -> None:
         number = len(self.events) + len(self.named)
@@ -135,6 +149,11 @@ class Story:
         for other, each in self.named.items():
             if isinstance(each, Read) and each.fetch == read.fetch:
                 self.doctor(other, body_fetch=body_fetch)
+        return self
+
+    def with_shield(self) -> "Story":
+        nodes = [node | {"shields": ["near"]} if node["name"] == "far" else node for node in NODES]
+        self.events[0] = Run(0, 0, nodes, one_way_s=ONE_WAY_S)
         return self
 
     def with_fault(self, kind: str, start: float, end: float, **fields: Any) -> "Story":
@@ -194,8 +213,25 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (table_checks.publishers_stay, Story().doctor("bystander", status=421)),
     (table_checks.in_force, Story().doctor("added", status=421)),
     (table_checks.receipt_time, Story().doctor("waited", end=98.1)),
+    (restart_checks.any_majority_serves, Story().doctor("in the era", end=260.1)),
+    (restart_checks.any_majority_serves, Story().doctor("far in the era", start=260, end=260.1)),
+    (restart_checks.copies_kept, Story().refetch("kept").doctor("kept", purpose="sleeper")),
+    (restart_checks.leaving_delays_no_receipt, Story().doctor("past a leave", end=123.1)),
+    (restart_checks.history_lists_all, Story().doctor("search", listed=[])),
+    (restart_checks.history_lists_all, Story().doctor("search", listed=[1, 1])),
+    (
+        restart_checks.history_lists_all,
+        Story().doctor("search", listed=[], complete=False).doctor("purge", intake="b"),
+    ),
+    (liveness.only_the_heavy_are_slowed, Story().doctor("held back", end=100.15)),
+    (liveness.only_the_heavy_are_slowed, Story().doctor("light", status=429)),
 ]
-CHECKS = [each for checks in [*check.SAFETY.values(), *check.LIVENESS.values()] for each in checks]
+CHECKS = [
+    each
+    for kind in (check.SAFETY, check.RECOVERY, check.LIVENESS)
+    for checks in kind.values()
+    for each in checks
+]
 
 
 class CheckerTest(unittest.TestCase):
@@ -273,6 +309,27 @@ class CheckerTest(unittest.TestCase):
                 story.read("again", "far", ONE, 24, "fwd=miss; detail=purged; stored")
                 if split:
                     story.with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
+                self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
+    def test_a_shield_excuses_no_hit_and_nothing_while_it_is_cut_off_too(self) -> None:
+        for outcome, shield_cut_off, violations in [
+            ("fwd=miss", False, 0),
+            ("fwd=miss", True, 1),
+            ("hit", False, 1),
+        ]:
+            with self.subTest(outcome=outcome, shield_cut_off=shield_cut_off):
+                story = Story().with_shield().serve_first_copy("cut off")
+                story.doctor("cut off", cache_status=f"x; {outcome}")
+                if shield_cut_off:
+                    story.with_fault("partition", 40, 60, sides=[["a"], ["b"]])
+                self.assertEqual(len(safety.unsure_never_serves(story.history()).violations), violations)
+
+    def test_behind_a_shield_only_a_purge_that_a_split_kept_away_counts_from_its_arrival(self) -> None:
+        for split, violations in [((9, 14), 0), ((5, 9), 1)]:
+            with self.subTest(split=split):
+                story = Story().with_shield().with_fault("partition", *split, sides=[["c"], ["a", "b"]])
+                story.read("early", "far", ONE, 13, "fwd=miss; detail=purged; stored")
+                story.read("again", "far", ONE, 24, "fwd=miss; detail=purged; stored")
                 self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
     def test_a_purge_gets_over_150_ms_only_where_no_faster_path_is_left(self) -> None:

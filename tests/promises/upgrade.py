@@ -125,9 +125,7 @@ class Upgrades:
 async def recall(clients: Clients, before: float, segments: dict[str, dict[Path, bytes]]) -> None:
     """Asks every intake about the last purges that each acknowledged as the earlier release."""
     newest = {
-        (purge.intake, purge.number % 3): (purge, id)
-        for purge, id in clients.purge_ids
-        if purge.end < before
+        (purge.intake, purge.number % 3): (purge, id) for purge, id in clients.purge_ids if purge.end < before
     }
 
     async def ask(intake: str) -> None:
@@ -135,13 +133,12 @@ async def recall(clients: Clients, before: float, segments: dict[str, dict[Path,
         damage = float(re.findall(r"^larkspur_intake_log_damage\S* (\S+)", metrics, re.MULTILINE)[0])
         kept = None
         if (old := segments.get(intake)) is not None:
-            kept = bool(old) and all(file.exists() and file.read_bytes().startswith(old[file]) for file in old)
+            kept = bool(old) and all(
+                file.exists() and file.read_bytes().startswith(old[file]) for file in old
+            )
         path = "/{}?wait=applied&timeout_s=25"
         replies = await asyncio.gather(
-            *(
-                clients.ask_intake(intake, purge.host, path.format(id))
-                for purge, id in newest.values()
-            )
+            *(clients.ask_intake(intake, purge.host, path.format(id)) for purge, id in newest.values())
         )
         for (purge, _), reply in zip(newest.values(), replies, strict=True):
             done = reply.status == 200 and json.loads(reply.body)["done"]

@@ -238,10 +238,10 @@ class Workload:
             await self.clients.sleep_until(start + index / FLOOD_REQUESTS_PER_S)
             self.clients.spawn(send(with_page=index % 20 == 0))
 
-    async def sweep(self) -> None:
+    async def sweep(self, lanes: int = 3) -> None:
         """Reads each purged page on every edge, before a later fault can empty a cache."""
         due = self.now() - 10
         urls = [url for acknowledged, url in self.unswept if acknowledged < due]
         self.unswept = [(acknowledged, url) for acknowledged, url in self.unswept if acknowledged >= due]
-        await asyncio.gather(*(self.read_everywhere(urls[lane::3], "sweep") for lane in range(3)))
-        await self.read_everywhere(self.sleepers, "sleeper")
+        reads = [self.read_everywhere(urls[lane::lanes], "sweep") for lane in range(lanes)]
+        await asyncio.gather(*reads, self.read_everywhere(self.sleepers, "sleeper"))

@@ -1,0 +1,86 @@
+"""What must outlive a stop or a long absence."""
+
+import math
+
+from history import STALENESS_BOUND_S, Finding, History
+from liveness import allowing
+from reach import RESTART_S
+from record import Fault, Read, Search
+
+SERVICE_AGAIN_S = 60
+# A receipt takes about half a second, and nearly ten if it waits for a lease to run out.
+PROMPT_RECEIPT_S = 2
+# The history's copy is a round trip behind. The rest is room for a busy machine.
+UNCOPIED_S = 2
+
+
+def any_majority_serves(history: History) -> Finding:
+    """Within a minute of a bare majority's start, purges are acknowledged and every edge gives hits."""
+    finding, slowest_s = Finding(), 0.0
+    for era in (fault for fault in history.faults if fault.kind == "era"):
+        # Before the bound, a hit may rest on a confirmation from before the outage.
+        times = {edge: history.first_hit(edge, era.start + STALENESS_BOUND_S) for edge in history.reach.edges}
+        ends = (purge.end for purge in history.acknowledged if purge.sent >= era.start)
+        for who, at in (times | {"the intakes": min(ends, default=math.inf)}).items():
+            finding.judge(at - era.start <= SERVICE_AGAIN_S, f"{who} served again at {at:.1f}", era)
+            slowest_s = max(slowest_s, at - era.start)
+    finding.note = f"the slowest took {slowest_s:.1f} s"
+    return finding
+
+
+def must_have_kept(history: History, held: Read, read: Read) -> bool:
+    def may_have_emptied(fault: Fault, in_split: bool) -> bool:
+        # An edge that starts in a split has emptied its cache long before its first hit.
+        over = fault.latest + RESTART_S if in_split else history.first_hit(read.edge, fault.latest)
+        return read.edge not in fault.kept and fault.earliest <= read.end and held.start <= over
+
+    return any(
+        read.edge in fault.kept
+        and held.end <= (fault.end if fault.sides else fault.earliest)
+        and fault.end <= read.start
+        and not any(may_have_emptied(each, bool(fault.sides)) for each in history.reach.restarts[read.edge])
+        for fault in history.faults
+    )
+
+
+def copies_kept(history: History) -> Finding:
+    """Unpurged copies that nobody read meanwhile are hits after an agent's restart, or a start in a split."""
+    finding = Finding()
+    for read in history.answered:
+        if read.purpose == "sleeper" and "unconfirmed" not in read.cache_status:
+            held = next(history.reads_before(read), None)
+            if held and must_have_kept(history, held, read):
+                finding.judge(read.hit, read, held)
+    return allowing(0.001, finding)
+
+
+def leaving_delays_no_receipt(history: History) -> Finding:
+    finding, slowest_s = Finding(), 0.0
+    for purge in history.acknowledged:
+        near = [
+            fault
+            for fault in history.faults
+            if fault.earliest <= purge.sent + PROMPT_RECEIPT_S
+            and purge.sent <= fault.latest + STALENESS_BOUND_S
+        ]
+        if purge.waited and near and all(fault.kind == "leave" for fault in near):
+            finding.judge(purge.status == 200 and purge.end - purge.sent <= PROMPT_RECEIPT_S, purge)
+            slowest_s = max(slowest_s, purge.end - purge.sent)
+    finding.note = f"the slowest took {slowest_s:.2f} s"
+    return finding
+
+
+def history_lists_all(history: History) -> Finding:
+    """Only a wiped intake's last moments may be missing, and then the reply must say that it is incomplete."""
+    finding = Finding()
+    for search in history.all(Search):
+        # The harness does not learn the IDs of purges in other APIs' words.
+        for purge in (each for each in history.acknowledged if not each.dialect):
+            if purge.host != search.host or purge.sent < search.since or purge.end > search.at - UNCOPIED_S:
+                continue
+            uncopied = not search.complete and any(
+                fault.earliest - UNCOPIED_S <= purge.end and purge.sent <= fault.start
+                for fault in history.reach.restarts[purge.intake]
+            )
+            finding.judge(search.listed.count(purge.number) == 1 or uncopied, f"at {search.intake}", purge)
+    return finding
