@@ -84,6 +84,14 @@ class Reach:
         timeline = self.city_cut_off if self.city_cut_off.throughout(edge, end, end) else self.cut_off
         return timeline.throughout(edge, start, end)
 
+    def healed(self, edge: str, start: float, end: float) -> bool:
+        """The edge's city was cut off at the start, and may no longer have been at the end."""
+        return (
+            self.city_cut_off.throughout(edge, start, start)
+            and any(fault.sides and start < fault.end < end for _, _, fault in self.maybe)
+            and not self.city_cut_off.throughout(edge, end, end)
+        )
+
     def surely_connected(self, faults: list[Fault]) -> set[str]:
         cuts = self.cuts(faults)
         return self.with_majority(self.unreliable(faults), cuts | {(b, a) for a, b in cuts})

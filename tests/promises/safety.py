@@ -85,6 +85,9 @@ def unsure_never_serves(history: History) -> Finding:
         unsure = is_cut_off(history, read.edge, read, read.start) or "unconfirmed" in read.cache_status
         if read.status == NO_REPLY or not unsure:
             continue
+        # A read that waits until the split has healed may be answered under a new confirmation.
+        if read.hit and history.reach.healed(read.edge, read.start, read.end):
+            continue
         # A shield that is confirmed may answer for it, and the other checks judge that answer.
         if not read.hit and not all(
             is_cut_off(history, it, read, read.end) for it in history.shields_of[read.edge]
@@ -149,18 +152,34 @@ def no_over_purge(history: History) -> Finding:
             move.sent <= read.end and body_fetch.asked <= history.first_hit(read.edge, settled_at(move))
             for move in moves
         )
+        if not read.hit and was_fetched_while_sifting(history, held):
+            continue
+        # A child dates its copy by its own request, which a silent shield can keep waiting.
+        own_start = held.start if history.shields_of[read.edge] and not held.hit else math.inf
         excused = (
             read.hit
             or moved
             or any(
                 purge.sent <= read.end
-                and (fetch if purge.soft else body_fetch).asked <= issued_by(history, purge, read)
+                and min(own_start, (fetch if purge.soft else body_fetch).asked)
+                <= issued_by(history, purge, read)
                 for purge in reversed(purges)
             )
         )
         finding.judge(excused, "no purge explains this fetch", read, f"which replaced {fetch}", *purges[-2:])
     finding.note = f"{outlived} hits on a purged page that was fetched while the edge was unconfirmed"
     return finding
+
+
+def was_fetched_while_sifting(history: History, held: Read) -> bool:
+    """An agent or a child counts the fetches in flight as overtaken when it begins a sifted catch-up."""
+    if held.hit or not (held.edge in history.agents or history.shields_of[held.edge]):
+        return False
+    return any(
+        held.end >= split.end and held.start <= history.first_hit(held.edge, split.latest)
+        for split in history.faults
+        if split.sides and history.reach.cut_off.throughout(held.edge, split.end - 0.01, split.end - 0.01)
+    )
 
 
 def hard_purge_drops_body(history: History) -> Finding:
@@ -194,15 +213,23 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
         if fault.earliest <= read.end and fault.latest >= purge.sent:
             # A paused node's datagrams wait in its receive queue.
             doubt_s += fault.latest - fault.earliest if fault.kind == "pause" else fault.delay_s
+            # So do those behind a thin link.
+            doubt_s += (fault.latest - fault.earliest) * (
+                fault.kind == "thin_link" and read.edge in fault.nodes
+            )
             if fault.kind in RESTARTS and (intakes := history.reach.intakes & set(fault.nodes)):
                 restarted |= intakes
                 outage_s = max(outage_s, history.first_hit(read.edge, fault.latest) - fault.earliest)
     latest = purge.end + doubt_s + (outage_s if restarted == history.reach.intakes else 0)
-    if history.shields_of[read.edge] and not history.reach.connected.throughout(
-        read.edge, purge.sent, latest
-    ):
-        # Behind a shield a late purge counts from its arrival, which a hit past the bound shows to be over.
-        return max(latest, history.first_hit(read.edge, purge.end + STALENESS_BOUND_S))
+    if not history.shields_of[read.edge]:
+        return latest
+    # Behind a shield, a purge that was kept away counts from its arrival. A hit past the bound shows that to be over.
+    if not history.reach.connected.throughout(read.edge, purge.sent, latest):
+        latest = max(latest, history.first_hit(read.edge, purge.end + STALENESS_BOUND_S))
+    # One that a cut-off intake refused comes once that intake is back.
+    for left, back in [] if purge.acknowledged else history.reach.connected.absences(purge.intake):
+        if left <= purge.end and purge.sent <= back:
+            latest = max(latest, history.first_hit(read.edge, back + DOUBT_S))
     return latest
 
 

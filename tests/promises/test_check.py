@@ -74,7 +74,8 @@ class Story:
             "sale": Purge(106, "a", "tickets.example", {"urls": [f"https://{SEAT}"]}, 90, 90.2, 200),
             "waited": Purge(107, "a", "tickets.example", {"tags": ["none"]}, 95, 97, 200, waited=True),
             "waited receipt": Receipt(107, "a", 97, 200, DONE),
-            "search": Search("b", "site", 0, 20, [1], True),
+            "listed": Purge(113, "a", "site", {}, 11, 11.1, 200),
+            "search": Search("b", "site", 0, 20, [113], True),
             "heavy": Purge(108, "a", "greedy", {}, 100, 100.1, 200, filler=30_000),
             "light": Purge(109, "a", "site", {}, 100.2, 100.3, 200),
             "held back": Purge(110, "a", "greedy", {}, 100.1, 100.9, 200, filler=30_000),
@@ -218,10 +219,10 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (restart_checks.copies_kept, Story().refetch("kept").doctor("kept", purpose="sleeper")),
     (restart_checks.leaving_delays_no_receipt, Story().doctor("past a leave", end=123.1)),
     (restart_checks.history_lists_all, Story().doctor("search", listed=[])),
-    (restart_checks.history_lists_all, Story().doctor("search", listed=[1, 1])),
+    (restart_checks.history_lists_all, Story().doctor("search", listed=[113, 113])),
     (
         restart_checks.history_lists_all,
-        Story().doctor("search", listed=[], complete=False).doctor("purge", intake="b"),
+        Story().doctor("search", listed=[], complete=False).doctor("listed", intake="b"),
     ),
     (liveness.only_the_heavy_are_slowed, Story().doctor("held back", end=100.15)),
     (liveness.only_the_heavy_are_slowed, Story().doctor("light", status=429)),
@@ -328,9 +329,46 @@ class CheckerTest(unittest.TestCase):
         for split, violations in [((9, 14), 0), ((5, 9), 1)]:
             with self.subTest(split=split):
                 story = Story().with_shield().with_fault("partition", *split, sides=[["c"], ["a", "b"]])
+                story.read("back", "far", LOGO, split[1] + 0.5, "hit")
                 story.read("early", "far", ONE, 13, "fwd=miss; detail=purged; stored")
                 story.read("again", "far", ONE, 24, "fwd=miss; detail=purged; stored")
                 self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
+    def test_behind_a_shield_so_does_one_that_a_cut_off_intake_refused(self) -> None:
+        for fetched_at, violations in [(55, 0), (64, 1)]:
+            with self.subTest(fetched_at=fetched_at):
+                story = (
+                    Story().with_shield().doctor("refused", intake="b", request={"urls": [f"https://{ONE}"]})
+                )
+                story.events = [
+                    each for each in story.events if not isinstance(each, Fault) or not each.sides
+                ]
+                story.with_fault("partition", 40, 60, sides=[["b"], ["a", "c"]])
+                story.read("back", "far", LOGO, 62.5, "hit")
+                story.read("early", "far", ONE, fetched_at, "fwd=miss; detail=purged; stored")
+                story.read("again", "far", ONE, 66, "fwd=miss; detail=purged; stored")
+                found = safety.no_over_purge(story.history()).violations
+                self.assertEqual(sum("start=66" in each for each in found), violations)
+
+    def test_only_a_fetch_in_flight_at_the_heal_is_lost_to_sifting_and_only_by_a_child(self) -> None:
+        for child, end, violations in [(True, 60.5, 0), (True, 59, 1), (False, 60.5, 1)]:
+            with self.subTest(child=child, end=end):
+                story = (
+                    (Story().with_shield() if child else Story()).doctor("cut off", end=end).refetch("healed")
+                )
+                self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
+    def test_a_read_that_waits_for_the_heal_may_be_a_hit(self) -> None:
+        for end, violations in [(60.5, 0), (59.9, 1)]:
+            story = Story().serve_first_copy("cut off").doctor("cut off", end=end)
+            self.assertEqual(len(safety.unsure_never_serves(story.history()).violations), violations)
+
+    def test_a_thin_link_adds_its_own_length_to_the_doubt_behind_it(self) -> None:
+        for node, until, violations in [("far", 12, 0), ("far", 10.5, 1), ("near", 12, 1)]:
+            story = Story().with_fault("thin_link", 10, until, nodes=[node])
+            story.read("early", "far", ONE, 13, "fwd=miss; detail=purged; stored")
+            story.read("again", "far", ONE, 24, "fwd=miss; detail=purged; stored")
+            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
     def test_a_purge_gets_over_150_ms_only_where_no_faster_path_is_left(self) -> None:
         for cut, stale_at, violations in [
