@@ -75,6 +75,7 @@ sub vcl_init {{ larkspur.use_gate("{self.run}/gate"); }}
         if self.shield:
             vcl += f"""backend shield {{
     .host = "{self.shield}";
+    .first_byte_timeout = 5s;
     .probe = {{
         .request = "GET / HTTP/1.1" "Host: shield" "Larkspur-Demand: probe" "Connection: close";
         .expected_response = 403;
