@@ -65,12 +65,6 @@ class Faults:
             fault.nodes = [word for word in re.split(r"[\s,]+", output) if word in self.city_of]
             fault.ppm = fields.get("ppm", 0)
         fault.kept = list(kept)
-        if kind in ("kill", "leave") and strike == "agent":
-            fault.kept += [
-                node["name"]
-                for node in self.clients.nodes
-                if node["name"] in fault.nodes and node.get("cache")
-            ]
         self.recorder.add(fault)
         await self.clients.sleep_until(fault.latest)
 

@@ -83,7 +83,10 @@ class RestartPhases(Phases):
         """Every agent is killed, and then stopped gracefully, while its cache runs on."""
         for kind, seconds in [("kill", 11), ("leave", 2)]:
             await asyncio.gather(
-                *(self.faults.apply(kind, seconds, where=name, strike="agent") for name in self.agents)
+                *(
+                    self.faults.apply(kind, seconds, where=name, strike="agent", kept=[name])
+                    for name in self.agents
+                )
             )
             await self.clients.settle()
             await self.workload.sweep()
