@@ -204,3 +204,46 @@ and skipped 41% and 53% of the load. A seed repeats only the order of the phases
 ## After the last two fixes
 
 At 8dd40f8, `--full` with seed 32612 and `--released` with seed 16076 each ran once, and failed no safety check. `docs/performance.md` has the counts, and the two liveness checks that were late.
+
+## Real machines, a real burst, and the newer promises
+
+The one earlier run on separate machines had ten purge requests a second and only built-in edges. `deploy.py` now sets up a mixed fleet from the manual, and
+`drive.py --burst` adds 40,000 keys a second. `docs/performance.md` has the layout and the last figures.
+
+| Run | Commit | Reads | Result |
+|---|---|---|---|
+| 16 machines | 318b3e0 | 462,936 | Nothing stale or lost. **Wrong:** `unsure-never-serves` 4, `no-over-purge` 14, `copies-kept` 140 of 340. It was stopped by hand in its last sweep. |
+| The upgrade, there | d4aa7dc | 117,308 | Passed. No intake was cut off, so that check was untested. |
+| 16 machines | 5d558a3 | 398,527 | Every check passed. The checker had been changed as below before this record was read. |
+| Agents, an era and sifting, with shields, on one machine | d4aa7dc | 102,705 | **Wrong:** `no-over-purge` 37. At a load of 120, `accepts` also had three 429s, sent in a bunch. |
+| The same with 12 edges, and the quick run | 5d558a3 | 66,370 and 231,209 | Passed |
+
+Each wrong verdict was traced to its reads. None was an old page. The emulator spares HTTP between tiers, so most had never come up.
+
+| Seen | Cause | Done |
+|---|---|---|
+| Four hits on a cut-off nginx | Each read waited on the cache's lock until after the heal | The check spares a read that outlasts the split |
+| Seven refetches behind a 3 Mbit/s link | Purges queued on it, which is time on the wire | The link's spell adds to that edge's doubt |
+| Seven at children, two of them bystanders | The fetch was in flight when sifting began, or had waited over 20 s on a silent shield and was dated by its start | Both are in the manual, and are excused only there |
+| 37 at connected children | A cut-off intake refused a purge, which came at the heal and counted from then | Excused until that intake is back |
+| nginx lost every copy in a power cut | These machines had not written its files back after three minutes, and it logged them as too small | The second run syncs once, 86 s before the first cut |
+| **Varnish kept readers waiting 21 to 28 s** | The manual's VCL gave a fetch through a shield no time limit | It has one now. With a frozen shield, a read took 5.0 s. |
+| Two full disks stopped no intake | Probably the history made room by deleting itself | The second run keeps filling. Both intakes then refused, and the rest went on. |
+
+Each new excuse has a test that shows where it ends. The sweep was also too narrow for misses that cross a lossy link: it ran for minutes, into later faults. It is 40 wide there now.
+
+Whether an agent keeps its copies cannot be told from the usual bystanders, since reads during the fault refill them. So twenty more are read only between faults.
+
+### Others' changes to the checks
+
+| Change | Verdict |
+|---|---|
+| 731032c, shields in the lab | **Too loose, and narrowed.** It also excused purges sent up to 30 s after the heal. |
+| 12dccb5, eras | Stricter overall. **One excuse narrowed:** any fast clock, even by 500 ppm, allowed an era at once. It now shortens the 20 s by its own rate. 300 `chaos` seeds then failed no safety check. |
+| 12dccb5 and bfc283f | Still loose: once the faults allow one era, every later absence may empty a cache and count as applying its purges. Stale reads are judged all the same. |
+| 3288450, shields here | Each excuse is the manual's. It had no test, and now has. A child's claim of a miss can no longer be checked. |
+| 2c6378a | It believes an agent's bookmark for 1,024 frames a stream, at the time of the restart. Only reads would catch a false one. |
+| 8dcd6e6 | It lets an intake that cannot vote count towards the wait for an era. That excuses only a refetch, but the manual does not say so. |
+| 65d2579 | Physics gives it, and it ends with the last slow sync. |
+| 8dd69e0, c53a917 | Stricter |
+| 1a58541, 19d7c2e | The same assertions, still aimed at their subject. No `corrupt` fault reaches the history now. |
