@@ -18,9 +18,9 @@ const BYTE_NS: u64 = 1;
 pub const REQUEST_NS: u64 = 5_000;
 
 /// Putting a key in a sieve, or looking for a purge in one.
-pub const SIFT_NS: u64 = 5;
+pub const SIFT_NS: u64 = 10;
 /// Looking for a purge in a gate whose keys are too many for the processor's caches.
-pub const FULL_GATE_NS: u64 = 35;
+pub const FULL_GATE_NS: u64 = 15;
 
 /// What costs are multiplied by on most machines, and on the few that are old or share their cores.
 const USUAL_SLOWNESS: std::ops::Range<f64> = 0.7..1.3;

@@ -99,8 +99,8 @@ fn a_leaf_is_sent_the_purges_of_its_own_keys_and_few_others() {
     };
     assert!(bytes_to(leaf) < bytes_to(whole) / 5, "{} against {}", bytes_to(leaf), bytes_to(whole));
     assert!(
-        applied(&net, city[1]).len() < applied(&net, whole).len() / 3,
-        "the relay spares its own gate too"
+        applied(&net, city[0]).len() < applied(&net, whole).len() / 3,
+        "the head spares its own gate too"
     );
 }
 

@@ -185,7 +185,8 @@ impl Roster {
 
     fn catch_up_relay(&self, run: usize) -> SocketAddr {
         let mut candidates = self.by_address[run * CATCH_UP_RUN..].iter().take(CATCH_UP_RELAYS_TRIED);
-        let is_able = |entry: &Entry| self.is_fit(entry) && !entry.report.is_slow_relay;
+        // Missed asks do not count here. Relaying itself causes some, so the role would never settle.
+        let is_able = |Entry { report, .. }: &Entry| !report.is_leaving && !report.is_slow_relay;
         let able = candidates.clone().find(|address| is_able(&self.entries[self.places[address]]));
         able.or(candidates.next_back()).copied().unwrap_or(self.head)
     }
