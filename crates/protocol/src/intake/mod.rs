@@ -149,8 +149,7 @@ impl Intake {
         let depth = self.node.leases.own().fresh_depth(now).filter(|_| replication.is_recovered());
         let is_lagging = self.node.leases.own().age(now) > Some(GRANTOR_LAGS_AFTER);
         let depth = depth.filter(|_| self.leaves_by.is_none()).map(|_| u8::from(is_lagging));
-        let log = depth.map(|_| crate::wire::LogStanding::Settled);
-        (!replication.is_superseded()).then(|| self.overlay.profile(role, depth, log))
+        (!replication.is_superseded()).then(|| self.overlay.profile(role, depth, depth.is_some()))
     }
 
     /// Takes one request whole. It is settled within three seconds, perhaps before this returns.

@@ -11,8 +11,8 @@ use super::city::{CityId, Join, MemberReport, Score};
 use super::digest::{Digest, StreamDigest, StreamTime};
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{
-    Answer, Ask, CityView, Grant, HolderReport, LogStanding, Nonce, OverlayRole, Placement, Profile, Rank,
-    Route, Subscription,
+    Answer, Ask, CityView, Grant, HolderReport, Nonce, OverlayRole, Placement, Profile, Rank, Route,
+    Subscription,
 };
 use super::frames::Lateness;
 use super::message::{Body, CityRow, EraStanding, Message, Pull, Report};
@@ -73,8 +73,8 @@ fn digest() -> Digest {
     [stream(52), stream(900)].into_iter().collect()
 }
 
-fn profile(role: OverlayRole, log: LogStanding) -> Option<Profile> {
-    let route = Route { cost_us: 40_000, transit: [[1, 2], [3, 4]].into_iter().collect(), log: Some(log) };
+fn profile(role: OverlayRole) -> Option<Profile> {
+    let route = Route { cost_us: 40_000, transit: [[1, 2], [3, 4]].into_iter().collect(), has_log: true };
     Some(Profile {
         city: CityId::of(&city()),
         role,
@@ -92,7 +92,7 @@ fn ask() -> Body {
         table: 21,
         subscribe: Subscription { streams: 3, slack: 1, spare: 2, backup: 2, lean: true, relays: false },
         is_far: true,
-        profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 }), LogStanding::Settled),
+        profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 })),
         wants_peers: true,
         holder: Some(HolderReport {
             progress: progress(30),
@@ -119,7 +119,7 @@ fn answer(placement: Placement) -> Body {
         nonce: ECHO,
         digest: digest(),
         table: 21,
-        profile: profile(OverlayRole::Intake { index: 1, epoch: 4 }, LogStanding::JustComplete),
+        profile: profile(OverlayRole::Intake { index: 1, epoch: 4 }),
         goal: Some(positions(40)),
         clock: Some(NONCE),
         grant: Some(Grant { demand: progress(30), as_of: Time::from_nanos(999), depth: 5 }),

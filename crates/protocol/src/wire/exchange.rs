@@ -117,24 +117,13 @@ pub(crate) struct Rank {
 pub(crate) struct Route {
     pub cost_us: u32,
     pub transit: ArrayVec<[u8; 2], MAX_TRANSIT_CITIES>,
-    /// Present if the intake at its start has a fresh confirmation, and so a complete log.
-    pub log: Option<LogStanding>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum LogStanding {
-    Settled,
-    /// The log has only just caught up. Nodes near it are still reading, and should keep their present sources.
-    JustComplete,
+    /// The intake at its start has a fresh confirmation, and so a complete log.
+    pub has_log: bool,
 }
 
 /// How far a node with these routes is from the best intake with a complete log.
 pub(crate) fn log_distance_us<'a>(routes: impl Iterator<Item = &'a Route>) -> Option<u32> {
-    let cost_us = |route: &Route| match route.log? {
-        LogStanding::Settled => Some(route.cost_us),
-        LogStanding::JustComplete => Some(route.cost_us.saturating_add(250_000)),
-    };
-    routes.filter_map(cost_us).min()
+    routes.filter(|route| route.has_log).map(|route| route.cost_us).min()
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,9 +20,8 @@ pub(crate) use city::{CityId, Join, MemberReport, Score};
 pub(crate) use digest::{Digest, StreamDigest, StreamTime};
 pub(crate) use envelope::{Undecodable, append};
 pub(crate) use exchange::{
-    Answer, Ask, CityView, FAR_PARENTS, Grant, HolderReport, LogStanding, MAX_TRANSIT_CITIES, NEIGHBOURS,
-    Neighbours, Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS, StreamMask, Subscription,
-    log_distance_us,
+    Answer, Ask, CityView, FAR_PARENTS, Grant, HolderReport, MAX_TRANSIT_CITIES, NEIGHBOURS, Neighbours,
+    Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS, StreamMask, Subscription, log_distance_us,
 };
 pub(crate) use frames::{Lateness, chunk_frames, prefixed_frames};
 pub(crate) use message::{Body, CityRow, EraStanding, Message, Pull, Report};

@@ -65,7 +65,7 @@ impl Head {
     }
 
     pub fn profile(&self, depth: Option<u8>) -> Profile {
-        self.overlay.profile(OverlayRole::Head(self.rank), depth, None)
+        self.overlay.profile(OverlayRole::Head(self.rank), depth, false)
     }
 
     pub fn place(

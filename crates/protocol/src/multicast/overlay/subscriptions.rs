@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::event::{Event, RouteCause, Shedding};
 use crate::position::PerIntake;
 use crate::timing::{ALERT_FOR, HOUSEKEEPING_INTERVAL};
-use crate::wire::{LogStanding, Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
+use crate::wire::{Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
 
 impl Overlay {
     /// Subscribes to every stream at the nearest neighbours until there are routes, which saves a new head a round trip.
@@ -37,10 +37,10 @@ impl Overlay {
         parents.map(|peer| peer.contact.address).collect()
     }
 
-    pub fn profile(&self, role: OverlayRole, depth: Option<u8>, log: Option<LogStanding>) -> Profile {
+    pub fn profile(&self, role: OverlayRole, depth: Option<u8>, has_log: bool) -> Profile {
         let routes = (0..).zip(&self.choices).map(|(stream, choice)| match self.own_stream {
             None => choice.route.clone(),
-            Some(own) if own == stream => Some(Route { cost_us: 0, transit: ArrayVec::new(), log }),
+            Some(own) if own == stream => Some(Route { cost_us: 0, transit: ArrayVec::new(), has_log }),
             Some(_) => {
                 let route = choice.route.clone()?;
                 Some(Route { cost_us: route.cost_us.saturating_add(INTAKE_TRANSIT_US), ..route })
