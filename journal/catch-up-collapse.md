@@ -107,6 +107,8 @@ The rig made them slow, but the system chose to empty caches that were seconds f
 finished 6 million purges in 33 s with its cache whole: late for the promise, but with no safety check failed. My first threshold, 1 MiB/s, was too high. A simulated edge limited to 32 Mbit/s spent half of that on the push, and fell just short.
 This rule has not run on 4,000 servers.
 
+The design that followed is in [sifting-a-catch-up.md](sifting-a-catch-up.md).
+
 ## Left
 
 - A slow node still slows everyone behind it. The tree could move slow members to its leaves.
