@@ -247,3 +247,6 @@ Whether an agent keeps its copies cannot be told from the usual bystanders, sinc
 | 65d2579 | Physics gives it, and it ends with the last slow sync. |
 | 8dd69e0, c53a917 | Stricter |
 | 1a58541, 19d7c2e | The same assertions, still aimed at their subject. No `corrupt` fault reaches the history now. |
+| 5b050f9, 2456e7d, e726524, b0e15a2 | As strict. The one test that 5b050f9 deleted asserted the wait that it abolished. |
+| 318b3e0 | Two unit tests replace one that passed without its rule. Nothing now tests from end to end that a resumed head keeps its backlog from its city. |
+| 76f9a17 | A little weaker: it skips the first 500 ms, so a former grantor that answers need never be told. The test with a silent grantor still demands the asks. |
