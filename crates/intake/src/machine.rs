@@ -4,13 +4,14 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur_history::{Recorder, Request};
 use larkspur_protocol::{
     Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
     Receipt, Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
-use larkspur_service::{Calls, Installer, LivePublishers};
+use larkspur_service::{Calls, Installer, LivePublishers, table_content};
 use larkspur_types::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -51,6 +52,9 @@ pub enum Command {
         base: u64,
         change: TableContent,
         outcome: TableOutcome,
+    },
+    Offer {
+        edit: Vec<u8>,
     },
     TableSynced,
     TableInstalled {
@@ -213,6 +217,7 @@ impl Machine for IntakeMachine {
                 let (intake, mut host) = self.with_host(outbox);
                 intake.propose_table(now, ticket, base, change, &mut host);
             }
+            Command::Offer { edit } => self.intake.offer_edit(now, &edit, outbox),
             Command::TableSynced => self.intake.handle_table_synced(now),
             Command::TableInstalled { snapshot } => self.intake.handle_table_installed(now, snapshot),
         }
@@ -278,6 +283,10 @@ impl IntakeHost for Host<'_> {
 
     fn write_table(&mut self, batch: TableBatch) {
         _ = self.disk.table_writes.send(batch);
+    }
+
+    fn carry_edits(&mut self, base: u64, change: &TableContent, edits: &[Bytes]) -> Option<TableContent> {
+        self.table.publishers.current().carry(base, &change.public, &change.secret, edits).map(table_content)
     }
 
     fn settle_table(&mut self, ticket: u64, outcome: Result<u64, TableRefusal>) {

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur_log::{Error, Folder, MemoryDisk, Storage, TableStore};
 use larkspur_protocol::{
     Batch, City, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal,
@@ -39,6 +40,10 @@ impl IntakeHost for Host {
 
     fn write_table(&mut self, batch: TableBatch) {
         self.batch = Some(batch);
+    }
+
+    fn carry_edits(&mut self, _: u64, _: &TableContent, _: &[Bytes]) -> Option<TableContent> {
+        None
     }
 
     fn settle_table(&mut self, _: u64, outcome: Result<u64, TableRefusal>) {

@@ -1,12 +1,13 @@
 //! What a daemon or the simulator does for the protocol. No call may block.
 
+use bytes::Bytes;
 use larkspur_types::{HeldKeys, Time};
 use serde::Serialize;
 
 use crate::datagram::Network;
 use crate::disk::{Batch, Read};
 use crate::frame::{FrameRef, PurgeId};
-use crate::table::{TableBatch, TableRefusal, TableUpdate};
+use crate::table::{TableBatch, TableContent, TableRefusal, TableUpdate};
 
 pub const MAX_REQUEST_PURGES: usize = 10_000;
 
@@ -62,6 +63,10 @@ pub trait IntakeHost: TableHost {
     /// Appends and syncs without delaying `write`, then calls [`crate::Intake::handle_table_synced`] or
     /// `handle_disk_failure`.
     fn write_table(&mut self, batch: TableBatch);
+
+    /// The host's `change` to version `base` is about to be proposed. Returns a change that also makes some of the
+    /// edits from [`crate::Intake::offer_edit`], at any intake. One may be offered again after it has been made.
+    fn carry_edits(&mut self, base: u64, change: &TableContent, edits: &[Bytes]) -> Option<TableContent>;
 
     /// Ends a request from [`crate::Intake::propose_table`], once for each ticket. The version that it gives
     /// is saved on a majority, and installed here.

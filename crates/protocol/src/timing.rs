@@ -350,6 +350,8 @@ pub(crate) const PROPOSAL_TIMEOUT: Duration = secs(5);
 pub(crate) const LEADER_TURN: Duration = ms(400);
 /// Any intake finishes a proposal that has hung for this long, or it would take effect with some later change.
 pub(crate) const PROPOSAL_ABANDONED_AFTER: Duration = secs(1);
+/// An edit that waits is offered to other proposers for the time in which it should be in force.
+pub(crate) const OFFER_KEPT_FOR: Duration = secs(1);
 /// Holds a reader to about 130 Mbit/s, in bursts too short to delay the push.
 pub(crate) const TABLE_REQUEST_SPACING: Duration = ms(1);
 pub(crate) const TABLE_LEAST_RETRY: Duration = ms(15);

@@ -70,6 +70,8 @@ impl Fields {
 pub struct Change {
     /// A random number, by which a retry finds that it has already been made.
     pub(crate) request: u64,
+    /// Further requests that it makes. See [`crate::Publishers::carry`].
+    pub(crate) carried: Vec<u64>,
     pub(crate) is_takeover: bool,
     pub(crate) updates: Vec<Update>,
     /// Tokens that can never be added again.
@@ -80,7 +82,14 @@ pub struct Change {
 
 impl Change {
     pub(crate) fn new(request: u64, updates: Vec<Update>) -> Self {
-        Self { request, is_takeover: false, updates, revoked: Vec::new(), settles_loss: false }
+        Self {
+            request,
+            carried: Vec::new(),
+            is_takeover: false,
+            updates,
+            revoked: Vec::new(),
+            settles_loss: false,
+        }
     }
 
     /// Whether the table already is as it was asked to be.

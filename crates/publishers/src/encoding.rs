@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::history::{History, Step};
-use crate::record::{Public, Secret, public, read, secret, write};
+use crate::record::{Public, Secret, public, read, secret, take, write};
 use crate::{Change, Entry, Publisher, Publishers, TokenHash, Update};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,6 +24,7 @@ pub struct Encoded {
 
 type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
 
+/// The numbers of any requests that the change carries follow it, to the end of the part.
 #[derive(Default, Serialize, Deserialize)]
 struct SecretChange<'a> {
     request: u64,
@@ -111,7 +112,20 @@ impl Change {
         let revoked = self.revoked.iter().map(|token| token.0).collect();
         let Self { request, is_takeover, settles_loss, .. } = *self;
         let secret = SecretChange { request, is_takeover, records, revoked, settles_loss };
-        Encoded { public: write(&public), secret: write(&secret) }
+        let mut secret = write(&secret);
+        secret.extend(self.carried.iter().flat_map(|request| request.to_le_bytes()));
+        Encoded { public: write(&public), secret }
+    }
+
+    pub(crate) fn decode(public: &[u8], secret: &[u8]) -> Result<Self> {
+        let (SecretChange { request, is_takeover, records, revoked, settles_loss }, rest) = match secret {
+            [] => Default::default(),
+            secret => take(secret)?,
+        };
+        let carried = rest.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+        let updates = Joiner::default().updates(read(public)?, records)?;
+        let revoked = revoked.into_iter().map(TokenHash).collect();
+        Ok(Self { request, carried, is_takeover, updates, revoked, settles_loss })
     }
 }
 
@@ -128,14 +142,9 @@ impl Publishers {
             return Ok(());
         }
         self.is_public |= secret.is_empty();
-        let SecretChange { request, is_takeover, records, revoked, settles_loss } = match secret {
-            [] => SecretChange::default(),
-            secret => read(secret)?,
-        };
-        let updates = Joiner::default().updates(read(public)?, records)?;
-        let revoked = revoked.into_iter().map(TokenHash).collect();
-        *self = self.after(version, &Change { request, is_takeover, updates, revoked, settles_loss })?;
-        self.history.lost_after = lost_after.filter(|_| !settles_loss);
+        let change = Change::decode(public, secret)?;
+        *self = self.after(version, &change)?;
+        self.history.lost_after = lost_after.filter(|_| !change.settles_loss);
         Ok(())
     }
 

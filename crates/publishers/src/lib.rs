@@ -23,6 +23,7 @@ mod encoding;
 mod file;
 mod history;
 mod merge;
+mod offer;
 mod plan;
 mod publisher;
 mod recall;

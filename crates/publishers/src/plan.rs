@@ -11,7 +11,17 @@ use crate::{Change, Operation, Publisher, Publishers, TokenHash, Update};
 impl Publishers {
     /// Checks operations against this version. They take effect together or not at all.
     pub fn plan(&self, request: u64, operations: &[Operation]) -> Result<Change> {
-        let mut draft = Draft { table: self, touched: BTreeMap::new(), revoked: Vec::new() };
+        self.plan_among(request, operations, None)
+    }
+
+    /// If `candidates` are given, a token's ID is looked up among them alone.
+    pub(crate) fn plan_among(
+        &self,
+        request: u64,
+        operations: &[Operation],
+        candidates: Option<&[TokenHash]>,
+    ) -> Result<Change> {
+        let mut draft = Draft { table: self, candidates, touched: BTreeMap::new(), revoked: Vec::new() };
         operations.iter().try_for_each(|operation| draft.apply(operation))?;
         let mut touched: Vec<_> = draft.touched.into_iter().collect();
         touched.sort_unstable_by_key(|(_, (order, _))| *order);
@@ -59,6 +69,7 @@ impl Publishers {
 
 struct Draft<'a> {
     table: &'a Publishers,
+    candidates: Option<&'a [TokenHash]>,
     /// Each record as it now is, with the order in which it was first touched.
     touched: BTreeMap<String, (usize, Option<Publisher>)>,
     revoked: Vec<TokenHash>,
@@ -90,8 +101,10 @@ impl Draft<'_> {
         let is_named = |token: &&TokenHash| prefix.is_some_and(|prefix| token.0.starts_with(&prefix));
         // The token of a publisher that a file removed could come back with it.
         let former = table.history.since(0).flat_map(|step| &step.former).flat_map(|(_, old)| old);
-        let named: Vec<_> =
-            table.tokens().chain(former.flat_map(|old| &old.tokens)).filter(is_named).collect();
+        let named: Vec<_> = match self.candidates {
+            Some(candidates) => candidates.iter().filter(is_named).collect(),
+            None => table.tokens().chain(former.flat_map(|old| &old.tokens)).filter(is_named).collect(),
+        };
         ensure!(
             !named.is_empty() || table.revoked.iter().any(|token| is_named(&token)),
             "no publisher has that token: `larkspur token list` shows the IDs"

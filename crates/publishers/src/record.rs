@@ -47,11 +47,16 @@ pub fn write(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn read<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    take(bytes).map(|(value, _)| value)
+}
+
+/// Also returns the bytes that follow the value.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
     ensure!(
         bytes.first() == Some(&FORMAT),
         "the publishers are in a later release's format: upgrade this node"
     );
-    postcard::from_bytes(&bytes[1..]).context("the encoded publishers are damaged")
+    postcard::take_from_bytes(&bytes[1..]).context("the encoded publishers are damaged")
 }
 
 /// One publisher's share of [`crate::Publishers::digest`].

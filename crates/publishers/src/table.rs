@@ -195,6 +195,10 @@ impl Publishers {
             change.revoked.iter().for_each(|token| next.revoked.insert(*token));
             let step = Step { version, request: change.request, former_digest: self.digest, former };
             next.history.push(step, change.is_takeover);
+            for &request in &change.carried {
+                next.history
+                    .push(Step { version, request, former_digest: self.digest, former: Vec::new() }, false);
+            }
         }
         Ok(next)
     }

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur_log::{Error, Log, Options, TableStore};
 use larkspur_protocol::{
     Batch, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal, TableBatch,
-    TableHost, TableRefusal, TableUpdate, Terms,
+    TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Table, TokenTry};
@@ -29,7 +30,6 @@ pub struct IntakeProcess {
     pub core: Intake,
     daemon: Daemon,
     store: TableStore,
-    table: Publishers,
     /// Requests that wait for that confirmation, each with its deadline.
     unauthorised: VecDeque<(Time, Submission)>,
 }
@@ -44,6 +44,7 @@ struct Daemon {
     waits_for_room: Option<Batch>,
     /// Only under [`Bug::AcknowledgeBeforeSync`]: the batch that was reported as synced and is not.
     unsynced: Option<Batch>,
+    table: Publishers,
     tokens_until: Time,
     /// Changes to the table, in order. The first is under way if `is_proposing`.
     edits: VecDeque<TableEdit>,
@@ -69,12 +70,12 @@ impl IntakeProcess {
                 appended: None,
                 waits_for_room: None,
                 unsynced: None,
+                table: Publishers::default(),
                 tokens_until: Time::ZERO,
                 edits: VecDeque::new(),
                 is_proposing: false,
             },
             store,
-            table: Publishers::default(),
             unauthorised: VecDeque::new(),
         })
     }
@@ -111,7 +112,13 @@ impl IntakeProcess {
                 },
             },
             Input::DiskRead(read) => core.handle_read(now, read, daemon.log.reader().read(read)),
-            Input::Edit(edit) => daemon.edits.push_back(edit),
+            Input::Edit(edit) => {
+                let operations = table::operations(&host.env.shared.plan.table, edit);
+                if let Some(offer) = daemon.table.offer(edit.request(), &operations) {
+                    core.offer_edit(now, &offer, &mut DiskHost { host, now, disk, daemon });
+                }
+                daemon.edits.push_back(edit);
+            }
             Input::WriteTable(batch) => match self.store.write(&batch) {
                 Ok(()) => {
                     let synced_ns = host.env.random.u64(READ_NS);
@@ -122,14 +129,14 @@ impl IntakeProcess {
             },
             Input::TableSynced => core.handle_table_synced(now),
             Input::Install(update) => {
-                core.handle_table_installed(now, table::install(&mut self.table, &update, host));
+                core.handle_table_installed(now, table::install(&mut daemon.table, &update, host));
             }
             Input::TryTokens { started_us } => {
                 let (env, intake) = (&mut *host.env, host.nic.node);
                 for change in env.shared.plan.table.revocations() {
                     let token = Table::spare_token(change, &table::token);
                     let was_taken =
-                        now < daemon.tokens_until && self.table.by_token(token.as_bytes()).is_some();
+                        now < daemon.tokens_until && daemon.table.by_token(token.as_bytes()).is_some();
                     let ended_us = env.timebase.harness_us(env.now_ns);
                     env.record.token_tries.push(TokenTry { change, intake, started_us, ended_us, was_taken });
                 }
@@ -141,14 +148,15 @@ impl IntakeProcess {
     }
 
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
-        let Self { core, daemon, table, unauthorised, .. } = self;
+        let Self { core, daemon, unauthorised, .. } = self;
         let host = &mut DiskHost { host, now, disk, daemon };
         let takes_tokens = now < host.daemon.tokens_until;
         while let Some((_, Submission { ticket, purges, sender, claims_host })) =
             unauthorised.pop_front_if(|(deadline, _)| takes_tokens || *deadline <= now)
         {
-            let owns =
-                |owner: Owner| table.by_host(&owner.host()).is_none_or(|it| it.publisher.id == owner.id());
+            let owns = |owner: Owner| {
+                host.daemon.table.by_host(&owner.host()).is_none_or(|it| it.publisher.id == owner.id())
+            };
             if takes_tokens && (!claims_host || owns(sender)) {
                 core.submit(now, ticket, &purges, host);
             } else {
@@ -156,7 +164,7 @@ impl IntakeProcess {
             }
         }
         while let Some(&edit) = host.daemon.edits.front().filter(|_| !host.daemon.is_proposing) {
-            let request = if let TableEdit::Change(change) = edit { change as u64 + 2 } else { 1 };
+            let (request, table) = (edit.request(), &host.daemon.table);
             let plan = || table.plan(request, &table::operations(&host.host.env.shared.plan.table, edit));
             // An empty or refused plan means that this table lacks the previous change, so the operator retries.
             match table.version_made_by(request).ok_or_else(plan) {
@@ -173,8 +181,8 @@ impl IntakeProcess {
     }
 
     pub fn is_done(&self, now: Time, id: PurgeId, owner: Owner) -> bool {
-        let version = self.table.version();
-        let entry = self.table.entry(&owner.id());
+        let version = self.daemon.table.version();
+        let entry = self.daemon.table.entry(&owner.id());
         let terms = entry.map(|it| Terms { version, since: it.since, bound: it.publisher.staleness_bound() });
         now < self.daemon.tokens_until && self.core.receipt(now, id, terms).done
     }
@@ -243,6 +251,10 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
     fn write_table(&mut self, batch: TableBatch) {
         let sync_ns = self.disk.sync_ns(0, &mut self.host.env.random);
         self.host.complete(sync_ns, Input::WriteTable(Box::new(batch)));
+    }
+
+    fn carry_edits(&mut self, base: u64, change: &TableContent, edits: &[Bytes]) -> Option<TableContent> {
+        self.daemon.table.carry(base, &change.public, &change.secret, edits).map(table::content)
     }
 
     fn settle_table(&mut self, _: u64, outcome: Result<u64, TableRefusal>) {

@@ -20,6 +20,12 @@ pub enum TableEdit {
     Change(usize),
 }
 
+impl TableEdit {
+    pub fn request(self) -> u64 {
+        if let Self::Change(change) = self { change as u64 + 2 } else { 1 }
+    }
+}
+
 struct Operator {
     edit: TableEdit,
     /// Where its latest try went.

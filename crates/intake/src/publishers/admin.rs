@@ -79,6 +79,9 @@ impl Port {
         let work = tokio::spawn(async move {
             // An edit by hand that came just before the command must come before it here too.
             let baseline = port.watcher.catch_up().await?;
+            if let Action::Apply(operations) = &action {
+                port.editor.offer(request, operations.clone()).await;
+            }
             let table = port.editor.commit(request, move |table| plan(table, request, &action)).await?;
             if let Some(version) = table.version_made_by(request) {
                 tracing::info!(version, "saved a command's change to the publishers");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::TableRefusal;
-use larkspur_publishers::{Change, Publishers};
+use larkspur_publishers::{Change, Operation, Publishers};
 use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::{LivePublishers, table_content};
 use tokio::sync::{Mutex, oneshot};
@@ -44,6 +44,14 @@ impl Editor {
 
     pub fn table(&self) -> Arc<Publishers> {
         Arc::clone(&self.publishers.current())
+    }
+
+    /// Lets any intake's next change make the request too. [`Self::commit`] must follow, and finds out if one did.
+    pub async fn offer(&self, request: u64, operations: Vec<Operation>) {
+        let table = self.table();
+        if let Ok(Some(edit)) = spawn_blocking(move || table.offer(request, &operations)).await {
+            self.protocol.send(Command::Offer { edit });
+        }
     }
 
     /// Saves the change that `plan` gives for the latest table, and returns a table that has it.

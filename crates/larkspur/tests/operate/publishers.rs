@@ -224,6 +224,28 @@ fn changes_made_at_once_on_every_intake_and_by_hand_are_all_kept() {
 }
 
 #[test]
+fn of_commands_given_at_once_every_revocation_holds_and_one_gets_the_host() {
+    let machines = &Machines::start(31);
+    let tokens = [0, 1, 2].map(|machine| machines.run(machine, "token add a"));
+    let claims: Vec<_> = std::thread::scope(|scope| {
+        for (machine, token) in tokens.iter().enumerate() {
+            scope.spawn(move || machines.run(machine, &format!("token revoke {token}")));
+        }
+        let claim = |n| stderr(machines, n, &format!("publisher set p{n} --host wanted.example"));
+        [0, 1, 2].map(|n| scope.spawn(move || claim(n))).map(|claim| claim.join().unwrap()).into()
+    });
+    let winners: Vec<_> = (0..3).filter(|&n| claims[n].0 == Some(0)).collect();
+    assert_eq!(winners.len(), 1, "{claims:?}");
+    for n in 0..3 {
+        assert_eq!(machines.site.purge(n, &tokens[n]), 401);
+        assert_eq!(claims[n].1.contains("already belongs"), n != winners[0], "{claims:?}");
+    }
+    let list = machines.run(0, "publisher list");
+    let owner = list.lines().find(|line| line.contains("wanted.example")).unwrap();
+    assert_eq!(owner.split_whitespace().next(), Some(&*format!("p{}", winners[0])));
+}
+
+#[test]
 fn a_master_copy_can_still_be_edited_and_copied_to_one_intake_or_all() {
     let mut machines = Machines::start(12);
     let copy = |machines: &Machines, to| {

@@ -114,6 +114,7 @@ impl Intake {
                 self.table.answer_intake(now, (from, &request), overlay, node, host)
             }
             Body::TablePiece(piece) => self.table.handle_piece(now, (from, &piece, tail), &mut node.table),
+            Body::TableOffer => self.table.hear_offer(now, (from, tail), overlay),
             Body::Push { .. } | Body::Repair | Body::ChunkPiece { .. } if self.replication.is_full() => {}
             body => node.handle_transfer(now, Message { from, body, tail }, host),
         }
@@ -182,6 +183,12 @@ impl Intake {
         if let Err(refusal) = submitted {
             host.settle_table(ticket, Err(refusal));
         }
+    }
+
+    /// Lets whichever intake proposes next make this edit too, through [`IntakeHost::carry_edits`]. Nothing is
+    /// promised, so the host proposes it as well, and looks in the table to see who made it.
+    pub fn offer_edit(&mut self, now: Time, edit: &[u8], network: &mut impl Network) {
+        self.table.offer(now, edit, &self.overlay, &mut self.node, network);
     }
 
     /// The batch is on disk, and retention has dropped everything through `discarded`.
@@ -289,6 +296,7 @@ impl Intake {
         self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_city_rows(now, host);
+        self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.take_load(now) {
             self.capacity.review(now, &load);
         }

@@ -12,13 +12,15 @@ use crate::multicast::{Overlay, send_to_intake};
 use crate::node::Node;
 use crate::replication::{Quorum, Replication};
 use crate::table::{
-    Registers, Replica, StoredTable, TableContent, TablePiece, TableRefusal, TableRequest, Voter, Voting,
+    Offers, Registers, Replica, StoredTable, TableContent, TablePiece, TableRefusal, TableRequest, Voter,
+    Voting,
 };
 use crate::timing::TABLE_LONGEST_ROUND_TRIP;
 use crate::wire::{Body, Report};
 
 pub(super) struct TableDuties {
     voter: Voter,
+    offers: Offers,
     token_lease: TokenLease,
     /// Whether the voter has had input since it last ran, so that plain purges do not pay for it.
     has_news: bool,
@@ -28,7 +30,7 @@ impl TableDuties {
     pub fn new(now: Time, stored: StoredTable, node: &mut Node) -> Self {
         let voter =
             Voter::new(now, stored, &mut node.table, fastrand::Rng::with_seed(!node.cx.incarnation()));
-        Self { voter, token_lease: TokenLease::default(), has_news: false }
+        Self { voter, offers: Offers::default(), token_lease: TokenLease::default(), has_news: false }
     }
 
     pub fn synced(&self) -> Registers {
@@ -53,6 +55,37 @@ impl TableDuties {
     ) -> Result<(), TableRefusal> {
         self.wake();
         self.voter.submit(now, ticket, base, change)
+    }
+
+    pub fn offer(
+        &mut self,
+        now: Time,
+        edit: &[u8],
+        overlay: &Overlay,
+        node: &mut Node,
+        network: &mut impl Network,
+    ) {
+        if self.offers.add(now, edit, Some(node.table.installed())) {
+            send_to_intakes(now, overlay, (&Body::TableOffer, edit), node, network);
+        }
+    }
+
+    pub fn hear_offer(&mut self, now: Time, (from, edit): (SocketAddr, &[u8]), overlay: &Overlay) {
+        if overlay.other_intake_at(from).is_some() {
+            self.offers.add(now, edit, None);
+        }
+    }
+
+    pub fn repeat_offers(
+        &mut self,
+        now: Time,
+        overlay: &Overlay,
+        node: &mut Node,
+        network: &mut impl Network,
+    ) {
+        for edit in self.offers.tick(now, node.table.installed()) {
+            send_to_intakes(now, overlay, (&Body::TableOffer, edit), node, network);
+        }
     }
 
     pub fn give_up(&mut self, host: &mut impl IntakeHost) {
@@ -149,17 +182,12 @@ impl TableDuties {
                 is_in_touch: replication.has_majority() && replication.is_recovered(),
                 confirmed_as_of: self.token_lease.as_of(),
             };
-            if let Some((piece, bytes)) = self.voter.vote(now, &voting, &mut node.table) {
-                for index in overlay.other_intakes() {
-                    send_to_intake(
-                        now,
-                        overlay,
-                        index,
-                        (&Body::TablePiece(piece), &bytes),
-                        &mut node.cx.outbox,
-                        host,
-                    );
-                }
+            let complete = |base, change| match self.offers.to_go_with(now, &change)[..] {
+                [] => change,
+                ref edits => host.carry_edits(base, &change, edits).unwrap_or(change),
+            };
+            if let Some((piece, bytes)) = self.voter.vote(now, &voting, &mut node.table, complete) {
+                send_to_intakes(now, overlay, (&Body::TablePiece(piece), &bytes), node, host);
             }
             node.spread_table(host);
             if let Some((ticket, outcome)) = self.voter.settle(now, &node.table) {
@@ -177,5 +205,17 @@ impl TableDuties {
             send_to_intake(now, overlay, index, (&body, &[]), &mut node.cx.outbox, host);
         }
         due
+    }
+}
+
+fn send_to_intakes(
+    now: Time,
+    overlay: &Overlay,
+    message: (&Body, &[u8]),
+    node: &mut Node,
+    network: &mut impl Network,
+) {
+    for index in overlay.other_intakes() {
+        send_to_intake(now, overlay, index, message, &mut node.cx.outbox, network);
     }
 }

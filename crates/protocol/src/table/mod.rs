@@ -6,6 +6,7 @@ mod disk;
 mod entry;
 mod fetcher;
 mod history;
+mod offers;
 mod parcel;
 mod proposer;
 mod replica;
@@ -15,6 +16,7 @@ mod voter;
 
 pub use disk::{StoredTable, TableBatch};
 pub use entry::{MAX_TABLE_BYTES, TableContent, TableEntry};
+pub(crate) use offers::Offers;
 pub(crate) use parcel::{TablePiece, TableRequest};
 pub use proposer::TableRefusal;
 pub(crate) use replica::Replica;

@@ -125,11 +125,13 @@ impl Voter {
     }
 
     /// Counts the votes, and bids or proposes if there is cause. Returns a new proposal that fits one piece.
+    /// `complete` has the last word on the host's change to a version.
     pub fn vote(
         &mut self,
         now: Time,
         voting: &Voting,
         replica: &mut Replica,
+        complete: impl FnOnce(u64, TableContent) -> TableContent,
     ) -> Option<(TablePiece, Vec<u8>)> {
         if let Some(chosen) = self.registers.chosen(voting.votes, voting.majority) {
             self.update(now, replica, |registers| registers.commit(chosen));
@@ -165,7 +167,8 @@ impl Voter {
             let version =
                 base.version.max(self.rumoured.0).max(voting.era * VERSIONS_IN_AN_ERA).checked_add(1)?;
             let revision = Revision { version, id: self.rng.u64(..) };
-            let content = self.proposer.take_change(base, revision).unwrap_or_default();
+            let change = self.proposer.take_change(base, revision);
+            let content = change.map(|change| complete(base.version, change)).unwrap_or_default();
             self.accepted = Some((TableEntry { base: Base::Revision(base), revision, content }, now));
         }
         self.registers.propose(self.accepted.as_ref().map(|(entry, _)| entry.revision));

@@ -276,6 +276,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("forward", Body::Forward { intake: 1, hops_left: 6 }, b"a message".to_vec()),
         ("table_piece", Body::TablePiece(table_piece), b"entries".to_vec()),
         ("parity", Body::Parity(parity), payloads),
+        ("table_offer", Body::TableOffer, b"edit".to_vec()),
     ];
     plain.into_iter().map(|(name, body)| (name, body, Vec::new())).chain(with_tails).chain(bundles).collect()
 }

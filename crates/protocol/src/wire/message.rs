@@ -78,6 +78,8 @@ pub(crate) enum Body {
     },
     /// Tells a grantor of progress between asks.
     Progress(Nonce, Box<HolderReport>),
+    /// An edit of the table follows, which waits at the sender. It holds secrets, so it goes only to intakes.
+    TableOffer,
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,

@@ -1,9 +1,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur_protocol::{
     Batch, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, MAX_STORED_FRAME_PURGES, Network,
-    PurgeId, Read, Refusal, Skip, TAG_BYTES, TableBatch, TableHost, TableRefusal, TableUpdate,
+    PurgeId, Read, Refusal, Skip, TAG_BYTES, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
 };
 use larkspur_types::{HeldKeys, Time};
 
@@ -123,6 +124,10 @@ impl IntakeHost for Host {
 
     fn write_table(&mut self, batch: TableBatch) {
         assert!(self.disk.unsynced_table.replace(batch).is_none(), "two of the table's batches at once");
+    }
+
+    fn carry_edits(&mut self, _: u64, _: &TableContent, _: &[Bytes]) -> Option<TableContent> {
+        None
     }
 
     fn settle_table(&mut self, ticket: Ticket, outcome: Result<u64, TableRefusal>) {

@@ -1,5 +1,6 @@
 mod changes;
 mod edits;
+mod offers;
 mod text;
 
 use larkspur_publishers::{Change, Fields, Operation, Publisher, Publishers, TokenHash};

@@ -36,6 +36,19 @@ fn changes_made_at_once_survive_a_power_cut_to_every_intake() {
 }
 
 #[test]
+fn five_changes_made_at_once_are_all_in_force_within_a_second() {
+    for cities in [["washington", "frankfurt", "tokyo", "san-jose", "chicago"], ["frankfurt"; 5]] {
+        let revoke = |trial: Trial, (at_s, city)| {
+            trial.change("revoke_token", at_s, &format!("publisher = 0, from = '{city}'"))
+        };
+        let together = cities.map(|city| (2.0, city));
+        let overlapping = [5.0, 5.1, 5.2, 5.3, 5.4].into_iter().zip(cities);
+        let trial = together.into_iter().chain(overlapping).fold(small(8), revoke);
+        trial.lossy(0.0..8.0).run().is_safe().passes(&["table", "revocation", "in-force"]);
+    }
+}
+
+#[test]
 fn a_bound_of_2_s_holds_and_ends_receipts_while_a_region_is_cut_off() {
     let trial = small(20).bounds_s(&[2, 2, 2]).lossy(0.0..20.0).cut_off(3.0..18.0, &["eu"]);
     trial.run().recovers().passes(&["receipt-time"]);

@@ -1,0 +1,47 @@
+//! Edits that wait at this intake or another. Whoever proposes next has its host carry them along, so that a
+//! queue of changes takes one turn. They are only hints: an edit that nobody carries gets a turn of its own.
+
+use bytes::Bytes;
+use larkspur_types::Time;
+
+use super::entry::TableContent;
+use super::parcel::PIECE_BYTES;
+use crate::timing::OFFER_KEPT_FOR;
+
+/// Bounds the host's work for one proposal.
+const MAX_OFFERS: usize = 16;
+
+struct Offer {
+    edit: Bytes,
+    until: Time,
+    /// For one of this intake's own: the version that was in force here when it was made.
+    made_at: Option<u64>,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub(crate) struct Offers(Vec<Offer>);
+
+impl Offers {
+    /// Returns whether it was taken. When there are too many the oldest goes, as the likeliest to be made already.
+    pub fn add(&mut self, now: Time, edit: &[u8], made_at: Option<u64>) -> bool {
+        let is_new = edit.len() <= PIECE_BYTES && self.0.iter().all(|offer| offer.edit != edit);
+        if is_new {
+            self.0.drain(..self.0.len().saturating_sub(MAX_OFFERS - 1));
+            self.0.push(Offer { edit: Bytes::copy_from_slice(edit), until: now + OFFER_KEPT_FOR, made_at });
+        }
+        is_new
+    }
+
+    /// Drops old ones, and returns those of its own to send again in case of loss.
+    pub fn tick(&mut self, now: Time, installed: u64) -> impl Iterator<Item = &Bytes> {
+        self.0.retain(|offer| now < offer.until);
+        self.0.iter().filter(move |offer| offer.made_at == Some(installed)).map(|offer| &offer.edit)
+    }
+
+    /// Those that may go with `change`. A large change takes none, since the host would have to read it.
+    pub fn to_go_with(&self, now: Time, change: &TableContent) -> Vec<Bytes> {
+        let fits = |offer: &&Offer| now < offer.until && change.bytes() <= PIECE_BYTES;
+        self.0.iter().filter(fits).map(|offer| offer.edit.clone()).collect()
+    }
+}
