@@ -265,10 +265,13 @@ class Contract(unittest.TestCase):
                 self.assertEqual(self.get(changed, "p2.example").body, b"2")
 
     def test_a_receipt_is_true_while_the_agent_is_dead_or_has_left(self) -> None:
+        admin_port = urlsplit(self.cluster.edge["admin"]).port or 0
         for fault, seconds in ("kill", 11), ("leave", 3):
             with self.subTest(fault):
                 self.warm(f"/receipt/{fault}")
                 self.cluster.fault(fault, seconds)
+                # An agent that is leaving goes on for a moment, to hand its duties over.
+                eventually("the agent has gone", lambda: not is_listening(admin_port))
                 self.change(f"/receipt/{fault}")
                 self.assertEqual(self.get(f"/receipt/{fault}").body, b"2")
                 self.warm(f"/receipt/{fault}")
