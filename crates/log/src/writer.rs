@@ -35,6 +35,8 @@ pub struct Log {
     held: Vec<SpanSet>,
     once_held: Positions,
     marks_written_ms: Option<u64>,
+    /// When this process last wrote the marks.
+    marks_written: Option<Time>,
     opened: (Time, Duration),
     phase: Phase,
     /// Present while the marks in memory must still be committed, with the frames that must go with them.
@@ -99,6 +101,7 @@ impl Log {
             held: stored.held.clone(),
             once_held: stored.once_held.clone(),
             marks_written_ms,
+            marks_written: None,
             opened: (now, uptime),
             phase: Phase::Synced,
             // The folder belongs to this intake from its first state on.
@@ -147,10 +150,16 @@ impl Log {
         let began_segment = self.with_room(|log| log.roll_if_due(uptime))?;
 
         if let Some(marks) = &batch.marks {
-            self.marks_written_ms = Some(wall_ms(&*self.shared.storage));
+            self.marks_written = Some(now);
             let discarded = std::mem::replace(&mut self.state.marks, marks.clone()).discarded;
             self.state.marks.discarded.raise_to(&discarded);
             self.count_discarded_as_held();
+        }
+        // Only the outage is left to the wall clock. If a restart gave back what a slow clock had lost, edges
+        // would see no trace of that loss, and date the purges from that time too early.
+        if let Some(written) = self.marks_written {
+            let age_ms = (now - written).as_millis() as u64;
+            self.marks_written_ms = Some(wall_ms(&*self.shared.storage).saturating_sub(age_ms));
         }
         for frame in &batch.frames {
             self.held[usize::from(frame.stream)].insert(frame.span());

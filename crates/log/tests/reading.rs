@@ -69,7 +69,7 @@ fn the_index_is_bounded_even_if_each_frame_is_in_a_chunk_of_its_own() {
 }
 
 #[test]
-fn the_wall_clock_gives_the_age_of_the_marks_unless_it_has_gone_back() {
+fn the_wall_clock_ages_the_marks_from_the_last_commit_unless_it_has_gone_back() {
     let (disk, secs) = (MemoryDisk::default(), std::time::Duration::from_secs);
     let (mut log, stored) = open(&disk, options());
     disk.set_wall_time(secs(100));
@@ -77,7 +77,7 @@ fn the_wall_clock_gives_the_age_of_the_marks_unless_it_has_gone_back() {
     disk.set_wall_time(secs(110));
     log.commit(at(1), &Batch { frames: Vec::new(), marks: None }).unwrap();
     drop(log);
-    for (now_s, age_s) in [(130, 30), (160, 60), (50, 0)] {
+    for (now_s, age_s) in [(130, 21), (160, 51), (50, 0)] {
         disk.set_wall_time(secs(now_s));
         assert_eq!(open(&disk, options()).1.marks_age, secs(age_s));
     }

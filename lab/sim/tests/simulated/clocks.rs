@@ -56,3 +56,13 @@ fn late_purges_and_confirmations_survive_a_clock_that_errs_during_a_split() {
     }
     assert_never_stale(&frozen(split(), "washington-intake", 8.0..11.0).run());
 }
+
+#[test]
+fn a_restart_does_not_hide_what_an_intakes_clock_had_lost() {
+    let split = small(22).args(|args| args.intakes = vec!["washington".into()]).cut_off(2.0..21.0, &["eu"]);
+    let run = bent(split, "washington-intake", 5.0..15.0, -990_000)
+        .intakes("kill", 15.0..17.0, &["washington"])
+        .run();
+    assert_eq!(run.report.safety_violations, 0, "{}", run.report);
+    assert_eq!(run.report.checks["audit"].excused, 0, "{}", run.report);
+}
