@@ -78,7 +78,8 @@ impl Contact {
     }
 
     pub fn source(&self) -> Source {
-        Source { address: self.address, round_trip: self.round_trip + self.jitter() }
+        let round_trip = (self.round_trip + self.jitter()).min(LONGEST_ROUND_TRIP_ALLOWANCE);
+        Source { address: self.address, round_trip }
     }
 
     pub fn last_answered(&self) -> Option<Time> {

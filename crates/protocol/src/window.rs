@@ -90,7 +90,7 @@ impl Window {
     }
 
     pub fn measure(&mut self, now: Time, sample: Sample, on_order: usize) {
-        self.round_trip = (self.round_trip * 3 + sample.round_trip) / 4;
+        self.round_trip = ((self.round_trip * 3 + sample.round_trip) / 4).min(LONGEST_BACKED_OFF_ROUND_TRIP);
         self.queueing = self.gauge(&sample);
         *(if self.queueing > TARGET_QUEUEING { &mut self.round.late } else { &mut self.round.prompt }) += 1;
         self.round.most_on_order = self.round.most_on_order.max(on_order);

@@ -211,3 +211,19 @@ fn a_source_is_told_at_once_that_nothing_more_is_wanted() {
     net.run(ms(1500));
     assert_eq!(links_during(&mut net, secs(1)), [].into());
 }
+
+#[test]
+fn answers_that_were_long_on_their_way_do_not_stall_a_catch_up() {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    let edge = edges[0];
+    net.filter(move |packet| if packet.to == edge { Fate::Delay(secs(30)) } else { Fate::Deliver });
+    net.run(secs(20));
+    net.heal();
+    net.isolate(&edges);
+    net.run_with_purges(secs(15), 0, ms(5));
+    net.heal();
+    let mut random = fastrand::Rng::with_seed(1);
+    net.drop_if(move |packet| packet.to == edge && random.u8(..10) < 3);
+    net.run_until(secs(8), |net| net.is_serving(edge));
+    assert_eq!(net[edge].host.last_resorts(), []);
+}
