@@ -16,7 +16,7 @@ use crate::multicast::{Membership, forward};
 use crate::node::Node;
 use crate::position::{Positions, Progress};
 use crate::span::SpanSet;
-use crate::start::{Bookmark, Resumption, Start};
+use crate::start::{Bookmark, Landmark, Resumption, Start};
 use crate::status::{Counters, NodeStatus};
 use crate::table::TableContent;
 use crate::timing::{
@@ -33,6 +33,7 @@ pub struct Edge {
     /// When it learned where the streams stand. Before that it pulls nothing.
     started: Option<Time>,
     start: Start,
+    landmark: Landmark,
     /// The era that had opened when the cache was last emptied. In any other, it waits for a grant to start from.
     emptied_in: Era,
     next_tick: Time,
@@ -54,6 +55,7 @@ impl Edge {
             grantors: Grantors::default(),
             started: None,
             emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
+            landmark: Landmark::of(bookmark.as_ref()),
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             leaves_by: Time::NEVER,
@@ -105,7 +107,7 @@ impl Edge {
         for arrival in self.node.take_arrivals() {
             host.apply(arrival.frame.borrowed(), arrival.issued_by);
         }
-        self.adopt_confirmation(host);
+        self.adopt_confirmation(now, host);
     }
 
     /// The last update is in force. `snapshot` is the whole table after it, if the update wanted that.
@@ -117,7 +119,7 @@ impl Edge {
     ) {
         self.node.handle_table_installed(now, snapshot);
         self.node.spread_table(host);
-        self.adopt_confirmation(host);
+        self.adopt_confirmation(now, host);
     }
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, host: &mut impl EdgeHost) {
@@ -218,6 +220,7 @@ impl Edge {
 
     fn start_afresh(&mut self, now: Time, positions: Positions, host: &mut impl EdgeHost) {
         host.invalidate_all(Skip::FreshStart);
+        self.landmark = Landmark::default();
         let floor = self.node.era().floor();
         if positions.iter().any(|&position| position > floor) {
             self.emptied_in = self.node.era();
@@ -251,9 +254,10 @@ impl Edge {
         self.node.cx.events.emit(now, Event::LastResort { cause });
     }
 
-    fn adopt_confirmation(&mut self, host: &mut impl EdgeHost) {
+    fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
         if let Some(as_of) = self.node.adopt_confirmation() {
             self.start = Start::Settled;
+            self.landmark.confirm(now, as_of, || self.node.streams.prefixes());
             host.confirm(as_of);
         }
     }
@@ -445,7 +449,11 @@ impl Edge {
     /// Where a later process may resume, for a cache that keeps all that it has been told so far.
     pub fn bookmark(&self) -> Option<Bookmark> {
         let is_known = matches!(self.start, Start::Settled) && !self.awaits_era();
-        is_known.then(|| Bookmark { era: self.emptied_in, positions: self.node.streams.prefixes() })
+        is_known.then(|| {
+            let positions = self.node.streams.prefixes();
+            let landmark = self.landmark.passed.as_ref().unwrap_or(&positions).clone();
+            Bookmark { era: self.emptied_in, positions, landmark }
+        })
     }
 
     pub fn status(&self, now: Time) -> NodeStatus {

@@ -4,7 +4,8 @@
 //! first word from the network, and can then keep every later copy by reading on from the positions in that word.
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
-//! hear that the network has come so far. Intakes that have all lost their logs would use those positions again.
+//! hear that the network has come as far as its landmark. Intakes that have all lost their logs would use those
+//! positions again.
 
 use larkspur_types::Time;
 
@@ -19,23 +20,48 @@ pub struct Bookmark {
     /// The one that it was last emptied in.
     pub era: Era,
     pub positions: Positions,
+    /// The part of that which the intakes have had time to share. Later frames may have died with a cut-off intake.
+    pub landmark: Positions,
 }
 
 impl Bookmark {
     /// Between two emptyings of the cache, any mix of words from its bookmarks is a true bookmark.
     pub fn words(&self) -> impl Iterator<Item = u64> {
-        [self.era.0].into_iter().chain(self.positions.iter().map(|position| position.0))
+        let positions = self.positions.iter().chain(self.landmark.iter());
+        [self.era.0].into_iter().chain(positions.map(|position| position.0))
     }
 
     pub fn from_words(words: &[u64]) -> Option<Self> {
-        let (&era, positions) = words.split_first().filter(|(_, rest)| rest.len() <= MAX_INTAKES)?;
-        Some(Self { era: Era(era), positions: positions.iter().copied().map(Position).collect() })
+        let (&era, rest) = words.split_first().filter(|(_, rest)| rest.len() <= 2 * MAX_INTAKES)?;
+        let halves = <[_; 2]>::from(rest.split_at(rest.len() / 2));
+        let [positions, landmark] = halves.map(|half| half.iter().copied().map(Position).collect());
+        Some(Self { era: Era(era), positions, landmark })
+    }
+}
+
+/// Finds the positions that an edge held before its newest confirmation began.
+#[derive(Default)]
+pub(crate) struct Landmark {
+    pub passed: Option<Positions>,
+    next: Option<(Time, Positions)>,
+}
+
+impl Landmark {
+    pub fn of(bookmark: Option<&Bookmark>) -> Self {
+        Self { passed: bookmark.map(|bookmark| bookmark.landmark.clone()), next: None }
+    }
+
+    pub fn confirm(&mut self, now: Time, as_of: Time, held: impl FnOnce() -> Positions) {
+        if let Some((_, positions)) = self.next.take_if(|(noted, _)| *noted < as_of) {
+            self.passed = Some(positions);
+        }
+        self.next.get_or_insert_with(|| (now, held()));
     }
 }
 
 pub(crate) enum Start {
     /// The cache has applied all up to `bookmark`. Other nodes have shown that the streams reach `heard`.
-    Resuming { bookmark: Positions, heard: Positions, first_goal: Option<Time> },
+    Resuming { bookmark: Box<Bookmark>, heard: Positions, first_goal: Option<Time> },
     /// Nothing has shown where the streams stand.
     Unheard { since: Time },
     /// The cache was `emptied` after `positions` were heard of. It holds so little that a grant may move the start on.
@@ -53,7 +79,10 @@ pub(crate) enum Resumption {
 
 impl Start {
     pub fn new(now: Time, intakes: usize, bookmark: Option<Bookmark>) -> Self {
-        match bookmark.map(|it| it.positions).filter(|bookmark| bookmark.len() == intakes) {
+        match bookmark
+            .filter(|it| it.positions.len() == intakes && it.landmark.len() == intakes)
+            .map(Box::new)
+        {
             Some(bookmark) => Self::Resuming { bookmark, heard: Positions::zero(intakes), first_goal: None },
             None => Self::Unheard { since: now },
         }
@@ -73,8 +102,9 @@ impl Start {
         let Self::Resuming { bookmark, heard, first_goal } = self else { return None };
         heard.raise_to(&digest.iter().map(|stream| stream.prefix).collect());
         goal.inspect(|goal| heard.raise_to(goal));
-        if heard.covers(bookmark) {
-            let resumption = Resumption::From(bookmark.clone());
+        if heard.covers(&bookmark.landmark) {
+            heard.lower_to(&bookmark.positions);
+            let resumption = Resumption::From(heard.clone());
             *self = Self::Settled;
             Some(resumption)
         } else if goal.is_some() && now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {

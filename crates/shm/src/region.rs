@@ -67,7 +67,7 @@ pub struct Header {
 pub struct Bookmark {
     /// Zero if the positions are not known.
     pub streams: AtomicU64,
-    pub positions: [AtomicU64; 16],
+    pub positions: [AtomicU64; 32],
     /// The version of the table that the hosts follow.
     pub table: AtomicU64,
 }

@@ -100,3 +100,19 @@ fn a_bookmark_that_the_network_has_never_reached_is_dropped() {
     net.run_until(secs(8), |net| net.is_serving(edge));
     assert_eq!(net[edge].host.last_resorts(), [Skip::UnknownBookmark]);
 }
+
+#[test]
+fn a_bookmark_is_kept_although_its_last_frames_died_with_a_cut_off_intake() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.run_with_purges(secs(1), 0, ms(10));
+    net.isolate(&[0, edge]);
+    net.run_with_purges(ms(300), 0, ms(10));
+    resume_after(&mut net, edge, |net| {
+        net.crash(0);
+        net.run(secs(1));
+        net.heal();
+    });
+    net.run_until(secs(3), |net| net.is_serving(edge));
+    assert_eq!(last_emptied(&net, edge), None);
+}
