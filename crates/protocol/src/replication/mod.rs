@@ -35,7 +35,7 @@ use crate::span::SpanSet;
 use crate::status::{IntakeState, PeerStatus};
 use crate::streams::Streams;
 use crate::table::Registers;
-use crate::timing::{INDEX_FREE_AFTER, REPLACED_AFTER, TICK};
+use crate::timing::{FROZEN_AFTER, INDEX_FREE_AFTER, PENDING_TIMEOUT, REPLACED_AFTER, TICK};
 use crate::wire::{Body, Report, StreamTime};
 use backfill::Backfill;
 use era_timer::EraTimer;
@@ -61,6 +61,10 @@ pub(crate) struct Replication {
     /// kept from the last count of votes.
     saved: Position,
     has_majority: bool,
+    /// When votes were last counted, if they then showed a majority.
+    majority_seen: Option<Time>,
+    /// A process that wakes from a freeze takes its majority for granted, until peers have had time to answer.
+    silence_excused_until: Time,
     is_disk_full: bool,
     superseded_for: Duration,
     announced_state: Option<IntakeState>,
@@ -83,6 +87,8 @@ impl Replication {
             backfill: Backfill::new(intakes),
             saved: Position(0),
             has_majority: false,
+            majority_seen: None,
+            silence_excused_until: Time::ZERO,
             is_disk_full: false,
             superseded_for: Duration::ZERO,
             announced_state: None,
@@ -290,7 +296,11 @@ impl Replication {
 
     fn count_votes(&mut self, now: Time) {
         self.saved = self.quorum.saved()[usize::from(self.index)];
-        self.has_majority = self.quorum.has_majority(now);
+        if self.majority_seen.is_some_and(|seen| now - seen > FROZEN_AFTER) {
+            self.silence_excused_until = now + PENDING_TIMEOUT;
+        }
+        self.majority_seen = self.quorum.has_majority(now).then_some(now);
+        self.has_majority = self.majority_seen.is_some() || now < self.silence_excused_until;
     }
 
     /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.

@@ -12,8 +12,8 @@ pub(super) struct Request {
     deadline: Time,
 }
 
-/// Requests that came while the intake could not take them. An intake learns that a split has healed, or
-/// that it was only frozen, a round trip after publishers can reach it.
+/// Requests that came while the intake could not take them. An intake learns that a split has healed
+/// a round trip after publishers can reach it.
 #[derive(Default)]
 pub(super) struct PendingQueue {
     requests: VecDeque<Request>,

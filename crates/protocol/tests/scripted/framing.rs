@@ -199,3 +199,19 @@ fn a_failed_disk_refuses_waiting_requests_and_later_ones() {
         assert_eq!(net.outcome(request), Some(Err(Refusal::DiskFailed)));
     }
 }
+
+#[test]
+fn an_intake_that_wakes_from_a_freeze_pushes_before_any_peer_has_answered() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    [1, 2].into_iter().for_each(|peer| net.set_delay(0, peer, ms(100)));
+    net.run(secs(2));
+    net[0].is_paused = true;
+    net.run(secs(5));
+    net[0].is_paused = false;
+    net.run(ms(30));
+    let before = net.status(edge).counters.purges_received;
+    net.submit(0, 1);
+    net.run(ms(30));
+    assert_eq!(net.status(edge).counters.purges_received, before + 1);
+}
