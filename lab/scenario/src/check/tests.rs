@@ -179,6 +179,17 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
             vec![restart_all(), away(40), stop("pause", "frankfurt", 25, 10)],
             false,
         ),
+        (
+            "a freeze that stops the clock does not",
+            3,
+            vec![
+                restart_all(),
+                away(40),
+                stop("pause", "frankfurt", 25, 10),
+                fault("fault='clock_rate', ppm=-1000000, where='frankfurt-intake'", 25, 10),
+            ],
+            true,
+        ),
         ("an isolated one restarts", 5, vec![cut_off(), stop("kill", "frankfurt", 10, 1)], false),
     ] {
         let faults: Vec<&str> = faults.iter().map(String::as_str).collect();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 
-use super::clocks::is_wild;
+use super::clocks::{is_wild, rates};
 use super::groups::Groups;
 use super::{CATCH_UP_US, ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
@@ -99,6 +99,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         isolation: vec![Timeline::default(); intakes],
         first_era_us: None,
     };
+    let rates = rates(nodes, faults);
     let mut waits: Vec<Option<Range<Micros>>> = vec![None; intakes];
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
     let mut changes: BTreeSet<Micros> = faults
@@ -174,8 +175,10 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             if !is_stuck {
                 continue;
             }
-            let since =
-                wait.take().filter(|wait| now - wait.end < UNNOTICED_US).map_or(now, |wait| wait.start);
+            // A break passes unnoticed if the intake's own clock shows little of it, and counts only for that much.
+            let felt_us = |wait: &Range<Micros>| rates[intake].elapsed(wait.end..now).min(now - wait.end);
+            let unbroken = wait.take().filter(|wait| felt_us(wait) < UNNOTICED_US);
+            let since = unbroken.map_or(now, |wait| wait.start + (now - wait.end - felt_us(&wait)));
             *wait = Some(since..until);
             // A fast clock shortens the wait by its own rate, and no more.
             let gain: f64 = faults
