@@ -145,7 +145,8 @@ fn may_be_dated_on_arrival(evidence: &Evidence, reread: &Reread) -> bool {
 /// The last resort is allowed only where the plan forces it, and the server has owned up to it.
 fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
     let (plan, server) = (evidence.plan, reread.read.server);
-    (plan.retention_us.is_some() || plan.schedule.has_thin_link() || may_span_new_era(evidence, reread))
+    let logs_fall_short = plan.retention_us.is_some() || plan.schedule.fills_every_disk(reread.read.ended_us);
+    (logs_fall_short || plan.schedule.has_thin_link() || may_span_new_era(evidence, reread))
         && plan.schedule.standing(server).worst(Micros::MIN, reread.read.ended_us) == Standing::Absent
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
 }

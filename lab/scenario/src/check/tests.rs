@@ -155,6 +155,20 @@ fn a_bystander_must_be_kept() {
 }
 
 #[test]
+fn full_disks_excuse_a_last_resort_only_if_they_cut_every_log_short() {
+    for (count, expected) in [(2, (1, 1)), (3, (0, 0))] {
+        let full =
+            format!("fault='disk_full', where='all', role='intake', count={count}, at_ms=20000, for_ms=5000");
+        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+        let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &[SPLIT, &full]);
+        story.fetch(FAR, BYSTANDER, 1.0);
+        story.fetch(FAR, BYSTANDER, 55.0);
+        story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
+        assert_eq!(story.verdict("no-over-purge"), expected);
+    }
+}
+
+#[test]
 fn only_an_era_that_could_begin_excuses_a_last_resort() {
     let fault =
         |kind: &str, at_s: u32, for_s: u32| format!("{kind}, at_ms={}, for_ms={}", at_s * 1000, for_s * 1000);

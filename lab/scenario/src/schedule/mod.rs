@@ -205,6 +205,12 @@ impl Schedule {
         })
     }
 
+    /// Whether every intake's disk has been full by this time, so that each log may have dropped its frames.
+    pub(crate) fn fills_every_disk(&self, by_us: Micros) -> bool {
+        let fills = |it: &ScheduledFault| it.action() == Some(NodeFault::DiskFull) && it.start_us <= by_us;
+        (0..self.isolation.len()).all(|intake| self.outages(intake).any(fills))
+    }
+
     /// How much later than the truth a server may date a purge that it applies within this span.
     pub(crate) fn doubt_us(&self, from_us: Micros, to_us: Micros) -> Micros {
         let intakes = self.isolation.len();
