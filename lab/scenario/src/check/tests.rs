@@ -228,6 +228,20 @@ fn a_late_purge_spares_a_copy_fetched_after_it_but_not_one_in_doubt() {
 }
 
 #[test]
+fn a_server_that_started_while_the_intake_was_silent_may_date_its_late_purges_later_by_that_silence() {
+    let silence = format!("fault='kill', where='{INTAKE}', at_ms=1000, for_ms=12000");
+    let restart = format!("fault='kill', where='{FAR}', at_ms=6000, for_ms=1000");
+    for (fetched_s, expected) in [(26.0, (0, 0)), (29.0, (1, 1))] {
+        let mut story = Story::new(&[SPLIT, &silence, &restart]);
+        story.read(FAR, BYSTANDER, 9.5, Hit, 9.0);
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, fetched_s);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge"), expected, "fetched at {fetched_s}");
+    }
+}
+
+#[test]
 fn behind_a_shield_only_a_purge_that_a_split_kept_away_counts_from_its_arrival() {
     for (faults, purged_s, violations) in [(&[SPLIT][..], 20.0, 0), (&[], 20.0, 1), (&[SPLIT], 60.0, 1)] {
         let mut story = Story::new(faults);

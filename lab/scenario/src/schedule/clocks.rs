@@ -124,6 +124,17 @@ impl Schedule {
     pub(crate) fn clock_doubt_us(&self, server: usize, intake: usize, arrived_us: Micros) -> Option<Micros> {
         let gap = self.gap(server, intake, arrived_us)?;
         let error_us = |node: usize| self.rates[node].integrate(gap.clone(), |rate| (rate - 1.0).abs());
-        Some(2 * (error_us(server) + error_us(intake)))
+        Some(2 * (error_us(server) + error_us(intake)) + self.silence_at_start_us(server, intake, &gap))
+    }
+
+    /// A server that starts while an intake is silent has only other nodes' word for the age of its last reading.
+    /// That may not make a date earlier, so the silence counts as an error until the server hears a newer one.
+    fn silence_at_start_us(&self, server: usize, intake: usize, gap: &Range<Micros>) -> Micros {
+        let starts_us = self.outages(server).map(|outage| outage.end_us).filter(|at_us| gap.contains(at_us));
+        let silence_us = |at_us| {
+            let absence = self.standing[intake].absences().find(|absence| absence.contains(&at_us))?;
+            Some(at_us - absence.start)
+        };
+        starts_us.filter_map(silence_us).fold(0, Micros::max)
     }
 }
