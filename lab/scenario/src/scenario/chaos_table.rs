@@ -4,7 +4,7 @@ use fastrand::Rng;
 use larkspur_world::{Fault, World};
 
 use super::Scenario;
-use super::chaos::{between, pick};
+use super::chaos_faults::{between, pick};
 use crate::{Edit, Wish};
 
 /// The busiest publishers, so that the load purges their sites often. Bystanders of the next are left in peace.

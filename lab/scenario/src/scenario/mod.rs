@@ -1,6 +1,8 @@
 //! Scenarios: data files that describe load, faults and goals without naming any one world.
 
 mod chaos;
+mod chaos_episodes;
+mod chaos_faults;
 mod chaos_table;
 mod places;
 #[cfg(test)]

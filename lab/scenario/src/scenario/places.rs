@@ -60,7 +60,7 @@ impl Places {
     }
 }
 
-fn busiest_transit(world: &World, source: usize) -> Option<usize> {
+pub(super) fn busiest_transit(world: &World, source: usize) -> Option<usize> {
     let (cities, fastest) = (world.cities(), world.fastest_paths_ms(source));
     let servers_behind = |via: usize| -> usize {
         let onward = world.fastest_paths_ms(via);

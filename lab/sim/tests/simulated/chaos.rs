@@ -1,7 +1,9 @@
-//! A quick set of chaos seeds. `larkspur sim chaos --seed S` replays any of them.
+//! A quick set of chaos seeds. `larkspur sim SCENARIO --seed S` replays any of them.
 
 use larkspur_scenario::{Args, SAFETY_CHECKS};
 use larkspur_sim::{AUDIT, Sweep};
+
+const FIRST_CHAOS: &str = "tests/simulated/first-chaos.toml";
 
 #[test]
 fn a_quick_set_of_seeds_is_safe() {
@@ -25,7 +27,7 @@ fn seeds_that_once_failed_pass() {
     // Readings that had waited out a pause made purges look late.
     let late_dates = [310_748];
     let seeds = [&unreachable_goal[..], &false_alarms, &forgotten_routes, &late_dates].concat();
-    let sweep = Sweep::run(&Args::scenario("chaos"), seeds.into_iter(), None).unwrap();
+    let sweep = Sweep::run(&Args::scenario(FIRST_CHAOS), seeds.into_iter(), None).unwrap();
     assert!(
         sweep.is_safe() && ["not-hiding", "catch-up"].iter().all(|check| sweep.checks[check].violations == 0),
         "{sweep}"
@@ -34,7 +36,7 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn the_seed_in_which_a_racing_intake_overstated_the_age_of_a_slow_ones_last_reading() {
-    let args = Args { rate: Some(100.0), ..Args::scenario("chaos") };
+    let args = Args { rate: Some(100.0), ..Args::scenario(FIRST_CHAOS) };
     let sweep = Sweep::run(&args, [202_061].into_iter(), None).unwrap();
     assert!(sweep.is_safe(), "{sweep}");
 }
