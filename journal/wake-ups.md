@@ -78,3 +78,40 @@ Seven real runs on an idle 32-core machine gave 28 rows, one for each role: `los
 | A datagram out held at 1 µs (kept) | 51.8 µs | 3.4 µs | 8.0 µs | 1 µs | 6%, from -24 to +22% |
 
 A turn costs more than the 37 µs of the first fit. Perhaps that is because this machine was idle, so that each wake-up found a halted virtual core and cold caches.
+
+The fit came first, and these runs afterwards, with other seeds (d857276, 8 s each). `burst-tokyo` and `regional-loss` were in no run of the fit. Times are over the floor.
+
+| Scenario, servers | Simulated p95 / p99.9 | Real p95 / p99.9 |
+|---|---|---|
+| `lossy`, 160, three seeds | 5.0 / 3.4 to 5.1 | 5.9, 5.7, 5.8 / 4.3 to 4.7 |
+| `burst-tokyo`, 80 | 1.5 / 12.5 | 2.2 / 43.3 |
+| `regional-loss`, 60 | 1.7 / 70.9 | 2.5 / 158.6 |
+| `flood`, 40 | 45.4 / 15.2 | 45.6 / 39.7 |
+
+So the p95 is predicted to within 1 ms, always a little low, and the p99.9 of heavy loads is not. The 45 ms of that small `flood` was not looked into. No server missed the promise in it.
+
+## Result
+
+[performance.md](../docs/performance.md#against-010) has the comparison with 0.1.0, whose nodes took 17.5 to 18.1 cores. They now take 7.8 to 8.1. By the kernel's ticks, the whole machine with
+the harness went from 18.1 to 19.9 cores to 6.7 to 7.4, but that is less than the nodes alone, so ticks miss some short turns.
+
+To separate the emulator's share, a build in which every datagram between cities wakes its receiver on arrival, as in 0.1.0, ran in turn with the others. It took 10.1 to 10.8 cores. So at least three
+quarters of the gain is the product's, and so is some of the rest, since that build also defeats the patient lane. Cheaper gossip, in cities and between them, is part of the product's share.
+
+Simulated on 4,000 servers at d857276, seed 2029, over the floor:
+
+| Scenario | p50 | p95 | p99.9 | Datagrams/s |
+|---|---|---|---|---|
+| `lossy`, 20 s | 11.6 | 5.4 | 4.8 | 254 |
+| The same with `city_spacing_us=11000` | 12.0 | 5.6 | 5.0 | 249 |
+| `steady`, 10 s | 10.0 | 4.3 | 3.8 | 268 |
+| `sparse`, 1,000 servers, 60 s | 2.1 | 2.0 | 5.1 | 175 |
+| The same in 0.1.0, with free CPU | 1.5 | 1.5 | 2.1 | 215 |
+| `flood`, 1,000 servers, 3 s | 6.8 | 4.0 | 6.8 | 5,770 |
+
+## What is left
+
+- A head still wakes 1,120 times a second and takes nearly half of the time. Beats are 250 of those. The rest are urgent frames, asks, and the emulator's timer for each send inside a city.
+- Half of an intake's time is outside its protocol thread, mostly in HTTP threads that wake for each request.
+- A one-purge request costs 28% more than in 0.1.0. The profile is flat, with no function over 3% of the HTTP threads, and nothing was done about it.
+- Link-time optimisation of the whole program gave 7.4 cores against 8.2 in one run each, which may be noise, and makes the build several times longer. It was not taken.
