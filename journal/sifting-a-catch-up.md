@@ -42,7 +42,7 @@ That is about level. I kept ours, which is 300 lines. QUIC needs datagrams of 1,
 
 ## What went wrong on the way
 
-Simulated with a million keys in each cache, on 130 to 320 servers that are nearly all in Europe. One run each.
+Simulated with a million keys in each cache, mostly on 130 to 320 servers that are nearly all in Europe. One run each.
 
 | What the trace showed | Cure |
 |---|---|
@@ -52,7 +52,7 @@ Simulated with a million keys in each cache, on 130 to 320 servers that are near
 | A head raced ahead of all its readers, who then needed further turns | It reads no faster than the fastest, if one is in its city. This is not the back-pressure that lost before, which waited for the slowest |
 | On a link of 0.9 Mbit/s the first window drowned the confirmations | The window collapses when most pieces are lost and the rest queue |
 | Intakes refused purges during a catch-up | Back-pressure took the gap for congestion. A returning city reports nothing |
-| With all 1,200 servers, relays changed every few hundred milliseconds: 8.2 s | Relaying made them miss asks, which the roster counted against them. For this role it no longer does |
+| With all 1,200 servers, relays changed every few hundred milliseconds: 8.2 s | Relaying made them miss asks, which the roster counted against them. For this role it no longer does: 6.5 s, although sifting was now charged 10 ns and not 5 |
 
 **Wrong guess:** in chaos seed 7093, edges at 90% loss took the last resort, and I blamed the 25 s limit. Repeated acks and probes of eight pieces came of that, and do help: at 80% loss a catch-up takes 4.4 s, against 7.5 and 6.5 without each.
 But the log says `past_retention`. The only intake's disk had filled, and it dropped those frames.
