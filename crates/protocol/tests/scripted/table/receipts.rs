@@ -142,3 +142,15 @@ fn a_short_bound_still_ends_receipts_just_after_every_intake_has_restarted() {
     let purge = net.acknowledged_purge(0);
     net.run_until(secs(2), |net| receipt(net, purge, 1).done);
 }
+
+#[test]
+fn a_receipt_ends_within_its_own_bound_though_the_intakes_clocks_are_slewed_slow() {
+    for bound in [2, 5, 9].map(secs) {
+        let (mut net, [_, member]) = with_table();
+        (0..3).for_each(|intake| net[intake].set_clock_rate(0.9));
+        net.isolate(&[member]);
+        let purge = net.acknowledged_purge(0);
+        let (id, terms) = (net.outcome(purge).unwrap().unwrap(), Terms { version: 1, since: 1, bound });
+        net.run_until(bound, |net| net[0].intake().unwrap().receipt(net[0].now(), id, Some(terms)).done);
+    }
+}
