@@ -83,7 +83,7 @@ the number of times that it has lost, so the longest waiter wins with no timer. 
 none of those 28 misses.
 
 So what misses is a queue: several changes within half a second, or the retries after an outage. Each change is checked against the one before it, so each takes two round trips to a majority.
-Forwarding to one proposer would take as long, by my count, since a refused change must go back to its own host. Only a proposer that takes the *edits*, and saves several at once, can do better. That was not built.
+Forwarding to one proposer would take as long, by my count, since a refused change must go back to its own host. Only a proposer that takes the *edits*, and saves several at once, can do better, and [that came next](changes-made-at-once.md).
 
 ## Do the tests bite?
 
