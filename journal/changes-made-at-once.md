@@ -27,7 +27,7 @@ retries. So a lost offer costs a turn and nothing else. `rules.rs` is untouched,
 - **A revocation is lost in the merge.** My first thought was to plan all the operations as one list. But a list that revokes a token and then adds it
   revokes nothing. Each offer is planned on the table that the earlier ones lead to, which refuses the second.
 - **The push waits.** The carrier plans on the protocol's thread, at the last moment, so that it has every offer that came during its bid. Finding a token by its ID reads
-  all tokens, so the offer names the hashes. The cost of the rest at 120,000 publishers was not measured.
+  all tokens, so the offer names the hashes. At 120,000 publishers, carrying 4 revocations took 0.7 ms and 16 took 2.6 ms.
 
 The carried numbers follow the old fields of a change, and in a snapshot each is a step that touched nobody. So stored tables open as they are.
 
@@ -37,12 +37,13 @@ All are from `larkspur sim chaos --rate 100`.
 
 | Seeds | `in-force` missed before | After |
 |---|---|---|
-| 30 that had missed it in earlier sweeps | 26 | 5 |
+| 30 that had missed it in earlier sweeps | 25 | 5 |
 | 500260..500760 | Not run; 28 of the 1,000 around them | 1 of 500 |
+| 810000..810400, on a later build | Not run | 1 of 400 |
 
 Four of the five were read, and each is a network of only two intakes, far apart. In 500190 they are 228 ms apart, and two changes took four round trips.
 My reading is that the last leader proposes before the other's offer can reach it. The other's bid then stops that proposal, and it must finish it before its own.
-The one in 500 is not a queue: the change was acknowledged in 0.28 s, and one edge got it 2 ms late.
+The one in 500 is not a queue: the change was acknowledged in 0.28 s, and one edge got it 2 ms late. The one in 400 is two changes at once among four intakes, and was 41 ms late.
 
 ## Receipts under a short bound
 
