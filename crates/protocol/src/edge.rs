@@ -323,13 +323,19 @@ impl Edge {
                     overlay.catch_up_source(now, catch_up.source(), |it| catch_up.shuns(now, it)),
                     false,
                 );
-                overlay.grantors(now, self.grantors.present())
+                let [best, spare] = overlay.grantors(now, self.grantors.present());
+                // A new head has heard nobody yet.
+                [best.or(self.grantors.spare()), spare]
             }
             None => {
                 catch_up.suggest_source(now, self.city.assigned_catch_up_source(), true);
+                let spare = self.city.spare_grantor(self.node.cx.address());
                 // Former heads that held leases from each other in a circle would all wait for one another.
                 let is_draining = self.leaves_by != Time::NEVER && self.node.leases.has_holders();
-                [self.city.assigned_grantor(now).filter(|_| !is_draining), None]
+                [
+                    self.city.assigned_grantor(now).filter(|_| !is_draining),
+                    spare.filter(|_| self.node.leases.own().is_valid(now)),
+                ]
             }
         };
         self.grantors.choose(now, grantors, &mut self.node.cx.events);

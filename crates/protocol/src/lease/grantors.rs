@@ -40,6 +40,10 @@ impl Grantors {
         self.present
     }
 
+    pub fn spare(&self) -> Option<SocketAddr> {
+        self.spare
+    }
+
     /// The present one first.
     pub fn all(&self) -> impl Iterator<Item = SocketAddr> {
         self.present.into_iter().chain(self.former()).chain(self.spare)

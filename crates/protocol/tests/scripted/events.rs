@@ -54,12 +54,7 @@ fn an_edge_says_whom_it_joined_and_that_it_took_over_from_a_silent_head() {
     });
     let grantor = |node| Event::GrantorChanged { grantor: Some(address(node)) };
     let joined = [head(first, HeadCause::Joined), grantor(first), Event::LeaseGained];
-    let took_over = [
-        head(second, HeadCause::HeadSilent),
-        Event::GrantorChanged { grantor: None },
-        route(0, RouteCause::Found),
-        grantor(0),
-    ];
+    let took_over = [head(second, HeadCause::HeadSilent), grantor(0), route(0, RouteCause::Found)];
     assert_eq!(told, [&joined[..], &took_over].concat());
 }
 

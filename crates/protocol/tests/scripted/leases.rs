@@ -40,6 +40,7 @@ fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
     net.run_while(secs(12), |net| net.is_serving(edge));
 }
 
+/// The root also reads one intake's clock five times a second.
 fn asks_to_intakes(net: &mut Net, edge: NodeId) -> [usize; 4] {
     // By then it has ended its subscriptions.
     net.run(ms(500));
@@ -56,7 +57,7 @@ fn asks_to_intakes(net: &mut Net, edge: NodeId) -> [usize; 4] {
 fn a_former_grantor_is_told_until_it_has_heard_of_its_release() {
     let (mut net, head) = with_deposed_head();
     let asks = asks_to_intakes(&mut net, head);
-    assert!(matches!(asks, [0, 0, 0, 0]), "{asks:?}");
+    assert!(matches!(asks, [25, 25, 25, 25]), "{asks:?}");
 }
 
 #[test]
@@ -64,7 +65,7 @@ fn a_former_grantor_that_does_not_answer_is_told_ten_times_a_second_until_its_le
     let (mut net, head) = with_deposed_head();
     (0..3).for_each(|intake| net.cut_one_way(intake, head));
     let asks = asks_to_intakes(&mut net, head);
-    assert!(matches!(asks, [45..=50, 40..=50, 0, 0]), "{asks:?}");
+    assert!(matches!(asks, [70..=75, 65..=75, 25, 25]), "{asks:?}");
 }
 
 #[test]
@@ -123,10 +124,42 @@ fn the_shortest_lease_outlasts_a_grantor_that_dies_or_cannot_sync() {
         net.set_delay(head, 0, ms(80));
         net.run_with_purges(secs(5), 1, ms(20));
         fault(&mut net);
-        for _ in 0..200 {
-            net.run_with_purges(ms(20), 1, ms(20));
-            let age = net[member].now() - net[member].host.confirmed().unwrap();
-            assert!(age < larkspur_types::lease_term(larkspur_types::LEAST_STALENESS_BOUND), "{age:?}");
-        }
+        assert_shortest_lease_holds(&mut net, member);
+    }
+}
+
+#[test]
+fn the_shortest_lease_outlasts_the_head_of_a_city_that_is_far_from_the_intakes() {
+    let mut net = Net::new(3);
+    let edges @ [head, root] = net.add_city("north");
+    let [neighbour] = net.add_city("south");
+    for (intake, next) in [(0, 1), (1, 2), (2, 0)] {
+        net.set_delay(intake, next, ms(110));
+        [head, root, neighbour].into_iter().for_each(|edge| net.set_delay(edge, intake, ms(100)));
+    }
+    edges.into_iter().for_each(|edge| net.set_delay(edge, neighbour, ms(10)));
+    net.run_with_purges(secs(5), 1, ms(20));
+    net.crash(head);
+    assert_shortest_lease_holds(&mut net, root);
+}
+
+#[test]
+fn a_head_keeps_away_from_an_intake_that_loses_half_its_datagrams() {
+    let mut net = Net::new(3);
+    let [head] = net.add_city("north");
+    [1, 2].into_iter().for_each(|intake| net.set_delay(head, intake, ms(80)));
+    let mut random = fastrand::Rng::with_seed(1);
+    net.drop_if(move |packet| packet.involves(0) && random.u8(..10) < 6);
+    net.run(secs(5));
+    let sent = net.record(|net| net.run(secs(10)));
+    let asks = |to| sent.iter().filter(|it| (it.from, it.to, it.kind()) == (head, to, kind::ASK)).count();
+    assert!(asks(1).max(asks(2)) > 150, "{:?}", [0, 1, 2].map(asks));
+}
+
+fn assert_shortest_lease_holds(net: &mut Net, edge: NodeId) {
+    for _ in 0..200 {
+        net.run_with_purges(ms(20), 1, ms(20));
+        let age = net[edge].now() - net[edge].host.confirmed().unwrap();
+        assert!(age < larkspur_types::lease_term(larkspur_types::LEAST_STALENESS_BOUND), "{age:?}");
     }
 }

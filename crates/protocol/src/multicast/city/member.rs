@@ -64,8 +64,20 @@ impl Member {
         self.view.as_ref().map_or(0, |view| view.term)
     }
 
-    pub fn far_witness(&self) -> Option<SocketAddr> {
-        self.view.as_ref()?.far_witness.map(|(address, _)| address)
+    /// Whether that is its witness or its spare grantor in another city.
+    pub fn is_far(&self, address: SocketAddr) -> bool {
+        self.far_neighbours().any(|neighbour| neighbour == address)
+    }
+
+    /// The root reads the nearest city's clock, so that it can date a grant as soon as it is head.
+    pub fn spare_grantor(&self, own: SocketAddr) -> Option<SocketAddr> {
+        self.far_neighbours().next().filter(|_| self.standbys().first() == Some(&own))
+    }
+
+    /// A rival head can be among the head's neighbours for a moment.
+    fn far_neighbours(&self) -> impl Iterator<Item = SocketAddr> {
+        let neighbours = self.view.iter().flat_map(|view| view.neighbours.iter().copied());
+        neighbours.filter(|it| *it != self.head.address && !self.standbys().contains(it))
     }
 
     pub fn far_parents(&self) -> &[(SocketAddr, StreamMask)] {

@@ -110,6 +110,11 @@ impl Membership {
         self.member().map(|member| member.grantor(now))
     }
 
+    /// Only the root has one.
+    pub fn spare_grantor(&self, own: SocketAddr) -> Option<SocketAddr> {
+        self.member()?.spare_grantor(own)
+    }
+
     /// Only a member has one.
     pub fn assigned_catch_up_source(&self) -> Option<Source> {
         self.member()?.catch_up_source()
@@ -145,7 +150,7 @@ impl Membership {
             }
             None => (
                 routed.unwrap_or_default(),
-                routed.is_some() || self.member().and_then(Member::far_witness) == Some(parent),
+                routed.is_some() || self.member().is_some_and(|member| member.is_far(parent)),
             ),
         }
     }
@@ -156,7 +161,7 @@ impl Membership {
             Place::Head(head) if is_far => head.overlay().source(now, address),
             Place::Head(_) => Some(Source { address, round_trip: MEMBER_ROUND_TRIP }),
             Place::Member(member) if !is_far => {
-                let near = Some(member.source(address)).filter(|_| member.far_witness() != Some(address));
+                let near = Some(member.source(address)).filter(|_| !member.is_far(address));
                 self.parents.far_source(address).or(near)
             }
             _ => None,

@@ -34,12 +34,12 @@ impl Overlay {
     }
 
     /// The peer to ask for confirmations, and an intake to turn to if that one fails. They are the nearest of those
-    /// closest to an intake with a fresh one. An intake that lags or is slow to answer counts as a step further.
+    /// closest to an intake with a fresh one. An intake that lags, is impaired or is slow to answer counts as a step further.
     pub fn grantors(&self, now: Time, present: Option<SocketAddr>) -> [Option<SocketAddr>; 2] {
         let rank = |&(contact, profile): &(&Contact, &Profile)| {
             let handicap = if Some(contact.address) == present { Duration::ZERO } else { GRANTOR_HYSTERESIS };
-            let depth =
-                profile.depth.unwrap_or(u8::MAX).max(contact.is_overdue(now, GRANTOR_OVERDUE_AFTER).into());
+            let is_poor = profile.is_impaired || contact.is_overdue(now, GRANTOR_OVERDUE_AFTER);
+            let depth = profile.depth.unwrap_or(u8::MAX).max(is_poor.into());
             (depth, profile.intake().is_none(), contact.round_trip() + handicap)
         };
         let able = || self.peers.live(now).filter(|(_, it)| it.depth.is_some() || it.intake().is_some());
