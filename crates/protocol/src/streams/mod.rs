@@ -107,7 +107,9 @@ impl Streams {
         let frame = self.1.as_ref().map_or_else(|| frame.owned(), |pool| frame.with(pool.share(frame)));
         let issued_by = stream.clock.date(now, stamp);
         debug_assert!(issued_by <= now, "a frame is dated in the future");
-        let late = stream.clock.age_before_start(now, stamp).unwrap_or(now - issued_by);
+        // A node that has just started dates frames later than others do, and must not make them look fresher.
+        let told = Duration::from_millis(late.millis());
+        let late = stream.clock.age_before_start(now, stamp).unwrap_or(now - issued_by).max(told);
         if late < FRAME_FRESH_FOR || stream.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             stream.history.insert(frame.clone());
         } else {
@@ -210,5 +212,16 @@ mod tests {
         let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 30_000_000, payload: Payload(&[]) };
         let arrival = streams.accept(now, frame, Lateness::default()).unwrap();
         assert_eq!((arrival.issued_by, arrival.late), (now, Duration::from_secs(60)));
+    }
+
+    #[test]
+    fn a_node_that_started_while_the_intake_was_silent_passes_on_the_lateness_that_it_was_told() {
+        let (now, late) = (Time::ZERO + Duration::from_secs(500), Duration::from_secs(20));
+        let mut streams = Streams::new(&Stored::empty(1), now);
+        let reading = ClockReading { epoch: 1, micros: 90_000_000 };
+        streams.observe_clocks(now, [StreamTime { reading, age_ms: 21_000 }].into_iter());
+        let position = Position::new(1, 5);
+        let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 91_000_000, payload: Payload(&[]) };
+        assert_eq!(streams.accept(now, frame, Lateness::new(late)).unwrap().late, late);
     }
 }
