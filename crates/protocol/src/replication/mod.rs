@@ -307,7 +307,8 @@ impl Replication {
     /// `edges_version` is the highest version of the table that any edge has claimed.
     pub fn tick(&mut self, now: Time, streams: &mut Streams, edges_version: u64, rng: &mut fastrand::Rng) {
         avoid_forgotten_epoch(now, streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
-        if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) {
+        // An intake with a full disk could not open its era, and the others would wait for it.
+        if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) && !self.is_disk_full {
             self.quorum.draw_era(rng.u32(1..));
         }
         self.quorum.claim_if_free(now);

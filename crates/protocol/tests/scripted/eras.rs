@@ -263,3 +263,16 @@ fn a_resumed_edge_empties_its_cache_only_if_an_era_began_while_it_was_away() {
     net.run_until(secs(5), |net| net.is_serving(away));
     assert_eq!(net[away].host.last_resorts(), []);
 }
+
+#[test]
+fn an_intake_with_a_full_disk_leaves_the_era_to_the_others() {
+    let mut net = Net::new(5);
+    let [edge] = net.add_city("north");
+    net.crash(4);
+    (0..4).for_each(|intake| net.restart(intake));
+    net.run(secs(1));
+    net[0].host.disk.is_held = true;
+    net.run(secs(1));
+    net.with_intake(0, |intake, _, _| intake.handle_disk_full());
+    await_service(&mut net, &[1, 2, 3], edge);
+}
