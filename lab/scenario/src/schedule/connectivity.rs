@@ -104,7 +104,9 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
     let mut changes: BTreeSet<Micros> = faults
         .iter()
-        .flat_map(|fault| [fault.start_us, fault.felt_until_us(), fault.end_us + JOIN_US])
+        .flat_map(|fault| {
+            [fault.start_us, fault.halt_us().start, fault.felt_until_us(), fault.end_us + JOIN_US]
+        })
         .collect();
 
     while let Some(now) = changes.pop_first() {
@@ -114,7 +116,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             faults.iter().filter(|fault| (fault.start_us..fault.felt_until_us() + JOIN_US).contains(&now))
         {
             for &node in &fault.affected {
-                halted[node] |= now < fault.end_us && fault.halts();
+                halted[node] |= fault.halt_us().contains(&now);
                 if now < fault.felt_until_us() || (fault.restarts() && node >= intakes) {
                     conditions[node].suffer(&fault.fault.kind);
                 }

@@ -21,6 +21,8 @@ use crate::{MILLISECOND, Micros, SECOND, ms_to_us};
 const TRANSIT_US: Micros = 500 * MILLISECOND;
 /// How many times a frame's route may cross the border of a place whose links are delayed.
 const DELAYED_HOPS: f64 = 6.0;
+/// The longest that a graceful stop takes.
+const HAND_OVER_US: Micros = 2 * SECOND;
 /// A disk stays bad until its intake has been recovered and connected for this long.
 const DISK_MENDING_US: Micros = 10 * SECOND;
 
@@ -66,10 +68,14 @@ impl ScheduledFault {
         })
     }
 
-    /// An intake whose disk is full still talks to its peers.
-    fn halts(&self) -> bool {
-        self.restarts() && self.action() != Some(NodeFault::DiskFull)
-            || self.action() == Some(NodeFault::Pause)
+    /// When its victims surely talk to nobody. A full disk leaves them talking, and a hand-over does for a while.
+    fn halt_us(&self) -> Range<Micros> {
+        match self.action() {
+            Some(NodeFault::Leave) => self.start_us + HAND_OVER_US..self.end_us,
+            Some(NodeFault::Pause) => self.start_us..self.end_us,
+            Some(action) if self.restarts() && action != NodeFault::DiskFull => self.start_us..self.end_us,
+            _ => self.start_us..self.start_us,
+        }
     }
 
     /// A sync that begins just before a disk recovers is still slow.
