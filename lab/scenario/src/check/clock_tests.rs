@@ -140,3 +140,17 @@ fn a_slewed_server_is_held_to_the_speed_promise_and_a_wild_one_is_not() {
         assert_eq!(story.verdict("fast"), (judged, 0));
     }
 }
+
+#[test]
+fn a_racing_intake_may_end_a_receipt_early_only_if_it_is_the_only_one_and_hears_no_head() {
+    let alone = format!("fault='partition', sides=[['{INTAKE}'], ['rest']], at_ms=21000, for_ms=9000");
+    for (split, violations) in [(SPLIT, 1), (&alone, 0)] {
+        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+        let mut story =
+            Story::with_intakes(&["washington"], settings, &[split, &rate(INTAKE, 9_000_000, 21, 22)]);
+        let request = story.purge(INTAKE, 20.0).request;
+        story.record.receipts.push(Receipt { request, done_us: Some(us(24.0)) });
+        story.read(FAR, PAGE, 25.0, Hit, 1.0);
+        assert_eq!(story.verdict("receipt").1, violations, "{split}");
+    }
+}

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use larkspur_world::{NodeFault, Rates};
 
-use super::{Schedule, ScheduledFault, Standing};
+use super::{Schedule, ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
 
 /// The most that Linux lets NTP slew a clock. A clock that errs by more is called wild.
@@ -64,6 +64,13 @@ impl Schedule {
         // Its former process may have been the grantor.
         let holder = holder.filter(|&node| !self.restarts_within(node, &span));
         let mut haste_us = 0.0;
+        let is_unheard = |server: &Timeline| server.worst(span.start, span.end) != Standing::Fair;
+        // A network's only intake has no second clock while it hears no head.
+        let lone_haste_us =
+            match self.links_to_lone_intake.as_ref().is_some_and(|it| it[1..].iter().all(is_unheard)) {
+                true => self.rates[0].integrate(span.clone(), |rate| (rate / (1.0 + SLEW) - 1.0).max(0.0)),
+                false => 0,
+            };
         while !span.is_empty() {
             let (mut fastest, mut second, mut until_us) = (1.0_f64, 1.0_f64, span.end);
             let others = self.rates.iter().enumerate().filter(|&(node, _)| Some(node) != holder);
@@ -74,7 +81,7 @@ impl Schedule {
             haste_us += (until_us - span.start) as f64 * (second / (1.0 + SLEW) - 1.0).max(0.0);
             span.start = until_us;
         }
-        haste_us as Micros
+        lone_haste_us.max(haste_us as Micros)
     }
 
     fn restarts_within(&self, node: usize, span: &Range<Micros>) -> bool {

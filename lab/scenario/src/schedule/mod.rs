@@ -115,6 +115,8 @@ pub struct Schedule {
     pub(crate) first_era_us: Option<Micros>,
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
+    /// If there is only one intake: each node's standing, had no fault struck that intake itself.
+    links_to_lone_intake: Option<Vec<Timeline>>,
     bad_disks: Vec<(usize, Range<Micros>)>,
     /// Of each node's clock.
     rates: Vec<Rates>,
@@ -143,8 +145,28 @@ impl Schedule {
                 bad_disks.push((intake, fault.start_us..mended_us));
             }
         }
+        let without_intake = |fault: &ScheduledFault| {
+            let affected =
+                fault.affected.iter().copied().filter(|&node| node > 0 || fault.action().is_none());
+            ScheduledFault { affected: affected.collect(), ..fault.clone() }
+        };
+        let links_to_lone_intake = (isolation.len() == 1)
+            .then(|| {
+                connectivity::derive(world, &Vec::from_iter(scheduled.iter().map(without_intake)), &links)
+            })
+            .transpose()?
+            .map(|connectivity| connectivity.standing);
         let rates = clocks::rates(world.nodes().len(), &scheduled);
-        Ok(Self { faults: scheduled, links, first_era_us, standing, isolation, bad_disks, rates })
+        Ok(Self {
+            faults: scheduled,
+            links,
+            first_era_us,
+            standing,
+            isolation,
+            links_to_lone_intake,
+            bad_disks,
+            rates,
+        })
     }
 
     /// In a split a publisher reaches only its own side.
