@@ -154,3 +154,14 @@ fn a_racing_intake_may_end_a_receipt_early_only_if_it_is_the_only_one_and_hears_
         assert_eq!(story.verdict("receipt").1, violations, "{split}");
     }
 }
+
+#[test]
+fn a_third_clock_makes_a_late_purge_kill_more_only_by_what_it_lost_wildly() {
+    for (ppm, fetched_s, violations) in [(STOPPED, 26.0, 0), (STOPPED, 28.0, 1), (-SLEW, 23.0, 1)] {
+        let mut story = split_with(&[rate(NEAR, ppm, 30, 35)]);
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, fetched_s);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations, "{ppm} {fetched_s}");
+    }
+}

@@ -131,7 +131,13 @@ impl Schedule {
     pub(crate) fn clock_doubt_us(&self, server: usize, intake: usize, arrived_us: Micros) -> Option<Micros> {
         let gap = self.gap(server, intake, arrived_us)?;
         let error_us = |node: usize| self.rates[node].integrate(gap.clone(), |rate| (rate - 1.0).abs());
-        Some(2 * (error_us(server) + error_us(intake)) + self.silence_at_start_us(server, intake, &gap))
+        // A relay with a wildly slow clock takes old frames for fresh ones, and says so.
+        let loss = |rate: f64| (1.0 - rate / (1.0 - SLEW)).max(0.0);
+        let relay_us = self.rates.iter().map(|rates| rates.integrate(gap.clone(), loss)).fold(0, Micros::max);
+        Some(
+            (2 * (error_us(server) + error_us(intake))).max(relay_us)
+                + self.silence_at_start_us(server, intake, &gap),
+        )
     }
 
     /// A server that starts while an intake is silent has only other nodes' word for the age of its last reading.
