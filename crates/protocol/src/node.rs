@@ -13,7 +13,7 @@ use crate::config::Config;
 use crate::contact::Source;
 use crate::context::Context;
 use crate::datagram::{Network, TAG_BYTES};
-use crate::disk::Stored;
+use crate::disk::{ClockReading, Stored};
 use crate::era::Era;
 use crate::event::Event;
 use crate::frame::FrameRef;
@@ -164,9 +164,12 @@ impl Node {
     fn accept_chunk(&mut self, now: Time, chunk: Received) {
         match chunk {
             Received::Whole(chunk) => {
+                // A log can hold stamps that no running node has heard, so an intake works out how late they
+                // are. An edge must not trust its own clock for that, and has heard the intake's reading.
+                if let Some(newest) = self.catch_up.has_log().then(|| chunk.frames().last()).flatten() {
+                    self.streams.clock_mut(newest.stream).observe_stored(now, ClockReading::of(&newest));
+                }
                 for frame in chunk.frames() {
-                    // A log can hold stamps that no running node has heard, so an intake works out how late they
-                    // are. An edge must not trust its own clock for that, and has heard the intake's reading.
                     let late = match self.catch_up.has_log() {
                         true => self.streams.get(frame.stream).clock.lateness(now, frame.stamp_us),
                         false => Lateness::default(),

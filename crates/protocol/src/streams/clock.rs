@@ -138,6 +138,12 @@ impl StreamClock {
         }
     }
 
+    /// Takes a stamp from a log, and keeps the estimate. A [`Lateness`] is rounded, and would lower it each time.
+    pub fn observe_stored(&mut self, now: Time, reading: ClockReading) {
+        let age_ms = self.time(now).estimate_us().saturating_sub(reading.micros) / 1000;
+        self.observe(now, StreamTime { reading, age_ms });
+    }
+
     fn merge_into(&mut self, index: usize) {
         if let Some(Interval { through, heard, offset_us, .. }) = self.intervals.remove(index + 1) {
             let first = &mut self.intervals[index];

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::network::{Net, NodeId, Ticket, Told, ms, secs};
+use crate::network::{Disk, Net, NodeId, Ticket, Told, ms, secs};
 
 /// An acknowledged purge from intake 0, and when the edge's clock says that it was issued.
 fn issue(net: &mut Net, edge: NodeId) -> (Time, Ticket) {
@@ -86,4 +86,17 @@ fn a_purge_that_was_slow_to_be_saved_keeps_its_date_through_confirmations() {
     net.run(ms(1800));
     assert!(net[edge].host.confirmed() > Some(issued + secs(1)), "the script has missed its aim");
     assert!(doubt(&mut net, edge, (issued, purge)) < ms(400));
+}
+
+#[test]
+fn a_wiped_intake_loses_no_time_by_reading_frames_that_no_running_node_has_heard_of() {
+    let (mut net, edge) = cut_off_edge(3);
+    let purge = issue(&mut net, edge);
+    net.run_with_purges(secs(2), 0, ms(10));
+    (0..3).for_each(|intake| net.crash(intake));
+    net.run(secs(10));
+    net[0].host.disk = Disk::empty(3);
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run(secs(3));
+    assert!(doubt(&mut net, edge, purge) < secs(1));
 }
