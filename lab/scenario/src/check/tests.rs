@@ -205,6 +205,7 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
             true,
         ),
         ("a hand-over does not", 3, vec![restart_all(), away(40), stop("leave", "frankfurt", 29, 10)], true),
+        ("nor does a short pause", 3, vec![restart_all(), away(30), stop("pause", "frankfurt", 25, 2)], true),
         ("an isolated one restarts", 5, vec![cut_off(), stop("kill", "frankfurt", 10, 1)], false),
     ] {
         let faults: Vec<&str> = faults.iter().map(String::as_str).collect();

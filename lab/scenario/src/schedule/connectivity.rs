@@ -17,7 +17,8 @@ const JOIN_US: Micros = 2 * SECOND;
 const RECOVERY_US: Micros = 3 * SECOND;
 /// How long a bare majority of intakes waits for the rest, before it may found an era.
 const MISSING_INTAKES_WAIT_US: Micros = 20 * SECOND;
-/// It does not notice a break in that wait that is shorter than this.
+/// It does not notice a break in that wait that is shorter than this. It wakes from a pause of its own to
+/// queued reports, which hide one that is twice as long.
 const UNNOTICED_US: Micros = 3 * SECOND / 2;
 /// By when it must have. With the time for catching up, servers then serve from cache within a minute.
 const ERA_US: Micros = 60 * SECOND - CATCH_UP_US;
@@ -179,7 +180,13 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             }
             // A break passes unnoticed if the intake's own clock shows little of it, and counts only for that much.
             let felt_us = |wait: &Range<Micros>| rates[intake].elapsed(wait.end..now).min(now - wait.end);
-            let unbroken = wait.take().filter(|wait| felt_us(wait) < UNNOTICED_US);
+            let wakes = |fault: &ScheduledFault| {
+                fault.action() == Some(NodeFault::Pause)
+                    && fault.end_us == now
+                    && fault.affected.contains(&intake)
+            };
+            let unnoticed_us = if faults.iter().any(wakes) { 2 * UNNOTICED_US } else { UNNOTICED_US };
+            let unbroken = wait.take().filter(|wait| felt_us(wait) < unnoticed_us);
             let since = unbroken.map_or(now, |wait| wait.start + (now - wait.end - felt_us(&wait)));
             *wait = Some(since..until);
             // A fast clock shortens the wait by its own rate, and no more.
