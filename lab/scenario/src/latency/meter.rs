@@ -28,8 +28,8 @@ struct Server {
     standing: Timeline,
     /// A bit for each entry of the ledger, so that a frame applied twice cannot stand in for another.
     counted: Vec<u64>,
-    /// When the schedule stops its process, for each stop that has not yet been followed by a start.
-    stops_us: VecDeque<Micros>,
+    /// When the schedule restarts its process, for each restart that has not yet been followed by a skip.
+    restarts_us: VecDeque<Micros>,
     fresh_starts_us: Vec<Micros>,
     tally: ServerTally,
 }
@@ -59,7 +59,7 @@ impl Meter {
             is_read: plan.readers.servers.binary_search(&node).is_ok(),
             standing: plan.schedule.standing(node).clone(),
             counted: Vec::new(),
-            stops_us: plan.schedule.outages(node).map(|outage| outage.start_us).collect(),
+            restarts_us: plan.schedule.outages(node).map(|outage| outage.end_us).collect(),
             fresh_starts_us: Vec::new(),
             tally: ServerTally::default(),
         };
@@ -94,8 +94,8 @@ impl Meter {
     /// restart in the schedule: any other skipping loses purges, as far as the measure goes.
     pub fn fresh_start(&mut self, server: usize, at_us: Micros) {
         let server = &mut self.servers[self.slots[server - self.first_node] as usize];
-        if server.stops_us.front().is_some_and(|&stop_us| stop_us <= at_us) {
-            server.stops_us.retain(|&stop_us| stop_us > at_us);
+        if server.restarts_us.front().is_some_and(|&restart_us| restart_us <= at_us) {
+            server.restarts_us.retain(|&restart_us| restart_us > at_us);
             server.fresh_starts_us.push(at_us);
         }
     }
