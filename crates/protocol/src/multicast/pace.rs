@@ -14,6 +14,8 @@ const BUSY_LULL_FACTOR: u32 = 3;
 /// How soon a subscriber needs a frame from this node, the soonest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
+    /// It has reached a city so far away that it cannot wait there either.
+    Critical,
     /// It is bound for a far city, and this is its fastest way.
     Urgent,
     /// It has slack, or is needed only if the first parent's is lost.
@@ -90,6 +92,7 @@ impl Pace {
 
     fn spacing(&self, urgency: Urgency) -> Duration {
         match urgency {
+            Urgency::Critical => Duration::ZERO,
             Urgency::Urgent if self.is_between_cities => Duration::ZERO,
             Urgency::Patient if self.is_between_cities => self.spacing.min(BEAT / 2),
             _ => self.spacing,

@@ -158,6 +158,7 @@ impl Push {
 
 fn urgency(wants: Subscription, stream: u8) -> Urgency {
     match [wants.slack, wants.backup].map(|mask| wants.lean || mask >> stream & 1 == 1) {
+        [false, false] if wants.critical >> stream & 1 == 1 => Urgency::Critical,
         [false, false] => Urgency::Urgent,
         [true, true] => Urgency::Backup,
         _ => Urgency::Patient,

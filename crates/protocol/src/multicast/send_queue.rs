@@ -96,7 +96,7 @@ impl SendQueue {
             // In a flood a parity fills at once, and twins would not fit the link.
             let is_parity_slow = now - std::mem::replace(&mut self.last_large, now) >= PARITY_WAIT / 4;
             queued.cover = match urgency {
-                Urgency::Urgent if is_parity_slow => Cover::Twin,
+                Urgency::Critical | Urgency::Urgent if is_parity_slow => Cover::Twin,
                 Urgency::Backup => Cover::Nothing,
                 _ => Cover::Parity,
             };
@@ -272,6 +272,7 @@ mod tests {
         let pace = Pace::from_head(&Tuning { city_spacing_us: 8000, ..Tuning::default() });
         assert_eq!(datagrams(pace, Urgency::Patient, false), [125, 0]);
         assert_eq!(datagrams(pace, Urgency::Urgent, false), [334, 0]);
+        assert_eq!(datagrams(pace, Urgency::Critical, false), [1000, 0]);
         let to_relay = pace.adapted_to(Subscription { relays: true, ..Subscription::default() });
         assert_eq!(datagrams(to_relay, Urgency::Patient, false), [250, 0]);
     }

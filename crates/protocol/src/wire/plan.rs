@@ -44,6 +44,8 @@ pub(crate) struct Links {
 /// Where a stream's frames may wait to share a datagram, without delaying those that decide the slowest purges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub(crate) enum Slack {
+    /// The site is so far that any wait may break the promise.
+    Exhausted,
     #[default]
     Nowhere,
     /// The site is near, but feeds a far one.

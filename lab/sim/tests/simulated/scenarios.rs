@@ -24,6 +24,13 @@ fn lossy() {
     small("lossy", 100, 5.0, 1000.0).passes(&["accepts"]);
 }
 
+/// South America is 143 ms from the intakes in Japan, so frames cannot wait for company there.
+#[test]
+fn the_farthest_cities_keep_the_promise() {
+    let args = Args { servers: Some(900), seconds: Some(2.0), settle: Some(1.0), ..Args::scenario("lossy") };
+    Run::of(Plan::new(&args).unwrap(), 4).passes(&["fast"]);
+}
+
 #[test]
 fn burst() {
     small("burst", 60, 4.0, 40_000.0).passes(&["accepts"]);

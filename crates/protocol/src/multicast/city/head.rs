@@ -87,6 +87,8 @@ impl Head {
             term: self.rank.term,
             parents: self.roster.parents(place),
             slack: self.overlay.streams_with(Slack::InCity),
+            critical: self.overlay.streams_with(Slack::Exhausted)
+                & !self.overlay.streams_with(Slack::Nowhere),
             catch_up_source: self.roster.catch_up_source(place),
             gossip_peer: self.roster.gossip_peer(place, rng),
             far_witness: nearest

@@ -192,7 +192,12 @@ impl Member {
             (self.suspicion.is_some() && !parents.expects_push(now)) || self.health.blames_head();
         let is_failing = parents.is_silent(now, parent) || (parent == self.head.address && doubts_head);
         self.needs_spare = is_failing && !self.health.is_overloaded();
-        let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
+        let all = Subscription {
+            streams: StreamMask::MAX,
+            slack: view.slack,
+            critical: view.critical,
+            ..Subscription::default()
+        };
         parents.want(now, parent, all, false);
         if let Some(&spare) = view.parents.get(1).filter(|_| self.needs_spare || is_sparse) {
             let only_if_sparse = if self.needs_spare { 0 } else { StreamMask::MAX };

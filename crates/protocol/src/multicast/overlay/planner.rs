@@ -16,6 +16,8 @@ const MAX_SITES: usize = 1024;
 const LEAST_GAIN: u64 = 50;
 /// Four fifths of the 150 ms that are promised.
 const LATEST_AIM_US: u32 = 120_000;
+/// A site that is reached this late has only 15 ms left of them, and real hops take some of that.
+const EXHAUSTED_US: u32 = 135_000;
 /// What a frame with slack may wait inside a city, and again on its way there.
 const SLACK_US: u32 = 10_000;
 /// Each tick takes as many of the builder's steps as visit about so many sites.
@@ -114,6 +116,9 @@ fn slack(tree: &Tree, graph: &Graph) -> Vec<Slack> {
     let mut slack = vec![Slack::Everywhere; graph.len()];
     late_after(2 * SLACK_US).flat_map(|site| tree.route(site)).for_each(|site| slack[site] = Slack::InCity);
     late_after(SLACK_US).for_each(|site| slack[site] = Slack::Nowhere);
+    sites()
+        .filter(|&site| costs_us[site] >= Some(EXHAUSTED_US))
+        .for_each(|site| slack[site] = Slack::Exhausted);
     slack
 }
 

@@ -147,6 +147,7 @@ impl Overlay {
             let subscription = Subscription {
                 streams,
                 slack: streams & slack,
+                critical: 0,
                 spare: streams & peer.spare,
                 backup: streams & backup.fold(0, |mask, (stream, _)| mask | 1 << stream),
                 relays: false,
