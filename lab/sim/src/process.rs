@@ -133,6 +133,10 @@ impl EdgeProcess {
     #[inline]
     fn poll(&mut self, now: Time, host: &mut Host) -> Time {
         let due = self.core.poll(now, &mut CacheHost { host, server: &mut self.server });
+        // As in an agent's gate, the last bookmark stays while the edge has no newer one.
+        if let Some(bookmark) = self.server.cache.as_ref().and_then(|_| self.core.bookmark()) {
+            self.server.bookmark = Some(bookmark);
+        }
         let sifted = self.core.counters().purges_sifted;
         let uncharged = sifted - std::mem::replace(&mut self.sifted_purges_charged, sifted);
         host.cpu.charge(host.env.now_ns, SIFT_NS * uncharged);
