@@ -144,3 +144,15 @@ fn an_edge_names_the_grantor_whose_clock_disagrees() {
         "{told:?}"
     );
 }
+
+#[test]
+fn a_head_does_not_keep_returning_to_a_near_intake_that_loses_half_its_datagrams() {
+    let mut net = Net::new(3);
+    let [head] = net.add_city("north");
+    [1, 2].into_iter().for_each(|intake| net.set_delay(head, intake, ms(80)));
+    let mut random = fastrand::Rng::with_seed(1);
+    net.drop_if(move |packet| packet.involves(0) && random.bool());
+    net.run(secs(5));
+    let told = events(&mut net, head, |net| net.run(secs(10)));
+    assert!(!told.contains(&Event::GrantorChanged { grantor: Some(address(0)) }), "{told:?}");
+}

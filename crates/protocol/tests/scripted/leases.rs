@@ -143,19 +143,6 @@ fn the_shortest_lease_outlasts_the_head_of_a_city_that_is_far_from_the_intakes()
     assert_shortest_lease_holds(&mut net, root);
 }
 
-#[test]
-fn a_head_keeps_away_from_an_intake_that_loses_half_its_datagrams() {
-    let mut net = Net::new(3);
-    let [head] = net.add_city("north");
-    [1, 2].into_iter().for_each(|intake| net.set_delay(head, intake, ms(80)));
-    let mut random = fastrand::Rng::with_seed(1);
-    net.drop_if(move |packet| packet.involves(0) && random.u8(..10) < 6);
-    net.run(secs(5));
-    let sent = net.record(|net| net.run(secs(10)));
-    let asks = |to| sent.iter().filter(|it| (it.from, it.to, it.kind()) == (head, to, kind::ASK)).count();
-    assert!(asks(1).max(asks(2)) > 150, "{:?}", [0, 1, 2].map(asks));
-}
-
 fn assert_shortest_lease_holds(net: &mut Net, edge: NodeId) {
     for _ in 0..200 {
         net.run_with_purges(ms(20), 1, ms(20));
