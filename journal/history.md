@@ -54,6 +54,13 @@ queue ahead of everyone's copies.
 Copying the text and building `understood` add some more on the HTTP threads. The thread's share for batches was 12.3% at first, with
 three intakes. Fresh pages for each row cost as much as compressing did, so the buffers are now reused, and a reply lists 4 KiB of keys in place of 8.
 
+Most of the thread's work was then SQLite's: a row for each request rewrote more pages of indexes than of data. Since `d45a8f3` a heavy publisher's
+rows wait up to 0.5 s. In two runs each, that took the thread's share for batches from 10.1% and 10.5% to 4.5% and 4.6%.
+
+**The thread's share understates the cost, and the goal of 5% is missed.** Against `79a3157`, which keeps no text, a purge takes 14% more processor time
+singly and 28% more in batches ([performance.md](../docs/performance.md#parts)). Comparing one profile of each puts about 5 points of the batches' cost in the thread, 6 in the
+reply's `understood`, and 5 in copying the text. A shorter list in replies, and keys that share their common start, are untried.
+
 ## Checked on real processes
 
 Seven intakes and 14 edges on one busy machine, with the built-in world's delays:
