@@ -69,7 +69,9 @@ impl Peer {
         let elapsed = sample.asked - self.watched_from.heard;
         if elapsed >= PEER_CLOCK_WATCH {
             self.has_stopped = sample.reading - self.watched_from.reading < elapsed / STOPPED_BELOW_ONE_IN;
-            self.is_outrun = sample.reading - self.watched_from.reading < elapsed * 4 / 5;
+            // `elapsed` leaves out a round trip, which would hide a far peer's lag.
+            let own = (sample.asked - self.watched_from.asked).min(sample.heard - self.watched_from.heard);
+            self.is_outrun = sample.reading - self.watched_from.reading < own * 4 / 5;
             self.watched_from = sample;
         }
     }

@@ -192,9 +192,10 @@ fn copies_fetched_in_a_split_survive_earlier_purges_although_every_intake_was_do
 
 #[test]
 fn a_racing_relay_cannot_hide_what_a_dead_intakes_clock_lost() {
-    for relay_rate in [1.5, 3.0, 20.0] {
+    for (relay_rate, delay_ms) in [(1.5, 1), (3.0, 1), (20.0, 1), (3.0, 100)] {
         let mut net = Net::new(5);
         let [edge] = net.add_city("north");
+        (2..5).for_each(|other| net.set_delay(1, other, ms(delay_ms)));
         net.isolate(&[edge]);
         net[0].set_clock_rate(0.3);
         net.run(secs(6));
