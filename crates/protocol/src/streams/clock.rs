@@ -156,7 +156,9 @@ impl StreamClock {
     pub fn next_epoch_us(&self, now: Time) -> u64 {
         match self.restart.as_ref().and_then(|restart| restart.nearest_us) {
             Some(offset_us) => (now.as_nanos() / 1000).saturating_sub_signed(offset_us),
-            None => self.time(now).estimate_us(),
+            None if self.restart.is_some() => self.time(now).estimate_us(),
+            // With no disk there is only one node's word, and each hop has left out its time on the wire.
+            None => self.time(now).estimate_us().saturating_add(DATING_MARGIN.as_micros() as u64 / 2),
         }
     }
 
@@ -291,6 +293,13 @@ mod tests {
             clock.date(at(509 * SECOND_US), stamp(100 * SECOND_US)),
             at(500 * SECOND_US) + DATING_MARGIN
         );
+    }
+
+    #[test]
+    fn an_intake_with_no_disk_allows_for_the_time_that_its_last_reading_spent_on_wires() {
+        let true_us = 100 * SECOND_US + 300_000;
+        let error_us = listening().next_epoch_us(at(500 * SECOND_US)).abs_diff(true_us);
+        assert!(Duration::from_micros(error_us) < DATING_MARGIN);
     }
 
     #[test]
