@@ -206,6 +206,16 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
         ),
         ("a hand-over does not", 3, vec![restart_all(), away(40), stop("leave", "frankfurt", 29, 10)], true),
         ("nor does a short pause", 3, vec![restart_all(), away(30), stop("pause", "frankfurt", 25, 2)], true),
+        (
+            "a helper's clock has stopped",
+            5,
+            vec![
+                stop("kill", "chicago", 10, 1),
+                stop("kill", "london", 10, 1),
+                fault("fault='clock_rate', ppm=-1000000, where='tokyo-intake'", 5, 45),
+            ],
+            true,
+        ),
         ("an isolated one restarts", 5, vec![cut_off(), stop("kill", "frankfurt", 10, 1)], false),
     ] {
         let faults: Vec<&str> = faults.iter().map(String::as_str).collect();

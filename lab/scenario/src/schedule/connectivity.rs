@@ -20,6 +20,8 @@ const MISSING_INTAKES_WAIT_US: Micros = 20 * SECOND;
 /// It does not notice a break in that wait that is shorter than this. It wakes from a pause of its own to
 /// queued reports, which hide one that is twice as long.
 const UNNOTICED_US: Micros = 3 * SECOND / 2;
+/// At this rate of its clock, an intake's reports come a second apart.
+const SILENT_RATE: f64 = 0.025;
 /// By when it must have. With the time for catching up, servers then serve from cache within a minute.
 const ERA_US: Micros = 60 * SECOND - CATCH_UP_US;
 
@@ -169,12 +171,14 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         let Some(&until) = changes.first() else { break };
         // Links too poor to count on may still carry enough for an era.
         let in_touch = groups.sides(intakes, &links, now_ns, |node| !halted[node]);
+        // Reports follow an intake's own clock, so one that has all but stopped helps nobody to recover.
+        let is_too_slow = |intake: usize| rates[intake].at(now).0 < SILENT_RATE;
         for (intake, wait) in waits.iter_mut().enumerate() {
             let side = || (0..intakes).filter(|&peer| !halted[peer] && in_touch[peer] == in_touch[intake]);
             let is_stuck = !halted[intake]
                 && matches!(recovery[intake], Recovery::Waiting | Recovery::FoundingBy(_))
                 && side().count() >= majority
-                && side().filter(|&peer| recovered[peer]).count() < majority;
+                && side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count() < majority;
             if !is_stuck {
                 continue;
             }
