@@ -56,3 +56,8 @@ Intakes still plan alone. Reports of load would come a second after a burst had 
 | A link of 1 to 5 Mbit/s | 8 | Mostly an intake's city, whose reports and gossip alone need about 1.5 Mbit/s |
 | Added delay leaves a floor just under 150 ms or 1 s | About 9 | Jitter or one more hop is too much |
 | A death, cut or heal, where one large request or a few judged seconds are over 5% | About 12 | Noticing takes 200 to 400 ms |
+
+## Intakes do not shed
+
+A catch-up chokes a thin link, and the intakes behind it then took each stream from one parent, once. When two other intakes died, acknowledgements needed those intakes, and waited for repairs
+that had backed off. In the scenario of `it_outlives_its_sources`, two of four seeds had acknowledgements of over 1 s. With second parents kept, one of four did, and with copies kept too, none of eight.

@@ -13,7 +13,7 @@ pub(crate) const MAX_PURGES_PER_S: f64 = 10_000_000.0;
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
 #[group(id = "lab")]
 pub struct Args {
-    /// steady, lossy, burst, burst-CITY, flood, overload, thin-hub, thin-fleet, slow-servers, sparse, regional-loss,
+    /// steady, lossy, burst, burst-CITY, flood, overload, thin-hub, thin-fleet, thin-city, thin-transit, lossy-transit, jittery-transit, rolling-restart, slow-servers, sparse, regional-loss,
     /// peak-failure, long-split, tight-bound, changes, chaos, stretch, or the path of a scenario file
     #[arg(required_unless_present = "workload", conflicts_with = "workload")]
     pub scenario: Option<String>,

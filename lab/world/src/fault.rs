@@ -103,7 +103,7 @@ pub enum NodeFault {
     ClockRate {
         ppm: f64,
     },
-    /// Writes fail. Afterwards the process is restarted, as its supervisor would.
+    /// Writes fail, and the log waits for room.
     DiskFull,
     /// Syncs fail. Afterwards the process is restarted, as its supervisor would.
     SyncFailure,

@@ -53,7 +53,8 @@ impl Overlay {
     /// Chooses parents and neighbours afresh.
     pub fn revise(&mut self, now: Time, is_sparse: bool, cx: &mut Context) {
         self.health.review(now);
-        let is_thin = self.health.is_thin();
+        // Acknowledgements wait for every frame to reach the intakes, so they shed neither parents nor copies.
+        let is_thin = self.health.is_thin() && self.own_stream.is_none();
         let usual_parents = usize::from(cx.tuning().parents.max(1));
         if self.next_choice <= now || now < self.alert_until || self.is_disturbed(now) {
             self.next_choice = now + HOUSEKEEPING_INTERVAL;
@@ -151,7 +152,7 @@ impl Overlay {
                 spare: streams & peer.spare,
                 backup: streams & backup.fold(0, |mask, (stream, _)| mask | 1 << stream),
                 relays: false,
-                lean: self.health.shedding() == Shedding::Copies,
+                lean: self.health.shedding() == Shedding::Copies && self.own_stream.is_none(),
             };
             if std::mem::replace(&mut peer.subscription, subscription) != subscription {
                 peer.tell(now);
