@@ -1,0 +1,46 @@
+# Unsafe seeds in chaos
+
+**Problem.** Eras, resumed agents, hand-overs and the new catch-up had met chaos only by accident, since single faults seldom give a bare majority or a start in a split.
+Chaos now draws such *episodes*. About 8,000 seeds were run on successive builds, and 4,500 more of a small world with many splits, restarts and bad clocks ("dates" below).
+
+A seed that passes on a later build has only moved. So where I doubted a cause, I wrote the seed's faults out as a scenario, ran that on many seeds, and took faults away one at a time.
+
+## Faults in the product
+
+| Seeds | What a client saw | Cause | Mend |
+|---|---|---|---|
+| 600910 | **Stale copies for good** | An intake's clock stopped, so it wrote no marks. Its restart added the wall time since the last ones, which gave the loss back. Cut-off edges saw the same offset on both sides of the gap. | The log anchors the marks at every commit. |
+| 202061 (rate 100) | **Stale copies for good** | The guard against a racing relay compared clocks by a bound that leaves out a round trip. When the watch went from 500 to 200 ms, it failed against far peers. | It compares like with like. The seed's scenario failed 8 of 12 runs before, and 0 of 24 after. |
+| 605939 | A date 8 ms early, and no stale read | By my reading, a wiped intake's new epoch began over 250 ms behind, since ages leave out the wire, and its clock then raced. | It starts 125 ms ahead of the hearsay. |
+| 2629 | A cache emptied | An answer 13 s old set the timers of repair and catch-up, so one lost piece stalled both until the last resort. | Round trips are capped. Its scenario missed `catch-up` in 6 of 40 runs before, and none after. |
+| 500660, 600379 | An agent's cache emptied | Its bookmark held frames that had died with a cut-off intake, so the network never reached it. | It waits only for its landmark. |
+| 603178 | Needless refetches | An intake lowered a stream's clock by a rounding error for each frame that it read from a log: 14 s in all. | It takes one exact age for each chunk. |
+| 602737 | Service stayed down | An intake with a full disk drew an era that it could not open. | It leaves that to the others. |
+
+For the bookmark I weighed two other mends. Keeping the whole bookmark a confirmation behind would repeat half a second of purges at every restart.
+Forgiving a shortfall in a minority of streams would let a reborn network with one busy intake pass for the old one.
+
+**Wrong guesses.** For 603178 I first blamed a restarted node that pushed old frames as nearly prompt. It did, and no longer does, but the seed still failed.
+Next I blamed edges that read chunks before any digest. A trace of every accepted frame showed the cause in a minute.
+
+## Faults in the checker or the simulator
+
+| Seeds | What was missing |
+|---|---|
+| 600157, 604611 | An intake that is frozen, or paused for under 3 s, sees no break in its wait for an era. |
+| 603323, dates 565 | An intake that is handing over still counts towards that wait. |
+| 606005 | An intake whose clock has stopped helps nobody to recover. |
+| 600071 | Once every disk has been full, no log need reach back. |
+| Dates 1539, 1982, 2227 | A lone racing intake that hears no head can end a receipt early, as the guarantees say. My first excuse covered every lone racing intake, and its own test caught that. |
+| Dates 1885 | A relay with a stopped clock passes old frames on as fresh. Without that clock, 0 of 16 runs failed in place of 6. |
+| 600887 | An edge that starts while an intake is silent dates that stream late, until it hears a newer reading. Believing the hearsay would let one wrong clock leave a stale copy. |
+| 605451 | A simulated agent forgot its bookmark while it awaited an era. |
+| Dates 323, 3302 | A process that started while told to leave used up its successor's fresh start. This cost only `catch-up`. |
+
+## Left, and not excused
+
+| Seed | What happens | A way to mend it |
+|---|---|---|
+| 606247 | One intake's full disk drops its log's oldest frames. It tells its readers that they are gone, and they empty their caches, although other logs may reach back. | Say so only of what every log in touch has dropped, and send readers elsewhere for the rest. |
+| 701437 | An edge's clock races 24 times too fast under loss, so the 25 s before the last resort pass in one. | Count that wait on a grantor's clock as well. |
+| 606688 | A date 188 ms early, and no stale read. It needs two slewed clocks, the edge's and a relay's, and a silent intake, by my reading. That is beyond the assumptions. | None is known that is also sparing. |
