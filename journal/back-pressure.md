@@ -38,6 +38,7 @@ I expected seven loops to share as TCP flows do. But a flood spills from intake 
 ## Wrong guesses
 
 - **A third of cities as the threshold.** Asia is a quarter of them, and 30 ms of jitter there with one thin city elsewhere refused 1% of a 200,000/s load. The median does not.
+- **The median of the reports is the median city.** Healthy cities fall silent when the load does, so one thin city that was still behind cut the estimate again and again. Silent cities now count as having no queue.
 - **Intakes can share by the rates that they see.** With the last interval's rates, all seven filled the same lull, and took 680,000 a second under a limit of 600,000. Each rate now falls slowly.
 - **A frame behind a gap is queueing.** Repairing half a second of lost frames then halved the allowance twice, and so did a region's return from a split. A gap now counts only after 2.5 s, and a head that is catching up reports nothing.
 

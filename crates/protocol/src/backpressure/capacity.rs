@@ -45,10 +45,12 @@ impl Capacity {
     }
 
     /// Ends an interval. It goes by the median city, so a thin city or a bad region falls behind alone.
-    pub fn review(&mut self, now: Time, load: &Load) {
+    /// Those of the `cities` that have not reported have no queue, or a lone laggard would speak for all.
+    pub fn review(&mut self, now: Time, load: &Load, cities: usize) {
         for (rate, &newest) in self.rates.iter_mut().zip(&load.purges_per_s) {
             *rate = newest.max(*rate - rate.div_ceil(8));
         }
+        self.delays.resize(self.delays.len().max(cities.min(MAX_REPORTS)), Duration::ZERO);
         self.delays.sort_unstable();
         let estimate = f64::from(self.purges_per_s);
         let median = self.delays.get(self.delays.len().saturating_sub(1) / 2);
@@ -71,5 +73,22 @@ impl Capacity {
         let mut demands = self.rates.clone();
         demands[self.own_stream] = u32::MAX;
         water_level(self.purges_per_s.min(limit), &mut demands)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_takes_most_cities_to_lower_the_allowance() {
+        let allowance = |complaints| {
+            let mut capacity = Capacity::new(0, 1);
+            (0..complaints).for_each(|_| capacity.hear(QUEUEING_SEVERE));
+            let load = Load { purges_per_s: [400_000].into_iter().collect(), delay: None };
+            capacity.review(Time::ZERO + BACKPRESSURE_LAG, &load, 10);
+            capacity.allowance(600_000)
+        };
+        assert_eq!([1, 5, 6].map(allowance), [600_000, 600_000, 200_000]);
     }
 }

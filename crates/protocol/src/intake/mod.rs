@@ -298,7 +298,7 @@ impl Intake {
         self.share_city_rows(now, host);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.take_load(now) {
-            self.capacity.review(now, &load);
+            self.capacity.review(now, &load, self.cities.in_touch(now));
         }
         self.node.keep_house(now, LONG_HISTORY);
     }

@@ -43,6 +43,10 @@ impl CityCounts {
         std::mem::take(&mut self.unshared).into_values().collect()
     }
 
+    pub fn in_touch(&self, now: Time) -> usize {
+        self.rows.values().filter(|(_, heard)| now - *heard < CITY_SILENT_AFTER).count()
+    }
+
     pub fn receipt(&self, now: Time, id: PurgeId, done: &Positions, receipts: &Receipts) -> Receipt {
         let (is_done_for_all, version) = (id.is_within(&receipts.done().positions), receipts.version_for(id));
         let mut receipt =
