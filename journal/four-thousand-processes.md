@@ -25,7 +25,7 @@ unconfirmed. In `regional-loss` p95 elsewhere did not rise. A second `burst`, at
 
 ## Again, with fan-out 8
 
-At 34a39c7, on 169 machines with 680 cores, nearly all of four cores; [performance.md](../docs/performance.md) has the table. `burst`, `regional-loss` and `peak-failure` were level or up to 1.8 ms better at p95.
+At 34a39c7, on 169 machines with 680 cores, nearly all of four cores; the tables are [below](#release-010-in-full). `burst`, `regional-loss` and `peak-failure` were level or up to 1.8 ms better at p95.
 `lossy` was 2 ms worse, at 125.6, and 19 servers missed 150 ms by up to 1.9. The worst city was Brisbane, whose own machine was only 26% busy, so the time was lost on the way there. On the same machines 1,000 and 2,000 servers gave 123.6 and 124.1,
 and no miss. The median machine was 35% busy against 26% before, and one lost 19% of its time to the hypervisor. I blame the fuller rig, but a fan-out of 8 also adds a hop in large cities, and one run cannot separate the two.
 
@@ -69,3 +69,63 @@ The same 500 servers on 90 machines had p95 122.1 ms, so this is the machine. Th
 - Packing: [packing-processes-on-machines.md](packing-processes-on-machines.md).
 - Runs of 1,000 and 2,000 servers were lost to my own script, which started them while some machines were still in the run before.
   The parts turned each other away, as they should. In the second series every machine took part in every run.
+
+## Release 0.1.0 in full
+
+`larkspur bench SCENARIO --world W --seed 2028 --settle 1 --parts ...` at 34a39c7, on 169 machines with 680 cores and emulated links, one run each. Traffic between machines passed through a
+user-space tunnel on their own cores. Clock error was 0.7 ms at the median probe, and 1.6 to 4.6 at the worst. With `--settle 1`, `never-lost` examines nothing, and every pair's arrival is counted instead.
+
+| Scenario | Real | Over the simulated p95 | Worst server's p95 / p99.9 | Servers missing `fast` | Median / busiest machine |
+|---|---|---|---|---|---|
+| `lossy` | 62.6 / 125.6 / 149.6 | 6.3 | 151.9 / 166.1 | 19 | 35% / 65% |
+| `burst`, 10 s | 56.9 / 126.5 / 150.6 | 9.7 | 147.5 / 707.2 | 0 | 43% / 75% |
+| `regional-loss` | 55.1 / 127.0 / 183.4 | 10.0 | 142.8 / 633.6 | 0 | 39% / 64% |
+| `peak-failure` | 56.9 / 125.3 / 174.2 | 7.7 | 143.3 / 398.4 | 0 | 39% / 67% |
+| `long-split` | 51.1 / 123.9 / 160.3 | 6.9 | 293.6 / 931.2 | 6 | 28% / 74%, and 99% at the heal |
+
+In all but `regional-loss` the report warned that the busiest machines limit the figures. Receipts took 645 at p95 in `lossy`. In `burst` the protocol took 2.5% of a core on a leaf, 9% on a relay, 26% on a head and 37% on an intake.
+
+**Missed:**
+
+- In `lossy`, 19 servers had a p95 over 150, by at most 1.9. The worst city was Brisbane, whose floor is 137.3. The pooled p95 is 10.4 over the floor, and 12.7 in `burst`, against a goal of 8.
+- In `long-split`, 1,177 of Europe's 1,200 edges caught up within 25 s, against a goal of 10. The other 23 took the last resort, so `catch-up` and `no-over-purge` failed. Nothing stale was served.
+  The three that the report names are in Moscow, and had applied 93 to 95% of the backlog. An edge that reads so well now goes on for up to 60 s, but **that rule has not run at this size**.
+
+### Against the size of the fleet
+
+`lossy` on the same machines, for 10 s except with 4,000 servers. No server missed a promise with 1,000 or 2,000.
+
+| Servers | Real p95 | Simulated p95 | Datagrams/s for each server | Bytes for each purge and server | CPU of a leaf / head / intake | Median / busiest machine |
+|---|---|---|---|---|---|---|
+| 1,000 | 123.6 | 118.9 | 764 | 63.5 | 2.1% / 23% / 33% | 17% / 42% |
+| 2,000 | 124.1 | 119.1 | 606 | 58.2 | 2.0% / 24% / 33% | 21% / 57% |
+| 4,000 | 125.6 | 119.3 | 518 | 55.8 | 2.0% / 24% / 34% | 35% / 65% |
+
+## After the push and catch-up were rebuilt
+
+168 machines with 680 cores, on the built-in world, one run each. [performance.md](../docs/performance.md#real-processes-4000-servers) has the main table.
+
+**The push had been tuned to one map.** The first `lossy` had 203 servers over 150 ms, and the five worst cities were South American. In the measured world the farthest cities have 11 ms to spare, and in the built-in one 7.
+The simulator agreed as soon as it was asked: 43 servers missed there, and none on `W`. So frames that arrive after 135 ms no longer wait inside their city.
+
+| Rule, simulated on 4,000 servers for 2 or 3 s | Servers that miss | São Paulo's p95 | Datagrams/s |
+|---|---|---|---|
+| Every city waits | 43 | 149.0 | 260 |
+| No wait from 130 ms, and each datagram twice (not committed) | 0 | 145.6 | 346 |
+| **No wait from 135 ms** | 0 | 145.7 | 289, and 268 over 5 s |
+
+On the real machines that helped little. With hops of about 1 ms, where the world has 0.1 inside a city, 7 ms is not enough for any version:
+
+| `lossy`, real | p50 / p95 / p99.9 | Worst server's p95 | Servers that miss | Datagrams/s | Median machine |
+|---|---|---|---|---|---|
+| ffab8f4 | 82.7 / 126.6 / 160.6 | 161.8 | 203 | 237 | 28% |
+| No wait from 135 ms | 82.8 / 126.1 / 154.8 | 156.1 | 178 | 245 | 27% |
+| The same, with `city_spacing_us=4000` | 78.5 / 124.9 / 155.4 | 157.2 | 144 | 360 | 33% |
+| 0.1.0 | 71.0 / 126.2 / 159.0 | 159.2 | 200 | 526 | 40% |
+
+The emulator adds a link's whole delay to the real time between machines. Taking that time off would make the rig truer, and has not been tried.
+
+**Catch-up held.** In 0.1.0, 23 servers emptied their caches and the rest took 25 s. Now the first were done after 4 s, most by 12 s and the last at 16.5 s. Europe's machines peaked at 75 to 94%, and no longer at 99%.
+I suspect the tunnels, which carry a few hundred Mbit/s where a head plans on 850, but did not show it. Lisbon's 3.8 s tail did not appear in four simulated splits at a low rate.
+
+**The highest rate** lies between 40,000 and 150,000 a second on this rig. With 1,000 servers at 300,000, p95 was 11.6 over the floor, 85 servers missed, and 84% of purges were acknowledged. The intake's machine runs the load generator and a tunnel too.
