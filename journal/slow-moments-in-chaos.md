@@ -70,3 +70,45 @@ In the other two an intake woke from a long pause to all the requests that had q
 - If the head and all four deputies die, the others wait 1.3 s, and intakes may name the dead head for 3 s more.
 - A server that starts while its city is cut off cannot join until the heal, and then takes up to half a second.
 - With the new catch-up too (03a0a8d), the same 5,000 seeds miss `fast` in 68 and `accepts` in 20. The four more of `accepts` were not studied. In a fresh seed that newly misses it, 70042, an intake catches up 0.8 s later after 90% loss.
+
+## With episodes
+
+After the redesign, seeds 700000..705000 were run at b68847e. A script took each failing seed's first failing server, found its largest run of slow purges, and named it by the first row below that fits.
+I read about 35 such listings from an earlier sweep to choose the rows, and replayed few. So the counts say what fault was beside a miss, and do not prove its cause.
+
+| Beside a `fast` miss | Seeds | Such as | What it would take |
+|---|---|---|---|
+| The slow purges took at most 165 ms | 42 | 700026 | The path that is left is close to the limit, and leaves no time for batching or repair. |
+| A link or processor under 20 Mbit/s | 52 | 700035 | The check allows twice the purges' own bytes. Headers, gossip and leases need more. |
+| A long delay, and over 1 s | 68 | 700009 | Each hop pays the delay again, so routes must become direct sooner than round trips can show it. |
+| A split, delay or loss has just ended | 57 | 700071 | As above: a round trip to find a route, and another to subscribe. |
+| An intake has just returned | 33 | 700050 | One that wakes from a freeze now pushes at once (e875162). That alone did not mend 600012. |
+| A head or relay has just failed | 27 | 700277 | The time to notice it. |
+| A fault of links has just begun | 11 | 700352 | The same. |
+| A wild clock | 1 | 702079 | |
+| Lasting loss, a detour or jitter | 17 | 700433 | Not studied further. |
+| None of these | 1 | 704743 | Not explained. |
+
+| Beside an `accepts` miss | Seeds | Cause |
+|---|---|---|
+| Loss of 50% or more has just ended | 700096, 700816, 701197, 702987, 704579 | Votes are prefixes, so nothing is saved until the backlog is. In 604232 that took 3 s. |
+| A delay or split has just ended | 701397, 702445, 702563, 703392 | The majority returns later than the 500 ms that a request waits. |
+| An intake or its disk has just returned | 700767, 701675 | Not replayed. |
+| The majority needs a poor link | 701526, 701623 | The check judges only the intake that was asked. |
+
+**`not-hiding`.** Of eleven, eight are brief lapses under a publisher's short bound, mostly a second or so after a fault began. 702757 is a lapse under the default bound, and is not explained.
+701016 and 703742 are the two that also miss `catch-up`. Both lost caches in a run with a link of 2 Mbit/s or less.
+
+The short lease is 1.29 s, and a far city's confirmation is already half a second old. Earlier sweeps showed these ways to use up the rest:
+
+| Way | Seeds | Outcome |
+|---|---|---|
+| A new head has read no grantor's clock | 600216, 601955 | The root now reads the nearest city's, at five asks a second (7a95b90). |
+| A head goes back to a lossy intake at each answer | 601105 | An impaired intake now counts as a step further. |
+| The grantor and the spare fail together, or only other heads are left | 600600, 701057, 703109 | Left. It needs a spare that is chosen to fail apart, or a head as spare. |
+| The grantor's clock stops | 700676 | Left. |
+
+Neither mend shows in the totals: 4 of 1,000 seeds missed before, and 11 of 5,000 after, which is too few to tell apart.
+
+A lone intake's full disk also costs cut-off edges their caches, and so misses `catch-up` (600071, 604389, 604684).
+The misses of `in-force` and `receipt-time` in this sweep were not studied.
