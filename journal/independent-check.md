@@ -250,3 +250,35 @@ Whether an agent keeps its copies cannot be told from the usual bystanders, sinc
 | 5b050f9, 2456e7d, e726524, b0e15a2 | As strict. The one test that 5b050f9 deleted asserted the wait that it abolished. |
 | 318b3e0 | Two unit tests replace one that passed without its rule. Nothing now tests from end to end that a resumed head keeps its backlog from its city. |
 | 76f9a17 | A little weaker: it skips the first 500 ms, so a former grantor that answers need never be told. The test with a silent grantor still demands the asks. |
+
+## The last review
+
+By reading only, by someone who wrote neither the product nor the checks. It covers every change to the two checkers' excuses since the table above, and the changed assertions listed here.
+Commits that only add tests were not read. Only b413ad1 can excuse a stale read. The other new excuses allow a needless refetch, or a read that the other checks still judge.
+
+| Change | Verdict |
+|---|---|
+| b413ad1, a lone racing intake | **Wider than the guarantee,** which says "hears no head". The check asks only that each server was on poor links at some moment of the wait, so loss above 10% qualifies. It needs a network of one intake, whose clock is over a tenth fast. |
+| 1ca170c, a start while an intake is silent | The reason holds, and a test shows where it ends. But physics does not force it, and the guarantees' list of doubts lacked it when it was added. |
+| b68847e, a stopped clock allows an era | It follows what the product does. The guarantees did not say that an intake whose clock has stopped counts as missing, which can cost every cache. |
+| 004965e, ce828fb, 724d438 | Each lets an era come sooner: by a pause under 3 s, a hand-over of 2 s, or a freeze that the intake cannot see. The first is fitted to the product's queue. A long pause still restarts the wait, and that is tested. |
+| 5100941, a slow relay | The guarantees give it. It takes any node's clock, on the purge's path or not. |
+| d32ec91, full disks | The guarantees give it. It is a little wide: each disk need only have been full once, whether or not its log dropped a frame. |
+| 307489b, real links | A hit that waited for the heal, and a refused purge behind a shield, are the manual's. Two are wider: a thin link adds its whole spell, whatever it queued, and any split excuses a fetch in flight, where the manual says a long catch-up. |
+| 8e7b424 | Narrower in reach: `copies-kept` no longer judges agents killed in other phases. Its own phase is as strict. |
+| 9eb5052, 3733d1d, 75ee7d7, 20f549a, 2684884, 08eb5eb | Stricter. The caches' test now purges after the agent has really gone. |
+| 7f5bc38 | New checks. Its one new excuse, a last resort in an era, is the manual's. |
+| 8cdaebb, 329aa12 | As strict. The sleep in the second is no race, since the links reread the schedule before the next send. |
+| ed2f783, 60 s for `TrustDelayedConfirmation` | Stricter: the planted bug must still be caught, and now has time to show. |
+| 20fee15 | As large a backlog, now asserted, and a new limit of 15 s. The split is 27 s instead of 89, so other tests must cover one that outlasts the history, and do. |
+| b5a6a3d | Weaker: costs must double over 2,000 times the load, not 300. It tests only the simulator's accounting. |
+| 86c8133, then 65af317 | The first is as strict. The second moved its last assertion from the relay to the head, so that test no longer shows that a relay spares its own gate. |
+| cab2da1 | Weaker: one racing relay instead of two, and from 1.5 times instead of 1.2. What it dropped is beyond the guarantees. |
+| 7a95b90, 522a35d, b4ac961, afbefe9 | Exact figures changed with their rules, one test left with its mechanism, and the simulated agent now keeps its bookmark as a real one does. |
+
+Every named promise has a check. No check was found for these parts of them:
+
+- `accepts` in a split: that the majority's side acknowledges *within 1 s*, and that an intake which loses its majority answers *503* rather than nothing. Both checkers skip splits, and the simulator's trials ask only whether a purge was saved.
+- `not-hiding` through *six* other cities. A unit test caps a route's length, but no test was found that serves over one so long.
+
+These rest on single tests, and no sweep judges them: `receipt-time` under the default bound, and from outside, `in-force` for commands that overlap.
