@@ -32,6 +32,34 @@ Simulated on the measured world, one run each:
 
 The last row counts the jittery servers themselves, which `fast` does not excuse. Finding a slow head takes over half a second, which is more than 5% of a 10 s run.
 
+## A slow head is found too late
+
+With seed 2033, 4,000 servers and 10 s, 53 healthy servers miss in `slow-servers`. They are in Pune, whose head is one of the slow ones. Its floor is 105 ms and its p95 is 159.
+Vancouver, Columbus and Vienna have long tails too, but lower floors. `--watch pune --every-ms 100` shows this:
+
+| Seconds | In Pune |
+|---|---|
+| 0.25 | The head's queue is full, and the root suspects it |
+| 0.4 to 0.6 | The head still pushes the little that it gets, so the root takes no spares. The city receives half of the stream |
+| 0.6 to 0.7 | The root subscribes to other cities, and the city begins to recover |
+| 0.9 to 1.0 | The head hands over |
+
+So about 0.6 s of purges are late, and the p95 of a 10 s run allows 0.5 s. While pushes come, only blame brings in spares, and by the code two things delay blame.
+
+- It takes 13 missed asks, and after 10 in a row a member goes back to one ask in 100 ms.
+- An answer that comes after the next ask counts as lost, not as late. A full queue holds 50 ms, so a slow head's answers weigh a third of what was meant.
+
+Two shortcuts were tried on that seed, one run each. Neither is kept.
+
+| The root takes spares although pushes come | Servers that miss | Pune: p95, p99.9, ms | Verdict |
+|---|---|---|---|
+| Only on blame, as today | 53 | 159, 989 | |
+| After 160 ms without an answer | 1 | 123, 517 | It breaks the tested rule that 200 ms of lost answers bring in no spares |
+| After 220 ms | 35 | 159, 813 | Too little gain to tell from chance |
+
+**Proposed, and not built.** Tell a queue from loss by lateness, not by a shorter wait. `Health` should remember the head's recent asks, as it does a witness's, and count a late answer
+to any of them as late. A few of those, while the witness is prompt, should bring in spares at once. Handing over should keep its longer measure, since a head that stalls for a moment answers late too.
+
 ## Planned stops
 
 A stopping edge counts as unfit, and a stopping head hands over as a blamed one does. The hard part is the lease, since the old head answers for every lease that it granted.
