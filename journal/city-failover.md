@@ -62,6 +62,25 @@ At b4ac961, which has other changes to the push too, with seed 2029:
 
 I did not find out why that worst server is no better.
 
+## A lost goodbye
+
+`rolling-restart` on 4,000 servers had receipts of 8.1 s at p95 with seed 2033, which is one stall of a lease in 32 s. On 1,000 servers it had none.
+
+I logged each goodbye, each copy that arrived and each lease that ran out, at `--rate 10`. Both stalls had one cause: a live head lost all four copies of a member's goodbye.
+At 10% loss that is one stop in 10,000, and so one in three restarts of the fleet. Both heads were later stopped while they still waited for that member, and left their own leases to run out too.
+I had also suspected a successor that stops soon after taking over, and saw no such stall.
+
+| Seed | Four copies: receipts' p95, p99.9, ms | Eight copies |
+|---|---|---|
+| 2033 | 7,501, 9,267 | 685, 806 |
+| 2034 | 667, 678 | Not run |
+| 2035 | 9,830, 9,907 | 704, 746 |
+
+More copies change every later random draw, so two clean runs prove little. The case rests on the odds, which are now one in 25,000 restarts of the fleet. I did not repeat the run at the full rate.
+
+The copies leave together, so a spell of loss can still take them all. A goodbye that is repeated until it is answered would survive that. It needs a new message, and a process that goes on
+listening after its cache has stopped. I did not build it.
+
 ## Left
 
 - A head is still every member's grantor, so its cost grows with its city, by about 12 asks a second for each member. It does not grow with the fleet.

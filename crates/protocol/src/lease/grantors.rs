@@ -11,8 +11,9 @@ use crate::timing::{FORMER_GRANTOR_INTERVAL, FORMER_GRANTOR_KEPT_FOR, SPARE_GRAN
 use crate::wire::Body;
 
 const MAX_FORMER: usize = 8;
-/// A goodbye gets no answer, so it is simply said several times.
-pub(crate) const GOODBYES: usize = 4;
+/// A goodbye gets no answer, so it is simply said several times. Losing every copy delays all receipts by a lease.
+/// At 10% loss, four copies would allow that in one of three restarts of 4,000 servers.
+pub(crate) const GOODBYES: usize = 8;
 
 struct Former {
     address: SocketAddr,

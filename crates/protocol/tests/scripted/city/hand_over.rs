@@ -136,3 +136,18 @@ fn an_ask_that_a_goodbye_overtakes_delays_no_receipt() {
         net.run_until(ms(600), |net| net.is_done(purge));
     }
 }
+
+/// At 10% loss, one in 250 restarts of 4,000 servers has a stop that is as unlucky.
+#[test]
+fn a_goodbye_that_is_lost_six_times_delays_no_receipt() {
+    let (mut net, [head, _, member]) = deep_city();
+    let mut copies = 0;
+    net.drop_if(move |packet| {
+        let is_goodbye = packet.to == head && packet.kind() == kind::LEAVE;
+        copies += usize::from(is_goodbye);
+        is_goodbye && copies <= 6
+    });
+    net.leave(member);
+    let purge = net.acknowledged_purge(0);
+    net.run_until(ms(600), |net| net.is_done(purge));
+}
