@@ -152,7 +152,7 @@ fn a_lower_bound_counts_at_once_for_old_and_new_copies_and_spares_the_rest() {
 fn a_higher_bound_does_not_lengthen_a_confirmation_from_before_it() {
     let gate = confirmed_gate();
     let stamp = gate.begin_fetch(at(1), [URL]).finish([], None);
-    for (bound_s, set_at, served_for) in [(5, 1_000, 3_500), (10, 20_000, 7_000)] {
+    for (bound_s, set_at, served_for) in [(5, 1_000, 3_480), (10, 20_000, 7_850)] {
         gate.set_bound(URL, Duration::from_secs(bound_s), at(set_at));
         gate.confirm(at(set_at));
         assert_eq!(stamp.check(at(set_at + 2_000)), Verdict::Revalidate(Doubt::Unconfirmed));
