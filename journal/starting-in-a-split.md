@@ -21,3 +21,8 @@ Any cut-off neighbour or intake can supply that digest. The same run now has 19 
 
 An edge that hears no node at all still loses what it fetched until it does. It now logs that, and counts it in `late_starts`.
 An edge whose first digest is from a node that is far behind must read as much as that node.
+
+## A grant that could not be used
+
+The outside check found an edge that lost all its copies after it restarted 2 s into a split. Its head's lease was still running, so every answer carried the same old grant. A newcomer cannot date such a grant, but each one emptied its cache again,
+for 6 s. The scripted test had only cut the city off 7 s or more before. A grant now empties the cache only if it demands more than the edge had heard of when it last did so.

@@ -214,7 +214,10 @@ impl Edge {
         if now - *self.started.get_or_insert(now) < HEAD_RESTART_GRACE {
             self.city.lower_to_members(&mut start);
         }
-        self.start_afresh(now, start.positions.clone(), host);
+        // A cut-off head repeats its last grant, which a newcomer cannot date, for as long as its lease runs.
+        if self.awaits_era() || !self.start.has_passed(&start.positions) {
+            self.start_afresh(now, start.positions.clone(), host);
+        }
         self.node.streams.skip_to(&start.positions);
     }
 

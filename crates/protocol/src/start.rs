@@ -115,6 +115,11 @@ impl Start {
         }
     }
 
+    /// Whether the cache was emptied after all these were sealed.
+    pub fn has_passed(&self, wanted: &Positions) -> bool {
+        matches!(self, Self::Open { positions, .. } if positions.covers(wanted))
+    }
+
     /// The cache has just been emptied. Returns whether it had been filling for a while before this first word.
     pub fn move_to(&mut self, now: Time, positions: Positions) -> bool {
         let before = std::mem::replace(self, Self::Open { emptied: now, positions });

@@ -26,7 +26,7 @@ fn assert_keeps_copies_through_the_heal(net: &mut Net, edge: NodeId) {
 #[test]
 fn an_edge_that_starts_in_a_cut_off_city_keeps_its_copies() {
     // The city's lease may still be running, and the edge may be its head.
-    for (cut_off_for, place) in [(secs(10), 2), (secs(10), 0), (secs(7), 2)] {
+    for (cut_off_for, place) in [(secs(10), 2), (secs(10), 0), (secs(7), 2), (secs(1), 2)] {
         let mut net = Net::new(3);
         let edges: [_; 3] = net.add_city("north");
         net.run_with_purges(secs(1), 0, ms(10));
