@@ -83,3 +83,8 @@ But the constants in `catch_up/`, `window.rs`, the wire's chunks, the filter and
 - Relays are bound by sifting. Shorter runs, or one table for all of a relay's sieves, might help. Neither was tried.
 - No test fails without the limit on hops, the queue for sieves' memory, shunning one's own reader, or waiting for the fastest reader.
 - The fleet of 4,000 has run neither simulated nor real with this design.
+
+## Short gaps are not sifted
+
+Making a sieve gives up the fetches that are on their way through a shield. After a split of 9 s at 1,000 purges a second, that cost a bystander's copy in two of four real runs, to save less than 100 KB.
+So an edge now sifts only a gap of over 3,072 frames. After a long split those fetches are still made again.

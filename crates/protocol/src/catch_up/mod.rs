@@ -48,6 +48,9 @@ use upstream::Upstream;
 
 const MAX_HOPS: u8 = 48;
 
+/// A shorter gap weighs little more than a full cache's sieve, and making one can cost the fetches in flight.
+const LEAST_SIFTED_FRAMES: u64 = 3072;
+
 pub(crate) enum Received {
     Whole(Chunk),
     /// Its frames are good for this node's cache and no other.
@@ -178,7 +181,12 @@ impl CatchUp {
         cx: &mut Context,
         held_keys: impl FnOnce() -> Option<HeldKeys>,
     ) {
-        if self.backlog.is_long() {
+        let pays = |target: &Positions| {
+            streams.iter().zip(target.iter()).any(|((_, stream), goal)| {
+                goal.0.saturating_sub(stream.held.prefix().0) > LEAST_SIFTED_FRAMES
+            })
+        };
+        if self.backlog.target().is_some_and(pays) {
             self.sieve
                 .get_or_insert_with(|| held_keys().map(|keys| Sieve::new(cx.rng.u64(..), keys, streams)));
         }

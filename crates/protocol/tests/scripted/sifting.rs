@@ -29,6 +29,10 @@ fn one_in_a_hundred(first: u64) -> impl Iterator<Item = u64> + Clone {
 
 /// A head, a relay and two leaves that are still cut off, and the true time of each frame's request.
 fn split() -> (Net, [NodeId; 4], Vec<Duration>) {
+    split_missing(FRAMES)
+}
+
+fn split_missing(frames: u64) -> (Net, [NodeId; 4], Vec<Duration>) {
     let mut net = Net::new(3);
     let mut city = net.add_city("north");
     net.isolate(&city);
@@ -39,7 +43,7 @@ fn split() -> (Net, [NodeId; 4], Vec<Duration>) {
         net.run(ms(20));
         net.now() - ms(20)
     };
-    let times = (0..FRAMES).map(submit).collect();
+    let times = (0..frames).map(submit).collect();
     // A city that is cut off tries one head after another.
     let head = city.into_iter().find(|&edge| net.is_head(edge));
     net.run_until(secs(9), |net| head.is_none_or(|head| !net.is_head(head)));
@@ -161,4 +165,13 @@ fn an_edge_names_no_positions_to_a_shield_while_it_has_a_sieve() {
     net.run_until(secs(3), |net| !names_positions(net));
     net.run_until(secs(3), names_positions);
     assert!(!net.status(leaf).catching_up);
+}
+
+#[test]
+fn a_gap_no_larger_than_a_sieve_is_read_whole() {
+    let (mut net, city, _) = split_missing(2000);
+    city.iter().for_each(|&edge| hold(&mut net, edge, one_in_a_hundred(0), Time::NEVER));
+    net.heal();
+    net.run_until(secs(10), |net| city.iter().all(|&edge| net.is_serving(edge)));
+    assert!(city.iter().all(|&edge| net.status(edge).counters.purges_sifted == 0));
 }
