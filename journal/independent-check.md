@@ -275,6 +275,9 @@ Commits that only add tests were not read. Only b413ad1 can excuse a stale read.
 | 86c8133, then 65af317 | The first is as strict. The second moved its last assertion from the relay to the head, so that test no longer shows that a relay spares its own gate. |
 | cab2da1 | Weaker: one racing relay instead of two, and from 1.5 times instead of 1.2. What it dropped is beyond the guarantees. |
 | 7a95b90, 522a35d, b4ac961, afbefe9 | Exact figures changed with their rules, one test left with its mechanism, and the simulated agent now keeps its bookmark as a real one does. |
+| 3dc79d5 | As strict. The least lease under a bound of 5 s falls by 20 ms with its rule, the other rises by 850 ms, and both are now exact. That it ends within the bound is asserted as before. |
+
+0630549 and 993fa5f then put the first three into the guarantees. For b413ad1 that widened the assumption to fit the check: this review saw no run that needs it.
 
 Every named promise has a check. No check was found for these parts of them:
 
@@ -282,3 +285,17 @@ Every named promise has a check. No check was found for these parts of them:
 - `not-hiding` through *six* other cities. A unit test caps a route's length, but no test was found that serves over one so long.
 
 These rest on single tests, and no sweep judges them: `receipt-time` under the default bound, and from outside, `in-force` for commands that overlap.
+
+## The last run
+
+`--full --released`, once, on a debug build of 70b69ec with seed 19208. The load average was 59 to 264 on 32 cores, and the harness stalled for up to 1.6 s.
+No safety check failed on 820,657 reads, the three upgrades included. 95 results were excused to a node's own clock. Four liveness checks failed, so the run as a whole did not pass.
+
+| Check | Result |
+|---|---|
+| `bounded-cost` | **Late, 85 of 15,143 samples: a fault of the product.** After segments were deleted from all seven logs, 10 of the 15 restarted edges took the last resort 3 to 4 s after starting. Only the three cut-off edges may. 3a47eab mended the same symptom, so that mend is incomplete or was undone. `no-over-purge` saw no copy lost. It is not mended, and its cause was not traced. |
+| `open-loop` | **Late:** 7,463 of 20,015 stories were skipped, so the load was 37% thinner than planned. |
+| `accepts` | **Late:** 21 of 4,187. Thirteen were in the lane with the flood, whose publisher got 429s, and eight in the lane with bad clocks. The examples of those took up to 1.4 s. |
+| `receipt-time` | **Late:** 2 of 246 under a bound of 2 s. One took 3.002 s where 3 are allowed, and one 5.9 s, sent 4 s after every intake had restarted. |
+| `fast` | Passed: 12 of 10,000 were late at 150 ms and none at 1 s. But 3,946 and 5,051 got more time, by a slower floor or a late read. |
+| The rest | Passed. Catch-up took at most 1.6 s, and a bare majority served within 22 s. `copies-kept` had only 20 reads, since this run has no agents. |
