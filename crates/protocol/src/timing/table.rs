@@ -1,0 +1,28 @@
+//! The table of publishers.
+
+use std::time::Duration;
+
+use super::units::{fits, ms, secs};
+
+/// A proposal waits this long, and a second more for each MiB.
+pub(crate) const PROPOSAL_TIMEOUT: Duration = secs(5);
+/// A rival's bid is left alone for one or two of these, which is time for its two round trips.
+pub(crate) const LEADER_TURN: Duration = ms(400);
+/// Any intake finishes a proposal that has hung for this long, or it would take effect with some later change.
+pub(crate) const PROPOSAL_ABANDONED_AFTER: Duration = secs(1);
+/// An edit that waits is offered to other proposers for the time in which it should be in force.
+pub(crate) const OFFER_KEPT_FOR: Duration = secs(1);
+/// Holds a reader to about 130 Mbit/s, in bursts too short to delay the push.
+pub(crate) const TABLE_REQUEST_SPACING: Duration = ms(1);
+pub(crate) const TABLE_LEAST_RETRY: Duration = ms(15);
+/// A source that has begun a large parcel gets longer, since the next source may have a different snapshot.
+pub(crate) const TABLE_SOURCE_STALLED_AFTER: Duration = ms(500);
+/// The most that the echo in a report is believed to show of the round trip to its sender.
+pub(crate) const TABLE_LONGEST_ROUND_TRIP: Duration = secs(1);
+pub(crate) const TABLE_READER_GONE_AFTER: Duration = secs(1);
+/// Changes outlive the snapshot that replaces them, since other nodes may still be reading a large one.
+pub(crate) const TABLE_CHANGES_KEPT_FOR: Duration = secs(60);
+
+// A proposal has time to sit out a rival's turn, and to finish what the rival left.
+fits!(LEADER_TURN.saturating_mul(2), PROPOSAL_ABANDONED_AFTER => PROPOSAL_TIMEOUT);
+fits!(TABLE_SOURCE_STALLED_AFTER => TABLE_READER_GONE_AFTER);
