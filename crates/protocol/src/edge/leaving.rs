@@ -1,0 +1,29 @@
+//! A planned stop.
+
+use larkspur_types::Time;
+
+use super::Edge;
+use crate::datagram::Network;
+use crate::timing::HAND_OVER_TIMEOUT;
+
+impl Edge {
+    /// Begins a planned stop: others take over as head, relay and grantor. The cache may serve on meanwhile.
+    pub fn hand_over(&mut self, now: Time) {
+        self.city.begin_leaving();
+        self.leaves_by = self.leaves_by.min(now + HAND_OVER_TIMEOUT);
+    }
+
+    /// Whether nobody depends on this edge any longer, or it has waited long enough.
+    pub fn has_handed_over(&self, now: Time) -> bool {
+        self.leaves_by <= now || (self.node.multicast.subscribers() == 0 && !self.node.leases.has_holders())
+    }
+
+    /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.
+    pub fn leave(mut self, network: &mut impl Network) {
+        // A parent that is stopping too waits for its subscribers.
+        for parent in self.city.drop_parents() {
+            self.node.send_ask(parent, self.node.plain_ask(self.next_tick), network);
+        }
+        self.grantors.say_goodbye(self.node.leases.has_holders(), &mut self.node.cx, network);
+    }
+}

@@ -1,0 +1,235 @@
+//! An edge: a [`Node`] that has a place in its city, holds a lease, and applies frames to a cache.
+
+mod asks;
+mod leaving;
+mod position;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use crate::config::Config;
+use crate::contact::Source;
+use crate::era::Era;
+use crate::event::Events;
+use crate::host::{EdgeHost, Skip};
+use crate::lease::Grantors;
+use crate::multicast::{Membership, forward};
+use crate::node::Node;
+use crate::start::{Bookmark, Landmark, Start};
+use crate::status::{Counters, NodeStatus};
+use crate::table::TableContent;
+use crate::timing::{FROZEN_AFTER, LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
+use crate::wire::{Answer, Ask, Body, Digest, Message};
+
+pub struct Edge {
+    node: Node,
+    city: Membership,
+    grantors: Grantors,
+    /// When it learned where the streams stand. Before that it pulls nothing.
+    started: Option<Time>,
+    start: Start,
+    landmark: Landmark,
+    /// The era that had opened when the cache was last emptied. In any other, it waits for a grant to start from.
+    emptied_in: Era,
+    next_tick: Time,
+    /// When it stops waiting for others to take over its duties.
+    leaves_by: Time,
+}
+
+impl Edge {
+    pub fn new(config: Config, now: Time) -> Self {
+        Self::resume(config, now, None)
+    }
+
+    /// For a cache that has kept its copies, with the [`Self::bookmark`] of an earlier process. Later frames
+    /// are dated no earlier than `now`, so they remove the matching copies from before it whatever any clock did.
+    pub fn resume(config: Config, now: Time, bookmark: Option<Bookmark>) -> Self {
+        let mut node = Node::new(config, None, now);
+        Self {
+            city: Membership::new(now),
+            grantors: Grantors::default(),
+            started: None,
+            emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
+            landmark: Landmark::of(bookmark.as_ref()),
+            start: Start::new(now, node.streams.count(), bookmark),
+            next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
+            leaves_by: Time::NEVER,
+            node,
+        }
+    }
+
+    pub fn sharing_payloads(mut self, pool: std::sync::Arc<dyn crate::PayloadPool>) -> Self {
+        self.node.streams.share_payloads(pool);
+        self
+    }
+
+    /// Takes an authenticated message. `now` is read after it was received.
+    pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
+        let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
+        let (node, city) = (&mut self.node, &mut self.city);
+        if let Body::Push { next_ms, .. } = body {
+            city.hear_promise(now, from, next_ms);
+        }
+        match body {
+            Body::Ask(ask) if node.leases.has_left(ask.nonce.incarnation) => {}
+            Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
+            Body::Answer(answer) => self.handle_answer(now, from, *answer, host),
+            Body::Join(join) => city.handle_join(now, (from, join), message, &mut node.cx, host),
+            Body::Welcome(head) => city.handle_welcome(now, from, head, &mut node.cx),
+            Body::Leave { incarnation, has_holders } => {
+                node.leases.handle_leave(incarnation, has_holders);
+                city.handle_leave(from);
+            }
+            Body::Progress(nonce, report) => node.leases.record(now, (from, nonce), &report),
+            Body::Peers(peers) => city.handle_peers(now, peers),
+            Body::Advice(advice) => city.handle_advice(advice),
+            Body::Cities { rows, hops_left } => {
+                if let Some(grantor) = self.grantors.present().filter(|_| city.is_head() && hops_left > 1) {
+                    node.cx.outbox.send(grantor, &Body::Cities { rows, hops_left: hops_left - 1 }, host);
+                }
+            }
+            Body::Forward { intake, hops_left } => {
+                if let Some(overlay) = city.overlay() {
+                    forward(overlay, (intake, hops_left), tail, &mut node.cx.outbox, host);
+                }
+            }
+            Body::TablePiece(piece) => {
+                node.table.handle_piece(now, (from, &piece, tail));
+                node.spread_table(host);
+            }
+            body => node.handle_transfer(now, Message { from, body, tail }, host),
+        }
+        for arrival in self.node.take_arrivals() {
+            host.apply(arrival.frame.borrowed(), arrival.issued_by);
+        }
+        self.adopt_confirmation(now, host);
+    }
+
+    /// The last update is in force. `snapshot` is the whole table after it, if the update wanted that.
+    pub fn handle_table_installed(
+        &mut self,
+        now: Time,
+        snapshot: Option<TableContent>,
+        host: &mut impl EdgeHost,
+    ) {
+        self.node.handle_table_installed(now, snapshot);
+        self.node.spread_table(host);
+        self.adopt_confirmation(now, host);
+    }
+
+    fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, host: &mut impl EdgeHost) {
+        let placement = self.city.hear_ask(now, from, ask, &mut self.node.cx);
+        let overlay = self.city.overlay().zip(self.profile(now));
+        self.node.answer(now, (from, ask), overlay, placement, host);
+        let source = self.city.source(now, from, ask.profile.is_some() || ask.is_far);
+        self.review_bookmark(now, &ask.digest, None, host);
+        self.hear_first_word(now, &ask.digest, ask.profile.as_ref(), host);
+        self.read_offers(now, (&ask.digest, ask.table), source);
+    }
+
+    fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
+        if !self.node.cx.has_sent(now, answer.nonce) {
+            return;
+        }
+        let (asked, is_far) = (answer.nonce.sent, answer.profile.is_some());
+        if let Some(clock) = answer.clock {
+            self.node.leases.hear_clock(now, asked, (from, clock), &mut self.node.cx);
+        }
+        // Taken for silent, it is replaced as head, grantor and parent.
+        if self.node.leases.clocks().has_stopped(now, from) {
+            return;
+        }
+        self.review_bookmark(now, &answer.digest, answer.goal.as_ref(), host);
+        self.hear_first_word(now, &answer.digest, answer.profile.as_ref(), host);
+        self.grantors.hear_answer(from, asked);
+        self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
+        if let Some(goal) = answer.goal.filter(|_| self.grantors.present() == Some(from)) {
+            self.node.catch_up.set_goal(now, asked, goal);
+        }
+        if let Some((clock, grant)) = answer.clock.zip(answer.grant) {
+            if !matches!(self.start, Start::Settled) {
+                self.start_from(now, grant.demand.clone(), host);
+            }
+            if self.awaits_era() {
+                self.take_last_resort(now, Skip::NewEra, host);
+                self.emptied_in = self.node.era();
+                self.node.streams.skip_to(&grant.demand.positions);
+            }
+            self.node.leases.handle_grant(now, asked, (from, clock), grant);
+        }
+        let source = self.city.source(now, from, is_far);
+        self.read_offers(now, (&answer.digest, answer.table), source);
+    }
+
+    /// The table is fetched even before the first confirmation, since no request can be served without it.
+    fn read_offers(&mut self, now: Time, (digest, table): (&Digest, u64), source: Option<Source>) {
+        if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
+            self.node.table.follow(now, source, table);
+        }
+        self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()));
+    }
+
+    fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if let Some(as_of) = self.node.adopt_confirmation() {
+            self.start = Start::Settled;
+            self.landmark.confirm(now, as_of, || self.node.streams.prefixes());
+            host.confirm(as_of);
+        }
+    }
+
+    /// Does what is due, and returns when to call again. It is cheap when nothing is due.
+    pub fn poll(&mut self, now: Time, host: &mut impl EdgeHost) -> Time {
+        if self.next_tick <= now {
+            if now - self.next_tick > FROZEN_AFTER {
+                self.city.excuse_silence(now);
+            }
+            self.next_tick = if self.city.is_head() { nearest_beat(now + TICK) } else { now + TICK };
+            self.tick(now, host);
+        }
+        let (node, city) = (&mut self.node, &self.city);
+        let node_due = node.poll(now, |stream, tries| city.repair_source(now, stream, tries), host);
+        let (request, table_due) = node.table.fetch(now);
+        if let Some((to, request)) = request {
+            node.cx.outbox.send(to, &Body::TableRequest(Box::new(request)), host);
+        }
+        // Waking is most of what a member costs, so while pushes come its tick waits for one of them.
+        let tick_due = self.next_tick + if city.expects_push(now) { TICK / 2 } else { Duration::ZERO };
+        node_due.min(table_due).min(tick_due)
+    }
+
+    fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {
+        self.settle_start(now);
+        if self.started.is_some() && !self.awaits_era() {
+            self.review_backlog(now, host);
+        }
+        let traffic = (self.node.multicast.is_sparse(), self.node.multicast.cities_fed());
+        self.city.review(now, traffic, &mut self.node.cx, host);
+        if !self.city.is_joining() {
+            self.choose_sources(now);
+            self.send_asks(now, host);
+            self.send_city_row(now, host);
+            self.report_queueing(now, host);
+        }
+        let keeps_long = self.city.keeps_long_history(self.node.cx.address());
+        self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
+    }
+
+    pub fn status(&self, now: Time) -> NodeStatus {
+        self.node.status(now, self.city.role(), self.city.parents())
+    }
+
+    /// The other live edges of its city, if this edge is the head.
+    pub fn city_members(&self) -> Vec<SocketAddr> {
+        self.city.members().to_vec()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.node.cx.counters
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.node.cx.events
+    }
+}

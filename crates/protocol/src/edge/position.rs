@@ -1,0 +1,129 @@
+//! Where an edge stands in the streams: where it starts or resumes, and when it gives up on a gap.
+
+use larkspur_types::Time;
+
+use super::Edge;
+use crate::event::Event;
+use crate::host::{EdgeHost, Skip};
+use crate::position::{Positions, Progress};
+use crate::span::SpanSet;
+use crate::start::{Bookmark, Landmark, Resumption, Start};
+use crate::timing::HEAD_RESTART_GRACE;
+use crate::wire::{Digest, OverlayRole, Profile};
+
+impl Edge {
+    pub(super) fn review_bookmark(
+        &mut self,
+        now: Time,
+        digest: &Digest,
+        goal: Option<&Positions>,
+        host: &mut impl EdgeHost,
+    ) {
+        match self.start.review_bookmark(now, digest, goal) {
+            Some(Resumption::From(bookmark)) => {
+                self.node.streams.skip_to(&bookmark);
+                self.started = Some(now);
+            }
+            Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),
+            None => {}
+        }
+    }
+
+    /// An edge that has yet to start itself says nothing, and a recovering intake's log may have lost its frames.
+    pub(super) fn hear_first_word(
+        &mut self,
+        now: Time,
+        digest: &Digest,
+        profile: Option<&Profile>,
+        host: &mut impl EdgeHost,
+    ) {
+        let is_recovering = profile.is_some_and(|it| matches!(it.role, OverlayRole::Intake { epoch: 0, .. }));
+        if matches!(self.start, Start::Unheard { .. })
+            && !is_recovering
+            && digest.iter().any(|stream| stream.prefix > self.node.era().floor())
+        {
+            self.start_afresh(now, digest.iter().map(|stream| stream.prefix).collect(), host);
+        }
+    }
+
+    /// Until its first confirmation an edge has served nothing from cache, so it skips all earlier frames. A head
+    /// that has just restarted starts further back, to get the frames that its members lack.
+    pub(super) fn start_from(&mut self, now: Time, mut start: Progress, host: &mut impl EdgeHost) {
+        if now - *self.started.get_or_insert(now) < HEAD_RESTART_GRACE {
+            self.city.lower_to_members(&mut start);
+        }
+        // A cut-off head repeats its last grant, which a newcomer cannot date, for as long as its lease runs.
+        if self.awaits_era() || !self.start.has_passed(&start.positions) {
+            self.start_afresh(now, start.positions.clone(), host);
+        }
+        self.node.streams.skip_to(&start.positions);
+    }
+
+    fn start_afresh(&mut self, now: Time, positions: Positions, host: &mut impl EdgeHost) {
+        host.invalidate_all(Skip::FreshStart);
+        self.landmark = Landmark::default();
+        let floor = self.node.era().floor();
+        if positions.iter().any(|&position| position > floor) {
+            self.emptied_in = self.node.era();
+            self.node.streams.skip_to(&positions.iter().map(|_| floor).collect());
+        }
+        if self.start.move_to(now, positions) {
+            self.node.cx.counters.late_starts += 1;
+            self.node.cx.events.emit(now, Event::StartedLate);
+        }
+    }
+
+    /// An edge that gets no grant is on the wrong side of a split, and its readers fill its cache meanwhile.
+    pub(super) fn settle_start(&mut self, now: Time) {
+        if let Some(positions) = self.start.settle_if_due(now)
+            && self.started.is_none()
+        {
+            let mut start = Progress { positions, table: 0 };
+            self.city.lower_to_members(&mut start);
+            self.node.streams.skip_to(&start.positions);
+            self.started = Some(now);
+        }
+    }
+
+    pub(super) fn awaits_era(&self) -> bool {
+        self.emptied_in != self.node.era()
+    }
+
+    pub(super) fn review_backlog(&mut self, now: Time, host: &mut impl EdgeHost) {
+        let node = &mut self.node;
+        node.catch_up.review(now, &node.streams, &mut node.cx.events);
+        let is_confirmed = node.leases.own().is_valid(now);
+        if !is_confirmed {
+            node.catch_up.make_sieve(&node.streams, &mut node.cx, || host.held_keys(now));
+        }
+        if let Some((target, cause)) = node.catch_up.last_resort(now, &node.streams, is_confirmed) {
+            self.take_last_resort(now, cause, host);
+            self.node.streams.skip_to(&target);
+            self.node.catch_up.review(now, &self.node.streams, &mut self.node.cx.events);
+        }
+    }
+
+    pub(super) fn take_last_resort(&mut self, now: Time, cause: Skip, host: &mut impl EdgeHost) {
+        host.invalidate_all(cause);
+        self.node.cx.counters.last_resorts += 1;
+        self.node.cx.events.emit(now, Event::LastResort { cause });
+    }
+
+    /// What it has applied or skipped of each stream, once it knows where to start. A new era's positions
+    /// pass over lost purges, so they count only when the cache has been emptied. For a sieve, see
+    /// [`EdgeHost::held_keys`].
+    pub fn held(&self) -> Option<impl Iterator<Item = (u8, &SpanSet)>> {
+        let is_known = self.started.is_some() && !self.awaits_era() && !self.node.catch_up.has_sieve();
+        is_known.then(|| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
+    }
+
+    /// Where a later process may resume, for a cache that keeps all that it has been told so far.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        let is_known = matches!(self.start, Start::Settled) && !self.awaits_era();
+        is_known.then(|| {
+            let positions = self.node.streams.prefixes();
+            let landmark = self.landmark.passed.as_ref().unwrap_or(&positions).clone();
+            Bookmark { era: self.emptied_in, positions, landmark }
+        })
+    }
+}
