@@ -5,7 +5,9 @@ assemble fragments under /assembled/.
 """
 
 import contextlib
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
 
 from rig import LARKSPUR, MODULES, PAGES, Page, eventually, free_port, is_listening, running
@@ -68,6 +70,7 @@ http {
             proxy_pass http://127.0.0.1:VARNISH;
             proxy_set_header Larkspur-Demand $larkspur_demand;
         }
+        location /failing/ { proxy_pass http://127.0.0.1:ORIGIN; proxy_cache_lock off; }
         location /self/ { proxy_pass http://127.0.0.1:NGINX; }
         location ~ ^/(own|naive)/varnish { proxy_pass http://127.0.0.1:ORIGIN; proxy_set_header Host $host; }
         location /naive/nginx { proxy_pass http://127.0.0.1:VARNISH; proxy_set_header Host $host; }
@@ -155,6 +158,18 @@ class Operators(TierTest):
             self.assertEqual(read(port, f"/self/{name}").body, b"1")
             self.assertLess(time.monotonic() - began, 4, "a lock that it waits for lasts 5 s or more")
             self.assertEqual(len(PAGES[f"/self/{name}"].requests), 1)
+
+    def test_a_request_that_went_to_a_failing_shield_is_no_hit_even_if_a_copy_came_meanwhile(self) -> None:
+        # The origin stands in for the shield, and fails because its replies have no label.
+        hold = threading.Event()
+        page = PAGES["/failing/page"] = Page(hold=hold)
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(read, self.nginx, "/failing/page")
+            eventually("the shield is asked", page.requests.__len__)
+            page.hold = None
+            eventually("a copy is stored", lambda: read(self.nginx, "/failing/page").is_hit)
+            hold.set()
+            self.assertEqual(first.result().cache_status, "larkspur; fwd=miss; collapsed")
 
     def test_a_reply_that_the_shields_vcl_makes_reaches_the_reader(self) -> None:
         self.assertEqual(read(self.nginx, "/moved/page").status, 410)
