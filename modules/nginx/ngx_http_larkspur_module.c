@@ -394,10 +394,13 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
     const reader_t *reader = reader_of(r);
     const char *status = "larkspur; fwd=bypass", *ending = "";
     if (reader && reader->upstream == r->upstream) {
-        /* A request whose shield has failed comes here again, and may then find another reader's copy. */
-        bool is_hit = !reader->fetch && !reader->finding.is_newer && !r->upstream_states;
+        bool is_hit = !reader->fetch && !reader->finding.is_newer;
         status = is_hit ? "larkspur; hit" : larkspur_forward_status(reader->finding);
-        ending = is_hit ? "" : !reader->fetch ? "; collapsed" : r->upstream->cacheable && !r->cached ? "; stored" : "";
+        /* After its shield has failed a request looks again, and may now find a copy that it can use. */
+        if (is_hit)
+            ending = r->error_page && r->upstream_states ? "; detail=after-error" : "";
+        else
+            ending = !reader->fetch ? "; collapsed" : r->upstream->cacheable && !r->cached ? "; stored" : "";
     }
     if (ngx_larkspur_child(r))
         status = ending = "";

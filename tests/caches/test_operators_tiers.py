@@ -159,7 +159,7 @@ class Operators(TierTest):
             self.assertLess(time.monotonic() - began, 4, "a lock that it waits for lasts 5 s or more")
             self.assertEqual(len(PAGES[f"/self/{name}"].requests), 1)
 
-    def test_a_request_that_went_to_a_failing_shield_is_no_hit_even_if_a_copy_came_meanwhile(self) -> None:
+    def test_a_hit_that_first_went_to_a_failing_shield_says_so(self) -> None:
         # The origin stands in for the shield, and fails because its replies have no label.
         hold = threading.Event()
         page = PAGES["/failing/page"] = Page(hold=hold)
@@ -169,7 +169,7 @@ class Operators(TierTest):
             page.hold = None
             eventually("a copy is stored", lambda: read(self.nginx, "/failing/page").is_hit)
             hold.set()
-            self.assertEqual(first.result().cache_status, "larkspur; fwd=miss; collapsed")
+            self.assertEqual(first.result().cache_status, "larkspur; hit; detail=after-error")
 
     def test_a_reply_that_the_shields_vcl_makes_reaches_the_reader(self) -> None:
         self.assertEqual(read(self.nginx, "/moved/page").status, 410)
