@@ -190,7 +190,9 @@ impl Recovered {
                     self.uptime = self.uptime.max(state.uptime);
                     self.stored.marks = Marks { era: self.stored.marks.era, ..state.marks };
                 }
-                Record::Era(era) => self.stored.marks.era = era,
+                Record::Era(_) | Record::EraWithoutHomes(..) => {
+                    self.stored.marks.era = record.era_marks().unwrap_or(self.stored.marks.era)
+                }
             }
         }
 

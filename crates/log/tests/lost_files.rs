@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use larkspur_log::{Damage, MemoryDisk, Options, Storage};
-use larkspur_protocol::{Batch, Era, EraMarks, Marks, Position, Stored};
+use larkspur_protocol::{Batch, Era, EraMarks, Home, Marks, Position, Stored};
 
 const CHECKPOINT: &str = "checkpoint";
 /// The log's own stream.
@@ -180,7 +180,7 @@ fn any_one_changed_byte_of_the_checkpoint_does_no_harm() {
 
 #[test]
 fn the_era_outlives_either_the_checkpoint_or_every_segment() {
-    let era = EraMarks { era: Era::new(3, 77), has_strayed: true, moved: 0b100 };
+    let era = EraMarks { era: Era::new(3, 77), has_strayed: true, homes: [Home::IN_DOUBT; _] };
     for loses_checkpoint in [true, false] {
         let disk = MemoryDisk::default();
         let (mut log, _) = open(&disk, small());

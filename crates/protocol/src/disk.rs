@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::era::Era;
+use crate::era::{Era, Home};
 use crate::frame::Frame;
-use crate::position::{PerIntake, Positions};
+use crate::position::{MAX_INTAKES, PerIntake, Positions};
 use crate::span::{Span, SpanSet};
 
 /// The newest epoch that an intake is known to have claimed. It doubles as that intake's crash count.
@@ -30,9 +30,8 @@ pub struct EraMarks {
     pub era: Era,
     /// Whether it has drawn an era, or left any but the first, since it last recovered.
     pub has_strayed: bool,
-    /// A bit for each index that has been claimed from another address than the configured one, and has not
-    /// been held from the configured one since.
-    pub moved: u16,
+    /// By index. Its own entry says only whether a peer has doubted it since it last recovered.
+    pub homes: [Home; MAX_INTAKES],
 }
 
 impl ClockReading {

@@ -38,7 +38,7 @@ pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use datagram::{MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_patient};
 pub use disk::{Batch, ClockReading, EraMarks, Fence, Marks, Read, Stored};
 pub use edge::Edge;
-pub use era::Era;
+pub use era::{Era, Home, Sender};
 pub use event::{Event, EventCursor, Events, HeadCause, RouteCause, Shedding};
 pub use frame::{
     CHUNK_FRAMES, Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload, PayloadPool, PurgeId,

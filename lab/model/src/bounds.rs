@@ -34,8 +34,12 @@ pub enum Rule {
     Founders,
     /// An intake that has left an era, or drawn one, does not count towards a recovery from everyone.
     Strays,
-    /// An index that was claimed from another address founds no era.
+    /// An index whose home is in doubt founds no era.
     MovedIntakes,
+    /// A starting process doubts each home on which a peer differs.
+    SharedDoubts,
+    /// It keeps those doubts when it has recovered.
+    KeptDoubts,
     /// Not a rule but an assumption: bad disks are counted over a whole recovery, not at each instant.
     BadDisksAddUp,
 }

@@ -2,8 +2,6 @@
 //! [`publishers`]. README.md says what they cover.
 
 mod bounds;
-#[path = "../../../crates/protocol/src/replication/founding.rs"]
-mod founding;
 #[path = "../../../crates/protocol/src/lease/grants.rs"]
 #[allow(dead_code, reason = "the model does not choose among grantors")]
 mod grants;
@@ -15,7 +13,7 @@ mod lockstep;
 mod peer_clocks;
 mod process;
 pub mod publishers;
-#[path = "../../../crates/protocol/src/replication/quorum.rs"]
+#[path = "../../../crates/protocol/src/replication/quorum/mod.rs"]
 #[allow(dead_code, reason = "the model has no use for its timeouts")]
 mod quorum;
 mod sampler;
@@ -24,8 +22,8 @@ mod stream;
 #[path = "../../../crates/protocol/src/table/rules.rs"]
 #[allow(dead_code, reason = "the quorum needs only the registers")]
 mod table;
-#[path = "../../../crates/protocol/src/timing.rs"]
-#[allow(dead_code, reason = "the model needs only a few of the timeouts")]
+#[path = "../../../crates/protocol/src/timing/mod.rs"]
+#[allow(dead_code, unused_imports, reason = "the model needs only a few of the timeouts")]
 mod timing;
 mod wire;
 
@@ -48,6 +46,6 @@ mod streams {
 
 pub use bounds::{Bounds, Disk, Rule};
 pub use invariants::*;
-use larkspur_protocol::{Era, EraMarks, Fence, PerIntake, Position, Positions};
+use larkspur_protocol::{Era, EraMarks, Fence, Home, PerIntake, Position, Positions, Sender};
 pub use sampler::{Violation, replay, sample};
 pub use state::{Action, State};

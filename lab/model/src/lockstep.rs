@@ -7,7 +7,7 @@ use crate::process::{self, Process};
 use crate::quorum::{Phase, Quorum};
 use crate::stream::{self, EPOCHS_IN_AN_ERA, Frames, opening_of};
 use crate::wire::{Nonce, Report};
-use crate::{Action, Bounds, Disk, Era, Fence, PerIntake, Position, Positions, State};
+use crate::{Action, Bounds, Disk, Era, Fence, PerIntake, Position, Positions, Sender, State};
 
 fn widen_epoch(epoch: u8) -> u32 {
     Era::new((epoch / EPOCHS_IN_AN_ERA).into(), 0).floor_epoch() + u32::from(epoch % EPOCHS_IN_AN_ERA)
@@ -17,12 +17,12 @@ fn widen(position: stream::Position) -> Position {
     Position::new(widen_epoch((position / opening_of(1)) as u8), (position % opening_of(1)).into())
 }
 
-/// A report, with its envelope's era and whether it came from the configured address.
-type Message = (Report, Era, bool);
+/// A report, with its envelope's era and sender.
+type Message = (Report, Era, Sender);
 
-fn deliver(now: Time, (report, era, is_from_home): &Message, to: &mut Quorum) {
+fn deliver(now: Time, (report, era, sender): &Message, to: &mut Quorum) {
     to.meet_era(*era);
-    to.hear(now, report, *is_from_home);
+    to.hear(now, report, *sender);
 }
 
 pub struct Lockstep<'a> {
@@ -66,13 +66,15 @@ impl<'a> Lockstep<'a> {
 
     fn start(&self, process: &Process, state: &State) -> Quorum {
         let (fences, synced) = (self.fences(&process.disk.fences), self.synced(process, state));
-        Quorum::new(
+        let mut quorum = Quorum::new(
             process.seat as u8,
             process.incarnation.into(),
             false,
             (fences, process.disk.marks),
             (synced, Default::default()),
-        )
+        );
+        quorum.claim_next_epoch();
+        quorum
     }
 
     fn report(&self, from: usize, seat: usize, state: &State) -> Message {
@@ -85,11 +87,12 @@ impl<'a> Lockstep<'a> {
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
             echo,
             standing,
+            homes: quorum.era_marks().homes.into_iter().take(self.bounds.seats).collect(),
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
             ..Report::default()
         };
-        (report, quorum.era_marks().era, process.is_at_home)
+        (report, quorum.era_marks().era, process::sender(from, process.seat))
     }
 
     /// `state` is the model's, after the action.
@@ -117,10 +120,10 @@ impl<'a> Lockstep<'a> {
                 );
             }
             // The model may claim at any time, where the real code waits for a rival to fall silent.
-            Action::Claim { machine } => self.quorums[machine].claim_if_free(Time::NEVER),
+            Action::Claim { machine } => self.quorums[machine].claim_next_epoch(),
             Action::DrawEra { machine } => self.quorums[machine].draw_era((state.drawn.len() as u32) << 16),
             Action::MeetEra { machine, drawn } => self.quorums[machine].meet_era(state.drawn[drawn]),
-            Action::GiveWay { machine } => self.quorums[machine].give_way(now, 0),
+            Action::GiveWay { machine } => self.quorums[machine].give_way(0),
             Action::Restart { disk: Disk::Replaced, .. } => {
                 self.quorums.push(self.start(&state.machines[self.quorums.len()].process, state));
             }

@@ -6,7 +6,7 @@
 use crate::bounds::{Bounds, MAX_SEATS, Rule};
 use crate::stream::{Frames, Position, Stream, floor_epoch};
 use crate::wire::EraStanding;
-use crate::{Era, EraMarks};
+use crate::{Era, EraMarks, Home, Sender};
 
 type Moment = Frames;
 
@@ -61,7 +61,9 @@ pub struct Report {
     fences: [Fence; MAX_SEATS],
     synced: Position,
     pub era: Era,
-    pub is_from_home: bool,
+    /// The sender's machine.
+    from: u8,
+    homes: [Home; MAX_SEATS],
     standing: EraStanding,
     /// A bit for each delayed report of the same seat that is no newer than this one.
     pub overtakes: u8,
@@ -71,6 +73,7 @@ pub struct Report {
 struct Latest {
     nonce: Nonce,
     vote: Position,
+    is_recovered: bool,
     overtakes: u8,
 }
 
@@ -101,14 +104,18 @@ pub struct Process {
     /// What it has sealed in its present epoch.
     pub sealed: Frames,
     peers: [Peer; MAX_SEATS],
-    /// Whether it has the address that is configured for its seat.
-    pub is_at_home: bool,
+    machine: u8,
     has_drawn_era: bool,
     founders: [Option<Fence>; MAX_SEATS],
 }
 
+/// The first machines have the configured addresses, and each replacement has a new one.
+pub fn sender(machine: usize, seat: usize) -> Sender {
+    Sender { address: ([127, 0, 0, 1], machine as u16).into(), is_configured: machine == seat }
+}
+
 impl Process {
-    pub fn start(seat: usize, incarnation: u8, disk: Contents, is_at_home: bool) -> Self {
+    pub fn start(seat: usize, incarnation: u8, disk: Contents, machine: usize) -> Self {
         let mut process = Self {
             seat,
             incarnation,
@@ -118,7 +125,7 @@ impl Process {
             disk,
             sealed: 0,
             peers: Default::default(),
-            is_at_home,
+            machine: machine as u8,
             has_drawn_era: false,
             founders: Default::default(),
         };
@@ -161,8 +168,12 @@ impl Process {
         (self.has_drawn_era, self.memory.marks.has_strayed) = (true, true);
     }
 
-    fn has_moved(&self, seat: usize) -> bool {
-        self.memory.marks.moved >> seat & 1 == 1
+    fn is_doubted(&self, seat: usize) -> bool {
+        self.memory.marks.homes[seat] == Home::IN_DOUBT
+    }
+
+    fn is_doubt_synced(&self, seat: usize) -> bool {
+        !self.is_doubted(seat) || self.disk.marks.homes[seat] == Home::IN_DOUBT
     }
 
     pub fn give_way(&mut self) {
@@ -187,7 +198,6 @@ impl Process {
     }
 
     pub fn report(&self, to: usize, now: Moment, stream: &Stream, bounds: &Bounds) -> Report {
-        let is_noted = !self.has_moved(to) || self.disk.marks.moved >> to & 1 == 1;
         Report {
             seat: self.seat,
             to,
@@ -197,14 +207,14 @@ impl Process {
                 incarnation: self.incarnation,
                 sent: if self.is_confirmer(bounds) { now } else { 0 },
             },
-            echo: self.peers[to].latest.map(|latest| latest.nonce).filter(|_| is_noted),
+            echo: self.peers[to].latest.map(|latest| latest.nonce).filter(|_| self.is_doubt_synced(to)),
             fences: self.disk.fences,
             synced: self.synced(stream, bounds),
             era: self.era(),
-            is_from_home: self.is_at_home,
+            from: self.machine,
+            homes: std::array::from_fn(|seat| self.memory.marks.homes[seat]),
             standing: EraStanding {
                 has_strayed: self.memory.marks.has_strayed,
-                has_receiver_moved: self.has_moved(to),
                 is_receiver_founder: self.founders[to] == Some(self.memory.fences[to]),
             },
             overtakes: 0,
@@ -243,12 +253,9 @@ impl Process {
         }
         // What can affect no checked decision is not remembered, which merges many states.
         let vote = if report.recovered && self.seat == 0 { report.synced } else { 0 };
-        peer.latest = Some(Latest { nonce: report.nonce, vote, overtakes: report.overtakes });
-        if !report.is_from_home {
-            self.memory.marks.moved |= 1 << report.seat;
-        } else if report.recovered {
-            self.memory.marks.moved &= !(1 << report.seat);
-        }
+        let is_recovered = report.recovered;
+        peer.latest = Some(Latest { nonce: report.nonce, vote, is_recovered, overtakes: report.overtakes });
+        self.memory.marks.homes[report.seat].hear(sender(report.from.into(), report.seat), report.recovered);
         let wants_answers = self.phase == Phase::Recovering || is_confirmer;
         if let Some(echo) = report.echo
             && echo.incarnation == self.incarnation
@@ -266,6 +273,22 @@ impl Process {
                 (peer.met, peer.unmet) = (Some(Answer { synced: 0, ..answer }), None);
             } else {
                 peer.unmet.get_or_insert(answer);
+            }
+        }
+        if self.phase == Phase::Recovering {
+            self.adopt_doubts(report, bounds);
+        }
+    }
+
+    fn adopt_doubts(&mut self, report: &Report, bounds: &Bounds) {
+        for seat in (0..bounds.seats).filter(|&seat| seat != report.seat) {
+            let (theirs, mine) = (report.homes[seat], &mut self.memory.marks.homes[seat]);
+            let differs = match seat == self.seat {
+                true => theirs == Home::IN_DOUBT,
+                false => theirs != *mine && bounds.has(Rule::SharedDoubts),
+            };
+            if differs && !self.peers[seat].latest.is_some_and(|latest| latest.is_recovered) {
+                *mine = Home::IN_DOUBT;
             }
         }
     }
@@ -313,13 +336,16 @@ impl Process {
 
     /// Opens the epoch if the answers allow it, and says how.
     pub fn try_recover(&mut self, bounds: &Bounds) -> Option<Recovery> {
-        if self.phase != Phase::Recovering || self.disk.fences != self.memory.fences {
+        if self.phase != Phase::Recovering
+            || self.disk.fences != self.memory.fences
+            || !(0..bounds.seats).all(|seat| self.is_doubt_synced(seat))
+        {
             return None;
         }
         let answers = || self.peers.iter().filter_map(|peer| peer.met);
         let is_backer = |seat: usize| {
-            let is_trusted = |answer: Answer| !self.has_moved(seat) && !answer.standing.has_receiver_moved;
-            self.peers[seat].met.is_some_and(|answer| is_trusted(answer) || !bounds.has(Rule::MovedIntakes))
+            let is_trusted = !self.is_doubted(seat) && !self.is_doubted(self.seat);
+            self.peers[seat].met.is_some() && (is_trusted || !bounds.has(Rule::MovedIntakes))
         };
         let backers: [_; MAX_SEATS] =
             std::array::from_fn(|seat| is_backer(seat).then_some(self.memory.fences[seat]));
@@ -341,6 +367,11 @@ impl Process {
             return None;
         };
         (self.phase, self.has_drawn_era, self.memory.marks.has_strayed) = (Phase::Recovered, false, false);
+        for (seat, home) in self.memory.marks.homes.iter_mut().enumerate() {
+            if seat == self.seat || *home == Home::IN_DOUBT && !bounds.has(Rule::KeptDoubts) {
+                *home = Home::default();
+            }
+        }
         if !self.is_confirmer(bounds) {
             self.forget_answers();
         }

@@ -101,7 +101,7 @@ impl Machine {
 
 impl State {
     pub(crate) fn first_boot(bounds: &Bounds) -> Self {
-        let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default(), true), false);
+        let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default(), seat), false);
         let machines = (0..bounds.seats).map(machine).collect();
         Self {
             machines,
@@ -268,12 +268,14 @@ impl State {
             Disk::RolledBack => old.backup,
             Disk::Corrupted => Contents { frames: 0, ..old.process.disk },
         };
-        let forgets_a_move =
-            disk != Disk::Replaced && old.process.disk.marks.moved & !contents.marks.moved != 0;
+        let forgets = |other: usize| {
+            other != seat && old.process.disk.marks.homes[other] != contents.marks.homes[other]
+        };
+        let forgets_a_move = disk != Disk::Replaced && (0..bounds.seats).any(forgets);
         self.is_beyond_assumptions |= forgets_a_move && bounds.eras > 0;
-        let is_at_home = old.process.is_at_home && disk != Disk::Replaced;
+        let machine = if disk == Disk::Replaced { self.machines.len() } else { index };
         let new = Machine::new(
-            Process::start(seat, incarnation, contents, is_at_home),
+            Process::start(seat, incarnation, contents, machine),
             old.is_stale || disk != Disk::Kept,
         );
         if disk == Disk::Replaced {

@@ -4,7 +4,7 @@ use larkspur_types::Time;
 
 use crate::position::Progress;
 use crate::table::Registers;
-use crate::{Fence, PerIntake, Positions};
+use crate::{Fence, Home, PerIntake, Positions};
 
 #[derive(Clone, Copy, Default)]
 pub struct Nonce {
@@ -20,7 +20,7 @@ pub struct Report {
     pub nonce: Nonce,
     pub echo: Option<Nonce>,
     pub standing: EraStanding,
-    pub index_taken: bool,
+    pub homes: PerIntake<Home>,
     pub lacks_frames: bool,
     pub fences: PerIntake<Fence>,
     pub synced: Positions,
@@ -33,7 +33,6 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct EraStanding {
     pub has_strayed: bool,
-    pub has_receiver_moved: bool,
     pub is_receiver_founder: bool,
 }
 

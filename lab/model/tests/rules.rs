@@ -107,10 +107,13 @@ fn save(owner: usize, frame: u16, voters: &[usize]) -> Vec<Action> {
 /// machine takes its seat back, and the replacement goes on.
 #[test]
 fn a_claim_that_peers_have_not_synced_fences_nobody() {
+    // The peers do not hear it recovered, or their doubt of the old machine would have to be synced first too.
+    let mut recovery = talk(3, &[1, 2], true);
+    recovery.truncate(recovery.len() / 2 + 2);
     let actions = [
         vec![Action::Restart { machine: 0, disk: Disk::Replaced }],
         vec![Action::Receive { machine: 3, frame: OPENING }],
-        talk(3, &[1, 2], true),
+        recovery,
         (0..3).map(|machine| Action::Receive { machine, frame: SECOND_FRAME }).collect(),
         vec![Action::Sync { machine: 1 }, Action::Sync { machine: 2 }],
         talk(0, &[1, 2], false),
@@ -168,15 +171,54 @@ fn a_replacement_that_founds_an_era_runs_beside_the_old_machine() {
     assert_search_breaks(IN_EVERY_MAJORITY, Rule::MovedIntakes, founding(&[Disk::Replaced], &[1], 1, 1));
 }
 
+fn draw(machine: usize) -> Vec<Action> {
+    vec![Action::DrawEra { machine }, Action::Claim { machine }]
+}
+
+fn converse(machines: &[usize]) -> Vec<Action> {
+    let others = |machine| machines.iter().copied().filter(|&it| it != machine).collect::<Vec<_>>();
+    machines.iter().flat_map(|&it| talk(it, &others(it), true)).collect::<Vec<_>>().repeat(2)
+}
+
+fn restart(machine: usize, disk: Disk) -> Vec<Action> {
+    vec![Action::Restart { machine, disk }]
+}
+
+/// The successor, which is machine `number`, recovers from these peers.
+fn replace(machine: usize, number: usize, peers: &[usize]) -> Vec<Action> {
+    let copy = vec![Action::Receive { machine: number, frame: OPENING }];
+    [restart(machine, Disk::Replaced), copy, talk(number, peers, true), talk(number, peers, true)].concat()
+}
+
+/// Seat 0 misses the replacement of seat 1, and founds an era with the old machine and seat 2, which saw it.
+#[test]
+fn one_that_missed_a_replacement_founds_an_era_with_the_old_machine() {
+    let actions = [
+        replace(1, 5, &[2, 3, 4]),
+        [restart(0, Disk::Kept), draw(0), converse(&[0, 1, 2])].concat(),
+        [1, 2].map(|machine| Action::Receive { machine, frame: SECOND_FRAME }).into(),
+        save(0, THIRD_FRAME, &[1, 2]),
+    ];
+    assert_breaks(IN_EVERY_MAJORITY, Rule::SharedDoubts, Bounds::with_eras(5), actions.concat());
+}
+
+/// The same, but seat 2 has been replaced as well, by a machine that never heard seat 1's.
+#[test]
+fn a_replacement_forgets_that_its_predecessor_saw_another() {
+    let actions = [
+        replace(1, 5, &[2, 3, 4]),
+        replace(2, 6, &[0, 3, 4]),
+        vec![Action::Report { from: 6, to: 1 }],
+        [restart(0, Disk::Kept), draw(0), converse(&[0, 1, 6])].concat(),
+        [1, 6].map(|machine| Action::Receive { machine, frame: SECOND_FRAME }).into(),
+        save(0, THIRD_FRAME, &[1, 6]),
+    ];
+    assert_breaks(IN_EVERY_MAJORITY, Rule::KeptDoubts, Bounds::with_eras(5), actions.concat());
+}
+
 /// Seats 1 and 2 found the second era. Seat 1 forgets it, and founds the first with seat 0, which saves a frame.
 #[test]
 fn everyone_together_can_go_back_to_an_era_that_lacks_a_later_frame() {
-    let draw = |machine| vec![Action::DrawEra { machine }, Action::Claim { machine }];
-    let converse = |machines: &[usize]| {
-        let others = |machine| machines.iter().copied().filter(|&it| it != machine).collect::<Vec<_>>();
-        machines.iter().flat_map(|&it| talk(it, &others(it), true)).collect::<Vec<_>>().repeat(2)
-    };
-    let restart = |machine, disk| vec![Action::Restart { machine, disk }];
     let actions = [
         [restart(1, Disk::Kept), draw(1), draw(1), converse(&[1, 2])].concat(),
         [restart(1, Disk::Wiped), draw(1), converse(&[1, 0])].concat(),

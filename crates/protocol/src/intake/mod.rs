@@ -1,5 +1,6 @@
 //! An intake: a [`Node`] that writes one stream, saves all of them, starts confirmations and issues receipts.
 
+mod receipts;
 mod table;
 
 use std::net::SocketAddr;
@@ -13,22 +14,20 @@ use crate::contact::Turn;
 use crate::datagram::Network;
 use crate::disk::{Read, Stored};
 use crate::event::{Event, Events};
-use crate::frame::{Frame, PurgeId};
+use crate::frame::Frame;
 use crate::host::IntakeHost;
-use crate::lease::{CityCounts, GOODBYES, Receipts, Terms};
+use crate::lease::{CityCounts, GOODBYES, Receipts};
 use crate::multicast::{Overlay, forward, send_to_intake};
 use crate::node::Node;
-use crate::position::{Positions, Progress};
+use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
-use crate::status::{IntakeStatus, Receipt, Role};
+use crate::status::{IntakeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{
-    FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat, next_beat,
+    FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat,
 };
 use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
-
-const ROWS_IN_A_MESSAGE: usize = 6;
 
 pub struct Intake {
     node: Node,
@@ -142,7 +141,7 @@ impl Intake {
         }
     }
 
-    /// A superseded process has none, so that it draws no subscribers to itself.
+    /// A process whose index is held elsewhere has none, so that it draws no subscribers to itself.
     fn profile(&self, now: Time) -> Option<Profile> {
         let replication = &self.replication;
         let epoch = if replication.is_recovered() { replication.quorum().epoch() } else { 0 };
@@ -150,7 +149,7 @@ impl Intake {
         let depth = self.node.leases.own().fresh_depth(now).filter(|_| replication.is_recovered());
         let is_lagging = self.node.leases.own().age(now) > Some(GRANTOR_LAGS_AFTER);
         let depth = depth.filter(|_| self.leaves_by.is_none()).map(|_| u8::from(is_lagging));
-        (!replication.is_superseded()).then(|| self.overlay.profile(role, depth, depth.is_some()))
+        (!replication.is_held_elsewhere()).then(|| self.overlay.profile(role, depth, depth.is_some()))
     }
 
     /// Takes one request whole. It is settled within three seconds, perhaps before this returns.
@@ -264,15 +263,6 @@ impl Intake {
         seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
     }
 
-    /// Progress passes through three counts on its way to a receipt, so it does not wait for ticks.
-    fn count_progress(&mut self, now: Time) {
-        if self.next_count <= now {
-            self.next_count = next_beat(now);
-            let progress = self.node.leases.progress(self.node.progress());
-            self.receipts.count(progress, self.replication.quorum());
-        }
-    }
-
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {
         self.node.take_arrivals().for_each(|arrival| self.replication.save(arrival.frame));
         if let Some(batch) = self.replication.take_batch(now, &self.node.streams, &mut self.node.cx.events) {
@@ -303,38 +293,12 @@ impl Intake {
         self.node.keep_house(now, LONG_HISTORY);
     }
 
-    /// Starts a confirmation from the quorum's answers, and works out what is done from the progress that came back.
-    fn renew_leases(&mut self, now: Time, host: &mut impl IntakeHost) {
-        let (node, quorum) = (&mut self.node, self.replication.quorum());
-        self.table.tick(now, quorum, &node.table, host);
-        if let Some(as_of) = quorum.confirmed_as_of(now) {
-            let demand = Progress { positions: quorum.synced().clone(), table: node.table.installed() };
-            node.leases.start_confirmation(now, demand, as_of.min(self.table.confirmed_as_of()));
-            node.adopt_confirmation();
-        }
-        let progress = node.leases.progress(node.progress());
-        self.receipts.tick(now, progress, quorum, node.leases.clocks());
-        debug_assert!(
-            quorum.synced().covers(&self.receipts.settled().positions),
-            "an unsynced frame is settled"
-        );
-    }
-
     fn send_asks(&mut self, now: Time, network: &mut impl Network) {
         let profile = self.profile(now);
         for Turn { address, wants_peers, .. } in self.overlay.turns(now, self.node.cx.tuning(), None) {
             let subscribe = self.overlay.subscription(address);
             let ask = Ask { subscribe, profile: profile.clone(), wants_peers, ..self.node.plain_ask(now) };
             self.node.send_ask(address, ask, network);
-        }
-    }
-
-    fn share_city_rows(&mut self, now: Time, network: &mut impl Network) {
-        for rows in self.cities.take_unshared(now).chunks(ROWS_IN_A_MESSAGE) {
-            let body = Body::Cities { rows: rows.to_vec(), hops_left: 0 };
-            for index in self.overlay.other_intakes() {
-                send_to_intake(now, &self.overlay, index, (&body, &[]), &mut self.node.cx.outbox, network);
-            }
         }
     }
 
@@ -356,29 +320,6 @@ impl Intake {
     /// How many purges a second to submit at most, if all intakes together may take `limit`.
     pub fn allowance(&self, limit: u32) -> u32 {
         self.capacity.allowance(limit)
-    }
-
-    /// Every acknowledged purge up to these positions has a receipt that says done. It only rises.
-    pub fn done(&self) -> &Positions {
-        &self.receipts.done().positions
-    }
-
-    /// The same for one publisher's purges, which is further if it has a bound of its own. It changes at each
-    /// tick, and can fall back while a change to the publisher's terms spreads.
-    pub fn done_under(&self, terms: Terms) -> Positions {
-        let is_current = terms.version >= self.node.table.installed();
-        let known_to = if is_current { self.table.confirmed_as_of() } else { Time::ZERO };
-        self.receipts.done_under(terms, known_to, self.node.leases.clocks())
-    }
-
-    /// This version is in force on every node that can still serve unchecked or take a token. It only rises.
-    pub fn table_done(&self) -> u64 {
-        self.receipts.done().table
-    }
-
-    pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {
-        let done = terms.map_or_else(|| self.done().clone(), |terms| self.done_under(terms));
-        self.cities.receipt(now, id, &done, &self.receipts)
     }
 
     pub fn status(&self, now: Time) -> IntakeStatus {

@@ -4,16 +4,16 @@
 //! counts the reports in which intakes tell each other what they have synced.
 
 mod backfill;
+mod claimer;
 mod era_timer;
-mod founding;
 mod framer;
 mod pending;
 mod quorum;
 mod recovery_guard;
 mod reporter;
+mod reports;
 mod writer;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::{Purge, Time};
@@ -21,23 +21,22 @@ use larkspur_types::{Purge, Time};
 pub(crate) use quorum::{Quorum, Recovery};
 
 use crate::catch_up::CatchUp;
-use crate::config::{Config, IntakeConfig, Tuning};
-use crate::context::Context;
-use crate::datagram::Network;
-use crate::disk::{Batch, ClockReading, Fence, Read, Stored};
+use crate::config::{IntakeConfig, Tuning};
+use crate::disk::{Batch, ClockReading, Read, Stored};
 use crate::era::Era;
 use crate::event::{Event, Events};
 use crate::frame::Frame;
 use crate::host::{IntakeHost, MAX_REQUEST_PURGES, Refusal};
-use crate::multicast::{Overlay, send_to_intake};
-use crate::position::{Position, Positions, Progress};
+use crate::multicast::Overlay;
+use crate::position::{Position, Positions};
 use crate::span::SpanSet;
-use crate::status::{IntakeState, PeerStatus};
+use crate::status::IntakeState;
 use crate::streams::Streams;
 use crate::table::Registers;
-use crate::timing::{FROZEN_AFTER, INDEX_FREE_AFTER, PENDING_TIMEOUT, REPLACED_AFTER, TICK};
-use crate::wire::{Body, Report, StreamTime};
+use crate::timing::{FROZEN_AFTER, PENDING_TIMEOUT};
+use crate::wire::StreamTime;
 use backfill::Backfill;
+use claimer::Claimer;
 use era_timer::EraTimer;
 use framer::Framer;
 use pending::PendingQueue;
@@ -49,6 +48,7 @@ use writer::Writer;
 pub(crate) struct Replication {
     index: u8,
     quorum: Quorum,
+    claimer: Claimer,
     writer: Writer,
     reporter: Reporter,
     /// Present while this process holds a recovered epoch.
@@ -66,7 +66,6 @@ pub(crate) struct Replication {
     /// A process that wakes from a freeze takes its majority for granted, until peers have had time to answer.
     silence_excused_until: Time,
     is_disk_full: bool,
-    superseded_for: Duration,
     announced_state: Option<IntakeState>,
 }
 
@@ -78,6 +77,7 @@ impl Replication {
         Self {
             index: own.index,
             quorum: Quorum::new(own.index, incarnation, own.trust_disks, marks, (synced, table)),
+            claimer: Claimer::new(intakes),
             guard: RecoveryGuard::new(now, own.index, &stored),
             era_timer: EraTimer::default(),
             writer: Writer::new(stored, now),
@@ -90,7 +90,6 @@ impl Replication {
             majority_seen: None,
             silence_excused_until: Time::ZERO,
             is_disk_full: false,
-            superseded_for: Duration::ZERO,
             announced_state: None,
         }
     }
@@ -115,8 +114,8 @@ impl Replication {
         self.quorum.phase() == Phase::Recovered
     }
 
-    pub fn is_superseded(&self) -> bool {
-        self.quorum.phase() == Phase::Superseded
+    pub fn is_held_elsewhere(&self) -> bool {
+        self.claimer.is_held_elsewhere()
     }
 
     pub fn has_failed(&self) -> bool {
@@ -148,8 +147,7 @@ impl Replication {
             Phase::Recovered => IntakeState::NoMajority,
             Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
             Phase::Recovering => IntakeState::AwaitingPeers,
-            Phase::Superseded if self.superseded_for > REPLACED_AFTER => IntakeState::Replaced,
-            // The process that holds the index may be this one's predecessor, which has only just died.
+            Phase::Superseded if self.claimer.is_replaced() => IntakeState::Replaced,
             Phase::Superseded => IntakeState::AwaitingPeers,
             Phase::DiskFailed => IntakeState::DiskFailed,
         }
@@ -284,16 +282,6 @@ impl Replication {
         self.backfill.notice_damage(now, read, streams);
     }
 
-    /// Returns whether the report is the newest word of the process that holds its index.
-    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
-        let is_newest = self.quorum.hear(now, report, config.intakes[usize::from(report.index)] == from);
-        if !is_newest && !self.quorum.holds_index(report) {
-            self.reporter.notice_stranger(report.index, from);
-        }
-        self.count_votes(now);
-        is_newest
-    }
-
     fn count_votes(&mut self, now: Time) {
         self.saved = self.quorum.saved()[usize::from(self.index)];
         if self.majority_seen.is_some_and(|seen| now - seen > FROZEN_AFTER) {
@@ -311,8 +299,7 @@ impl Replication {
         if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) && !self.is_disk_full {
             self.quorum.draw_era(rng.u32(1..));
         }
-        self.quorum.claim_if_free(now);
-        self.superseded_for = if self.is_superseded() { self.superseded_for + TICK } else { Duration::ZERO };
+        self.claimer.tick(now, &mut self.quorum, rng);
         self.count_votes(now);
         if let Some(framer) = &mut self.framer {
             streams.clock_mut(self.index).observe(now, framer.stamp(now).into());
@@ -349,64 +336,5 @@ impl Replication {
     /// When a report or a commit is next due.
     pub fn due(&self) -> Time {
         self.reporter.due().min(self.writer.due())
-    }
-
-    /// Sends the reports that are due. `progress`, `settled` and `circle` are what receipts have to tell.
-    pub fn send_reports(
-        &mut self,
-        now: Time,
-        (progress, settled, circle): (&Progress, &Progress, Option<u64>),
-        overlay: &Overlay,
-        streams: &Streams,
-        cx: &mut Context,
-        network: &mut impl Network,
-    ) {
-        while let Some((index, stranger)) = self.reporter.take_turn(now) {
-            let theirs = self.quorum.latest(index).map(|(report, _)| report);
-            let (echo, standing) = self.quorum.answer_for(index);
-            let report = Body::Report(Box::new(Report {
-                index: self.index,
-                epoch: self.quorum.epoch(),
-                recovered: self.is_recovered(),
-                nonce: cx.nonce(now),
-                echo,
-                has_majority: self.quorum.can_recover(now, index),
-                standing,
-                index_taken: theirs
-                    .is_some_and(|report| self.quorum.answers_within(now, report, INDEX_FREE_AFTER)),
-                lacks_frames: self.guard.lacks_frames(&self.quorum),
-                fences: self.quorum.synced_fences().clone(),
-                synced: self.quorum.synced().clone(),
-                discarded: self.writer.discarded().clone(),
-                table: self.quorum.synced_table(),
-                clocks: streams.clocks(now),
-                progress: progress.clone(),
-                settled: settled.clone(),
-                circle,
-            }));
-            send_to_intake(now, overlay, index, (&report, &[]), &mut cx.outbox, network);
-            if let Some(stranger) = stranger {
-                cx.outbox.send(stranger, &report, network);
-            }
-        }
-    }
-
-    /// Every intake, this one included, in configured order.
-    pub fn peers(&self, now: Time, own: SocketAddr, overlay: &Overlay) -> Vec<PeerStatus> {
-        let peer = |(index, &Fence { epoch, .. }): (u8, &Fence)| {
-            if index == self.index {
-                let (recovered, table_version) = (self.is_recovered(), self.quorum.synced_version());
-                return PeerStatus { address: own, epoch, recovered, table_version, silent_ms: Some(0) };
-            }
-            let latest = self.quorum.latest(index);
-            PeerStatus {
-                address: overlay.intake_address(index),
-                epoch,
-                recovered: latest.is_some_and(|(report, _)| report.recovered),
-                table_version: latest.map_or(0, |(report, _)| report.table.committed.version),
-                silent_ms: latest.map(|&(_, heard)| (now - heard).as_millis() as u64),
-            }
-        };
-        (0..).zip(self.quorum.fences()).map(peer).collect()
     }
 }

@@ -95,6 +95,6 @@ pub(super) fn avoid_forgotten_epoch(now: Time, own: &Stream, framer: Option<&Fra
         Some(framer) => heard > framer.clock(now + OWN_CLOCK_SLACK),
     };
     if is_anothers {
-        quorum.give_way(now, heard.epoch);
+        quorum.give_way(heard.epoch);
     }
 }

@@ -9,7 +9,7 @@ use crate::timing::{REPORT_INTERVAL, VOTE_SPACING, nearest_beat};
 struct Link {
     last_sent: Time,
     has_news: bool,
-    /// A process that speaks for this index without holding it, and needs a report to learn so.
+    /// A process that speaks for this index without holding it, and needs a report to learn whether it may claim it.
     stranger: Option<SocketAddr>,
 }
 
@@ -38,10 +38,8 @@ impl Reporter {
         self.links.iter_mut().for_each(|link| link.has_news = true);
     }
 
-    /// It must hear that the index is held before it claims a higher epoch.
     pub fn notice_stranger(&mut self, index: u8, address: SocketAddr) {
-        let link = &mut self.links[usize::from(index)];
-        (link.stranger, link.has_news) = (Some(address), true);
+        self.links[usize::from(index)].stranger = Some(address);
     }
 
     fn others(&self) -> impl Iterator<Item = (u8, &Link)> {

@@ -37,11 +37,9 @@ fits!(INTAKE_UNHEARD_AFTER => INTAKE_SHOWN_DOWN_AFTER);
 
 // ---- Epochs and recovery ----
 
-/// A process that is told that its index is held does not claim it for this long.
-pub(crate) const INDEX_TAKEN_FOR: Duration = ms(250);
-/// A superseded process leaves its rival up to this long to be heard, before it claims another epoch.
+/// A process that has lost its claim waits for a random part of this, before it makes another.
 pub(crate) const RIVAL_CLAIM_WAIT: Duration = secs(1);
-/// A process that has been superseded for this long reports that it was replaced.
+/// A process that has been told for this long that its index is held elsewhere reports that it was replaced.
 pub(crate) const REPLACED_AFTER: Duration = secs(3);
 /// An intake with nothing on record listens first, since edges may remember a network whose disks are all lost.
 pub(crate) const FIRST_EPOCH_WAIT: Duration = ms(500);
@@ -60,11 +58,10 @@ pub(crate) const DISCARDED_FRAMES_WAIT: Duration = secs(1);
 /// An intake whose disk has failed has nothing left to do on time.
 pub(crate) const FAILED_POLL_INTERVAL: Duration = secs(1);
 
-fits!(REPORT_INTERVAL.saturating_mul(5) => INDEX_TAKEN_FOR);
 // Service returns within a minute, even if the first era is spoilt and the seventh intake must draw the second.
 fits!(MISSING_INTAKES_WAIT.saturating_mul(2), ERA_TURN.saturating_mul(12), REPLACED_AFTER => secs(60));
 // A restarted intake that only waits for its dead predecessor is never called replaced.
-fits!(INDEX_FREE_AFTER, INDEX_TAKEN_FOR, RIVAL_CLAIM_WAIT => REPLACED_AFTER);
+fits!(INDEX_FREE_AFTER, INTAKE_UNHEARD_AFTER => REPLACED_AFTER);
 
 // ---- Requests ----
 

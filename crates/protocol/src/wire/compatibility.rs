@@ -21,7 +21,7 @@ use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site, Slack};
 use crate::config::City;
 use crate::disk::{ClockReading, Fence};
-use crate::era::Era;
+use crate::era::{Era, Home};
 use crate::frame::{Frame, FrameRef, Payload};
 use crate::position::{Position, Positions, Progress};
 use crate::span::{Span, SpanSet};
@@ -150,7 +150,7 @@ fn view() -> Placement {
     }))
 }
 
-fn report(recovered: bool, index_taken: bool) -> Body {
+fn report(recovered: bool, is_held: bool) -> Body {
     let accepted = Some(Proposal { ballot: Ballot { round: 8, ..BALLOT }, revision: NEXT_REVISION });
     Body::Report(Box::new(Report {
         index: 1,
@@ -159,8 +159,9 @@ fn report(recovered: bool, index_taken: bool) -> Body {
         nonce: NONCE,
         echo: Some(ECHO),
         has_majority: recovered,
-        standing: EraStanding { has_strayed: true, has_receiver_moved: false, is_receiver_founder: true },
-        index_taken,
+        standing: EraStanding { has_strayed: true, is_receiver_founder: true },
+        homes: [Home::default(), Home::IN_DOUBT].into_iter().collect(),
+        holder: is_held.then(|| ([10, 0, 0, 9], 7000).into()),
         lacks_frames: false,
         fences: [Fence { epoch: 3, claimant: None }, Fence { epoch: 4, claimant: Some(5) }]
             .into_iter()

@@ -13,7 +13,7 @@ use super::parity::Parity;
 use super::plan::{Advice, Links};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::disk::Fence;
-use crate::era::Era;
+use crate::era::{Era, Home};
 use crate::position::{PerIntake, Position, Positions, Progress};
 use crate::span::Span;
 use crate::table::{Registers, TablePiece, TableRequest};
@@ -119,8 +119,10 @@ pub(crate) struct Report {
     /// Whether the sender is recovered, and in touch with a majority that is and has synced the receiver's claim.
     pub has_majority: bool,
     pub standing: EraStanding,
-    /// Whether the process that holds the receiver's index is in touch.
-    pub index_taken: bool,
+    /// From the sender's [`EraMarks`](crate::EraMarks).
+    pub homes: PerIntake<Home>,
+    /// The address of the process that holds the receiver's index, if that is in touch.
+    pub holder: Option<SocketAddr>,
     /// Whether the sender has yet to recover, and `synced` lacks frames that it may have voted for.
     pub lacks_frames: bool,
     /// `fences` and `synced` are both as of one completed sync.
@@ -141,9 +143,8 @@ pub(crate) struct Report {
 /// What decides who may open an epoch in the sender's era.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct EraStanding {
-    /// These two are from the sender's [`EraMarks`](crate::EraMarks).
+    /// From the sender's [`EraMarks`](crate::EraMarks).
     pub has_strayed: bool,
-    pub has_receiver_moved: bool,
     /// Whether the sender drew the era, and counted the receiver's present claim when it opened it.
     pub is_receiver_founder: bool,
 }
@@ -177,8 +178,9 @@ impl Body {
                 row.applied.positions.len() == intakes && row.city.name.len() <= MAX_CITY_NAME_BYTES
             }),
             Self::Report(report) => {
-                let Report { fences, synced, discarded, clocks, progress, settled, .. } = &**report;
+                let Report { homes, fences, synced, discarded, clocks, progress, settled, .. } = &**report;
                 let lengths = [
+                    homes.len(),
                     fences.len(),
                     synced.len(),
                     discarded.len(),
@@ -186,7 +188,7 @@ impl Body {
                     progress.positions.len(),
                     settled.positions.len(),
                 ];
-                exists(report.index) && lengths == [intakes; 6]
+                exists(report.index) && lengths == [intakes; 7]
             }
             Self::Advice(Advice { stream, .. })
             | Self::Forward { intake: stream, .. }

@@ -133,6 +133,39 @@ fn nor_does_the_old_machine_while_its_replacement_may_be() {
     net.acknowledged_purge(successor);
 }
 
+/// Replaces an intake, unseen by those that are down.
+fn replace(net: &mut Net, intake: NodeId) -> NodeId {
+    net.crash(intake);
+    let successor = net.add_intake(intake);
+    net.settle();
+    net.run(ms(200));
+    successor
+}
+
+#[test]
+fn nor_does_an_intake_that_missed_the_replacement_count_the_old_machine() {
+    let mut net = Net::new(5);
+    net.crash(0);
+    let successor = replace(&mut net, 1);
+    net.isolate(&[successor, 3, 4]);
+    [0, 1].into_iter().for_each(|intake| net.restart(intake));
+    net.run_while(secs(45), |net| net.state(0) == IntakeState::AwaitingPeers);
+    net.acknowledged_purge(successor);
+}
+
+#[test]
+fn a_replacement_that_has_once_recovered_counts_like_any_intake() {
+    for intakes in [3, 5] {
+        let mut net = Net::new(intakes);
+        let [edge] = net.add_city("north");
+        let mut majority = vec![replace(&mut net, 0), replace(&mut net, 1)];
+        majority.extend(2..=intakes / 2);
+        (intakes / 2 + 1..intakes).for_each(|intake| net.crash(intake));
+        majority.iter().for_each(|&intake| net.restart(intake));
+        await_service(&mut net, &majority, edge);
+    }
+}
+
 #[test]
 fn an_intake_that_hears_too_few_of_a_working_majority_founds_no_era() {
     let mut net = Net::new(3);

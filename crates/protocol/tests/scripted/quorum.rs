@@ -210,6 +210,27 @@ fn it_also_waits_if_gossip_reaches_it_before_any_report() {
 }
 
 #[test]
+fn it_also_waits_if_it_hears_little() {
+    for intakes in [3, 5] {
+        let mut net = Net::new(intakes);
+        let second = net.add_intake(0);
+        let mut random = fastrand::Rng::with_seed(1);
+        net.drop_if(move |packet| packet.to == second && random.u8(..100) < 97);
+        net.run_while(secs(10), |net| accepts(net, 0) && net.intake_status(1).intakes[0].epoch == 1);
+    }
+}
+
+#[test]
+fn it_also_waits_if_it_starts_on_a_copy_of_the_holders_disk() {
+    let mut net = Net::new(3);
+    let clone = net.add_intake(0);
+    let disk = net[0].host.disk.clone();
+    restart_with(&mut net, clone, disk);
+    net.run_while(secs(5), |net| accepts(net, 0));
+    assert_eq!(net.state(clone), IntakeState::Replaced);
+}
+
+#[test]
 fn a_replaced_process_that_comes_back_gives_way() {
     let mut net = Net::new(3);
     net.isolate(&[0]);
@@ -222,6 +243,9 @@ fn a_replaced_process_that_comes_back_gives_way() {
     net.run_while(secs(5), |net| accepts(net, successor));
     assert_eq!(net.state(0), IntakeState::Replaced);
     assert!(net.outcome(request).is_some_and(|outcome| outcome.is_err()));
+
+    net.restart(0);
+    net.run_while(secs(5), |net| accepts(net, successor));
 }
 
 #[test]
@@ -319,28 +343,24 @@ fn the_process_that_recovered_in_an_epoch_is_heard_after_a_rival_with_a_later_cl
     let rival = net.add_intake(0);
     net[rival].host.disk = net[0].host.disk.clone();
     net[rival].jump_clock(secs(100_000));
-    net.isolate(&[4, rival]);
+    net.crash(0);
+    // The rival hears that the index is free, and only intake 4 hears its claim.
+    (1..4).for_each(|intake| [4, rival].into_iter().for_each(|from| net.cut_one_way(from, intake)));
+    net.drop_if(|packet| packet.kind() == kind::FORWARD);
+    net.crash(rival);
+    net.run(secs(3));
     net.restart(rival);
+    let free =
+        net.record(|net| net.run(ms(50))).into_iter().filter(|it| it.to == 0 && it.kind() == kind::REPORT);
+    free.for_each(|report| net.inject(rival, &report.bytes));
+    net.run_until(ms(100), |net| net.intake_status(4).intakes[0].epoch == 2);
+    net.isolate(&[4, rival]);
     net.restart(0);
     net.run_until(secs(1), |net| accepts(net, 0));
     net.crash(rival);
     net.heal();
     net.run_until(ms(200), |net| net.intake_status(4).intakes[0].recovered);
     assert_eq!(net.intake_status(4).intakes[0].epoch, 2);
-}
-
-#[test]
-fn a_replaced_process_gives_its_successor_a_second_to_be_heard() {
-    let mut net = Net::new(3);
-    net.isolate(&[0]);
-    let successor = net.add_intake(0);
-    net.cut(0, successor);
-    net.run_until(secs(3), |net| accepts(net, successor));
-    net.crash(successor);
-    net.run(secs(2));
-    net.heal();
-    let took = net.run_until(secs(2), |net| net.intake_status(0).epoch > 1);
-    assert!(took >= secs(1), "{took:?}");
 }
 
 #[test]

@@ -38,7 +38,7 @@ impl Seat for Real {
 
     fn start(seat: usize, number: u8, (fences, table): (Self::Fences, Registers), bounds: &Bounds) -> Self {
         let incarnation = seat as u64 * 256 + u64::from(number);
-        Self {
+        let mut started = Self {
             seat,
             incarnation,
             quorum: Quorum::new(
@@ -53,7 +53,9 @@ impl Seat for Real {
             table,
             progress: Progress::zero(bounds.seats),
             lease: TokenLease::default(),
-        }
+        };
+        started.claim();
+        started
     }
 
     fn phase(&self) -> Phase {
@@ -66,7 +68,7 @@ impl Seat for Real {
 
     fn claim(&mut self) {
         // The model may claim at any time, where the protocol waits for a rival to fall silent.
-        self.quorum.claim_if_free(Time::NEVER);
+        self.quorum.claim_next_epoch();
     }
 
     fn report(&self, now: Time, to: usize, _: &Bounds) -> Report {
@@ -88,10 +90,11 @@ impl Seat for Real {
 
     fn hear(&mut self, now: Time, report: &Report, bounds: &Bounds) -> Option<Registers> {
         let from = SocketAddr::from(([127, 0, 0, 1], report.index.into()));
+        let sender = crate::Sender { address: from, is_configured: true };
         let is_newest = if self.phase() == Phase::Recovered || bounds.has(Rule::CopyBeforeVoting) {
-            self.quorum.hear(now, report, true)
+            self.quorum.hear(now, report, sender)
         } else {
-            self.quorum.hear(now, &Report { table: Registers::default(), ..report.clone() }, true)
+            self.quorum.hear(now, &Report { table: Registers::default(), ..report.clone() }, sender)
         };
         self.receipts.hear(now, from, report, is_newest && bounds.has(Rule::AskersCounted));
         if let Some(echo) = report.echo.filter(|echo| is_newest && echo.incarnation == self.incarnation) {

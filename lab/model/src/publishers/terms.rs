@@ -149,6 +149,7 @@ impl World {
             ([Fence::default()].into_iter().collect(), Default::default()),
             (positions(false), Registers::default()),
         );
+        quorum.claim_next_epoch();
         quorum.handle_synced((quorum.fences().clone(), Default::default()), positions(false));
         assert!(quorum.try_recover().is_some());
         let mut receipts = Receipts::new(1, 1, false);

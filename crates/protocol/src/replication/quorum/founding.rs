@@ -1,16 +1,16 @@
-//! An intake's part in eras, for the [`Quorum`](super::quorum::Quorum).
+//! An intake's part in eras.
 //!
 //! A bare majority cannot show that it holds every frame, so it *founds* an [`Era`] instead. One process draws the
 //! era's name, and so knows that nobody has voted in it. Those whose answers it counts are the founders.
 
 use crate::disk::{EraMarks, Fence};
-use crate::era::Era;
+use crate::era::{Era, Home, Sender};
 use crate::position::MAX_INTAKES;
 use crate::wire::EraStanding;
 
-pub(crate) struct Founding {
+pub(super) struct Founding {
     marks: EraMarks,
-    synced_moved: u16,
+    synced_homes: [Home; MAX_INTAKES],
     /// Whether this process drew the era's name, and has yet to open it.
     has_drawn: bool,
     /// The claims whose answers it counted when it did.
@@ -19,7 +19,7 @@ pub(crate) struct Founding {
 
 impl Founding {
     pub fn new(marks: EraMarks) -> Self {
-        Self { marks, synced_moved: marks.moved, has_drawn: false, founders: [None; _] }
+        Self { marks, synced_homes: marks.homes, has_drawn: false, founders: [None; _] }
     }
 
     pub fn marks(&self) -> EraMarks {
@@ -35,7 +35,7 @@ impl Founding {
     }
 
     pub fn handle_synced(&mut self, marks: EraMarks) {
-        self.synced_moved = marks.moved;
+        self.synced_homes = marks.homes;
     }
 
     /// Returns whether the era has changed.
@@ -58,37 +58,32 @@ impl Founding {
         self.founders[index] = Some(claim);
     }
 
-    pub fn note_recovered(&mut self) {
-        (self.has_drawn, self.marks.has_strayed) = (false, false);
+    pub fn note_recovered(&mut self, own: usize) {
+        (self.has_drawn, self.marks.has_strayed, self.marks.homes[own]) = (false, false, Home::default());
     }
 
-    /// The process that holds this index has spoken, from the configured address or another.
-    pub fn hear(&mut self, index: usize, is_at_home: bool, is_recovered: bool) {
-        if !is_at_home {
-            self.marks.moved |= 1 << index;
-        } else if is_recovered {
-            self.marks.moved &= !(1 << index);
-        }
+    /// The process that holds this index has spoken.
+    pub fn hear(&mut self, index: usize, sender: Sender, is_recovered: bool) {
+        self.marks.homes[index].hear(sender, is_recovered);
     }
 
-    fn has_moved(&self, index: usize) -> bool {
-        self.marks.moved >> index & 1 == 1
+    pub fn doubt(&mut self, index: usize) {
+        self.marks.homes[index] = Home::IN_DOUBT;
     }
 
-    /// An index that has moved may have two machines, each with a majority of its own.
-    pub fn may_found_with(&self, index: usize, theirs: EraStanding) -> bool {
-        !self.has_moved(index) && !theirs.has_receiver_moved
+    /// An index whose home is in doubt may have two machines, each with a majority of its own.
+    pub fn may_found(&self, index: usize) -> bool {
+        self.marks.homes[index] != Home::IN_DOUBT
     }
 
-    /// A peer that has moved is answered only once that is on disk.
-    pub fn may_answer(&self, index: usize) -> bool {
-        !self.has_moved(index) || self.synced_moved >> index & 1 == 1
+    /// Whether a crash would leave any doubt of this index standing.
+    pub fn is_doubt_synced(&self, index: usize) -> bool {
+        self.may_found(index) || self.synced_homes[index] == Home::IN_DOUBT
     }
 
     pub fn standing_for(&self, index: usize, claim: Fence) -> EraStanding {
         EraStanding {
             has_strayed: self.marks.has_strayed,
-            has_receiver_moved: self.has_moved(index),
             is_receiver_founder: self.founders[index] == Some(claim),
         }
     }

@@ -5,23 +5,26 @@
 //! lost since. If a majority still counts such a stale report, one of its members either knows of the new
 //! epoch, or has handed its frames to the recovering intake.
 
+mod founding;
+mod votes;
+
 use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::founding::Founding;
 use crate::disk::{EraMarks, Fence};
-use crate::era::Era;
-use crate::position::{PerIntake, Position, Positions};
+use crate::era::{Era, Home, Sender};
+use crate::position::{PerIntake, Positions};
 use crate::table::Registers;
-use crate::timing::{INDEX_TAKEN_FOR, INTAKE_DEAF_AFTER, INTAKE_UNHEARD_AFTER, RIVAL_CLAIM_WAIT};
+use crate::timing::{INTAKE_DEAF_AFTER, INTAKE_UNHEARD_AFTER};
 use crate::wire::{EraStanding, Nonce, Report};
+use founding::Founding;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     Recovering,
     Recovered,
-    /// Another process has claimed this epoch or a later one. This one claims again once that one is silent.
+    /// It has yet to claim an epoch, or another process has claimed the same or a later one.
     Superseded,
     DiskFailed,
 }
@@ -74,7 +77,6 @@ pub(crate) struct Quorum {
     synced: Positions,
     synced_table: Registers,
     peers: Vec<Peer>,
-    index_taken_until: Time,
 }
 
 impl Quorum {
@@ -97,10 +99,8 @@ impl Quorum {
             founding: Founding::new(era_marks),
             synced,
             synced_table,
-            index_taken_until: Time::ZERO,
         };
         quorum.raise_fences_to_era();
-        quorum.claim_if_free(Time::ZERO);
         quorum
     }
 
@@ -151,18 +151,8 @@ impl Quorum {
         Fence { epoch: self.epoch, claimant: Some(self.incarnation) }
     }
 
-    /// Keeps two processes that have spoiled each other's claim from trying again together.
-    fn back_off(&self) -> Duration {
-        let sixteenths = fastrand::Rng::with_seed(self.incarnation ^ u64::from(self.epoch)).u32(..16);
-        if self.fences[self.own].claimant.is_none() {
-            RIVAL_CLAIM_WAIT * sixteenths / 16
-        } else {
-            Duration::ZERO
-        }
-    }
-
-    pub fn claim_if_free(&mut self, now: Time) {
-        if self.phase != Phase::Superseded || now < self.index_taken_until {
+    pub fn claim_next_epoch(&mut self) {
+        if self.phase != Phase::Superseded {
             return;
         }
         let next = Era::of_epoch(self.fences[self.own].epoch.saturating_add(1));
@@ -195,13 +185,16 @@ impl Quorum {
     /// Whether a majority has answered `since` then that can found an era, and has no other way to recover.
     pub fn needs_era(&self, now: Time, since: Time) -> bool {
         let answering = || self.in_touch(now).filter(|report| report.fences[self.own] == self.claim());
-        let backers =
-            answering().filter(|report| self.founding.may_found_with(report.index.into(), report.standing));
+        let backers = answering().filter(|report| self.may_found_with(report.index.into()));
         self.phase == Phase::Recovering
             && !self.founding.has_drawn()
             && backers.filter(|report| report.echo.is_some_and(|echo| echo.sent >= since)).count() + 1
                 >= self.majority()
             && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
+    }
+
+    fn may_found_with(&self, index: usize) -> bool {
+        self.founding.may_found(self.own) && self.founding.may_found(index)
     }
 
     /// `name` is random, and not zero.
@@ -212,23 +205,21 @@ impl Quorum {
         }
     }
 
-    /// What to echo to a peer, and where the two stand.
+    /// What to echo to a peer, and where the two stand. One from a new machine is answered only once that is on disk.
     pub fn answer_for(&self, index: u8) -> (Option<Nonce>, EraStanding) {
         let echo = self.latest(index).map(|(report, _)| report.nonce);
         let index = usize::from(index);
         (
-            echo.filter(|_| self.founding.may_answer(index)),
+            echo.filter(|_| self.founding.is_doubt_synced(index)),
             self.founding.standing_for(index, self.fences[index]),
         )
     }
 
-    /// Some other process has used `epoch` in this index, though no intake has it on record. It may still be
-    /// running, so peers get time to say that.
-    pub fn give_way(&mut self, now: Time, epoch: u32) {
+    /// Some other process has used `epoch` in this index, though no intake has it on record.
+    pub fn give_way(&mut self, epoch: u32) {
         if matches!(self.phase, Phase::Recovering | Phase::Recovered) {
             self.fences[self.own] = Fence { epoch: epoch.max(self.epoch), claimant: None };
             self.phase = Phase::Superseded;
-            self.index_taken_until = self.index_taken_until.max(now + INDEX_TAKEN_FOR);
         }
     }
 
@@ -237,16 +228,14 @@ impl Quorum {
     }
 
     /// Returns whether the report is the newest word of the process that holds its index. Meet its era first.
-    /// `is_at_home` says whether it came from the address that is configured for that index.
-    pub fn hear(&mut self, now: Time, report: &Report, is_at_home: bool) -> bool {
-        self.merge_fences(now, &report.fences);
+    pub fn hear(&mut self, now: Time, report: &Report, sender: Sender) -> bool {
+        self.merge_fences(&report.fences);
         let echo = report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now);
         let index = usize::from(report.index);
         if index == self.own || !self.holds_index(report) {
             return false;
         }
         let is_fenced_for_me = self.phase == Phase::Recovered || report.fences[self.own] == self.claim();
-        let taken_for = INDEX_TAKEN_FOR + self.back_off();
         let peer = &mut self.peers[index];
         match &peer.latest {
             Some((latest, _)) if latest.nonce.incarnation != report.nonce.incarnation => {
@@ -256,10 +245,7 @@ impl Quorum {
             _ => {}
         }
         peer.latest = Some((report.clone(), now));
-        self.founding.hear(index, is_at_home, report.recovered);
-        if report.index_taken && echo.is_none() {
-            self.index_taken_until = self.index_taken_until.max(now + taken_for);
-        }
+        self.founding.hear(index, sender, report.recovered);
         if let Some(echo) = echo.filter(|_| is_fenced_for_me) {
             let answer = Answer {
                 asked: echo.sent,
@@ -275,7 +261,22 @@ impl Quorum {
                 peer.unmet.get_or_insert(answer);
             }
         }
+        if self.phase == Phase::Recovering {
+            self.adopt_doubts(index, &report.homes);
+        }
         true
+    }
+
+    /// A machine that was replaced is known for that only to the majority that its successor recovered from. So
+    /// a starting intake doubts each home on which a peer differs, unless it has itself heard that index recovered.
+    fn adopt_doubts(&mut self, peer: usize, theirs: &[Home]) {
+        let mine = self.founding.marks().homes;
+        for (index, &theirs) in theirs.iter().enumerate().filter(|&(index, _)| index != peer) {
+            let differs = if index == self.own { theirs == Home::IN_DOUBT } else { theirs != mine[index] };
+            if differs && !self.peers[index].latest.as_ref().is_some_and(|(report, _)| report.recovered) {
+                self.founding.doubt(index);
+            }
+        }
     }
 
     /// At most one process ever recovers in an epoch, so a recovered one holds it whoever else claimed it.
@@ -284,7 +285,7 @@ impl Quorum {
         report.epoch == fence.epoch && (report.recovered || fence.claimant == Some(report.nonce.incarnation))
     }
 
-    fn merge_fences(&mut self, now: Time, theirs: &[Fence]) {
+    fn merge_fences(&mut self, theirs: &[Fence]) {
         for ((mine, theirs), peer) in self.fences.iter_mut().zip(theirs).zip(&mut self.peers) {
             if theirs.epoch > mine.epoch {
                 (*mine, *peer) = (*theirs, Peer::default());
@@ -299,10 +300,7 @@ impl Quorum {
             Phase::Superseded | Phase::DiskFailed => false,
         };
         if is_superseded {
-            // A rival gets time to be heard.
-            let wait = if self.phase == Phase::Recovered { RIVAL_CLAIM_WAIT } else { self.back_off() };
-            (self.phase, self.index_taken_until) =
-                (Phase::Superseded, self.index_taken_until.max(now + wait));
+            self.phase = Phase::Superseded;
         }
     }
 
@@ -351,11 +349,12 @@ impl Quorum {
 
     /// Opens the epoch if the answers allow it, and says how.
     pub fn try_recover(&mut self) -> Option<Recovery> {
-        if self.phase != Phase::Recovering || self.synced_fences != self.fences {
+        let is_synced = || (0..self.peers.len()).all(|index| self.founding.is_doubt_synced(index));
+        if self.phase != Phase::Recovering || self.synced_fences != self.fences || !is_synced() {
             return None;
         }
         let met = || (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)));
-        let backers = met().filter(|&(index, answer)| self.founding.may_found_with(index, answer.standing));
+        let backers = met().filter(|&(index, _)| self.may_found_with(index));
         let backers: PerIntake<usize> = backers.map(|(index, _)| index).collect();
         let is_founder = met().any(|(_, answer)| answer.standing.is_receiver_founder);
         let recovery = if self.founding.has_drawn() && backers.len() + 1 >= self.majority() {
@@ -368,70 +367,8 @@ impl Quorum {
             self.suffices(answers).then_some(Recovery::Copied)?
         };
         self.phase = Phase::Recovered;
-        self.founding.note_recovered();
+        self.founding.note_recovered(self.own);
         Some(recovery)
-    }
-
-    /// The highest value that a majority reaches, of this intake's `own` and the peers'.
-    fn reached_by_majority<T: Ord + Copy>(&self, own: T, peers: impl Iterator<Item = T>) -> Option<T> {
-        let mut values: PerIntake<T> = peers.chain([own]).collect();
-        values.sort_unstable_by(|a, b| b.cmp(a));
-        values.get(self.majority() - 1).copied().filter(|_| self.phase == Phase::Recovered)
-    }
-
-    fn voters(&self) -> impl Iterator<Item = &Report> {
-        self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0)).filter(|report| report.recovered)
-    }
-
-    /// For each stream, the position that a majority of recovered intakes has reached.
-    pub fn agreed(&self, own: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {
-        let agreed = |(stream, &own): (usize, &Position)| {
-            self.reached_by_majority(own, self.voters().map(|report| theirs(report, stream)))
-                .unwrap_or_default()
-        };
-        own.iter().enumerate().map(agreed).collect()
-    }
-
-    pub fn agreed_version(&self, own: u64, theirs: impl Fn(&Report) -> u64) -> u64 {
-        self.reached_by_majority(own, self.voters().map(theirs)).unwrap_or_default()
-    }
-
-    pub fn synced_table(&self) -> Registers {
-        self.synced_table
-    }
-
-    pub fn synced_version(&self) -> u64 {
-        self.synced_table.committed.version
-    }
-
-    /// The votes on the table, this intake's included. It counts none until it has recovered.
-    pub fn table_votes(&self) -> PerIntake<Registers> {
-        let votes = self.voters().map(|report| report.table).chain([self.synced_table]);
-        votes.filter(|_| self.phase == Phase::Recovered).collect()
-    }
-
-    /// A time, and a version of the table that includes every one saved before then.
-    pub fn table_demand(&self, now: Time) -> Option<(Time, u64)> {
-        let answers = || {
-            self.voters().filter_map(|report| {
-                let echo =
-                    report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now)?;
-                Some((echo.sent, report.table.committed.version))
-            })
-        };
-        let as_of = self.reached_by_majority(now, answers().map(|(asked, _)| asked))?;
-        let versions = answers().filter(|&(asked, _)| asked >= as_of).map(|(_, version)| version);
-        Some((as_of, versions.fold(self.synced_version(), u64::max)))
-    }
-
-    pub fn saved(&self) -> Positions {
-        self.agreed(&self.synced, |report, stream| report.synced[stream])
-    }
-
-    /// This intake holds every purge that was acknowledged before the time returned.
-    pub fn confirmed_as_of(&self, now: Time) -> Option<Time> {
-        let met = self.peers.iter().filter_map(|peer| peer.met.as_ref()).filter(|answer| answer.recovered);
-        self.reached_by_majority(now, met.map(|answer| answer.asked))
     }
 
     /// Whether the report answers a recent ask, and so is not a late packet from a process long dead.

@@ -1,0 +1,73 @@
+//! Decides when to claim an epoch. A claim is safe at any time, but it ousts the process that holds the index.
+//!
+//! So a process claims only on its peers' word that the index is free, like a pre-vote in Raft. Silence is no such
+//! word, and neither is anything on its own disk, which may be a copy of the holder's.
+
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use super::quorum::{Phase, Quorum};
+use crate::era::Era;
+use crate::position::PerIntake;
+use crate::timing::{INTAKE_UNHEARD_AFTER, REPLACED_AFTER, RIVAL_CLAIM_WAIT};
+
+#[derive(Clone, Copy)]
+struct Word {
+    is_held_elsewhere: bool,
+    heard: Time,
+}
+
+pub(super) struct Claimer {
+    /// What each peer last said of this index.
+    words: PerIntake<Option<Word>>,
+    /// The era of the last claim, until that is lost.
+    claimed_in: Option<Era>,
+    quiet_until: Time,
+    held_elsewhere_since: Option<Time>,
+    held_elsewhere_for: Duration,
+}
+
+impl Claimer {
+    pub fn new(intakes: usize) -> Self {
+        Self {
+            words: (0..intakes).map(|_| None).collect(),
+            claimed_in: None,
+            quiet_until: Time::ZERO,
+            held_elsewhere_since: None,
+            held_elsewhere_for: Duration::ZERO,
+        }
+    }
+
+    pub fn hear(&mut self, now: Time, peer: u8, is_held_elsewhere: bool) {
+        self.words[usize::from(peer)] = Some(Word { is_held_elsewhere, heard: now });
+    }
+
+    pub fn is_held_elsewhere(&self) -> bool {
+        self.held_elsewhere_since.is_some()
+    }
+
+    /// For longer than a holder that has only just died would seem to be there.
+    pub fn is_replaced(&self) -> bool {
+        self.held_elsewhere_for > REPLACED_AFTER
+    }
+
+    pub fn tick(&mut self, now: Time, quorum: &mut Quorum, rng: &mut fastrand::Rng) {
+        if quorum.phase() != Phase::Superseded {
+            return;
+        }
+        // Two processes that have spoiled each other's claims must not try again together.
+        if self.claimed_in.take() == Some(quorum.era_marks().era) {
+            self.quiet_until = now + RIVAL_CLAIM_WAIT.mul_f32(rng.f32());
+            self.words.fill(None);
+        }
+        let words = || self.words.iter().flatten().filter(|word| now - word.heard < INTAKE_UNHEARD_AFTER);
+        let is_held = words().any(|word| word.is_held_elsewhere);
+        self.held_elsewhere_since = is_held.then(|| self.held_elsewhere_since.unwrap_or(now));
+        self.held_elsewhere_for = now - self.held_elsewhere_since.unwrap_or(now);
+        if !is_held && words().count() + 1 >= quorum.majority() && self.quiet_until <= now {
+            quorum.claim_next_epoch();
+            self.claimed_in = Some(quorum.era_marks().era);
+        }
+    }
+}

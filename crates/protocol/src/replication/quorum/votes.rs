@@ -1,0 +1,72 @@
+//! What a majority of recovered intakes has reached.
+
+use larkspur_types::Time;
+
+use super::{Phase, Quorum};
+use crate::position::{PerIntake, Position, Positions};
+use crate::table::Registers;
+use crate::wire::Report;
+
+impl Quorum {
+    /// The highest value that a majority reaches, of this intake's `own` and the peers'.
+    fn reached_by_majority<T: Ord + Copy>(&self, own: T, peers: impl Iterator<Item = T>) -> Option<T> {
+        let mut values: PerIntake<T> = peers.chain([own]).collect();
+        values.sort_unstable_by(|a, b| b.cmp(a));
+        values.get(self.majority() - 1).copied().filter(|_| self.phase == Phase::Recovered)
+    }
+
+    fn voters(&self) -> impl Iterator<Item = &Report> {
+        self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0)).filter(|report| report.recovered)
+    }
+
+    /// For each stream, the position that a majority of recovered intakes has reached.
+    pub fn agreed(&self, own: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {
+        let agreed = |(stream, &own): (usize, &Position)| {
+            self.reached_by_majority(own, self.voters().map(|report| theirs(report, stream)))
+                .unwrap_or_default()
+        };
+        own.iter().enumerate().map(agreed).collect()
+    }
+
+    pub fn agreed_version(&self, own: u64, theirs: impl Fn(&Report) -> u64) -> u64 {
+        self.reached_by_majority(own, self.voters().map(theirs)).unwrap_or_default()
+    }
+
+    pub fn synced_table(&self) -> Registers {
+        self.synced_table
+    }
+
+    pub fn synced_version(&self) -> u64 {
+        self.synced_table.committed.version
+    }
+
+    /// The votes on the table, this intake's included. It counts none until it has recovered.
+    pub fn table_votes(&self) -> PerIntake<Registers> {
+        let votes = self.voters().map(|report| report.table).chain([self.synced_table]);
+        votes.filter(|_| self.phase == Phase::Recovered).collect()
+    }
+
+    /// A time, and a version of the table that includes every one saved before then.
+    pub fn table_demand(&self, now: Time) -> Option<(Time, u64)> {
+        let answers = || {
+            self.voters().filter_map(|report| {
+                let echo =
+                    report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now)?;
+                Some((echo.sent, report.table.committed.version))
+            })
+        };
+        let as_of = self.reached_by_majority(now, answers().map(|(asked, _)| asked))?;
+        let versions = answers().filter(|&(asked, _)| asked >= as_of).map(|(_, version)| version);
+        Some((as_of, versions.fold(self.synced_version(), u64::max)))
+    }
+
+    pub fn saved(&self) -> Positions {
+        self.agreed(&self.synced, |report, stream| report.synced[stream])
+    }
+
+    /// This intake holds every purge that was acknowledged before the time returned.
+    pub fn confirmed_as_of(&self, now: Time) -> Option<Time> {
+        let met = self.peers.iter().filter_map(|peer| peer.met.as_ref()).filter(|answer| answer.recovered);
+        self.reached_by_majority(now, met.map(|answer| answer.asked))
+    }
+}

@@ -1,0 +1,101 @@
+//! What intakes tell each other, and what one shows of the rest.
+
+use std::net::SocketAddr;
+
+use larkspur_types::Time;
+
+use super::Replication;
+use crate::config::Config;
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::disk::Fence;
+use crate::era::Sender;
+use crate::multicast::{Overlay, send_to_intake};
+use crate::position::Progress;
+use crate::status::PeerStatus;
+use crate::streams::Streams;
+use crate::timing::INDEX_FREE_AFTER;
+use crate::wire::{Body, Report};
+
+impl Replication {
+    /// Returns whether the report is the newest word of the process that holds its index.
+    pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
+        let sender =
+            Sender { address: from, is_configured: config.intakes[usize::from(report.index)] == from };
+        let is_newest = self.quorum.hear(now, report, sender);
+        if !is_newest && !self.quorum.holds_index(report) {
+            self.reporter.notice_stranger(report.index, from);
+        }
+        if report.index != self.index {
+            // Two processes cannot share an address, so a holder at this one is this process or a dead one.
+            self.claimer.hear(
+                now,
+                report.index,
+                report.holder.is_some_and(|holder| holder != config.address),
+            );
+        }
+        self.count_votes(now);
+        is_newest
+    }
+
+    /// Sends the reports that are due. `progress`, `settled` and `circle` are what receipts have to tell.
+    pub fn send_reports(
+        &mut self,
+        now: Time,
+        (progress, settled, circle): (&Progress, &Progress, Option<u64>),
+        overlay: &Overlay,
+        streams: &Streams,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        while let Some((index, stranger)) = self.reporter.take_turn(now) {
+            let theirs = self.quorum.latest(index).map(|(report, _)| report);
+            let (echo, standing) = self.quorum.answer_for(index);
+            let report = Body::Report(Box::new(Report {
+                index: self.index,
+                epoch: self.quorum.epoch(),
+                recovered: self.is_recovered(),
+                nonce: cx.nonce(now),
+                echo,
+                has_majority: self.quorum.can_recover(now, index),
+                standing,
+                homes: self.quorum.era_marks().homes.into_iter().take(streams.count()).collect(),
+                holder: theirs
+                    .filter(|report| self.quorum.answers_within(now, report, INDEX_FREE_AFTER))
+                    .map(|_| overlay.intake_address(index)),
+                lacks_frames: self.guard.lacks_frames(&self.quorum),
+                fences: self.quorum.synced_fences().clone(),
+                synced: self.quorum.synced().clone(),
+                discarded: self.writer.discarded().clone(),
+                table: self.quorum.synced_table(),
+                clocks: streams.clocks(now),
+                progress: progress.clone(),
+                settled: settled.clone(),
+                circle,
+            }));
+            send_to_intake(now, overlay, index, (&report, &[]), &mut cx.outbox, network);
+            if let Some(stranger) = stranger {
+                cx.outbox.send(stranger, &report, network);
+            }
+        }
+    }
+
+    /// Every intake, this one included, in configured order.
+    pub fn peers(&self, now: Time, own: SocketAddr, overlay: &Overlay) -> Vec<PeerStatus> {
+        let peer = |(index, &Fence { epoch, .. }): (u8, &Fence)| {
+            if index == self.index {
+                let (recovered, table_version) = (self.is_recovered(), self.quorum.synced_version());
+                return PeerStatus { address: own, epoch, recovered, table_version, silent_ms: Some(0) };
+            }
+            let latest = self.quorum.latest(index);
+            PeerStatus {
+                address: overlay.intake_address(index),
+                epoch,
+                recovered: latest.is_some_and(|(report, _)| report.recovered),
+                table_version: latest.map_or(0, |(report, _)| report.table.committed.version),
+                silent_ms: latest.map(|&(_, heard)| (now - heard).as_millis() as u64),
+            }
+        };
+        (0..).zip(self.quorum.fences()).map(peer).collect()
+    }
+}
