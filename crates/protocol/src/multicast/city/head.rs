@@ -81,9 +81,9 @@ impl Head {
         self.rank.term = self.rank.term.max(1);
         // Where every member is a standby, the one peer that it asks may well be at fault too.
         let nearest = self.overlay.neighbours().first().filter(|_| self.roster.members().len() <= STANDBYS);
-        let is_root = self.roster.root() == Some(from);
+        let standbys = self.roster.standbys();
         Some(Placement::View(Box::new(CityView {
-            far_parents: self.far_parents(if is_root { ask.digest.len() as u8 } else { 0 }),
+            far_parents: self.far_parents(if standbys.contains(&from) { ask.digest.len() as u8 } else { 0 }),
             term: self.rank.term,
             parents: self.roster.parents(place),
             slack: self.overlay.streams_with(Slack::InCity),
@@ -94,7 +94,7 @@ impl Head {
             far_witness: nearest
                 .and_then(|&it| self.overlay.source(now, it))
                 .map(|it| (it.address, it.round_trip)),
-            standbys: self.roster.standbys(),
+            standbys,
             neighbours: self.overlay.neighbours().clone(),
         })))
     }

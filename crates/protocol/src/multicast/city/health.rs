@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::contact::Source;
-use crate::timing::{MEMBER_SILENT_AFTER, PROMPT_ANSWER};
+use crate::timing::{ANSWER_LATE_AFTER, MEMBER_SILENT_AFTER, PROMPT_ANSWER};
 use crate::wire::Score;
 
 /// Chance alone makes a fifth of this difference in misses, at the worst rate of loss.
@@ -43,6 +43,10 @@ pub(super) struct Health {
     head_blame: f32,
     /// Is reported on top of the misses, and fades as they do.
     handicap: f32,
+    /// When the ask was sent that the head answered last, if that answer was late.
+    late_ask: Option<Time>,
+    /// When the ask was sent that a witness last answered promptly.
+    witnessed: Time,
 }
 
 impl Health {
@@ -58,6 +62,12 @@ impl Health {
 
     pub fn blames_head(&self) -> bool {
         Score::new(self.misses) > most_misses(Score::new(self.own_misses()))
+    }
+
+    /// Enough to take a spare, though not to depose the head. One late answer will do, since loss delays none, and
+    /// a queue at this end would delay the witness's too.
+    pub fn doubts_head(&self) -> bool {
+        self.late_ask.is_some_and(|asked| asked <= self.witnessed) || self.head_blame > LEAST_MARGIN / 2.0
     }
 
     fn own_misses(&self) -> f32 {
@@ -95,11 +105,15 @@ impl Health {
     pub fn hear(&mut self, now: Time, (from, asked): (SocketAddr, Time), is_from_head: bool) {
         let cost = |late_at| if now <= late_at { 0.0 } else { LATE };
         if is_from_head {
+            self.late_ask = (now - asked > ANSWER_LATE_AFTER).then_some(asked);
             let trial = self.trial.iter_mut().filter(|trial| trial.asked == asked);
             trial.for_each(|trial| trial.cost = cost(asked + PROMPT_ANSWER));
         } else if let Some(index) = self.witnesses.iter().position(|it| (it.0, it.1) == (from, asked)) {
             let (.., late_at) = self.witnesses.swap_remove(index);
             self.head_blame += GAIN * (LOST - cost(late_at));
+            if now <= late_at {
+                self.witnessed = asked;
+            }
         }
     }
 }

@@ -20,14 +20,20 @@ pub(super) enum Change {
     Rejoin,
 }
 
+/// What stands in for a parent that is failing.
+#[derive(Clone, Copy, PartialEq)]
+enum Spare {
+    Near(SocketAddr),
+    OtherCities,
+}
+
 pub(super) struct Member {
     head: Contact,
     /// It outlasts the head that gave it.
     view: Option<Box<CityView>>,
     suspicion: Option<Suspicion>,
     health: Health,
-    /// Whether the parent is failing, so that the spare stands in for it.
-    needs_spare: bool,
+    spare: Option<Spare>,
     /// It was head, and its successor has yet to answer as one.
     hands_over: bool,
     next_gossip: Time,
@@ -41,7 +47,7 @@ impl Member {
             suspicion: None,
             health: Health::default(),
             hands_over: false,
-            needs_spare: false,
+            spare: None,
             next_gossip: Time::ZERO,
         }
     }
@@ -80,8 +86,12 @@ impl Member {
         neighbours.filter(|it| *it != self.head.address && !self.standbys().contains(it))
     }
 
-    pub fn far_parents(&self) -> &[(SocketAddr, StreamMask)] {
-        self.view.as_ref().map_or(&[], |view| &view.far_parents)
+    /// The nearest city can fill a gap soonest. But it may be fed through this one, so the head's parents follow.
+    fn far_parents(&self) -> impl Iterator<Item = (SocketAddr, StreamMask)> + Clone {
+        let nearest = self.far_neighbours().next();
+        let of_head = self.view.iter().flat_map(|view| view.far_parents.iter().copied());
+        let of_head = of_head.filter(move |&(parent, _)| Some(parent) != nearest);
+        nearest.map(|it| (it, StreamMask::MAX)).into_iter().chain(of_head)
     }
 
     /// The line of succession.
@@ -119,13 +129,20 @@ impl Member {
         self.view.as_ref().map(|view| self.source(view.catch_up_source))
     }
 
-    /// The parent, the spare parent and the gossip peer in turn. A root whose head is failing asks far parents.
+    /// The parent, the spare and the gossip peer in turn, without a parent that is failing.
     pub fn repair_source(&self, stream: u8, tries: u8, parents: &Parents) -> Option<Source> {
         let (view, turn) = (self.view.as_ref()?, usize::from(tries));
-        let far =
-            view.far_parents.iter().filter(|(_, streams)| self.needs_spare && streams >> stream & 1 == 1);
-        let far = far.cycle().nth(turn).map(|&(far, _)| parents.far_source(far).unwrap_or(self.source(far)));
-        Some(far.unwrap_or(self.source(*view.parents.get(turn % 3).unwrap_or(&view.gossip_peer))))
+        let near = match self.spare {
+            Some(Spare::OtherCities) => {
+                let feeding = self.far_parents().filter(|(_, streams)| streams >> stream & 1 == 1);
+                let (far, _) = feeding.cycle().nth(turn)?;
+                return Some(parents.far_source(far).unwrap_or(self.source(far)));
+            }
+            Some(Spare::Near(spare)) if turn % 2 == 0 => spare,
+            Some(Spare::Near(_)) => view.gossip_peer,
+            _ => *view.parents.get(turn % 3).unwrap_or(&view.gossip_peer),
+        };
+        Some(self.source(near))
     }
 
     pub fn excuse_silence(&mut self) {
@@ -180,18 +197,14 @@ impl Member {
         }
     }
 
-    /// Wants the parent that the view names, and the spares while that is failing or they cost little.
-    /// A wrong guess only costs traffic, so this waits for no verdict on the parent.
-    pub fn want_parents(&mut self, now: Time, is_sparse: bool, parents: &mut Parents) {
+    /// Wants the parent that the view names, and then one spare after another while all before it are failing.
+    /// Near the head the spares go on down the line of standbys. A standby that reaches its own place turns to other cities.
+    /// A wrong guess only costs traffic, so this waits for no verdict.
+    pub fn want_parents(&mut self, now: Time, is_sparse: bool, own: SocketAddr, parents: &mut Parents) {
         let Some((view, &parent)) = self.view.as_ref().and_then(|view| Some((view, view.parents.first()?)))
         else {
             return;
         };
-        // While pushes come, they say more than a few lost answers do.
-        let doubts_head =
-            (self.suspicion.is_some() && !parents.expects_push(now)) || self.health.blames_head();
-        let is_failing = parents.is_silent(now, parent) || (parent == self.head.address && doubts_head);
-        self.needs_spare = is_failing && !self.health.is_overloaded();
         let all = Subscription {
             streams: StreamMask::MAX,
             slack: view.slack,
@@ -199,17 +212,38 @@ impl Member {
             ..Subscription::default()
         };
         parents.want(now, parent, all, false);
-        if let Some(&spare) = view.parents.get(1).filter(|_| self.needs_spare || is_sparse) {
-            let only_if_sparse = if self.needs_spare { 0 } else { StreamMask::MAX };
-            parents.want(now, spare, Subscription { spare: only_if_sparse, ..all }, false);
+        let is_next_to_head = view.parents.contains(&self.head.address);
+        let standbys = view.standbys.iter().filter(|it| is_next_to_head && !view.parents.contains(it));
+        let mut spare = None;
+        for &next in view.parents[1..].iter().chain(standbys).filter(|_| !self.health.is_overloaded()) {
+            let last = if let Some(Spare::Near(last)) = spare { last } else { parent };
+            if !self.is_failing(now, last, parents) {
+                break;
+            } else if next == own {
+                spare = Some(Spare::OtherCities);
+                self.want_far_parents(now, parents);
+                break;
+            }
+            spare = Some(Spare::Near(next));
+            parents.want(now, next, all, false);
         }
-        if self.needs_spare {
-            self.want_far_parents(now, parents);
+        self.spare = spare;
+        if let Some(&idle) = view.parents.get(1).filter(|_| is_sparse && spare.is_none()) {
+            parents.want(now, idle, Subscription { spare: StreamMask::MAX, ..all }, false);
         }
     }
 
+    fn is_failing(&self, now: Time, parent: SocketAddr, parents: &Parents) -> bool {
+        let is_doubted = match parent == self.head.address {
+            // While pushes come, they say more than a few lost answers do.
+            true => self.health.doubts_head() || (self.suspicion.is_some() && !parents.expects_push(now)),
+            false => parents.is_late(parent),
+        };
+        is_doubted || parents.is_silent(now, parent)
+    }
+
     pub fn want_far_parents(&self, now: Time, parents: &mut Parents) {
-        for &(parent, streams) in self.far_parents() {
+        for (parent, streams) in self.far_parents() {
             parents.want(now, parent, Subscription { streams, ..Subscription::default() }, true);
         }
     }

@@ -395,7 +395,7 @@ impl Membership {
         if let Place::Member(member) = &mut self.place
             && cx.tuning().push
         {
-            member.want_parents(now, is_sparse, &mut self.parents);
+            member.want_parents(now, is_sparse, cx.address(), &mut self.parents);
         }
         let mut turns = match &mut self.place {
             Place::Head(head) => head.overlay_mut().turns(now, cx.tuning(), grantor),

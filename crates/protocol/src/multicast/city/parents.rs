@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::contact::{Contact, Source};
-use crate::timing::{ASK_RELAY, PARENT_LINGERS_FOR, TICK};
+use crate::timing::{ANSWER_LATE_AFTER, ASK_RELAY, PARENT_LINGERS_FOR, SUSPECT_AFTER, TICK};
 use crate::wire::Subscription;
 
 /// A parent is silent once so many of the pushes that it promised could have come.
@@ -18,6 +18,8 @@ struct Parent {
     is_far: bool,
     wanted_until: Time,
     silent_at: Time,
+    /// Its last answer met a queue.
+    is_late: bool,
 }
 
 #[derive(Default)]
@@ -65,7 +67,14 @@ impl Parents {
             }
             None => {
                 let contact = Contact::new(address);
-                self.0.push(Parent { contact, subscription, is_far, wanted_until, silent_at: Time::NEVER });
+                self.0.push(Parent {
+                    contact,
+                    subscription,
+                    is_far,
+                    wanted_until,
+                    silent_at: Time::NEVER,
+                    is_late: false,
+                });
             }
         }
     }
@@ -80,6 +89,7 @@ impl Parents {
     pub fn hear_answer(&mut self, now: Time, (from, asked): (SocketAddr, Time)) {
         if let Some(parent) = self.get_mut(from) {
             parent.contact.answered(now, asked);
+            parent.is_late = now - asked > ANSWER_LATE_AFTER;
             // It is alive, so only the last push before a lull was lost.
             if parent.silent_at <= asked {
                 parent.silent_at = Time::NEVER;
@@ -91,8 +101,16 @@ impl Parents {
         self.0.iter().any(|parent| (now..Time::NEVER).contains(&parent.silent_at))
     }
 
+    /// Whether a promised push has not come. If none is promised, it goes by the answers.
     pub fn is_silent(&self, now: Time, address: SocketAddr) -> bool {
-        self.get(address).is_some_and(|parent| parent.silent_at <= now)
+        self.get(address).is_some_and(|parent| match parent.silent_at {
+            Time::NEVER => parent.contact.is_overdue(now, SUSPECT_AFTER),
+            silent_at => silent_at <= now,
+        })
+    }
+
+    pub fn is_late(&self, address: SocketAddr) -> bool {
+        self.get(address).is_some_and(|parent| parent.is_late)
     }
 
     /// The asks that are due, which include one to tell each parent that is dropped.

@@ -147,3 +147,24 @@ fn a_head_that_pushes_on_needs_no_spare_though_its_answers_are_lost() {
     net.run_with_purges(ms(200), 0, ms(4));
     assert_eq!(net.status(root).parents, [address(head)]);
 }
+
+#[test]
+fn the_nearest_city_fills_the_gap_that_a_dead_head_leaves() {
+    let mut net = Net::starting(1, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
+    let ([near], city @ [head, _]) = (net.add_city("near"), net.add_city("north"));
+    city.into_iter().chain([near]).for_each(|edge| net.set_delay(edge, 0, ms(100)));
+    city.into_iter().for_each(|edge| net.set_delay(edge, near, ms(8)));
+    net.run(secs(10));
+    assert_eq!(net.status(head).parents, [address(0)], "the script has missed its aim");
+    let took = slowest_as_they_die(&mut net, &city, &[head]);
+    assert!(took < ms(200), "{took:?}");
+}
+
+#[test]
+fn the_push_goes_on_before_a_head_that_dies_with_the_root_is_replaced() {
+    let (mut net, [head, root, next, ..]) = deep_city::<8>();
+    net.run_with_purges(ms(100), 0, ms(4));
+    [head, root].into_iter().for_each(|victim| net.crash(victim));
+    net.run_with_purges(ms(180), 0, ms(4));
+    assert!(!net.is_head(next) && net.status(next).parents.contains(&address(0)));
+}

@@ -1,7 +1,7 @@
 use larkspur_protocol::Role;
 
 use super::*;
-use crate::network::{Fate, Packet};
+use crate::network::{Fate, Packet, kind};
 
 #[derive(Clone, Copy, Debug)]
 enum Grey {
@@ -137,4 +137,52 @@ fn a_head_that_stalls_for_a_moment_stays() {
         net.run(ms(100));
     }
     net.run_while(secs(2), |net| head_changes(net, &city) == 0);
+}
+
+#[test]
+fn the_root_turns_to_other_cities_at_the_first_late_answer_of_a_head_that_still_pushes() {
+    let (mut net, [head, root, ..]) = deep_city::<4>();
+    net.run_with_purges(secs(1), 0, ms(4));
+    net.filter(move |packet| if packet.to == head { Fate::Delay(ms(30)) } else { Fate::Deliver });
+    net.run_with_purges(ms(160), 0, ms(4));
+    assert!(net.is_head(head) && net.status(root).parents.len() > 1);
+}
+
+#[test]
+fn a_slow_root_does_not_take_its_own_queue_for_the_heads() {
+    let (mut net, [head, root, ..]) = deep_city::<4>();
+    net.run_with_purges(secs(1), 0, ms(4));
+    net.filter(move |packet| if packet.to == root { Fate::Delay(ms(30)) } else { Fate::Deliver });
+    for _ in 0..50 {
+        net.run_with_purges(ms(20), 0, ms(4));
+        assert!(net.status(root).parents.iter().all(|&parent| (0..3).all(|it| parent != address(it))));
+    }
+    assert!(net.is_head(head));
+}
+
+#[test]
+fn the_root_turns_to_other_cities_well_before_a_lossy_head_is_blamed() {
+    let (mut net, [head, root, ..]) = deep_city::<4>();
+    net.run_with_purges(secs(1), 0, ms(4));
+    let mut answers = 0;
+    net.drop_if(move |packet| {
+        let is_answer = (packet.from, packet.to, packet.kind()) == (head, root, kind::ANSWER);
+        answers += usize::from(is_answer);
+        is_answer && answers % 3 != 0
+    });
+    net.run_with_purges(ms(1200), 0, ms(4));
+    assert!(net.is_head(head) && net.status(root).parents.len() > 1);
+}
+
+#[test]
+fn a_standby_feeds_the_city_when_the_head_and_the_root_are_both_slow() {
+    let (mut net, city @ [head, root, ..]) = deep_city::<8>();
+    net.run_with_purges(secs(1), 0, ms(4));
+    net.filter(move |packet| match [head, root].contains(&packet.to) {
+        true => Fate::Delay(ms(50)),
+        false => Fate::Deliver,
+    });
+    net.run_with_purges(ms(320), 0, ms(4));
+    let took = slowest(&mut net, ms(100), &city[2..], |_, _| {});
+    assert!(took < FAR + ms(15), "{took:?}");
 }
