@@ -112,21 +112,20 @@ class Rig:
 
         use_gate = f'sub vcl_init {{ larkspur.use_gate("{gate}"); }}\n'
         guarded = f"larkspur_gate {gate}; {proxy(8085)}"
-        started = {
-            "varnish": (8081, [self.varnish(8081, f"vcl 4.1;\n{BACKEND}{HIDE_TAGS}")]),
-            "varnish+agent": (
-                8082,
-                [self.varnish(8082, f"vcl 4.1;\n{SHIPPED_VCL}{use_gate}{BACKEND}{HIDE_TAGS}"), self.agent],
-            ),
-            "varnish+xkey": (8083, [self.varnish(8083, (HERE / "xkey.vcl").read_text())]),
-            "nginx": (8084, [self.nginx("alone", self.cores, proxy(8084))]),
-            "nginx+agent": (8085, [self.nginx("guarded", self.cores, guarded, module=True), self.agent]),
+        starters = {
+            "varnish": (8081, lambda: self.varnish(8081, f"vcl 4.1;\n{BACKEND}{HIDE_TAGS}")),
+            "varnish+agent": (8082, lambda: self.varnish(8082, f"vcl 4.1;\n{SHIPPED_VCL}{use_gate}{BACKEND}{HIDE_TAGS}")),
+            "varnish+xkey": (8083, lambda: self.varnish(8083, (HERE / "xkey.vcl").read_text())),
+            "nginx": (8084, lambda: self.nginx("alone", self.cores, proxy(8084))),
+            "nginx+agent": (8085, lambda: self.nginx("guarded", self.cores, guarded, module=True)),
         }
         caches = {}
-        for name, (port, pids) in started.items():
+        for name in self.args.caches:
+            port, starter = starters[name]
+            pid, agents = starter(), [self.agent] if "agent" in name else []
             wait_for(port, "/pages/0")
             purge_port, request = (port, to_xkey) if "xkey" in name else (7402, self.to_intake)
-            caches[name] = Cache(name, port, purge_port, request, family(pids[0]) + pids[1:])
+            caches[name] = Cache(name, port, purge_port, request, family(pid) + agents)
         return caches
 
     def wrk(self, cache: Cache, options: str, *script_args: str) -> list[str]:
@@ -232,7 +231,10 @@ def main() -> None:
         "--pages", type=int, default=1_000_000, help="in each cache; a million take 20 GB in all"
     )
     parser.add_argument("--bytes", type=int, default=1024, help="in each page")
+    names = ["varnish", "varnish+agent", "varnish+xkey", "nginx", "nginx+agent"]
+    parser.add_argument("--caches", nargs="+", choices=names, default=names, help="to compare")
     args = parser.parse_args()
+    args.caches = sorted({*args.caches, *(name.partition("+")[0] for name in args.caches)})
     rig = Rig(args)
     caches = rig.start_caches()
     threading.Thread(
@@ -244,7 +246,8 @@ def main() -> None:
     rig.warm(list(caches.values()))
     print(f"  index: {json.loads(get(7401, '/status'))['details']}", flush=True)
     # A cache alone gets no purges. An intake makes frames of them, so their batches matter only to xkey.
-    loads = [(name, 100 if "+" in name else 0) for name in sorted(caches)] + [("varnish+xkey", 1)]
+    loads = [(name, 100 if "+" in name else 0) for name in caches]
+    loads += [(name, 1) for name in caches if "xkey" in name]
     results = defaultdict(list)
     for _ in range(args.runs):
         for name, batch in loads:

@@ -33,6 +33,8 @@ class Load:
     urls_per_request: int
     connections: int
     pause_ms: int = 0
+    # Each publisher purges once, and then asks for that receipt again and again.
+    reads_receipts: bool = False
 
 
 THROUGHPUT = {
@@ -40,6 +42,7 @@ THROUGHPUT = {
     # As many as 80,000 requests a second keep open, when a majority is 100 ms away.
     "crowd": Load(range(PUBLISHERS), 1, 8_000),
     "batch": Load(range(100), 1_000, 32),
+    "receipts": Load(range(500), 1, 100, reads_receipts=True),
 }
 FLOODS = {
     "no flood": None,
@@ -94,17 +97,18 @@ class Network:
                 pass
         raise TimeoutError("the intakes did not become ready")
 
+    def request(self, publisher: int, load: Load) -> str:
+        urls = [f"https://p{publisher}.example/news/2027/story-{n}.html" for n in range(load.urls_per_request)]
+        body, bearer = json.dumps({"urls": urls}), {"Authorization": f"Bearer {self.tokens[publisher]}"}
+        head = f"HTTP/1.1\r\nHost: intake\r\nAuthorization: {bearer['Authorization']}\r\n"
+        if load.reads_receipts:
+            purge = urllib.request.Request(f"http://{self.hosts[0]}:6402/v1/purges", body.encode(), bearer)
+            return f"GET /v1/purges/{json.load(urllib.request.urlopen(purge))['id']} {head}\r\n"
+        return f"POST /v1/purges {head}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+
     def offer(self, load: Load) -> subprocess.Popen[str]:
         with tempfile.NamedTemporaryFile("w", dir=self.folder, delete=False) as file:
-            for number in load.publishers:
-                pages = range(load.urls_per_request)
-                body = json.dumps(
-                    {"urls": [f"https://p{number}.example/news/2027/story-{n}.html" for n in pages]}
-                )
-                file.write(
-                    f"POST /v1/purges HTTP/1.1\r\nHost: intake\r\nAuthorization: Bearer {self.tokens[number]}\r\n"
-                    f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}\0"
-                )
+            file.writelines(f"{self.request(publisher, load)}\0" for publisher in load.publishers)
         script, url = Path(__file__).with_name("load.lua"), f"http://{self.hosts[0]}:6402"
         options = f"-t4 -c{load.connections} -d{self.options.seconds} --timeout 10".split()
         command = pinned(OTHER_CORES, "wrk", *options, "-s", script, url, "--", file.name, load.pause_ms)
@@ -131,7 +135,8 @@ def result(wrk: subprocess.Popen[str]) -> Any:
 
 def describe(totals: Any, load: Load) -> str:
     return (
-        f"{totals['saved'] * load.urls_per_request / totals['seconds']:,.0f} purges/s, "
+        f"{totals['saved'] * load.urls_per_request / totals['seconds']:,.0f} "
+        f"{'receipts' if load.reads_receipts else 'purges'}/s, "
         f"p50 {totals['p50_ms']:.1f} ms, p99 {totals['p99_ms']:.1f} ms, "
         f"{totals['refused']:,} refused, {totals['broken']} broken"
     )
@@ -147,15 +152,17 @@ def cost(before: Any, after: Any, seconds: float) -> str:
 def throughput(options: argparse.Namespace, name: str) -> None:
     load = THROUGHPUT[name]
     with running(options, NO_RATE_LIMITS) as network:
+        offered = network.offer(load)
         before = network.statuses()
-        totals = result(network.offer(load))
+        totals = result(offered)
         after = network.statuses()
-    needed_bytes = totals["saved"] * load.urls_per_request * PURGE_BYTES
+    count = totals["saved"] * load.urls_per_request
+    needed_bytes = (len(load.publishers) if load.reads_receipts else count) * PURGE_BYTES
     copies = sum(status["details"]["log"]["disk_bytes"] >= needed_bytes for status in after)
     assert copies > options.intakes // 2, "a majority's logs are too small to hold what was acknowledged"
-    print(
-        f"{name}: {describe(totals, load)}; {cost(before[0], after[0], totals['seconds'])}; in {copies} logs"
-    )
+    each_us = (after[0]["process_cpu_ns"] - before[0]["process_cpu_ns"]) / count / 1e3
+    used = cost(before[0], after[0], totals["seconds"])
+    print(f"{name}: {describe(totals, load)}; {each_us:.3g} µs each, {used}; in {copies} logs")
 
 
 def fairness(options: argparse.Namespace) -> None:
