@@ -4,6 +4,8 @@ use larkspur_keys::{Host, Prefix, Tag, Url};
 use percent_encoding::percent_encode_byte;
 use serde::{Deserialize, Serialize};
 
+/// Replies, receipts and searches list so many bytes of a request's keys.
+pub const BRIEF_KEY_BYTES: usize = 2 << 10;
 /// Keys past this are counted, but their text is not kept.
 const MAX_LIST_BYTES: usize = 1 << 20;
 /// UTF-8 never has this byte.
@@ -50,11 +52,11 @@ impl KeyList {
     }
 
     pub fn push_url(&mut self, url: &Url) {
-        self.push(KeyKind::Url, [url.host().as_str().as_bytes(), url.target()]);
+        self.push(KeyKind::Url, [url.host().as_bytes(), url.target()]);
     }
 
     pub fn push_queries(&mut self, url: &Url) {
-        self.push(KeyKind::Queries, [url.host().as_str().as_bytes(), url.path()]);
+        self.push(KeyKind::Queries, [url.host().as_bytes(), url.path()]);
     }
 
     pub fn push_tag(&mut self, tag: &Tag) {
@@ -76,7 +78,7 @@ impl KeyList {
     pub(crate) fn push_path<'a>(&mut self, host: &'a Host, segments: impl Iterator<Item = &'a [u8]>) {
         let mut path = segments.flat_map(|segment| [b"/", segment]).peekable();
         let kind = if path.peek().is_some() { KeyKind::Prefix } else { KeyKind::Host };
-        self.push(kind, [host.as_str().as_bytes()].into_iter().chain(path));
+        self.push(kind, [host.as_bytes()].into_iter().chain(path));
     }
 
     pub(crate) fn push<'a>(&mut self, kind: KeyKind, parts: impl IntoIterator<Item = &'a [u8]>) {
@@ -113,7 +115,7 @@ impl KeyList {
 
     /// The first keys that fit in so many bytes, and whether it is for everything.
     pub(crate) fn shortened(&self, bytes: usize) -> Self {
-        let mut short = Self::default();
+        let mut short = Self::with_capacity(bytes.min(self.bytes()));
         self.first(bytes).for_each(|(kind, text)| short.push(kind, [text]));
         Self { count: self.count, omitted: self.count.saturating_sub(short.count), ..short }
     }

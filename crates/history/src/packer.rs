@@ -8,7 +8,7 @@ use std::time::Duration;
 use larkspur_types::{Time, TokenBucket};
 use rustc_hash::FxHashMap;
 
-use crate::record::Record;
+use crate::record::Spot;
 use crate::row::{Lane, MAX_SPAN_MS, Range, Row, Source, owner};
 
 /// About 200 requests a second. Beyond it a publisher's records take the bulk lane.
@@ -42,7 +42,6 @@ pub(crate) struct Packer {
     done_sealed_ms: u64,
     filed_ms: u64,
     unfiled_bytes: usize,
-    encoded: Vec<u8>,
 }
 
 struct Sealer {
@@ -99,7 +98,7 @@ impl Packer {
         let sources = lanes.map(|lane| (Source::new(now_ms, random, stream, lane), 0));
         let mut out = Sealer { sources, rows: Vec::new(), compressed: Vec::new() };
         lanes.into_iter().for_each(|lane| out.mark(lane, owner::START, now_ms));
-        let (accounts, bulk, tail, done, encoded) = Default::default();
+        let (accounts, bulk, tail, done) = Default::default();
         let (done_through, done_sealed_ms, unfiled_bytes) = (0, 0, 0);
         Self {
             out,
@@ -112,7 +111,6 @@ impl Packer {
             done_sealed_ms,
             filed_ms: now_ms,
             unfiled_bytes,
-            encoded,
         }
     }
 
@@ -120,28 +118,26 @@ impl Packer {
         self.out.sources[0].0
     }
 
-    pub fn add(&mut self, record: &Record) {
-        let (at_ms, position) = (record.spot.at_ms, record.spot.id().position.0);
+    pub fn add(&mut self, spot: Spot, publisher: &str, encoded: &[u8]) {
+        let (at_ms, position) = (spot.at_ms, spot.id().position.0);
         self.file_if_due(at_ms, usize::MAX);
-        self.encoded.clear();
-        postcard::to_io(record, &mut self.encoded).expect("a Vec takes any write");
-        let (publisher, now) = (&record.request.publisher, Time::from_nanos(at_ms * 1_000_000));
+        let now = Time::from_nanos(at_ms * 1_000_000);
         let account = match self.accounts.get_mut(publisher) {
             Some(account) => account,
-            None => self.accounts.entry(publisher.clone()).or_insert(Account {
+            None => self.accounts.entry(publisher.into()).or_insert(Account {
                 allowance: TokenBucket::new(QUIET_BYTES_PER_S, QUIET_BURST),
                 unfiled: Block::default(),
             }),
         };
         let (lane, owner, block) = if account.allowance.is_ready(now) {
-            account.allowance.spend(now, self.encoded.len());
-            account.unfiled.add(at_ms, position, &self.encoded);
-            self.unfiled_bytes += self.encoded.len();
+            account.allowance.spend(now, encoded.len());
+            account.unfiled.add(at_ms, position, encoded);
+            self.unfiled_bytes += encoded.len();
             (Lane::Quiet, owner::TAIL, &mut self.tail)
         } else {
-            (Lane::Bulk, &publisher[..], self.bulk.entry(publisher.clone()).or_default())
+            (Lane::Bulk, publisher, self.bulk.entry(publisher.into()).or_default())
         };
-        block.add(at_ms, position, &self.encoded);
+        block.add(at_ms, position, encoded);
         if block.bytes.len() >= FULL_ROW_BYTES {
             self.out.seal(lane, owner, block);
         }

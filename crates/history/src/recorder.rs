@@ -1,154 +1,107 @@
-//! The thread that writes the file. Purges never wait for it, and go on if it fails.
+//! What an intake tells its history, and asks of it.
 
-use std::fs;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
-use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::thread::Thread;
 
 use anyhow::{Context, Result};
 use larkspur_protocol::{Position, PurgeId};
 use parking_lot::Mutex;
-use rusqlite::ErrorCode;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use crate::eviction::Eviction;
-use crate::packer::Packer;
-use crate::record::{Record, Request, Spot, wall_ms};
-use crate::row::{Cursor, Gap, Lane, Range, Row, Rows, Source, Wanted, owner};
+use crate::keys::BRIEF_KEY_BYTES;
+use crate::recent::Recent;
+use crate::record::{Request, Spot, wall_ms};
+use crate::row::{Lane, Range, Rows, Source, Wanted};
 use crate::search::{Findings, Found, Query};
-use crate::store::{FILE_NAME, Store};
+use crate::store::Store;
+use crate::writer::{self, BATCH_BYTES, MEMORY_BYTES, Options, Queue, Shared, is_damage};
 
-/// The longest that a record waits to be written. The first after a pause does not wait.
-const WRITE_INTERVAL: Duration = Duration::from_millis(20);
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// For records that wait for a slow disk, and again for those that wait to be filed.
-const MEMORY_BYTES: usize = 64 << 20;
-/// Of the room that the disk would have without the history, it leaves all but one part in this many.
-const DISK_SHARE: u64 = 8;
-const LEAST_CAP_BYTES: u64 = 1 << 20;
-
-pub struct Options {
-    pub folder: PathBuf,
-    /// The intake's index.
-    pub stream: u8,
-    /// Tells this run from any other.
-    pub random: u64,
-    pub retention: Duration,
-    pub max_disk_bytes: u64,
-}
-
-/// Clones share the thread.
+/// Clones share the file and its thread.
 #[derive(Clone)]
-pub struct Recorder(Arc<Shared>);
-
-struct Shared {
-    options: Options,
-    /// The present [`Source::run`].
-    run: AtomicU64,
-    queue: Mutex<Queue>,
-    thread: OnceLock<Thread>,
-    /// How far the file has come in each source.
-    written: watch::Sender<Vec<Cursor>>,
-    expired_ms: AtomicU64,
-    disk_bytes: AtomicU64,
-    failures: AtomicU64,
-}
-
-#[derive(Default)]
-struct Queue {
-    records: Vec<Record>,
-    bytes: usize,
-    /// When records were lost.
-    lost_ms: Option<Range>,
-    copied: Vec<Rows>,
-    /// Each is told when all before it has been written, or is dropped if that failed.
-    waiters: Vec<oneshot::Sender<()>>,
-    saw_damage: bool,
-    is_idle: bool,
-    is_ending: bool,
-}
-
-impl Queue {
-    fn lose(&mut self, times_ms: Range) {
-        self.lost_ms =
-            Some(self.lost_ms.unwrap_or(times_ms).including(times_ms.first).including(times_ms.last));
-    }
+pub struct Recorder {
+    shared: Arc<Shared>,
+    writer: Thread,
+    recent: Arc<Mutex<Recent>>,
 }
 
 impl Recorder {
-    /// `done` tells how far the intake's own stream is done.
-    pub fn start(options: Options, done: impl Fn() -> Position + Send + 'static) -> Result<Self> {
-        let packer = Packer::new(wall_ms(), options.random, options.stream);
-        let (queue, thread, written, expired_ms, disk_bytes, failures) = Default::default();
-        let run = packer.run().0.into();
-        let shared =
-            Arc::new(Shared { options, run, queue, thread, written, expired_ms, disk_bytes, failures });
-        let writer = Writer {
-            shared: Arc::clone(&shared),
-            packer,
-            store: None,
-            eviction: Eviction::default(),
-            cap: shared.options.max_disk_bytes,
-            started: (Instant::now(), wall_ms()),
-            next_upkeep: Instant::now(),
-            is_evicting: false,
-            is_failing: false,
-        };
-        let handle = thread::Builder::new().name("history".into()).spawn(move || writer.run(done))?;
-        shared.thread.get_or_init(|| handle.thread().clone());
-        Ok(Self(shared))
+    pub fn start(options: Options) -> Result<Self> {
+        let (shared, writer) = writer::start(options)?;
+        Ok(Self { shared, writer, recent: Arc::default() })
     }
 
-    /// It never blocks for longer than it takes to swap two lists.
-    pub fn record(&self, id: PurgeId, request: Request) {
-        let record = Record { spot: Spot::new(wall_ms(), id), request };
-        let mut queue = self.0.queue.lock();
-        if queue.bytes > MEMORY_BYTES {
-            return queue.lose(Range::at(record.spot.at_ms));
+    /// Takes requests that have just been saved. It never waits for the disk.
+    pub fn record<'a>(&self, saved: impl IntoIterator<Item = (PurgeId, &'a Request)>) {
+        let (now_ms, mut queue, mut recent) = (wall_ms(), self.shared.queue.lock(), self.recent.lock());
+        for (id, request) in saved {
+            let spot = Spot::new(now_ms, id);
+            recent.push(spot, request);
+            match queue.records.bytes() {
+                ..=MEMORY_BYTES => queue.records.push(spot, request),
+                _ => queue.lose(Range::at(now_ms)),
+            }
         }
-        queue.bytes += size_of::<Record>() + record.request.keys.bytes();
-        queue.records.push(record);
-        if std::mem::take(&mut queue.is_idle) {
-            drop(queue);
-            self.0.thread.wait().unpark();
+        if std::mem::take(&mut queue.is_idle) || queue.records.bytes() >= BATCH_BYTES {
+            drop((queue, recent));
+            self.writer.unpark();
         }
+    }
+
+    /// Takes how far each stream is done, whenever that rises.
+    pub fn note_done(&self, positions: &[Position]) {
+        let own = positions.get(usize::from(self.shared.options.stream));
+        self.shared.done.lock().extend(own.map(|position| (wall_ms(), position.0)));
     }
 
     /// The file's size, and how many writes have failed.
     pub fn usage(&self) -> (u64, u64) {
-        (self.0.disk_bytes.load(Relaxed), self.0.failures.load(Relaxed))
+        (self.shared.disk_bytes.load(Relaxed), self.shared.failures.load(Relaxed))
     }
 
     /// Sees all that was recorded before the call.
     pub async fn search(&self, mut query: Query) -> Result<Findings> {
         // A file that cannot be written lacks records, so it gives no answer.
-        self.write(|_| ()).await?;
-        let (run, expired_ms) = (Source(self.0.run.load(Relaxed)), self.0.expired_ms.load(Relaxed));
+        self.flush().await?;
+        let (run, expired_ms) = (Source(self.shared.run.load(Relaxed)), self.shared.expired_ms.load(Relaxed));
         query.since_ms = query.since_ms.max(expired_ms);
         self.read(move |store| store.search(&query, run, expired_ms)).await
     }
 
-    /// One purge, with so many bytes of its keys.
-    pub async fn find(&self, publisher: String, id: PurgeId, key_bytes: usize) -> Result<Option<Found>> {
-        self.write(|_| ()).await?;
-        self.read(move |store| store.find(&publisher, id, key_bytes)).await
+    /// One purge, with all its keys.
+    pub async fn find(&self, publisher: String, id: PurgeId) -> Result<Option<Found>> {
+        self.flush().await?;
+        self.read(move |store| store.find(&publisher, id, usize::MAX)).await
+    }
+
+    /// As [`Self::brief`], if this run has recorded it lately.
+    pub fn recent(&self, publisher: &str, id: PurgeId) -> Option<Request> {
+        let is_own = id.stream == self.shared.options.stream;
+        is_own.then(|| self.recent.lock().find(id))?.filter(|request| request.publisher == publisher)
+    }
+
+    /// One request, with [`BRIEF_KEY_BYTES`] of its keys. It is for those that are too old to be [`Self::recent`].
+    pub async fn brief(&self, publisher: String, id: PurgeId) -> Result<Option<Request>> {
+        let find = move |store: &Store| store.find(&publisher, id, BRIEF_KEY_BYTES);
+        let mut found = self.read(find.clone()).await?;
+        if found.is_none() && id.stream == self.shared.options.stream {
+            self.flush().await?;
+            found = self.read(find).await?;
+        }
+        Ok(found.map(|found| found.record.request))
     }
 
     /// What to ask of another intake that holds the stream.
     pub async fn wanted(&self, stream: u8, lane: Lane) -> Result<Wanted> {
-        let mut held = self.0.written.subscribe().wait_for(|held| !held.is_empty()).await?.clone();
+        let mut held = self.shared.written.subscribe().wait_for(|held| !held.is_empty()).await?.clone();
         held.retain(|cursor| (cursor.source.stream(), cursor.source.lane()) == (stream, lane));
         Ok(Wanted { stream, lane, held })
     }
 
     /// Waits until there are some.
     pub async fn rows_for(&self, wanted: Wanted) -> Result<Rows> {
-        let (wanted, mut written) = (Arc::new(wanted), self.0.written.subscribe());
+        let (wanted, mut written) = (Arc::new(wanted), self.shared.written.subscribe());
         loop {
             written.wait_for(|cursors| cursors.iter().any(|cursor| wanted.after(cursor).is_some())).await?;
             let asked = Arc::clone(&wanted);
@@ -170,15 +123,22 @@ impl Recorder {
         self.write(|queue| queue.is_ending = true).await
     }
 
+    async fn flush(&self) -> Result<()> {
+        self.write(|queue| queue.is_urgent = true).await
+    }
+
     async fn write(&self, add: impl FnOnce(&mut Queue)) -> Result<()> {
         let (waiter, written) = oneshot::channel();
         {
-            let mut queue = self.0.queue.lock();
+            let mut queue = self.shared.queue.lock();
             anyhow::ensure!(!queue.is_ending, "the history is closed");
             add(&mut queue);
             queue.waiters.push(waiter);
+            // Copied rows wait for the next commit. One of their own would be copied in turn, and so on round the intakes.
+            if queue.is_urgent || queue.is_ending || queue.is_idle {
+                self.writer.unpark();
+            }
         }
-        self.0.thread.wait().unpark();
         written.await.context("the history cannot be written")
     }
 
@@ -186,147 +146,16 @@ impl Recorder {
         &self,
         read: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let shared = Arc::clone(&self.0);
-        let outcome = spawn_blocking(move || read(&Store::snapshot(&shared.options.folder)?)).await?;
-        outcome.inspect_err(|error| self.0.queue.lock().saw_damage |= is_damage(error))
+        let shared = Arc::clone(&self.shared);
+        let outcome = spawn_blocking(move || {
+            let (run, idle) = (shared.run.load(Relaxed), shared.readers.lock().pop());
+            let store = idle.map_or_else(|| Store::open_to_read(&shared.options.folder), Ok)?;
+            let answer = store.snapshot(read)?;
+            let mut readers = shared.readers.lock();
+            readers.extend((shared.run.load(Relaxed) == run).then_some(store));
+            Ok(answer)
+        });
+        let outcome = outcome.await?;
+        outcome.inspect_err(|error| self.shared.queue.lock().saw_damage |= is_damage(error))
     }
-}
-
-struct Writer {
-    shared: Arc<Shared>,
-    packer: Packer,
-    store: Option<Store>,
-    eviction: Eviction,
-    cap: u64,
-    /// By both clocks.
-    started: (Instant, u64),
-    next_upkeep: Instant,
-    is_evicting: bool,
-    is_failing: bool,
-}
-
-impl Writer {
-    fn run(mut self, done: impl Fn() -> Position) {
-        let mut spare = Vec::new();
-        loop {
-            let Queue { mut records, lost_ms, copied, waiters, saw_damage, is_ending, .. } = {
-                let mut queue = self.shared.queue.lock();
-                let (is_idle, is_ending) = (queue.records.is_empty(), queue.is_ending);
-                std::mem::replace(
-                    &mut *queue,
-                    Queue { records: spare, is_idle, is_ending, ..Queue::default() },
-                )
-            };
-            if saw_damage {
-                self.begin_again("is damaged");
-            }
-            records.drain(..).for_each(|record| self.packer.add(&record));
-            spare = records;
-            let now_ms = wall_ms();
-            self.packer.add_done(now_ms, done().0);
-            let rows = match is_ending {
-                true => self.packer.end(now_ms),
-                false => self.packer.take_rows(
-                    now_ms,
-                    MEMORY_BYTES.min(self.cap as usize / 8),
-                    !waiters.is_empty(),
-                ),
-            };
-            if self.commit(rows, lost_ms, copied) {
-                waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
-            }
-            if is_ending {
-                return;
-            }
-            thread::park_timeout(WRITE_INTERVAL);
-        }
-    }
-
-    /// Returns whether it succeeded. If not, the loss is noted by the next commit that does.
-    fn commit(&mut self, rows: Vec<Row>, lost_ms: Option<Range>, copied: Vec<Rows>) -> bool {
-        let gaps = lost_ms.map(|times_ms| Gap { owner: owner::TAIL.into(), times_ms });
-        let own = Rows { rows, gaps: gaps.into_iter().collect() };
-        let outcome = self.write([&own].into_iter().chain(&copied));
-        if let Err(error) = &outcome {
-            let mut queue = self.shared.queue.lock();
-            let lost = own.rows.iter().filter(|row| owner::has_records(&row.owner));
-            lost.map(|row| row.times_ms).chain(lost_ms).for_each(|times_ms| queue.lose(times_ms));
-            drop(queue);
-            self.packer.put_back(own.rows.into_iter().filter(|row| row.owner == owner::START));
-            self.shared.failures.fetch_add(1, Relaxed);
-            self.recover(error);
-        }
-        self.is_failing = outcome.is_err();
-        outcome.is_ok()
-    }
-
-    fn write<'a>(&mut self, batches: impl Iterator<Item = &'a Rows>) -> Result<()> {
-        let Options { folder, retention, max_disk_bytes, .. } = &self.shared.options;
-        let store = match &mut self.store {
-            Some(store) => store,
-            none => {
-                // URLs can hold secrets.
-                fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-                none.insert(Store::open(folder)?)
-            }
-        };
-        let is_upkeep_due = Instant::now() >= self.next_upkeep;
-        if is_upkeep_due {
-            self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
-            // A wall clock that leaps ahead must not expire everything.
-            let now_ms = wall_ms().min(self.started.1 + self.started.0.elapsed().as_millis() as u64);
-            self.shared.expired_ms.store(now_ms.saturating_sub(retention.as_millis() as u64), Relaxed);
-            let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
-            let share = (disk.f_bavail * disk.f_frsize + file) / DISK_SHARE;
-            self.cap = share.min(*max_disk_bytes).max(LEAST_CAP_BYTES);
-            self.shared.disk_bytes.store(file, Relaxed);
-            store.expire(self.shared.expired_ms.load(Relaxed))?;
-        }
-        let mut batches = batches.filter(|batch| !batch.is_empty() || !batch.gaps.is_empty()).peekable();
-        if is_upkeep_due || self.is_evicting || batches.peek().is_some() {
-            self.is_evicting = self.eviction.step(store, self.cap)?;
-        }
-        for batch in batches {
-            store.add(batch)?;
-            self.shared.written.send_replace(store.cursors()?);
-        }
-        Ok(())
-    }
-
-    fn recover(&mut self, error: &anyhow::Error) {
-        if is_damage(error) {
-            self.begin_again("is damaged");
-        } else if code(error) == Some(ErrorCode::DiskFull)
-            && self.shared.disk_bytes.load(Relaxed) > LEAST_CAP_BYTES
-        {
-            // Even deleting rows needs room, and the log comes first.
-            self.begin_again("is on a full disk");
-        } else if !self.is_failing {
-            let (folder, error) = (self.shared.options.folder.display(), format!("{error:#}"));
-            tracing::error!(%folder, error, "cannot write the history of purges; purges go on");
-        }
-    }
-
-    fn begin_again(&mut self, cause: &str) {
-        let folder = &self.shared.options.folder;
-        tracing::error!(folder = %folder.display(), "the history of purges {cause}, so it is deleted and copied afresh");
-        self.store = None;
-        self.shared.disk_bytes.store(0, Relaxed);
-        self.shared.written.send_replace(Vec::new());
-        for suffix in ["", "-wal", "-shm"] {
-            _ = fs::remove_file(folder.join(format!("{FILE_NAME}{suffix}")));
-        }
-        // Only the copy has what this run has written so far, so what follows must be a new run.
-        self.packer = Packer::new(wall_ms(), self.shared.options.random, self.shared.options.stream);
-        self.shared.run.store(self.packer.run().0, Relaxed);
-    }
-}
-
-fn code(error: &anyhow::Error) -> Option<ErrorCode> {
-    error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code)
-}
-
-fn is_damage(error: &anyhow::Error) -> bool {
-    matches!(code(error), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
-        || error.is::<lz4_flex::block::DecompressError>()
 }

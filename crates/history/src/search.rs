@@ -167,7 +167,7 @@ impl Store {
     }
 
     pub fn find(&self, publisher: &str, id: PurgeId, key_bytes: usize) -> Result<Option<Found>> {
-        let mut statement = self.0.prepare(
+        let mut statement = self.0.prepare_cached(
             "SELECT data FROM rows INDEXED BY by_position
              WHERE owner = ?1 AND stream = ?2 AND last_position >= ?3 AND first_position <= ?3",
         )?;

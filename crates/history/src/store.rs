@@ -46,16 +46,24 @@ impl Store {
         Ok(Self(connection))
     }
 
-    /// It sees the file as it was at its first read.
-    pub fn snapshot(folder: &Path) -> Result<Self> {
+    pub fn open_to_read(folder: &Path) -> Result<Self> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(folder.join(FILE_NAME), flags)?;
-        connection.execute_batch("BEGIN")?;
-        Ok(Self(connection))
+        Ok(Self(Connection::open_with_flags(folder.join(FILE_NAME), flags)?))
     }
 
-    pub fn add(&mut self, Rows { rows, gaps }: &Rows) -> Result<()> {
+    /// `read` sees the file as it was at its first statement.
+    pub fn snapshot<T>(&self, read: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
+        let _transaction = self.0.unchecked_transaction()?;
+        read(self)
+    }
+
+    pub fn commit<'a>(&mut self, mut batches: impl Iterator<Item = &'a Rows>) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
+        batches.try_for_each(|batch| self.add(batch))?;
+        Ok(transaction.commit()?)
+    }
+
+    fn add(&self, Rows { rows, gaps }: &Rows) -> Result<()> {
         for of_source in rows.chunk_by(|one, next| one.source == next.source) {
             of_source.iter().try_for_each(|row| self.add_row(row))?;
             let last = &of_source[of_source.len() - 1];
@@ -67,8 +75,7 @@ impl Store {
                 )?
                 .execute(params![last.source.0, last.number, last_ms, last.owner == owner::END])?;
         }
-        gaps.iter().try_for_each(|gap| self.add_gap(gap))?;
-        Ok(transaction.commit()?)
+        gaps.iter().try_for_each(|gap| self.add_gap(gap))
     }
 
     fn add_row(&self, Row { source, number, owner, times_ms, positions, data }: &Row) -> Result<()> {
@@ -127,7 +134,7 @@ impl Store {
     }
 
     pub fn rows_for(&self, wanted: &Wanted) -> Result<Rows> {
-        let mut statement = self.0.prepare(
+        let mut statement = self.0.prepare_cached(
             "SELECT number, owner, first_ms, last_ms, first_position, last_position, data FROM rows
              WHERE source = ? AND number > ? ORDER BY number",
         )?;

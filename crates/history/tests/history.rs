@@ -19,7 +19,7 @@ fn options(folder: &Path, stream: u8) -> Options {
 }
 
 fn start(options: Options) -> Recorder {
-    Recorder::start(options, || Position(2)).unwrap()
+    Recorder::start(options).unwrap()
 }
 
 fn id(position: u64) -> PurgeId {
@@ -85,7 +85,7 @@ async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied
     let owner = start(Options { max_disk_bytes: 8 << 20, ..options(folders[0].path(), 0) });
     let next = start(options(folders[1].path(), 1));
     for position in 1..=3_000 {
-        owner.record(id(position), noise(&format!("p{}", position % 7), 1_000));
+        owner.record([(id(position), &noise(&format!("p{}", position % 7), 1_000))]);
         if position % 1_000 == 500 {
             copy(&owner, &next, &[Lane::Quiet, Lane::Bulk]).await;
         }
@@ -96,8 +96,8 @@ async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied
     copy(&owner, &next, &[Lane::Quiet, Lane::Bulk]).await;
     assert_eq!(positions(&[&next], query(Some("p3"))).await, of_p3);
     for position in [3, 1_501, 2_999] {
-        assert!(next.find("p3".into(), id(position), 0).await.unwrap().is_some());
-        assert!(next.find("p4".into(), id(position), 0).await.unwrap().is_none());
+        assert!(next.find("p3".into(), id(position)).await.unwrap().is_some());
+        assert!(next.find("p4".into(), id(position)).await.unwrap().is_none());
     }
 }
 
@@ -105,12 +105,12 @@ async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied
 async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let owner = start(Options { max_disk_bytes: 4 << 20, ..options(folders[0].path(), 0) });
-    (1..=500).for_each(|position| owner.record(id(position), noise(&format!("p{}", position % 50), 64)));
+    (1..=500).for_each(|position| owner.record([(id(position), &noise(&format!("p{}", position % 50), 64))]));
     for position in 501..=900 {
-        owner.record(id(position), noise("flood", 100_000));
-        owner.find("flood".into(), id(position), 0).await.unwrap().unwrap();
+        owner.record([(id(position), &noise("flood", 100_000))]);
+        owner.find("flood".into(), id(position)).await.unwrap().unwrap();
     }
-    owner.record(id(901), noise("p1", 64));
+    owner.record([(id(901), &noise("p1", 64))]);
     let files = fs::read_dir(folders[0].path()).unwrap();
     let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
     assert!(bytes < 10 << 20, "{bytes} bytes, with the write-ahead log, after 40 MB");
@@ -135,10 +135,10 @@ async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
 async fn a_cap_that_falls_gives_the_disk_back_and_spares_the_quiet() {
     let folder = tempfile::tempdir().unwrap();
     let first = start(options(folder.path(), 0));
-    first.record(id(1), noise("quiet", 32));
+    first.record([(id(1), &noise("quiet", 32))]);
     for position in 2..4_000 {
-        first.record(id(position), noise("flood", 2_500));
-        first.find("flood".into(), id(position), 0).await.unwrap();
+        first.record([(id(position), &noise("flood", 2_500))]);
+        first.find("flood".into(), id(position)).await.unwrap();
     }
     first.end().await.unwrap();
     let second = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
@@ -164,7 +164,7 @@ async fn a_cap_that_falls_gives_the_disk_back_and_spares_the_quiet() {
 async fn a_clean_stop_leaves_no_doubt_and_a_damaged_file_is_refilled_from_the_copy() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (first, next) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
-    first.record(id(1), noise("p0", 32));
+    first.record([(id(1), &noise("p0", 32))]);
     first.end().await.unwrap();
     let second = start(options(folders[0].path(), 0));
     let outcome = search(&[&second, &next], &query(None)).await;
@@ -186,7 +186,7 @@ async fn records_that_cannot_be_written_are_owned_up_to() {
     let folder = parent.path().join("history");
     fs::write(&folder, "in the way").unwrap();
     let recorder = start(options(&folder, 0));
-    recorder.record(id(1), noise("p0", 32));
+    recorder.record([(id(1), &noise("p0", 32))]);
     assert!(matches!(search(&[&recorder], &query(None)).await.doubts[..], [Doubt::Silent { .. }]));
     fs::remove_file(&folder).unwrap();
     // A commit that was under way may yet fail.
@@ -198,7 +198,7 @@ async fn records_that_cannot_be_written_are_owned_up_to() {
 async fn records_expire() {
     let folder = tempfile::tempdir().unwrap();
     let first = start(options(folder.path(), 0));
-    first.record(id(1), noise("p0", 32));
+    first.record([(id(1), &noise("p0", 32))]);
     first.end().await.unwrap();
     tokio::time::sleep(Duration::from_millis(1_100)).await;
     let second = start(Options { retention: Duration::from_secs(1), ..options(folder.path(), 0) });
@@ -218,7 +218,7 @@ async fn a_url_finds_exactly_the_purges_whose_fingerprints_its_copy_carries() {
     let mut purged = Vec::new();
     let mut purge = |fingerprint, request| {
         purged.push(fingerprint);
-        recorder.record(id(purged.len() as u64), request);
+        recorder.record([(id(purged.len() as u64), &request)]);
     };
     for text in &urls {
         let url = Url::parse(text).unwrap();
@@ -264,7 +264,7 @@ async fn format_1_opens_whole() {
     let folder = tempfile::tempdir().unwrap();
     let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1/history.sqlite");
     fs::copy(golden, folder.path().join("history.sqlite")).unwrap();
-    let recorder = Recorder::start(options(folder.path(), 0), Position::default).unwrap();
+    let recorder = start(options(folder.path(), 0));
     let Outcome { mut found, doubts, .. } =
         search(&[&recorder], &Query { key_bytes: 1000, ..query(None) }).await;
     found.reverse();

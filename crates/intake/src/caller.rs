@@ -2,7 +2,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use larkspur_publishers::{Publisher, TokenHash};
+use larkspur_publishers::{Publisher, Publishers, TokenHash};
 
 /// The publisher that a request acts for, and what showed that it may.
 pub struct Caller {
@@ -10,6 +10,28 @@ pub struct Caller {
     /// A sender in `purge_from` has none.
     pub token: Option<TokenHash>,
     pub address: IpAddr,
+    /// The version and digest of the table that showed it.
+    table: (u64, u64),
+}
+
+impl Caller {
+    pub fn new(
+        table: &Publishers,
+        publisher: &Arc<Publisher>,
+        token: Option<TokenHash>,
+        address: IpAddr,
+    ) -> Self {
+        Self { publisher: Arc::clone(publisher), token, address, table: (table.version(), table.digest()) }
+    }
+
+    /// Whether `table` still gives it every token and network that it had.
+    pub fn keeps_its_rights(&self, table: &Publishers) -> bool {
+        self.table == (table.version(), table.digest())
+            || table.by_id(&self.id).is_some_and(|now| {
+                self.tokens.iter().all(|token| now.tokens.contains(token))
+                    && self.purge_from.iter().all(|network| now.purge_from.contains(network))
+            })
+    }
 }
 
 impl Deref for Caller {

@@ -18,17 +18,20 @@ use serde_json::json;
 use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
-use crate::census::Census;
+use crate::census::counts::Census;
+use crate::census::keeper;
 use crate::disk::DiskFailure;
 use crate::history::{self, History};
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Table};
 use crate::metrics::Metrics;
+use crate::outcomes::Outcomes;
+use crate::peers::Peers;
 use crate::publishers::admin::Port;
 use crate::publishers::{Confirmation, Editor, Watcher};
 use crate::service::Service;
 use crate::waiters::Waiters;
-use crate::{Limits, Settings};
+use crate::{Limits, Settings, answerer};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -58,6 +61,7 @@ pub struct Daemon {
     pub address: SocketAddr,
     pub shutdown: CancellationToken,
     serving: JoinHandle<()>,
+    delivering: JoinHandle<()>,
     protocol: Protocol<IntakeMachine>,
     recorder: Recorder,
 }
@@ -90,17 +94,24 @@ impl Daemon {
         let limits = Limits { connections: affordable(settings.limits.connections), ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
         let confirmation = Arc::<Confirmation>::default();
-        let recorder = start_recorder(settings, intake_config.index, &node, Arc::clone(&waiters))?;
+        let recorder = start_recorder(settings, intake_config.index, &node)?;
         let census = Arc::new(Census::open(settings.data.join(HISTORY_FOLDER).join(CENSUS_FILE)));
         let cities = config.intakes.iter().map(|intake| intake.city.clone()).collect();
+        let peers = Peers {
+            calls: node.calls.clone(),
+            protocol: protocol.clone(),
+            own: intake_config.index,
+            count: config.intakes.len(),
+        };
+        answerer::start(&node.calls, recorder.clone(), Arc::clone(&census));
+        tokio::spawn(
+            protocol.stopped().run_until_cancelled_owned(keeper::keep(Arc::clone(&census), peers.clone())),
+        );
+        let (outcomes, deliver) = Outcomes::new(recorder.clone());
+        let delivering = tokio::spawn(deliver);
         let service = Arc::new(Service {
-            history: History::start(
-                (recorder.clone(), Arc::clone(&census)),
-                &node,
-                protocol.clone(),
-                cities,
-                intake_config.index,
-            ),
+            history: History::start(recorder.clone(), &node, &peers, cities),
+            outcomes,
             limits: limits.clone(),
             capacity: crate::http::capacity(&limits),
             names: settings.parsed_names()?,
@@ -127,7 +138,9 @@ impl Daemon {
         let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
-        let admin = Admin { details, ..take_changes(config, intake_config, &node, &service, started_empty) };
+        let admin = take_changes(config, intake_config, &node, &service, started_empty);
+        let routes = admin.routes.merge(keeper::routes(Arc::clone(&census), Arc::clone(&node.verifier)));
+        let admin = Admin { details, routes, ..admin };
         node.run_with(
             protocol.clone(),
             IntakeMachine::new(
@@ -147,7 +160,7 @@ impl Daemon {
         let shutdown = service.shutdown.clone();
         let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
         let serving = tokio::spawn(http::accept(listener, tls, limits, capacity, shutdown.clone(), serve));
-        Ok(Self { address, shutdown, serving, protocol, recorder })
+        Ok(Self { address, shutdown, serving, delivering, protocol, recorder })
     }
 
     /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers,
@@ -158,6 +171,7 @@ impl Daemon {
             tokio::time::sleep(HAND_OVER_POLL).await;
         }
         self.protocol.stop().await;
+        self.delivering.await?;
         // It has logged any failure.
         _ = self.recorder.end().await;
         tracing::info!("stopped");
@@ -191,7 +205,7 @@ fn take_changes(
     Admin { routes, file_error: Box::new(move || watcher.error()), ..Admin::default() }
 }
 
-fn start_recorder(settings: &Settings, stream: u8, node: &Node, waiters: Arc<Waiters>) -> Result<Recorder> {
+fn start_recorder(settings: &Settings, stream: u8, node: &Node) -> Result<Recorder> {
     let options = larkspur_history::Options {
         folder: settings.data.join(HISTORY_FOLDER),
         stream,
@@ -199,7 +213,7 @@ fn start_recorder(settings: &Settings, stream: u8, node: &Node, waiters: Arc<Wai
         retention: Duration::from_secs(settings.history.retention_s.into()),
         max_disk_bytes: u64::from(settings.history.max_disk_mib) << 20,
     };
-    Recorder::start(options, move || waiters.common.position(stream))
+    Recorder::start(options)
 }
 
 fn open_table(storage: impl Storage + 'static, settings: &Settings) -> Result<(TableStore, StoredTable)> {

@@ -2,9 +2,10 @@
 //!
 //! A request passes through `http` (connections), `api` (one translation for each API), `service` (the one
 //! path that they share, with `admission`, `order` and `meaning`) and `machine` (the protocol thread, which
-//! drives `disk`). Once it is saved, `history` keeps its text.
+//! drives `disk`). `outcomes` brings the answer back, and `history` keeps the request's text.
 
 mod admission;
+mod answerer;
 mod api;
 mod body;
 mod caller;
@@ -20,6 +21,8 @@ mod machine;
 mod meaning;
 mod metrics;
 mod order;
+mod outcomes;
+mod peers;
 pub mod publishers;
 mod service;
 mod settings;
@@ -27,7 +30,7 @@ mod waiters;
 
 pub use admission::{REFUSAL_PAUSE, Rates};
 pub use api::native::{Progress, Saved};
-pub use census::FORGET_PATH;
+pub use census::keeper::FORGET_PATH;
 pub use daemon::{Daemon, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};

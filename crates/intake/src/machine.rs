@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_history::{Recorder, Request};
+use larkspur_history::Recorder;
 use larkspur_protocol::{
     Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
     Receipt, Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
@@ -17,7 +17,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::admission::Allowance;
-use crate::census::Census;
+use crate::census::counts::Census;
+use crate::outcomes::Ticket;
 use crate::publishers::Confirmation;
 use crate::waiters::Waiters;
 
@@ -28,15 +29,12 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// As often as the protocol ticks.
 const OWN_BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
 
-type Outcome = oneshot::Sender<Result<PurgeId, Refusal>>;
 type TableOutcome = oneshot::Sender<Result<u64, TableRefusal>>;
 
 pub enum Command {
     Submit {
         purges: Vec<Purge>,
-        /// Recorded here once it is saved, even if its sender has hung up.
-        request: Option<Request>,
-        outcome: Outcome,
+        ticket: Ticket,
     },
     Synced {
         discarded: Positions,
@@ -83,7 +81,7 @@ pub struct IntakeMachine {
     table: Table,
     recorder: Recorder,
     calls: Calls,
-    unsettled: FxHashMap<u64, (Option<Request>, Outcome)>,
+    unsettled: FxHashMap<u64, Ticket>,
     proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
     waiters: Arc<Waiters>,
@@ -92,6 +90,7 @@ pub struct IntakeMachine {
     announced_done: Positions,
     next_own_bounds_check: Time,
     logged_state: Option<(IntakeState, Time)>,
+    started: Time,
     next_state_check: Time,
 }
 
@@ -99,8 +98,7 @@ struct Host<'a> {
     outbox: &'a mut Outbox,
     disk: &'a Disk,
     table: &'a Table,
-    recorder: &'a Recorder,
-    unsettled: &'a mut FxHashMap<u64, (Option<Request>, Outcome)>,
+    unsettled: &'a mut FxHashMap<u64, Ticket>,
     proposals: &'a mut FxHashMap<u64, TableOutcome>,
 }
 
@@ -129,13 +127,14 @@ impl IntakeMachine {
             announced_done: Positions::default(),
             next_own_bounds_check: now,
             logged_state: None,
-            next_state_check: now + START_GRACE,
+            started: now,
+            next_state_check: now,
         }
     }
 
     fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, Host<'a>) {
-        let Self { intake, disk, table, recorder, unsettled, proposals, .. } = self;
-        (intake, Host { outbox, disk, table, recorder, unsettled, proposals })
+        let Self { intake, disk, table, unsettled, proposals, .. } = self;
+        (intake, Host { outbox, disk, table, unsettled, proposals })
     }
 
     pub fn core(&self) -> &Intake {
@@ -162,6 +161,7 @@ impl IntakeMachine {
         let has_risen = self.announced_done != *self.intake.done();
         if has_risen {
             self.announced_done.clone_from(self.intake.done());
+            self.recorder.note_done(&self.announced_done);
             self.waiters.common.raise(&self.announced_done);
         }
         if has_risen || now >= self.next_own_bounds_check {
@@ -174,14 +174,13 @@ impl IntakeMachine {
     }
 
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
-    fn log_state(&mut self, now: Time) {
-        let status = self.intake.status(now);
+    fn log_state(&mut self, now: Time, status: &IntakeStatus) {
         let is_news = self.logged_state.is_none_or(|(state, at)| {
             state != status.state || state != IntakeState::Accepting && now - at >= REMINDER_INTERVAL
         });
         if is_news {
             self.logged_state = Some((status.state, now));
-            explain(&status);
+            explain(status);
         }
     }
 }
@@ -199,12 +198,12 @@ impl Machine for IntakeMachine {
 
     fn handle_command(&mut self, now: Time, command: Command, outbox: &mut Outbox) {
         match command {
-            Command::Submit { purges, request, outcome } => {
+            Command::Submit { purges, ticket } => {
                 self.last_ticket += 1;
-                let ticket = self.last_ticket;
-                self.unsettled.insert(ticket, (request, outcome));
+                let number = self.last_ticket;
+                self.unsettled.insert(number, ticket);
                 let (intake, mut host) = self.with_host(outbox);
-                intake.submit(now, ticket, &purges, &mut host);
+                intake.submit(now, number, &purges, &mut host);
             }
             Command::Synced { discarded } => self.intake.handle_synced(now, &discarded),
             Command::DiskFull => self.intake.handle_disk_full(),
@@ -231,7 +230,11 @@ impl Machine for IntakeMachine {
         self.allowance.follow(&self.intake);
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
-            self.log_state(now);
+            let status = self.intake.status(now);
+            self.census.count(&status.cities);
+            if now - self.started >= START_GRACE {
+                self.log_state(now, &status);
+            }
         }
         deadline.min(self.next_state_check)
     }
@@ -242,7 +245,7 @@ impl Machine for IntakeMachine {
 
     fn report(&self, now: Time) -> Report {
         let status = self.intake.status(now);
-        Report::Intake(IntakeStatus { cities: self.census.complete(status.cities), ..status })
+        Report::Intake(IntakeStatus { cities: self.census.show(status.cities), ..status })
     }
 
     fn stop(self, now: Time, outbox: &mut Outbox) {
@@ -273,11 +276,8 @@ impl IntakeHost for Host<'_> {
     }
 
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
-        if let Some((request, sender)) = self.unsettled.remove(&ticket) {
-            if let (Ok(id), Some(request)) = (outcome, request) {
-                self.recorder.record(id, request);
-            }
-            _ = sender.send(outcome);
+        if let Some(ticket) = self.unsettled.remove(&ticket) {
+            ticket.settle(outcome);
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_history::{Api, Request, Understood};
+use larkspur_history::{Api, BRIEF_KEY_BYTES, Request, Understood};
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publisher, Publishers, TokenHash};
@@ -12,7 +12,7 @@ use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::http::Capacity;
 use larkspur_service::{CancellationToken, LivePublishers};
 use larkspur_types::{Purge, Time};
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Limits;
@@ -26,6 +26,7 @@ use crate::id::IdKey;
 use crate::machine::{Command, IntakeMachine};
 use crate::metrics::Metrics;
 use crate::order::{Order, Purges};
+use crate::outcomes::Outcomes;
 use crate::publishers::{Confirmation, wait_until};
 use crate::waiters::Waiters;
 
@@ -36,8 +37,7 @@ const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
 /// A receipt under a publisher's own bound can fall back while a change to that publisher spreads.
 const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Of a request's keys, a native reply lists so many bytes, and a vendor's header fewer.
-const REPLY_KEY_BYTES: usize = 4 << 10;
+/// A vendor's header lists fewer of a request's keys than a native reply does.
 const HEADER_KEY_BYTES: usize = 512;
 
 pub struct Acknowledged {
@@ -62,6 +62,7 @@ pub struct Service {
     pub ids: IdKey,
     pub admission: Admission,
     pub protocol: Protocol<IntakeMachine>,
+    pub outcomes: Outcomes,
     pub waiters: Arc<Waiters>,
     pub history: Arc<History>,
     pub metrics: Metrics,
@@ -86,17 +87,6 @@ impl Service {
         }
     }
 
-    /// A request can take many seconds to arrive and be admitted, and must not outlive its token.
-    fn check_still_allowed(&self, publisher: &Publisher) -> Result<(), Failure> {
-        let keeps_its_rights = |now: &Arc<Publisher>| {
-            std::ptr::eq(&**now, publisher)
-                || publisher.tokens.iter().all(|token| now.tokens.contains(token))
-                    && publisher.purge_from.iter().all(|network| now.purge_from.contains(network))
-        };
-        let is_allowed = self.publishers()?.by_id(&publisher.id).is_some_and(keeps_its_rights);
-        if is_allowed { Ok(()) } else { Err(Failure::PublisherChanged) }
-    }
-
     /// `header` tells a client that sent no token where one goes.
     pub fn authenticate(
         &self,
@@ -106,8 +96,9 @@ impl Service {
     ) -> Result<Caller, Failure> {
         let token = token.filter(|token| !token.is_empty()).ok_or(Failure::NoToken { header })?;
         let token = TokenHash::of(token);
-        let publisher = self.publishers()?.by_token_hash(&token).cloned().ok_or(Failure::WrongToken)?;
-        Ok(Caller { publisher, token: Some(token), address: head.peer })
+        let table = self.publishers()?;
+        let publisher = table.by_token_hash(&token).ok_or(Failure::WrongToken)?;
+        Ok(Caller::new(&table, publisher, Some(token), head.peer))
     }
 
     /// Saves what `translate` finds in the body on a majority.
@@ -124,8 +115,6 @@ impl Service {
         let _place = self.admission.screen(publisher).await?;
         let (Purges { fingerprints: mut purges, text: keys, soft }, verdict) =
             self.admit(publisher, body, translate).await?;
-        let understood =
-            keys.understood(soft, if api == Api::Larkspur { REPLY_KEY_BYTES } else { HEADER_KEY_BYTES });
         let (token, from) = (publisher.token.map(|token| token.id_bytes()), publisher.address);
         let request = Request { publisher: publisher.id.clone(), token, from, api, soft, keys };
         let count = purges.len();
@@ -134,37 +123,41 @@ impl Service {
             // Aliases can double a request. A stream is applied in order, so the last ID speaks for both parts.
             Box::pin(self.save(publisher, purges.split_off(MAX_REQUEST_PURGES), None, &verdict)).await?;
         }
-        let id = self.save(publisher, purges, Some(request), &verdict).await?;
+        let (id, request) = self.save(publisher, purges, Some(request), &verdict).await?;
         tally.saved = count;
         // Slowing the reply paces a client just as well, and the purge itself is not late.
         self.hold_back(admitted, &verdict).await;
+        let key_bytes = if api == Api::Larkspur { BRIEF_KEY_BYTES } else { HEADER_KEY_BYTES };
+        let understood = request.expect("it comes back").keys.understood(soft, key_bytes);
         Ok(Acknowledged { id, text: self.ids.issue(&publisher.id, id), understood })
     }
 
     async fn save(
         &self,
-        publisher: &Publisher,
+        publisher: &Caller,
         purges: Vec<Purge>,
         request: Option<Request>,
         verdict: &Verdict,
-    ) -> Result<PurgeId, Failure> {
+    ) -> Result<(PurgeId, Option<Request>), Failure> {
         let pass = match &verdict.turnstile {
             Some(turnstile) => Some(turnstile.enter().await),
             None => None,
         };
-        self.check_still_allowed(publisher)?;
+        // A request can take many seconds to arrive and be admitted, and must not outlive its token.
+        if !publisher.keeps_its_rights(&*self.publishers()?) {
+            return Err(Failure::PublisherChanged);
+        }
         let (count, began) = (purges.len(), self.clock.now());
-        let (outcome, settled) = oneshot::channel();
-        self.protocol
-            .try_send(Command::Submit { purges, request, outcome })
-            .map_err(|_| Refusal::Overloaded)?;
+        let (ticket, settled) = self.outcomes.ticket(request);
+        self.protocol.try_send(Command::Submit { purges, ticket }).map_err(|_| Refusal::Overloaded)?;
         if let Some(_pass) = pass {
             // The lap runs behind the purge, and ends before it can have been saved.
             self.protocol.call(|_, _| ()).await;
         }
-        let id = settled.await.map_err(|_| Failure::ShuttingDown)??;
+        let (outcome, request) = settled.await.map_err(|_| Failure::ShuttingDown)?;
+        let id = outcome?;
         self.metrics.count_saved(count, self.clock.now() - began);
-        Ok(id)
+        Ok((id, request))
     }
 
     async fn admit(
@@ -204,8 +197,8 @@ impl Service {
 
     /// `None` if the history cannot tell promptly.
     pub async fn understood(&self, publisher: &Publisher, id: PurgeId) -> Option<Understood> {
-        let request = self.history.find(&publisher.id, id, REPLY_KEY_BYTES).await?.record.request;
-        Some(request.keys.understood(request.soft, REPLY_KEY_BYTES))
+        let request = self.history.brief(&publisher.id, id).await?;
+        Some(request.keys.understood(request.soft, BRIEF_KEY_BYTES))
     }
 
     /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.

@@ -54,11 +54,6 @@ impl Queue {
         self.0.lock().waiting.len()
     }
 
-    /// How far a stream is done.
-    pub fn position(&self, stream: u8) -> Position {
-        self.0.lock().done.get(usize::from(stream)).copied().unwrap_or_default()
-    }
-
     pub fn raise(&self, done: &Positions) {
         let table = &mut *self.0.lock();
         table.done.clone_from(done);

@@ -67,7 +67,7 @@ impl Host {
         std::str::from_utf8(&self.0).expect("a parsed host is ASCII")
     }
 
-    pub(crate) fn as_bytes(&self) -> &[u8] {
+    pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 }

@@ -179,7 +179,7 @@ impl<S: RoleSettings> Config<S> {
         };
         ensure!(
             self.name.as_ref().is_none_or(is_name),
-            "`name` must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_' or '.'"
+            "`name` must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_', '.' or '%'"
         );
         ensure!(
             self.threads.is_none_or(|threads| (1..=1024).contains(&threads)),

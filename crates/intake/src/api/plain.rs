@@ -59,7 +59,7 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
     let (publishers, method) = (service.publishers()?, &head.method);
     let owner = publishers.by_host(host.as_str()).map(|site| site.publisher);
     let sender = sender(service, head, owner)?;
-    let caller = |publisher| Caller { publisher: Arc::clone(publisher), token: None, address: sender };
+    let caller = |publisher| Caller::new(&publishers, publisher, None, sender);
     if let Some(owner) = owner {
         let is_trusted = owner.purge_from.iter().any(|network| network.contains(&sender));
         return is_trusted.then(|| caller(owner)).ok_or_else(|| {

@@ -1,10 +1,8 @@
-//! How many servers each city should have: the most that it has had at once.
-//!
-//! Heads and intakes forget whoever is gone when they restart, and an outage would then look like a smaller
-//! fleet. So intakes keep this on disk, and copy it from each other. Only an operator lowers a count.
+//! The counts, their file, and the fleet as they show it.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Result, bail};
@@ -13,7 +11,6 @@ use larkspur_service::files;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub const FORGET_PATH: &str = "/forget";
 /// A report this old no longer shows which servers are there.
 const FRESH_MS: u64 = 1000;
 
@@ -29,6 +26,24 @@ struct Entry {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counts(BTreeMap<String, Entry>);
 
+impl Counts {
+    /// A new intake has no file.
+    fn read(path: &Path) -> io::Result<Self> {
+        match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
+            bytes => Ok(serde_json::from_slice(&bytes?)?),
+        }
+    }
+
+    fn raise(&mut self, reported: &[CityStatus]) {
+        for city in reported {
+            let entry = self.0.entry(city.name.clone()).or_default();
+            entry.location = city.location;
+            entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { city.live } else { 0 });
+        }
+    }
+}
+
 pub struct Census {
     path: PathBuf,
     opened: Instant,
@@ -38,15 +53,10 @@ pub struct Census {
 
 impl Census {
     pub fn open(path: PathBuf) -> Self {
-        let counts = std::fs::read(&path).map_or_else(
-            |_| Counts::default(),
-            |bytes| {
-                serde_json::from_slice(&bytes).unwrap_or_else(|error| {
-                    tracing::warn!(?path, %error, "the count of servers is damaged, so it is taken from the other intakes");
-                    Counts::default()
-                })
-            },
-        );
+        let counts = Counts::read(&path).unwrap_or_else(|error| {
+            tracing::warn!(?path, %error, "cannot read the count of servers, so it is taken from the other intakes");
+            Counts::default()
+        });
         Self { path, opened: Instant::now(), saved: counts.clone().into(), counts: counts.into() }
     }
 
@@ -74,16 +84,16 @@ impl Census {
         }
     }
 
-    /// Counts the servers that are there, and adds those that should be.
-    pub fn complete(&self, reported: Vec<CityStatus>) -> Vec<CityStatus> {
-        let uptime_ms = self.opened.elapsed().as_millis() as u64;
-        let mut counts = self.counts.lock();
+    pub fn count(&self, reported: &[CityStatus]) {
+        self.counts.lock().raise(reported);
+    }
+
+    /// The cities as reported, with the servers and cities that should be there too.
+    pub fn show(&self, reported: Vec<CityStatus>) -> Vec<CityStatus> {
+        let (uptime_ms, mut counts) = (self.opened.elapsed().as_millis() as u64, self.counts());
+        // Some may have come since the last count.
+        counts.raise(&reported);
         let mut reported = BTreeMap::from_iter(reported.into_iter().map(|city| (city.name.clone(), city)));
-        for city in reported.values() {
-            let entry = counts.0.entry(city.name.clone()).or_default();
-            entry.location = city.location;
-            entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { city.live } else { 0 });
-        }
         let complete = |(name, &Entry { servers, location, .. }): (&String, &Entry)| {
             let unheard =
                 || CityStatus { name: name.clone(), location, silent_ms: uptime_ms, ..Default::default() };
@@ -123,7 +133,7 @@ mod tests {
     }
 
     fn shown(census: &Census, reported: Vec<CityStatus>) -> Vec<(String, u32, u32)> {
-        census.complete(reported).into_iter().map(|city| (city.name, city.servers, city.barred)).collect()
+        census.show(reported).into_iter().map(|city| (city.name, city.servers, city.barred)).collect()
     }
 
     #[test]
@@ -131,7 +141,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let open = |name| Census::open(folder.path().join(name));
         let first = open("a");
-        first.complete(vec![city("lima", 2, 0), city("oslo", 5, 0)]);
+        first.count(&[city("lima", 2, 0), city("oslo", 5, 0)]);
         first.save().unwrap();
 
         let (restarted, replaced) = (open("a"), open("b"));
@@ -153,6 +163,21 @@ mod tests {
                 [("oslo".into(), 2, 0)]
             );
         }
+    }
+
+    #[test]
+    fn showing_a_server_does_not_count_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let census = Census::open(folder.path().join("census"));
+        assert_eq!(shown(&census, vec![city("lima", 2, 0)]), [("lima".into(), 2, 0)]);
+        assert_eq!(shown(&census, Vec::new()), []);
+    }
+
+    #[test]
+    fn only_a_missing_file_is_no_error() {
+        let folder = tempfile::tempdir().unwrap();
+        assert!(Counts::read(&folder.path().join("missing")).is_ok());
+        assert!(Counts::read(folder.path()).is_err());
     }
 
     #[test]

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use larkspur_history::{KeyList, Query, Subject, wall_ms};
+use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, Subject, wall_ms};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
 use larkspur_service::city_in_name;
 use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use serde::de::DeserializeOwned;
 
+use super::copies::History;
 use super::diagnosis::diagnose;
-use super::listing::{LISTED_KEY_BYTES, parse_url};
+use super::listing::parse_url;
 use super::messages::{EdgeReport, Explanation, Ticket};
-use super::peers::History;
 use crate::failure::{Failure, quote};
 
 const EDGE_PATIENCE: Duration = Duration::from_secs(2);
@@ -71,7 +71,7 @@ impl History {
             since_ms: 0,
             before: None,
             limit: MAX_PURGES,
-            key_bytes: LISTED_KEY_BYTES,
+            key_bytes: BRIEF_KEY_BYTES,
         };
         let history = self.page(self.search(&query).await?).await?;
         let report = |(city, address, asked_ms, EdgeView { name, holding })| EdgeReport {
@@ -88,7 +88,7 @@ impl History {
 
     async fn inquire<T: DeserializeOwned>(&self, edge: SocketAddr, inquiry: &Inquiry) -> Option<T> {
         serde_json::from_slice(
-            &self.calls.call(edge, serde_json::to_vec(inquiry).ok()?, EDGE_PATIENCE).await?,
+            &self.peers.calls.call(edge, serde_json::to_vec(inquiry).ok()?, EDGE_PATIENCE).await?,
         )
         .ok()
     }
@@ -99,7 +99,7 @@ impl History {
         ticket: &Ticket,
         warnings: &mut Vec<String>,
     ) -> Result<Vec<(String, SocketAddr)>, Failure> {
-        let heads = self.protocol.call(|machine, now| {
+        let heads = self.peers.protocol.call(|machine, now| {
             let cities = machine.core().status(now).cities.into_iter();
             cities.map(|city| (machine.core().head_of(now, &city.name), city.name)).collect::<Vec<_>>()
         });

@@ -1,18 +1,16 @@
 //! Turns a search into a query, and its outcome into a page.
 
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
-use larkspur_history::{Doubt, Found, Outcome, Query, Subject, wall_ms};
+use larkspur_history::{BRIEF_KEY_BYTES, Doubt, Found, Outcome, Query, Subject, wall_ms};
 use larkspur_keys::{Tag, Url};
 
+use super::copies::History;
 use super::messages::{Entry, Listing, MAX_PAGE, Search};
-use super::peers::History;
 use crate::failure::{Failure, quote};
 use crate::id::parse_id;
 use crate::meaning::{self, Kind};
 
 const DEFAULT_PAGE: usize = 100;
-/// Of each purge's keys in a list. Asked for by its ID, a purge has them all.
-pub(super) const LISTED_KEY_BYTES: usize = 2 << 10;
 /// A larger number is of milliseconds.
 const MAX_UNIX_SECONDS: f64 = 1e11;
 
@@ -32,7 +30,7 @@ impl History {
             since_ms: search.since.as_deref().map(parse_time).transpose()?.unwrap_or(0),
             before: search.cursor.as_deref().map(cursor).transpose()?,
             limit,
-            key_bytes: LISTED_KEY_BYTES,
+            key_bytes: BRIEF_KEY_BYTES,
         };
         if let Some(text) = &search.id {
             return self.list_one(query.publisher, text).await;
@@ -64,7 +62,7 @@ impl History {
             None => self.publishers.current().iter().map(|one| &one.id).find(|id| is_issued(id)).cloned(),
         };
         let (publisher, id) = publisher.zip(parse_id(text)).ok_or(Failure::NO_SUCH_PURGE)?;
-        let found = self.find(&publisher, id, usize::MAX).await.ok_or(Failure::NotFound(
+        let found = self.find(&publisher, id).await.ok_or(Failure::NotFound(
             "that purge was saved, but its record has expired, was dropped, or is at intakes that did not answer",
         ))?;
         let kept_since_ms = found.record.spot.at_ms;
@@ -72,8 +70,12 @@ impl History {
     }
 
     pub(super) async fn page(&self, outcome: Outcome) -> Result<Listing, Failure> {
-        let done =
-            self.protocol.call(|machine, _| machine.core().done().clone()).await.ok_or(Failure::BUSY)?;
+        let done = self
+            .peers
+            .protocol
+            .call(|machine, _| machine.core().done().clone())
+            .await
+            .ok_or(Failure::BUSY)?;
         let entry = |Found { record, matches, done_ms }| {
             let (id, request) = (record.spot.id(), record.request);
             Entry {

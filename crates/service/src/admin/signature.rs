@@ -10,6 +10,7 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
 use crate::Secrets;
 use crate::secrets::random_bytes;
@@ -63,6 +64,16 @@ impl Verifier {
         let too_large = |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("the limit is {limit} bytes"));
         let body = to_bytes(body, limit).await.map_err(too_large)?;
         permit.covers(&body).then_some(body).ok_or_else(refusal)
+    }
+
+    /// For a short question or command.
+    pub async fn signed_json<T: DeserializeOwned>(
+        &self,
+        headers: &HeaderMap,
+        body: Body,
+    ) -> Result<T, (StatusCode, String)> {
+        serde_json::from_slice(&self.signed_body(headers, body, 1 << 20).await?)
+            .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
     }
 
     /// Needs only the header, so a stranger's body is never read.

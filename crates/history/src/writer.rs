@@ -1,0 +1,244 @@
+//! The thread that writes the file. Purges never wait for it, and go on if it fails.
+
+use std::fs;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rusqlite::ErrorCode;
+use tokio::sync::{oneshot, watch};
+
+use crate::eviction::Eviction;
+use crate::packer::Packer;
+use crate::record::wall_ms;
+use crate::records::Records;
+use crate::row::{Cursor, Gap, Range, Row, Rows, owner};
+use crate::store::{FILE_NAME, Store};
+
+/// The longest that a record waits to be written. The first after a pause does not wait.
+/// A commit and its copy cost as much as a dozen requests do.
+const WRITE_INTERVAL: Duration = Duration::from_millis(100);
+/// Nor do so many bytes, which are then still in the processor's cache.
+pub(crate) const BATCH_BYTES: usize = 1 << 20;
+const EVICTION_INTERVAL: Duration = Duration::from_millis(20);
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// For records that wait for a slow disk, and again for those that wait to be filed.
+pub(crate) const MEMORY_BYTES: usize = 64 << 20;
+/// Of the room that the disk would have without the history, it leaves all but one part in this many.
+const DISK_SHARE: u64 = 8;
+const LEAST_CAP_BYTES: u64 = 1 << 20;
+
+pub struct Options {
+    pub folder: PathBuf,
+    /// The intake's index.
+    pub stream: u8,
+    /// Tells this run from any other.
+    pub random: u64,
+    pub retention: Duration,
+    pub max_disk_bytes: u64,
+}
+
+/// What the thread shares with the [`crate::Recorder`].
+pub(crate) struct Shared {
+    pub options: Options,
+    /// The present run.
+    pub run: AtomicU64,
+    pub queue: Mutex<Queue>,
+    /// Times, each with how far the intake's own stream was done by then.
+    pub done: Mutex<Vec<(u64, u64)>>,
+    /// Idle connections to this run's file. Opening one costs more than most reads do.
+    pub readers: Mutex<Vec<Store>>,
+    /// How far the file has come in each source.
+    pub written: watch::Sender<Vec<Cursor>>,
+    pub expired_ms: AtomicU64,
+    pub disk_bytes: AtomicU64,
+    pub failures: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    pub records: Records,
+    /// When records were lost.
+    pub lost_ms: Option<Range>,
+    pub copied: Vec<Rows>,
+    /// Each is told when all before it has been written, or is dropped if that failed.
+    pub waiters: Vec<oneshot::Sender<()>>,
+    /// Whether they wait for every record, and not only for their copied rows.
+    pub is_urgent: bool,
+    pub saw_damage: bool,
+    pub is_idle: bool,
+    pub is_ending: bool,
+}
+
+impl Queue {
+    pub fn lose(&mut self, times_ms: Range) {
+        self.lost_ms =
+            Some(self.lost_ms.unwrap_or(times_ms).including(times_ms.first).including(times_ms.last));
+    }
+}
+
+struct Writer {
+    shared: Arc<Shared>,
+    packer: Packer,
+    store: Option<Store>,
+    eviction: Eviction,
+    cap: u64,
+    /// By both clocks.
+    started: (Instant, u64),
+    next_upkeep: Instant,
+    is_evicting: bool,
+    is_failing: bool,
+}
+
+pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
+    let packer = Packer::new(wall_ms(), options.random, options.stream);
+    let (queue, done, readers, written, expired_ms, disk_bytes, failures) = Default::default();
+    let run = packer.run().0.into();
+    let shared =
+        Arc::new(Shared { options, run, queue, done, readers, written, expired_ms, disk_bytes, failures });
+    let writer = Writer {
+        shared: Arc::clone(&shared),
+        packer,
+        store: None,
+        eviction: Eviction::default(),
+        cap: shared.options.max_disk_bytes,
+        started: (Instant::now(), wall_ms()),
+        next_upkeep: Instant::now(),
+        is_evicting: false,
+        is_failing: false,
+    };
+    let handle = thread::Builder::new().name("history".into()).spawn(move || writer.run())?;
+    Ok((shared, handle.thread().clone()))
+}
+
+impl Writer {
+    fn run(mut self) {
+        let mut spare = Records::default();
+        loop {
+            let Queue { mut records, lost_ms, copied, waiters, is_urgent, saw_damage, is_ending, .. } = {
+                let mut queue = self.shared.queue.lock();
+                let (is_idle, is_ending) = (queue.records.is_empty(), queue.is_ending);
+                std::mem::replace(
+                    &mut *queue,
+                    Queue { records: spare, is_idle, is_ending, ..Queue::default() },
+                )
+            };
+            if saw_damage {
+                self.begin_again("is damaged");
+            }
+            records.iter().for_each(|(spot, publisher, encoded)| self.packer.add(spot, publisher, encoded));
+            records.clear(4 * BATCH_BYTES);
+            spare = records;
+            let done = std::mem::take(&mut *self.shared.done.lock());
+            done.into_iter().for_each(|(at_ms, position)| self.packer.add_done(at_ms, position));
+            let now_ms = wall_ms();
+            let rows = match is_ending {
+                true => self.packer.end(now_ms),
+                false => self.packer.take_rows(now_ms, MEMORY_BYTES.min(self.cap as usize / 8), is_urgent),
+            };
+            if self.commit(rows, lost_ms, copied) {
+                waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+            }
+            if is_ending {
+                return;
+            }
+            thread::park_timeout(if self.is_evicting { EVICTION_INTERVAL } else { WRITE_INTERVAL });
+        }
+    }
+
+    /// Returns whether it succeeded. If not, the loss is noted by the next commit that does.
+    fn commit(&mut self, rows: Vec<Row>, lost_ms: Option<Range>, copied: Vec<Rows>) -> bool {
+        let gaps = lost_ms.map(|times_ms| Gap { owner: owner::TAIL.into(), times_ms });
+        let own = Rows { rows, gaps: gaps.into_iter().collect() };
+        let outcome = self.write([&own].into_iter().chain(&copied));
+        if let Err(error) = &outcome {
+            let mut queue = self.shared.queue.lock();
+            let lost = own.rows.iter().filter(|row| owner::has_records(&row.owner));
+            lost.map(|row| row.times_ms).chain(lost_ms).for_each(|times_ms| queue.lose(times_ms));
+            drop(queue);
+            self.packer.put_back(own.rows.into_iter().filter(|row| row.owner == owner::START));
+            self.shared.failures.fetch_add(1, Relaxed);
+            self.recover(error);
+        }
+        self.is_failing = outcome.is_err();
+        outcome.is_ok()
+    }
+
+    fn write<'a>(&mut self, batches: impl Iterator<Item = &'a Rows>) -> Result<()> {
+        let Options { folder, retention, max_disk_bytes, .. } = &self.shared.options;
+        let store = match &mut self.store {
+            Some(store) => store,
+            none => {
+                // URLs can hold secrets.
+                fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+                none.insert(Store::open(folder)?)
+            }
+        };
+        let is_upkeep_due = Instant::now() >= self.next_upkeep;
+        if is_upkeep_due {
+            self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
+            // A wall clock that leaps ahead must not expire everything.
+            let now_ms = wall_ms().min(self.started.1 + self.started.0.elapsed().as_millis() as u64);
+            self.shared.expired_ms.store(now_ms.saturating_sub(retention.as_millis() as u64), Relaxed);
+            let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
+            let share = (disk.f_bavail * disk.f_frsize + file) / DISK_SHARE;
+            self.cap = share.min(*max_disk_bytes).max(LEAST_CAP_BYTES);
+            self.shared.disk_bytes.store(file, Relaxed);
+            store.expire(self.shared.expired_ms.load(Relaxed))?;
+        }
+        let mut batches = batches.filter(|batch| !batch.is_empty() || !batch.gaps.is_empty()).peekable();
+        if is_upkeep_due || self.is_evicting || batches.peek().is_some() {
+            self.is_evicting = self.eviction.step(store, self.cap)?;
+        }
+        if batches.peek().is_some() {
+            store.commit(batches)?;
+            self.shared.written.send_replace(store.cursors()?);
+        }
+        Ok(())
+    }
+
+    fn recover(&mut self, error: &anyhow::Error) {
+        if is_damage(error) {
+            self.begin_again("is damaged");
+        } else if code(error) == Some(ErrorCode::DiskFull)
+            && self.shared.disk_bytes.load(Relaxed) > LEAST_CAP_BYTES
+        {
+            // Even deleting rows needs room, and the log comes first.
+            self.begin_again("is on a full disk");
+        } else if !self.is_failing {
+            let (folder, error) = (self.shared.options.folder.display(), format!("{error:#}"));
+            tracing::error!(%folder, error, "cannot write the history of purges; purges go on");
+        }
+    }
+
+    fn begin_again(&mut self, cause: &str) {
+        let folder = &self.shared.options.folder;
+        tracing::error!(folder = %folder.display(), "the history of purges {cause}, so it is deleted and copied afresh");
+        self.store = None;
+        self.shared.disk_bytes.store(0, Relaxed);
+        self.shared.written.send_replace(Vec::new());
+        for suffix in ["", "-wal", "-shm"] {
+            _ = fs::remove_file(folder.join(format!("{FILE_NAME}{suffix}")));
+        }
+        // Only the copy has what this run has written so far, so what follows must be a new run.
+        self.packer = Packer::new(wall_ms(), self.shared.options.random, self.shared.options.stream);
+        let mut readers = self.shared.readers.lock();
+        readers.clear();
+        self.shared.run.store(self.packer.run().0, Relaxed);
+    }
+}
+
+fn code(error: &anyhow::Error) -> Option<ErrorCode> {
+    error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code)
+}
+
+pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
+    matches!(code(error), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+        || error.is::<lz4_flex::block::DecompressError>()
+}

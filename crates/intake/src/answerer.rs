@@ -1,0 +1,52 @@
+//! Answers the other intakes' questions, and this one's own.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use larkspur_history::Recorder;
+use larkspur_service::Calls;
+use postcard::to_stdvec;
+use tokio::sync::Mutex;
+
+use crate::census::counts::Census;
+use crate::peers::Question;
+
+/// Searches take one core at most, and single purges another, so that purging keeps the rest.
+struct Answerer {
+    recorder: Recorder,
+    census: Arc<Census>,
+    searching: Mutex<()>,
+    finding: Mutex<()>,
+}
+
+pub fn start(calls: &Calls, recorder: Recorder, census: Arc<Census>) {
+    let answerer = Arc::new(Answerer { recorder, census, searching: ().into(), finding: ().into() });
+    calls.answer_with(move |question| {
+        let answerer = Arc::clone(&answerer);
+        async move { answerer.answer(&question).await.unwrap_or_default() }
+    });
+}
+
+impl Answerer {
+    async fn answer(&self, question: &[u8]) -> Result<Vec<u8>> {
+        Ok(match postcard::from_bytes(question)? {
+            Question::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
+            Question::Census => to_stdvec(&self.census.counts())?,
+            Question::Search(query) => {
+                let _turn = self.searching.lock().await;
+                to_stdvec(&self.recorder.search(query).await?)?
+            }
+            Question::Find { publisher, id } => {
+                let _turn = self.finding.lock().await;
+                to_stdvec(&self.recorder.find(publisher, id.id()).await?)?
+            }
+            Question::Brief { publisher, id } => match self.recorder.recent(&publisher, id.id()) {
+                None => {
+                    let _turn = self.finding.lock().await;
+                    to_stdvec(&self.recorder.brief(publisher, id.id()).await?)?
+                }
+                recent => to_stdvec(&recent)?,
+            },
+        })
+    }
+}

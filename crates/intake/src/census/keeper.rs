@@ -1,0 +1,53 @@
+//! Copies and saves the census, and lets an operator lower a count.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::body::Body;
+use axum::routing::post;
+use axum::{Json, Router};
+use http::{HeaderMap, StatusCode};
+use larkspur_service::Verifier;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::counts::Census;
+use crate::peers::{Peers, Question, SHORT_PATIENCE};
+
+pub const FORGET_PATH: &str = "/forget";
+const INTERVAL: Duration = Duration::from_secs(1);
+
+/// Takes one other intake's counts in turn, and saves them with its own.
+pub async fn keep(census: Arc<Census>, peers: Peers) {
+    let mut is_failing = false;
+    for turn in 1.. {
+        if let Ok(address) = peers.address(peers.after(peers.own, turn)).await
+            && let Some(counts) = peers.ask(address, &Question::Census, SHORT_PATIENCE).await
+        {
+            census.merge(counts);
+        }
+        let failure = save(&census).await.err();
+        if let Some(error) = failure.as_ref().filter(|_| !is_failing) {
+            tracing::warn!(error = format!("{error:#}"), "cannot save the count of servers; it tries again");
+        }
+        is_failing = failure.is_some();
+        sleep(INTERVAL).await;
+    }
+}
+
+async fn save(census: &Arc<Census>) -> Result<()> {
+    let census = Arc::clone(census);
+    spawn_blocking(move || census.save()).await?
+}
+
+/// For the admin port.
+pub fn routes(census: Arc<Census>, verifier: Arc<Verifier>) -> Router {
+    let forget = async move |headers: HeaderMap, body: Body| {
+        let city: String = verifier.signed_json(&headers, body).await?;
+        let city = census.forget(&city).map_err(|error| (StatusCode::CONFLICT, error.to_string()))?;
+        save(&census).await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
+        Ok::<_, (StatusCode, String)>(Json(city))
+    };
+    Router::new().route(FORGET_PATH, post(forget))
+}

@@ -1,0 +1,7 @@
+//! How many servers each city should have: the most that it has had at once.
+//!
+//! Heads and intakes forget whoever is gone when they restart, and an outage would then look like a smaller
+//! fleet. So `keeper` saves the `counts` on disk, and copies them from the other intakes. Only an operator lowers one.
+
+pub mod counts;
+pub mod keeper;

@@ -1,0 +1,59 @@
+//! Brings the outcome of each submission back to its HTTP thread, which records it in the history and wakes the request.
+//!
+//! One commit settles many requests, so they share one wake-up. A request's memory never leaves its thread.
+
+use larkspur_history::{Recorder, Request};
+use larkspur_protocol::{PurgeId, Refusal};
+use tokio::sync::{mpsc, oneshot};
+
+/// So many requests' memory is still in the processor's cache when they are woken.
+const BATCH: usize = 256;
+
+type Outcome = Result<PurgeId, Refusal>;
+type Settled = (Outcome, Box<Waiter>);
+
+struct Waiter {
+    request: Option<Request>,
+    reply: oneshot::Sender<(Outcome, Option<Request>)>,
+}
+
+/// One HTTP thread's. Admission bounds how many wait.
+pub struct Outcomes(mpsc::UnboundedSender<Settled>);
+
+/// Goes to the protocol thread with a submission.
+pub struct Ticket(mpsc::UnboundedSender<Settled>, Box<Waiter>);
+
+impl Outcomes {
+    /// The future must run on the HTTP thread. It ends once this and every ticket have gone.
+    pub fn new(recorder: Recorder) -> (Self, impl Future<Output = ()>) {
+        let (sender, mut receiver) = mpsc::unbounded_channel::<Settled>();
+        let deliver = async move {
+            let mut batch = Vec::new();
+            while receiver.recv_many(&mut batch, BATCH).await > 0 {
+                // Here, and not in the request's handler, which is dropped if its sender hangs up.
+                recorder.record(
+                    batch.iter().filter_map(|(outcome, waiter)| outcome.ok().zip(waiter.request.as_ref())),
+                );
+                for (outcome, waiter) in batch.drain(..) {
+                    _ = waiter.reply.send((outcome, waiter.request));
+                }
+            }
+        };
+        (Self(sender), deliver)
+    }
+
+    /// The request is recorded if it is saved, and comes back with the outcome.
+    pub fn ticket(
+        &self,
+        request: Option<Request>,
+    ) -> (Ticket, oneshot::Receiver<(Outcome, Option<Request>)>) {
+        let (reply, outcome) = oneshot::channel();
+        (Ticket(self.0.clone(), Box::new(Waiter { request, reply })), outcome)
+    }
+}
+
+impl Ticket {
+    pub fn settle(self, outcome: Outcome) {
+        _ = self.0.send((outcome, self.1));
+    }
+}

@@ -1,0 +1,73 @@
+//! What intakes ask each other outside the protocol, and how.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkspur_history::{Query, Spot, Wanted};
+use larkspur_protocol::PeerStatus;
+use larkspur_runtime::Protocol;
+use larkspur_service::Calls;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::Failure;
+use crate::machine::IntakeMachine;
+
+/// For an intake that is thought to be down, and for a receipt, which must not wait long for its history.
+pub const SHORT_PATIENCE: Duration = Duration::from_millis(700);
+
+/// In postcard. A later release may add variants, which an earlier one answers with nothing.
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    Rows(Wanted),
+    Search(Query),
+    /// One purge, with all its keys.
+    Find {
+        publisher: String,
+        id: Spot,
+    },
+    Census,
+    /// One purge, as a receipt shows it.
+    Brief {
+        publisher: String,
+        id: Spot,
+    },
+}
+
+#[derive(Clone)]
+pub struct Peers {
+    pub calls: Calls,
+    pub protocol: Protocol<IntakeMachine>,
+    /// This intake's index, and how many intakes there are.
+    pub own: u8,
+    pub count: usize,
+}
+
+impl Peers {
+    /// The list of intakes is a ring.
+    pub fn after(&self, intake: u8, steps: usize) -> u8 {
+        ((usize::from(intake) + steps) % self.count) as u8
+    }
+
+    pub async fn statuses(&self) -> Result<Vec<PeerStatus>, Failure> {
+        self.protocol.call(|machine, now| machine.core().status(now).intakes).await.ok_or(Failure::BUSY)
+    }
+
+    /// Where an intake is now.
+    pub async fn address(&self, intake: u8) -> Result<SocketAddr, Failure> {
+        Ok(self.statuses().await?[usize::from(intake)].address)
+    }
+
+    pub fn is_up(&self, index: u8, intake: &PeerStatus) -> bool {
+        index == self.own || intake.is_heard()
+    }
+
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        to: SocketAddr,
+        question: &Question,
+        patience: Duration,
+    ) -> Option<T> {
+        postcard::from_bytes(&self.calls.call(to, postcard::to_stdvec(question).ok()?, patience).await?).ok()
+    }
+}
