@@ -110,13 +110,20 @@ impl<'a> Order<'a> {
     ) -> Result<Purges, Failure> {
         let mut text = KeyList::with_capacity(self.keys.iter().map(|(_, key)| key.len() + 2).sum());
         let mut purges = Vec::with_capacity(self.size());
+        // A batch nearly always has one host.
+        let mut owned = None;
         for (index, (kind, key)) in self.keys.iter().enumerate() {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
                 tokio::task::yield_now().await;
             }
             let (parsed, before) = (Parsed::new(*kind, key)?, purges.len());
             let mut push = |key: &Parsed| {
-                if key.host().is_none_or(|host| publishers.is_owner(publisher, host)) {
+                if let Some(host) = key.host()
+                    && owned.as_ref() != Some(host)
+                {
+                    owned = publishers.is_owner(publisher, host).then(|| host.clone());
+                }
+                if key.host().is_none() || owned.is_some() {
                     purges.push(Purge::new(key.fingerprint(&keys), self.soft));
                     key.write(&mut text);
                 }

@@ -13,7 +13,11 @@ pub struct Host(SmallVec<[u8; 48]>);
 impl Host {
     /// Takes `name` or `name:port`, as in a `Host` header. The name may be international.
     pub fn parse(authority: impl AsRef<[u8]>) -> Result<Self, KeyError> {
-        let name = without_port(authority.as_ref().trim_ascii())?;
+        let authority = authority.as_ref();
+        if is_in_its_spelling(authority) {
+            return Ok(Self(SmallVec::from_slice(authority)));
+        }
+        let name = without_port(authority.trim_ascii())?;
         if name.is_empty() {
             return Err(KeyError::NoHost);
         }
@@ -70,6 +74,15 @@ impl Host {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+}
+
+/// Nearly every host is, and one pass with no early exit shows it.
+fn is_in_its_spelling(name: &[u8]) -> bool {
+    let is_kept =
+        |byte: u8| byte.is_ascii_lowercase() | byte.is_ascii_digit() | (byte == b'-') | (byte == b'.');
+    (1..=MAX_HOST_BYTES).contains(&name.len())
+        && !name.ends_with(b".")
+        && name.iter().fold(true, |all, &byte| all & is_kept(byte))
 }
 
 fn is_plain(name: &[u8]) -> bool {

@@ -1,5 +1,7 @@
 //! The things that a purge can name. Intakes and edges both build them here, so they always agree.
 
+use memchr::{memchr, memchr3, memrchr};
+
 use crate::Host;
 use crate::limits::{KeyError, MAX_PREFIX_DEPTH, MAX_SPELLING_BYTES};
 use crate::spelling::{self, Buffer};
@@ -29,8 +31,8 @@ impl Url {
 
     /// Takes a request's host, and its path and query as they were sent.
     pub fn from_request(host: Host, target: impl AsRef<[u8]>) -> Self {
-        let (target, _fragment) = split_before(target.as_ref(), b"#");
-        let (path, query) = split_before(target, b"?");
+        let (target, _fragment) = split_before(target.as_ref(), b'#');
+        let (path, query) = split_before(target, b'?');
         let mut target = spelling::path(path);
         let path_bytes = target.len();
         if let Some(query) = query.strip_prefix(b"?") {
@@ -153,8 +155,13 @@ fn refuse_controls(bytes: &[u8]) -> Result<(), KeyError> {
     if found { Err(KeyError::ControlCharacter) } else { Ok(()) }
 }
 
-fn split_before<'a>(bytes: &'a [u8], delimiters: &[u8]) -> (&'a [u8], &'a [u8]) {
-    bytes.split_at(bytes.iter().position(|byte| delimiters.contains(byte)).unwrap_or(bytes.len()))
+fn split_before(bytes: &[u8], delimiter: u8) -> (&[u8], &[u8]) {
+    bytes.split_at(memchr(delimiter, bytes).unwrap_or(bytes.len()))
+}
+
+/// Splits where a scheme or an authority ends.
+fn split_part(bytes: &[u8]) -> (&[u8], &[u8]) {
+    bytes.split_at(memchr3(b'/', b'?', b'#', bytes).unwrap_or(bytes.len()))
 }
 
 fn split_host(url: &[u8]) -> Result<(Host, &[u8]), KeyError> {
@@ -168,7 +175,7 @@ fn split_authority(url: &[u8]) -> Result<(&[u8], &[u8]), KeyError> {
     }
     let url = url.trim_ascii();
     refuse_controls(url)?;
-    let (scheme, rest) = split_before(url, b"/?#");
+    let (scheme, rest) = split_part(url);
     let is_web = scheme.eq_ignore_ascii_case(b"https:") || scheme.eq_ignore_ascii_case(b"http:");
     let has_other_scheme = !is_web && scheme.ends_with(b":");
     let url = match rest.strip_prefix(b"//") {
@@ -177,7 +184,7 @@ fn split_authority(url: &[u8]) -> Result<(&[u8], &[u8]), KeyError> {
         None if is_web => return Err(KeyError::NoHost),
         _ => url,
     };
-    let (authority, target) = split_before(url, b"/?#");
-    let after_user = authority.iter().rposition(|&byte| byte == b'@').map_or(0, |at| at + 1);
+    let (authority, target) = split_part(url);
+    let after_user = memrchr(b'@', authority).map_or(0, |at| at + 1);
     Ok((&authority[after_user..], target))
 }

@@ -48,6 +48,12 @@ fn hex_pair(bytes: &[u8]) -> Option<u8> {
 
 /// Decodes escapes and resolves dot segments. The result starts with a slash.
 pub(crate) fn path(raw: &[u8]) -> Buffer {
+    // With no early exit, the compiler checks many bytes at once.
+    let is_odd =
+        |(&before, &byte): (&u8, &u8)| (byte == b'%') | !byte.is_ascii() | (before == b'/') & (byte == b'.');
+    if raw.starts_with(b"/") && !raw.iter().zip(&raw[1..]).fold(false, |found, pair| found | is_odd(pair)) {
+        return Buffer::from_slice(raw);
+    }
     let mut out = Buffer::new();
     let mut ends_in_dots = false;
     for segment in raw.strip_prefix(b"/").unwrap_or(raw).split(|&byte| byte == b'/') {
