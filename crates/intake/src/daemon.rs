@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use larkspur_history::Recorder;
 use larkspur_keys::Fingerprinter;
 use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
-use larkspur_service::{Admin, CancellationToken, Config, Installer, Node, TlsFiles, http};
+use larkspur_service::{Admin, CancellationToken, Config, Installer, Node, TlsFiles, http, workers};
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::admission::Admission;
@@ -49,8 +51,7 @@ pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result
     // It holds the hashes of tokens.
     std::fs::set_permissions(&table_path, Permissions::from_mode(0o700))
         .with_context(|| format!("cannot make {} private", table_path.display()))?;
-    config
-        .runtime()?
+    workers::runtime()?
         .block_on(async { Daemon::start(config, seams, folder, table_folder, trust_disks)?.stopped().await })
 }
 
@@ -60,14 +61,15 @@ pub struct Daemon {
     /// Where it takes purges.
     pub address: SocketAddr,
     pub shutdown: CancellationToken,
-    serving: JoinHandle<()>,
-    delivering: JoinHandle<()>,
+    /// One of each for each HTTP thread.
+    serving: Vec<JoinHandle<()>>,
+    delivering: Vec<JoinHandle<()>>,
     protocol: Protocol<IntakeMachine>,
     recorder: Recorder,
 }
 
 impl Daemon {
-    /// Needs a tokio runtime. For `trust_disks`, see [`IntakeConfig::trust_disks`].
+    /// Needs a tokio runtime, for all but the publishers' port. For `trust_disks`, see [`IntakeConfig::trust_disks`].
     pub fn start(
         config: &Config<Settings>,
         seams: Seams,
@@ -85,8 +87,8 @@ impl Daemon {
         let (log, stored) = open_log(storage, settings, intake_config, &node)?;
         let started_empty = table_storage.list()?.is_empty();
         let (store, stored_table) = open_table(table_storage, settings)?;
-        let listener = http::listen(settings.listen)?;
-        let address = listener.local_addr()?;
+        let listeners = workers::listen(settings.listen, &workers::start(config.http_threads()?)?)?;
+        let address = listeners[0].1.local_addr()?;
         if trust_disks {
             tracing::warn!("--trust-disks is on: if a disk is old or empty, acknowledged purges may be lost");
         }
@@ -107,38 +109,47 @@ impl Daemon {
         tokio::spawn(
             protocol.stopped().run_until_cancelled_owned(keeper::keep(Arc::clone(&census), peers.clone())),
         );
-        let (outcomes, deliver) = Outcomes::new(recorder.clone());
-        let delivering = tokio::spawn(deliver);
-        let service = Arc::new(Service {
-            history: History::start(recorder.clone(), &node, &peers, cities),
-            outcomes,
-            limits: limits.clone(),
-            capacity: crate::http::capacity(&limits),
-            names: settings.parsed_names()?,
-            trouble: Default::default(),
-            reports_arrival: config.lab.is_some(),
-            clock: node.clock.clone(),
-            publishers: node.publishers.clone(),
-            confirmation: Arc::clone(&confirmation),
-            fingerprinter: Fingerprinter::new(node.fingerprint_key),
-            ids: IdKey::derive(&node.fingerprint_key),
-            admission: Admission::new(&limits, node.clock.clone()),
-            protocol: protocol.clone(),
-            waiters: Arc::clone(&waiters),
-            metrics: Metrics::register(&mut node.registry),
-            shutdown: node.shutdown.clone(),
-        });
+        let history = History::start(recorder.clone(), &node, &peers, cities);
+        let (capacity, trouble, names) =
+            (crate::http::capacity(&limits), Arc::default(), settings.parsed_names()?);
+        let admission = Arc::new(Admission::new(&limits, node.clock.clone()));
+        let metrics = Arc::new(Metrics::register(&mut node.registry));
+        let (mut services, mut delivering) = (Vec::new(), Vec::new());
+        for (worker, _) in &listeners {
+            let (outcomes, deliver) = Outcomes::new(recorder.clone());
+            delivering.push(worker.spawn(deliver));
+            services.push(Arc::new(Service {
+                history: Arc::clone(&history),
+                outcomes,
+                limits: limits.clone(),
+                capacity: Arc::clone(&capacity),
+                names: names.clone(),
+                trouble: Arc::clone(&trouble),
+                reports_arrival: config.lab.is_some(),
+                clock: node.clock.clone(),
+                publishers: node.publishers.clone(),
+                confirmation: Arc::clone(&confirmation),
+                fingerprinter: Fingerprinter::new(node.fingerprint_key),
+                ids: IdKey::derive(&node.fingerprint_key),
+                admission: Arc::clone(&admission),
+                protocol: protocol.clone(),
+                waiters: Arc::clone(&waiters),
+                metrics: Arc::clone(&metrics),
+                shutdown: node.shutdown.clone(),
+            }));
+        }
+        let (service, shutdown) = (&services[0], node.shutdown.clone());
         let (reader, failure) = (log.reader(), DiskFailure::default());
         let disk = Disk::start(log, store, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
         let intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
-        tokio::spawn(sample_metrics(Arc::clone(&service), reader.clone()));
+        tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
         let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
         let results = protocol.clone();
         let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
-        let admin = take_changes(config, intake_config, &node, &service, started_empty);
+        let admin = take_changes(config, intake_config, &node, service, started_empty);
         let routes = admin.routes.merge(keeper::routes(Arc::clone(&census), Arc::clone(&node.verifier)));
         let admin = Admin { details, routes, ..admin };
         node.run_with(
@@ -149,29 +160,38 @@ impl Daemon {
                 table,
                 (recorder.clone(), node.calls.clone(), census),
                 waiters,
-                Arc::clone(&service.admission.allowance),
+                Arc::clone(&admission.allowance),
                 node.clock.now(),
             ),
             admin,
         )?;
 
         tracing::info!(%address, tls = tls.is_some(), "listening for purges");
-        let (limits, capacity) = (crate::http::limits(&limits), Arc::clone(&service.capacity));
-        let shutdown = service.shutdown.clone();
-        let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
-        let serving = tokio::spawn(http::accept(listener, tls, limits, capacity, shutdown.clone(), serve));
+        let limits = crate::http::limits(&limits);
+        let start = |((worker, listener), service): ((Handle, _), Arc<Service>)| {
+            let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
+            worker.spawn(http::accept(
+                listener,
+                tls.clone(),
+                limits,
+                Arc::clone(&capacity),
+                shutdown.clone(),
+                serve,
+            ))
+        };
+        let serving = listeners.into_iter().zip(services).map(start).collect();
         Ok(Self { address, shutdown, serving, delivering, protocol, recorder })
     }
 
     /// Ends after a shutdown. The protocol runs on until the requests in progress have had their answers,
     /// and heads have turned to other intakes.
     pub async fn stopped(self) -> Result<()> {
-        self.serving.await?;
+        try_join_all(self.serving).await?;
         while self.protocol.call(IntakeMachine::hand_over).await == Some(false) {
             tokio::time::sleep(HAND_OVER_POLL).await;
         }
         self.protocol.stop().await;
-        self.delivering.await?;
+        try_join_all(self.delivering).await?;
         // It has logged any failure.
         _ = self.recorder.end().await;
         tracing::info!("stopped");

@@ -40,6 +40,9 @@ const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A vendor's header lists fewer of a request's keys than a native reply does.
 const HEADER_KEY_BYTES: usize = 512;
 
+/// When the protocol was last asked why it is not ready, and its answer.
+type Trouble = Option<(Time, Option<&'static str>)>;
+
 pub struct Acknowledged {
     pub id: PurgeId,
     /// The ID as publishers see it.
@@ -47,25 +50,25 @@ pub struct Acknowledged {
     pub understood: Understood,
 }
 
+/// One HTTP thread's. All but `outcomes` is shared with the other threads.
 pub struct Service {
     pub limits: Limits,
     pub capacity: Arc<Capacity>,
     pub reports_arrival: bool,
     /// As in [`crate::Settings::names`].
     pub names: Vec<Host>,
-    /// When the protocol was last asked why it is not ready, and its answer.
-    pub trouble: Mutex<Option<(Time, Option<&'static str>)>>,
+    pub trouble: Arc<Mutex<Trouble>>,
     pub clock: Clock,
     pub publishers: LivePublishers,
     pub confirmation: Arc<Confirmation>,
     pub fingerprinter: Fingerprinter,
     pub ids: IdKey,
-    pub admission: Admission,
+    pub admission: Arc<Admission>,
     pub protocol: Protocol<IntakeMachine>,
     pub outcomes: Outcomes,
     pub waiters: Arc<Waiters>,
     pub history: Arc<History>,
-    pub metrics: Metrics,
+    pub metrics: Arc<Metrics>,
     pub shutdown: CancellationToken,
 }
 

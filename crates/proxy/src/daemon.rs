@@ -6,9 +6,10 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_agent::Agent;
 use larkspur_runtime::Seams;
-use larkspur_service::{Admin, Config, TlsFiles};
+use larkspur_service::{Admin, Config, TlsFiles, workers};
+use tokio::runtime::Handle;
 
-use crate::{Proxy, Settings, workers};
+use crate::{Proxy, Settings};
 
 /// Runs an edge until SIGINT or SIGTERM.
 pub fn run(config: &Config<Settings>, seams: Seams) -> Result<()> {
@@ -19,7 +20,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     let settings = &config.role;
     let mut agent = Agent::open(config, seams)?;
     let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
-    let workers = workers::start(config.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
+    let workers = [vec![Handle::current()], workers::start(config.http_threads()? - 1)?].concat();
     let mut ports = vec![(workers::listen(settings.listen, &workers).context("for `listen`")?, tls)];
     if let Some(address) = settings.plain_address() {
         ports.push((workers::listen(address, &workers).context("for `plain_listen`")?, None));

@@ -25,7 +25,6 @@ mod settings;
 mod shares;
 mod shields;
 mod state;
-mod workers;
 
 pub use daemon::run;
 pub use settings::{Listen, Settings};

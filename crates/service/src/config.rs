@@ -8,7 +8,6 @@ use anyhow::{Context, Result, bail, ensure};
 use larkspur_protocol::{MAX_CITY_NAME_BYTES, MAX_INTAKES, Tuning};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::{IntakeEntry, files};
 
@@ -162,13 +161,8 @@ impl<S: RoleSettings> Config<S> {
         self.intakes.iter().position(|intake| intake.city == self.city).map(|index| index as u8)
     }
 
-    /// The runtime for HTTP. With one thread, that thread is the caller of `block_on`.
-    pub fn runtime(&self) -> Result<Runtime> {
-        let threads =
-            self.threads.map_or_else(|| std::thread::available_parallelism().map(NonZeroUsize::get), Ok)?;
-        let mut builder =
-            if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-        Ok(builder.worker_threads(threads).thread_name("http").enable_all().build()?)
+    pub fn http_threads(&self) -> Result<usize> {
+        Ok(self.threads.map_or_else(|| std::thread::available_parallelism().map(NonZeroUsize::get), Ok)?)
     }
 
     pub fn check(&self) -> Result<()> {

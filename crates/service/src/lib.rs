@@ -15,6 +15,7 @@ mod publishers;
 mod reload;
 mod secrets;
 pub mod tls;
+pub mod workers;
 
 pub use admin::{Admin, Status, Verifier, sign};
 pub use calls::Calls;

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use larkspur_service::http;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::http;
 
 /// Each origin's name may hold one while its servers are dead, and must not queue behind the others.
 const MAX_LOOKUP_THREADS: usize = 16_384;
@@ -14,11 +15,10 @@ pub fn runtime() -> Result<Runtime> {
     Ok(Builder::new_current_thread().max_blocking_threads(MAX_LOOKUP_THREADS).enable_all().build()?)
 }
 
-/// The caller's runtime is the first. The others last as long as the process, because a fetch begun on
-/// one may feed readers on any.
+/// They last as long as the process, because a task begun on one may serve connections on any.
 pub fn start(threads: usize) -> Result<Vec<Handle>> {
-    let mut workers = vec![Handle::current()];
-    for _ in 1..threads {
+    let mut workers = Vec::new();
+    for _ in 0..threads {
         let runtime = runtime()?;
         workers.push(runtime.handle().clone());
         std::thread::Builder::new()
@@ -30,7 +30,7 @@ pub fn start(threads: usize) -> Result<Vec<Handle>> {
 
 /// A listener on each worker.
 pub fn listen(address: SocketAddr, workers: &[Handle]) -> Result<Vec<(Handle, TcpListener)>> {
-    // A shared port would silently take half the readers of an edge that is already there. This one fails.
+    // A shared port would silently take half the clients of a daemon that is already there. This one fails.
     let address = http::listen(address)?.local_addr()?;
     let share = |worker: &Handle| {
         let _entered = worker.enter();

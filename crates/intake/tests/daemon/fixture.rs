@@ -11,7 +11,7 @@ use larkspur_service::{Config, IntakeEntry, Secrets, new_token, publishers_file}
 use larkspur_types::{Fingerprint, Purge, Time};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::wire::{PATIENCE, Reply, Wire, request};
 
@@ -67,7 +67,10 @@ impl Fixture {
         let secrets = Secrets::generate();
         secrets.write(&config.secrets).unwrap();
 
-        let (runtime, disk) = (config.runtime().unwrap(), MemoryDisk::default());
+        let (runtime, disk) = (
+            Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap(),
+            MemoryDisk::default(),
+        );
         let daemon = runtime
             .block_on(async {
                 Daemon::start(&config, Default::default(), disk.clone(), MemoryDisk::default(), trust_disks)

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::capacity::{Capacity, Need};
 use super::limits::Limits;
 
 /// One coarse timer for a connection is much cheaper than an exact one for each request.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Checks fall on multiples of this, so that idle connections wake a thread together, and not too many at once.
+const CHECK_GRID_MS: u128 = 100;
 /// When the server is crowded, a connection that is idle or slow with a head gives way after this long,
 const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 /// and one that takes none of its reply after this long.
@@ -92,8 +94,14 @@ impl Activity {
     /// Returns once the client has kept the connection waiting for too long.
     pub async fn overstayed(&self) {
         let (mut quiet, mut in_head) = (Duration::ZERO, Duration::ZERO);
+        let first = (Instant::now() + CHECK_INTERVAL - self.capacity.created)
+            .as_millis()
+            .next_multiple_of(CHECK_GRID_MS);
+        let mut checks =
+            interval_at(self.capacity.created + Duration::from_millis(first as u64), CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
-            sleep(CHECK_INTERVAL).await;
+            checks.tick().await;
             let mut state = self.state.lock();
             if std::mem::take(&mut state.has_advanced) || state.working > 0 {
                 (quiet, in_head) = (Duration::ZERO, Duration::ZERO);

@@ -4,8 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tokio::time::Instant;
+
 /// When it runs short, idle and slow connections give way. New ones wait in the kernel's backlog meanwhile.
 pub struct Capacity {
+    pub(super) created: Instant,
     max_connections: usize,
     max_bytes: AtomicUsize,
     connections: AtomicUsize,
@@ -23,6 +26,7 @@ pub(super) enum Need {
 impl Capacity {
     pub fn new(max_connections: usize, max_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
+            created: Instant::now(),
             max_connections,
             max_bytes: max_bytes.into(),
             connections: 0.into(),
