@@ -2,19 +2,19 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLockReadGuard};
 use std::time::Duration;
 use std::{fs, io};
 
-use arc_swap::{ArcSwapOption, Guard};
 use larkspur_clock::boot_time;
 use larkspur_gate::{Verdict, rule};
 use larkspur_keys::Host;
 use larkspur_types::Time;
 
 use crate::fetch::Fetch;
+use crate::per_core::PerCore;
 use crate::region::Region;
 use crate::stamp::Stamp;
 
@@ -24,7 +24,7 @@ const REOPEN_INTERVAL: Duration = Duration::from_millis(20);
 /// Follows whichever agent has the path. It has no threads, so it may be made before a fork.
 pub struct Gate {
     path: PathBuf,
-    region: ArcSwapOption<Region>,
+    region: PerCore<Option<Arc<Region>>>,
     next_look: AtomicU64,
     /// Tells this cache from others, even beside the same agent.
     pub(crate) id: u64,
@@ -48,20 +48,20 @@ impl Finding {
 
 impl Gate {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, region: ArcSwapOption::empty(), next_look: AtomicU64::new(0), id: fastrand::u64(..) }
+        Self { path, region: PerCore::default(), next_look: AtomicU64::new(0), id: fastrand::u64(..) }
     }
 
     /// Why the file cannot be used, for the cache's log.
     pub fn trouble(&self) -> Option<String> {
         let is_confirmed =
-            self.region.load().as_ref().is_some_and(|region| !region.confirmed_for(boot_time()).is_zero());
+            self.region.read().as_ref().is_some_and(|region| !region.confirmed_for(boot_time()).is_zero());
         let error = if is_confirmed { None } else { self.reopen().err() }?;
         Some(format!("cannot use {}: {error}", self.path.display()))
     }
 
     /// Copies as much of the edge's name as fits, and returns that length. There is none until an agent has run.
     pub fn name(&self, buffer: &mut [u8]) -> usize {
-        let region = self.region.load();
+        let region = self.region.read();
         let bytes = region.iter().flat_map(|region| &region.header().name).map(|byte| byte.load(Relaxed));
         buffer
             .iter_mut()
@@ -72,14 +72,14 @@ impl Gate {
 
     fn reopen(&self) -> io::Result<()> {
         let inode = fs::metadata(&self.path)?.ino();
-        if self.region.load().as_ref().is_none_or(|region| region.inode != inode) {
-            self.region.store(Some(Arc::new(Region::open(&self.path)?)));
+        if !self.region.all(|region| region.as_ref().is_some_and(|region| region.inode == inode)) {
+            self.region.replace(&Some(Arc::new(Region::open(&self.path)?)));
         }
         Ok(())
     }
 
-    pub(crate) fn region(&self, now: Time) -> Guard<Option<Arc<Region>>> {
-        let region = self.region.load();
+    pub(crate) fn region(&self, now: Time) -> RwLockReadGuard<'_, Option<Arc<Region>>> {
+        let region = self.region.read();
         // A confirmation that is new enough for any bound shows that this file's agent is alive.
         let least = [rule::shortening(Duration::ZERO)];
         if region.as_ref().is_some_and(|region| rule::covers(region.confirmed_for(now), least))
@@ -87,10 +87,11 @@ impl Gate {
         {
             return region;
         }
+        drop(region);
         // An old file stays safe: its agent's lease is honoured until it runs out.
         _ = self.reopen();
         self.next_look.store((now + REOPEN_INTERVAL).as_nanos(), Relaxed);
-        self.region.load()
+        self.region.read()
     }
 
     /// Call it before the origin request is sent.

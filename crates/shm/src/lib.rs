@@ -38,6 +38,7 @@ mod hosts;
 mod index;
 mod lineage;
 mod listing;
+mod per_core;
 mod recent;
 mod region;
 mod stamp;
