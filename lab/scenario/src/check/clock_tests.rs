@@ -143,15 +143,34 @@ fn a_slewed_server_is_held_to_the_speed_promise_and_a_wild_one_is_not() {
 
 #[test]
 fn a_racing_intake_may_end_a_receipt_early_only_if_it_is_the_only_one_and_hears_no_head() {
-    let alone = format!("fault='partition', sides=[['{INTAKE}'], ['rest']], at_ms=21000, for_ms=9000");
-    for (split, violations) in [(SPLIT, 1), (&alone, 0)] {
-        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
-        let mut story =
-            Story::with_intakes(&["washington"], settings, &[split, &rate(INTAKE, 9_000_000, 21, 22)]);
+    let alone = |at_ms, for_ms| {
+        format!("fault='partition', sides=[['{INTAKE}'], ['rest']], at_ms={at_ms}, for_ms={for_ms}")
+    };
+    let others = |fault| format!("{fault}, where='all', at_ms=21000, for_ms=9000");
+    let in_turn = "fault='partition', sides=[['eu'], ['rest']], at_ms=22000, for_ms=9000";
+    let cut_before =
+        format!("fault='partition', sides=[['{INTAKE}', 'eu'], ['rest']], at_ms=20500, for_ms=1500");
+    for (faults, violations) in [
+        (vec![alone(21_000, 450)], 0),
+        (vec![alone(21_000, 350)], 1),
+        (vec![others("fault='pause', role='edge'")], 0),
+        (vec![SPLIT.into()], 1),
+        (vec![SPLIT.into(), others("fault='loss', percent=90")], 0),
+        (vec![SPLIT.into(), others("fault='loss', percent=30")], 1),
+        (vec![SPLIT.into(), others("fault='delay', ms=20")], 1),
+        (vec![in_turn.into(), cut_before], 1),
+        // It has its heads back before its clock races, or loses them after the receipt.
+        (vec![alone(10_000, 10_000)], 1),
+        (vec![alone(24_500, 10_000)], 1),
+    ] {
+        let (settings, racing) =
+            ("seconds = 100\nload = [{purges_per_s = 1}]", rate(INTAKE, 9_000_000, 21, 22));
+        let faults: Vec<&str> = faults.iter().chain([&racing]).map(String::as_str).collect();
+        let mut story = Story::with_intakes(&["washington"], settings, &faults);
         let request = story.purge(INTAKE, 20.0).request;
         story.record.receipts.push(Receipt { request, done_us: Some(us(24.0)) });
         story.read(FAR, PAGE, 25.0, Hit, 1.0);
-        assert_eq!(story.verdict("receipt").1, violations, "{split}");
+        assert_eq!(story.verdict("receipt").1, violations, "{faults:?}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use larkspur_world::{NodeFault, Rates};
 
-use super::{Schedule, ScheduledFault, Standing, Timeline};
+use super::{Schedule, ScheduledFault, Standing};
 use crate::{Micros, SECOND};
 
 /// The most that Linux lets NTP slew a clock. A clock that errs by more is called wild.
@@ -12,9 +12,16 @@ const SLEW: f64 = 0.100_001;
 /// A server that is connected for this long after a purge's arrival gets it promptly. It also has a
 /// fresh reading of the intake's clock from this near to either end of an absence.
 const PROMPT_US: Micros = SECOND;
+/// An only intake trusts its own clock after 5 s on it without an answer. The last one can be a second old.
+const LONE_SILENCE_US: Micros = 4 * SECOND;
 
 pub(super) fn is_wild(ppm: f64) -> bool {
     ppm.abs() > SLEW * 1e6
+}
+
+/// How much a clock at this rate gains beyond what a slew could.
+fn wild_gain(rate: f64) -> f64 {
+    (rate / (1.0 + SLEW) - 1.0).max(0.0)
 }
 
 /// For each node.
@@ -64,13 +71,11 @@ impl Schedule {
         // Its former process may have been the grantor.
         let holder = holder.filter(|&node| !self.restarts_within(node, &span));
         let mut haste_us = 0.0;
-        let is_unheard = |server: &Timeline| server.worst(span.start, span.end) != Standing::Fair;
-        // A network's only intake has no second clock while it hears no head.
-        let lone_haste_us =
-            match self.links_to_lone_intake.as_ref().is_some_and(|it| it[1..].iter().all(is_unheard)) {
-                true => self.rates[0].integrate(span.clone(), |rate| (rate / (1.0 + SLEW) - 1.0).max(0.0)),
-                false => 0,
-            };
+        // A network's only intake has no second clock while it hears no head. Only then can its gain count.
+        let silences = self.lone_intake.absences().map(|silence| silence.start..silence.end.min(span.end));
+        let long = silences.filter(|silence| self.own_time_us(0, silence.clone()) >= LONE_SILENCE_US);
+        let alone_until_us = long.last().map_or(span.start, |silence| silence.end);
+        let lone_haste_us = self.rates[0].integrate(span.start..alone_until_us, wild_gain);
         while !span.is_empty() {
             let (mut fastest, mut second, mut until_us) = (1.0_f64, 1.0_f64, span.end);
             let others = self.rates.iter().enumerate().filter(|&(node, _)| Some(node) != holder);
@@ -78,7 +83,7 @@ impl Schedule {
                 (fastest, second) = (fastest.max(rate), second.max(rate.min(fastest)));
                 until_us = until_us.min(change_us);
             }
-            haste_us += (until_us - span.start) as f64 * (second / (1.0 + SLEW) - 1.0).max(0.0);
+            haste_us += (until_us - span.start) as f64 * wild_gain(second);
             span.start = until_us;
         }
         lone_haste_us.max(haste_us as Micros)

@@ -39,6 +39,7 @@ pub(super) struct Connectivity {
     pub standing: Vec<Timeline>,
     /// For each intake: absent while partitions leave it no route at all to a majority of intakes.
     pub isolation: Vec<Timeline>,
+    pub lone_intake: Timeline,
     pub first_era_us: Option<Micros>,
 }
 
@@ -100,6 +101,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let mut result = Connectivity {
         standing: vec![Timeline::default(); nodes],
         isolation: vec![Timeline::default(); intakes],
+        lone_intake: Timeline::default(),
         first_era_us: None,
     };
     let rates = rates(nodes, faults);
@@ -171,6 +173,14 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         let Some(&until) = changes.first() else { break };
         // Links too poor to count on may still carry enough for an era.
         let in_touch = groups.sides(intakes, &links, now_ns, |node| !halted[node]);
+        let is_heard = |server: usize| {
+            !halted[server]
+                && in_touch[groups.of[server]].is_some()
+                && links.quality(server, 0, USABLE_MTU.into(), now_ns).loss <= USABLE_LOSS
+        };
+        if intakes == 1 && !halted[0] && !(1..nodes).any(is_heard) {
+            result.lone_intake.extend(now..until, Standing::Absent);
+        }
         // Reports follow an intake's own clock, so one that has all but stopped helps nobody to recover.
         let is_too_slow = |intake: usize| rates[intake].at(now).0 < SILENT_RATE;
         for (intake, wait) in waits.iter_mut().enumerate() {

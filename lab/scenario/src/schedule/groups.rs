@@ -8,6 +8,7 @@ use larkspur_world::{FaultKind, LinkFault, Links, World};
 use super::ScheduledFault;
 
 /// Nodes that no fault of links tells apart. Each intake is a group of its own, with its node's number.
+#[derive(Clone, Debug)]
 pub(super) struct Groups {
     pub of: Vec<usize>,
     pub members: Vec<Vec<usize>>,

@@ -115,8 +115,8 @@ pub struct Schedule {
     pub(crate) first_era_us: Option<Micros>,
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
-    /// If there is only one intake: each node's standing, had no fault struck that intake itself.
-    links_to_lone_intake: Option<Vec<Timeline>>,
+    /// If there is only one intake: absent while it runs and no running server has a usable link to it.
+    lone_intake: Timeline,
     bad_disks: Vec<(usize, Range<Micros>)>,
     /// Of each node's clock.
     rates: Vec<Rates>,
@@ -133,7 +133,7 @@ impl Schedule {
             );
         }
         scheduled.sort_by_key(|fault| fault.start_us);
-        let connectivity::Connectivity { standing, isolation, first_era_us } =
+        let connectivity::Connectivity { standing, isolation, lone_intake, first_era_us } =
             connectivity::derive(world, &scheduled, &links)?;
         let mut bad_disks = Vec::new();
         for fault in scheduled.iter().filter(|fault| fault.spoils_disk()) {
@@ -145,17 +145,6 @@ impl Schedule {
                 bad_disks.push((intake, fault.start_us..mended_us));
             }
         }
-        let without_intake = |fault: &ScheduledFault| {
-            let affected =
-                fault.affected.iter().copied().filter(|&node| node > 0 || fault.action().is_none());
-            ScheduledFault { affected: affected.collect(), ..fault.clone() }
-        };
-        let links_to_lone_intake = (isolation.len() == 1)
-            .then(|| {
-                connectivity::derive(world, &Vec::from_iter(scheduled.iter().map(without_intake)), &links)
-            })
-            .transpose()?
-            .map(|connectivity| connectivity.standing);
         let rates = clocks::rates(world.nodes().len(), &scheduled);
         Ok(Self {
             faults: scheduled,
@@ -163,7 +152,7 @@ impl Schedule {
             first_era_us,
             standing,
             isolation,
-            links_to_lone_intake,
+            lone_intake,
             bad_disks,
             rates,
         })
