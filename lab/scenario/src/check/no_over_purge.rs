@@ -151,10 +151,9 @@ fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
 }
 
-/// Whether an era can have begun before the read, and the server has not been settled ever since it fetched
-/// the copy.
+/// Whether an era can have reached the server while it held the copy, and it was not settled all that time.
 pub(super) fn may_span_new_era(evidence: &Evidence, reread: &Reread) -> bool {
     let (schedule, read) = (&evidence.plan.schedule, reread.read);
-    schedule.first_era_us.is_some_and(|era_us| era_us <= read.ended_us)
+    schedule.era_spans(read.server).any(|era| era.start <= read.ended_us && reread.body_fetched_us < era.end)
         && !schedule.standing(read.server).is_settled(reread.body_fetched_us, read.ended_us)
 }

@@ -1,6 +1,6 @@
 use crate::Served::{Fetched, Hit, Revalidated, Unconfirmed};
 use crate::story::{BYSTANDER, PAGE, Story, us};
-use crate::{Args, Attempt, NodeCost, Outcome, Plan, Receipt};
+use crate::{Args, Attempt, Meter, NodeCost, Outcome, Plan, Receipt};
 
 const INTAKE: &str = "washington-intake";
 const NEAR: &str = "washington-0";
@@ -206,6 +206,41 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
         ),
         ("a hand-over does not", 3, vec![restart_all(), away(40), stop("leave", "frankfurt", 29, 10)], true),
         ("nor does a short pause", 3, vec![restart_all(), away(30), stop("pause", "frankfurt", 25, 2)], true),
+        ("a pause of 3 s does", 3, vec![restart_all(), away(30), stop("pause", "frankfurt", 25, 3)], false),
+        (
+            "so does a split of 2 s, though both blink as it heals",
+            3,
+            vec![
+                restart_all(),
+                away(30),
+                fault("fault='partition', sides=[['frankfurt'], ['rest']]", 25, 2),
+                "fault='pause', where='all', role='intake', at_ms=26900, for_ms=100".into(),
+            ],
+            false,
+        ),
+        (
+            "new processes wait afresh",
+            3,
+            vec![
+                restart_all(),
+                away(30),
+                stop("leave", "frankfurt", 25, 1),
+                stop("kill", "washington", 25, 1),
+            ],
+            false,
+        ),
+        (
+            "the wait is on the founders' clocks",
+            3,
+            vec![restart_all(), away(25), fault("fault='clock_rate', ppm=-500000, where='all'", 12, 10)],
+            false,
+        ),
+        (
+            "full disks found nothing",
+            3,
+            vec![away(40), stop("disk_full", "frankfurt", 10, 40), stop("disk_full", "washington", 10, 40)],
+            false,
+        ),
         (
             "a helper's clock has stopped",
             5,
@@ -226,6 +261,28 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
         assert_eq!(story.verdict("no-over-purge"), if is_excused { (0, 0) } else { (1, 1) }, "{case}");
     }
+}
+
+#[test]
+fn an_era_excuses_nothing_once_it_must_have_reached_the_server() {
+    let faults = [
+        "fault='kill', where='all', role='intake', at_ms=10000, for_ms=1000",
+        "fault='kill', where='chicago-intake', at_ms=10000, for_ms=25000",
+        "fault='partition', sides=[['eu'], ['rest']], at_ms=80000, for_ms=15000",
+    ];
+    for (fetched_s, violations) in [(60.0, 0), (75.0, 1)] {
+        let mut story = Story::new(&faults);
+        story.fetch(FAR, BYSTANDER, fetched_s);
+        story.fetch(FAR, BYSTANDER, 99.0);
+        story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
+        assert_eq!(story.verdict("no-over-purge").1, violations, "fetched at {fetched_s}");
+    }
+
+    let mut story = Story::new(&faults);
+    story.purge(INTAKE, 85.0);
+    let mut meter = Meter::new(&story.plan, [story.node(FAR)]);
+    meter.new_era(story.node(FAR), us(96.0));
+    assert_eq!(meter.finish(&story.ledger()).servers[&story.node(FAR)].overdue, 1);
 }
 
 #[test]

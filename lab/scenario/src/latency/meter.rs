@@ -1,6 +1,7 @@
 //! Turns "this server applied this frame" into weighted latencies.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::histogram::bin;
@@ -31,6 +32,7 @@ struct Server {
     /// When the schedule restarts its process, for each restart that has not yet been followed by a skip.
     restarts_us: VecDeque<Micros>,
     fresh_starts_us: Vec<Micros>,
+    eras_us: Vec<Range<Micros>>,
     tally: ServerTally,
 }
 
@@ -41,7 +43,6 @@ pub struct Meter {
     servers: Vec<Server>,
     physics: Arc<Physics>,
     has_heavy_publishers: bool,
-    first_era_us: Option<Micros>,
     end_us: Micros,
     fresh: Vec<Application>,
     waiting: VecDeque<Application>,
@@ -61,6 +62,7 @@ impl Meter {
             counted: Vec::new(),
             restarts_us: plan.schedule.outages(node).map(|outage| outage.end_us).collect(),
             fresh_starts_us: Vec::new(),
+            eras_us: plan.schedule.era_spans(node).collect(),
             tally: ServerTally::default(),
         };
         let servers: Vec<Server> =
@@ -74,7 +76,6 @@ impl Meter {
             servers,
             physics: plan.physics.clone(),
             has_heavy_publishers: plan.scenario.has_heavy_publishers(),
-            first_era_us: plan.schedule.first_era_us,
             end_us: plan.end_us,
             fresh: Vec::new(),
             waiting: VecDeque::new(),
@@ -101,10 +102,11 @@ impl Meter {
     }
 
     /// The server emptied its cache for a new era, which applies every earlier purge. It is believed only if
-    /// the schedule allows an era by then.
+    /// the schedule lets an era reach it then.
     pub fn new_era(&mut self, server: usize, at_us: Micros) {
-        if self.first_era_us.is_some_and(|era_us| era_us <= at_us) {
-            self.servers[self.slots[server - self.first_node] as usize].fresh_starts_us.push(at_us);
+        let server = &mut self.servers[self.slots[server - self.first_node] as usize];
+        if server.eras_us.iter().any(|span| span.contains(&at_us)) {
+            server.fresh_starts_us.push(at_us);
         }
     }
 

@@ -7,6 +7,7 @@ use anyhow::Result;
 use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 
 use super::clocks::{is_wild, rates};
+use super::eras::Wait;
 use super::groups::Groups;
 use super::{CATCH_UP_US, ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
@@ -15,14 +16,9 @@ use crate::{Micros, SECOND};
 const JOIN_US: Micros = 2 * SECOND;
 /// A restarted intake counts as recovered once it has been able to reach enough others for this long.
 const RECOVERY_US: Micros = 3 * SECOND;
-/// How long a bare majority of intakes waits for the rest, before it may found an era.
-const MISSING_INTAKES_WAIT_US: Micros = 20 * SECOND;
-/// It does not notice a break in that wait that is shorter than this. It wakes from a pause of its own to
-/// queued reports, which hide one that is twice as long.
-const UNNOTICED_US: Micros = 3 * SECOND / 2;
 /// At this rate of its clock, an intake's reports come a second apart.
 const SILENT_RATE: f64 = 0.025;
-/// By when it must have. With the time for catching up, servers then serve from cache within a minute.
+/// By when a bare majority must have founded an era. With the time for catching up, servers then serve from cache within a minute.
 const ERA_US: Micros = 60 * SECOND - CATCH_UP_US;
 
 /// The speed promise covers this much loss.
@@ -40,7 +36,7 @@ pub(super) struct Connectivity {
     /// For each intake: absent while partitions leave it no route at all to a majority of intakes.
     pub isolation: Vec<Timeline>,
     pub lone_intake: Timeline,
-    pub first_era_us: Option<Micros>,
+    pub foundings: Vec<(usize, Range<Micros>)>,
 }
 
 /// What the faults in force do to one node.
@@ -102,10 +98,10 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         standing: vec![Timeline::default(); nodes],
         isolation: vec![Timeline::default(); intakes],
         lone_intake: Timeline::default(),
-        first_era_us: None,
+        foundings: Vec::new(),
     };
     let rates = rates(nodes, faults);
-    let mut waits: Vec<Option<Range<Micros>>> = vec![None; intakes];
+    let mut waits: Vec<_> = (0..intakes).map(|intake| Wait::new(intake, &rates[intake], faults)).collect();
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
     let mut changes: BTreeSet<Micros> = faults
         .iter()
@@ -189,32 +185,8 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 && matches!(recovery[intake], Recovery::Waiting | Recovery::FoundingBy(_))
                 && side().count() >= majority
                 && side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count() < majority;
-            if !is_stuck {
-                continue;
-            }
-            // A break passes unnoticed if the intake's own clock shows little of it, and counts only for that much.
-            let felt_us = |wait: &Range<Micros>| rates[intake].elapsed(wait.end..now).min(now - wait.end);
-            let wakes = |fault: &ScheduledFault| {
-                fault.action() == Some(NodeFault::Pause)
-                    && fault.end_us == now
-                    && fault.affected.contains(&intake)
-            };
-            let unnoticed_us = if faults.iter().any(wakes) { 2 * UNNOTICED_US } else { UNNOTICED_US };
-            let unbroken = wait.take().filter(|wait| felt_us(wait) < unnoticed_us);
-            let since = unbroken.map_or(now, |wait| wait.start + (now - wait.end - felt_us(&wait)));
-            *wait = Some(since..until);
-            // A fast clock shortens the wait by its own rate, and no more.
-            let gain: f64 = faults
-                .iter()
-                .filter(|fault| fault.affected.contains(&intake) && fault.overlaps(since, until))
-                .filter_map(|fault| match fault.action() {
-                    Some(NodeFault::ClockRate { ppm }) => Some(ppm.max(0.0) / 1e6),
-                    _ => None,
-                })
-                .sum();
-            let due_us = now.max(since + (MISSING_INTAKES_WAIT_US as f64 / (1.0 + gain)) as Micros);
-            if due_us <= until {
-                result.first_era_us = result.first_era_us.or(Some(due_us)).min(Some(due_us));
+            if is_stuck && let Some(span_us) = wait.extend(now..until) {
+                result.foundings.push((intake, span_us));
                 // An era ends every epoch, so an intake that is cut off from it recovers again when it returns.
                 let away = (0..intakes).filter(|&peer| side().all(|near| near != peer));
                 away.for_each(|peer| recovery[peer] = Recovery::Waiting);

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod connectivity;
+mod eras;
 mod groups;
 mod physics;
 #[cfg(test)]
@@ -111,8 +112,8 @@ pub struct Schedule {
     pub faults: Vec<ScheduledFault>,
     /// With every fault of links added, and zero at the start of the load.
     pub links: Links,
-    /// The earliest that the faults let an intake begin an era, which empties every cache.
-    pub(crate) first_era_us: Option<Micros>,
+    /// Each span in which an intake may found an era.
+    foundings: Vec<(usize, Range<Micros>)>,
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
     /// If there is only one intake: absent while it runs and no running server has a usable link to it.
@@ -133,7 +134,7 @@ impl Schedule {
             );
         }
         scheduled.sort_by_key(|fault| fault.start_us);
-        let connectivity::Connectivity { standing, isolation, lone_intake, first_era_us } =
+        let connectivity::Connectivity { standing, isolation, lone_intake, foundings } =
             connectivity::derive(world, &scheduled, &links)?;
         let mut bad_disks = Vec::new();
         for fault in scheduled.iter().filter(|fault| fault.spoils_disk()) {
@@ -146,16 +147,7 @@ impl Schedule {
             }
         }
         let rates = clocks::rates(world.nodes().len(), &scheduled);
-        Ok(Self {
-            faults: scheduled,
-            links,
-            first_era_us,
-            standing,
-            isolation,
-            lone_intake,
-            bad_disks,
-            rates,
-        })
+        Ok(Self { faults: scheduled, links, foundings, standing, isolation, lone_intake, bad_disks, rates })
     }
 
     /// In a split a publisher reaches only its own side.

@@ -62,6 +62,13 @@ impl Timeline {
         waits.fold(0, Micros::max)
     }
 
+    /// When it has first been connected for its time to catch up, counting from `from_us`.
+    pub fn settles_us(&self, from_us: Micros) -> Micros {
+        self.absences().fold(from_us + CATCH_UP_US, |due_us, absence| {
+            if absence.start < due_us { due_us.max(absence.end + CATCH_UP_US) } else { due_us }
+        })
+    }
+
     /// Whether it is connected throughout, and has had its time to catch up.
     pub fn is_settled(&self, from_us: Micros, to_us: Micros) -> bool {
         self.worst(from_us - CATCH_UP_US, to_us) != Standing::Absent

@@ -1,0 +1,73 @@
+//! When the faults let a bare majority of intakes found an era, which empties every cache.
+
+use std::ops::Range;
+
+use larkspur_world::{NodeFault, Rates};
+
+use super::{Schedule, ScheduledFault};
+use crate::{Micros, SECOND};
+
+/// How long a bare majority waits for the other intakes, on the founder's clock.
+const MISSING_INTAKES_WAIT_US: Micros = 20 * SECOND;
+/// A break in that wait can pass unnoticed if it is shorter than this.
+const UNNOTICED_US: Micros = 3 * SECOND / 2;
+/// Or than this, if the intake's own pause makes up the rest: it wakes to queued reports of unknown age.
+const UNNOTICED_ASLEEP_US: Micros = 2 * UNNOTICED_US;
+
+/// One intake's wait for the missing ones.
+pub(super) struct Wait<'a> {
+    rates: &'a Rates,
+    /// Those that strike this intake.
+    faults: Vec<&'a ScheduledFault>,
+    so_far_us: Option<Range<Micros>>,
+}
+
+impl<'a> Wait<'a> {
+    pub fn new(intake: usize, rates: &'a Rates, faults: &'a [ScheduledFault]) -> Self {
+        let faults = faults.iter().filter(|fault| fault.affected.contains(&intake)).collect();
+        Self { rates, faults, so_far_us: None }
+    }
+
+    /// Takes each span in which the intake has a bare majority and no more, in order. Gives the part of it in
+    /// which the intake may found an era.
+    pub fn extend(&mut self, span_us: Range<Micros>) -> Option<Range<Micros>> {
+        let unbroken = self.so_far_us.take().filter(|so_far| self.may_overlook(so_far.end..span_us.start));
+        let since_us = unbroken.map_or(span_us.start, |so_far| so_far.start);
+        self.so_far_us = Some(since_us..span_us.end);
+        let mut left_us = MISSING_INTAKES_WAIT_US as f64;
+        let due_us = self.rates.stretches(since_us..span_us.end).find_map(|(stretch, rate)| {
+            let due_us = stretch.start as f64 + left_us / rate;
+            left_us -= (stretch.end - stretch.start) as f64 * rate;
+            (left_us <= 0.0).then_some(due_us as Micros)
+        })?;
+        let is_full = |it: &&ScheduledFault| {
+            it.action() == Some(NodeFault::DiskFull) && it.overlaps(span_us.start, span_us.start)
+        };
+        (!self.faults.iter().any(is_full)).then(|| due_us.max(span_us.start)..span_us.end)
+    }
+
+    /// A new process waits afresh, and a clock that stands still shows no break.
+    fn may_overlook(&self, break_us: Range<Micros>) -> bool {
+        let restarts =
+            |it: &&ScheduledFault| it.restarts() && (break_us.start..=break_us.end).contains(&it.end_us);
+        let pauses = self.faults.iter().filter(|it| it.action() == Some(NodeFault::Pause));
+        let asleep_us: Micros = pauses
+            .map(|it| self.rates.elapsed(it.start_us.max(break_us.start)..it.end_us.min(break_us.end)))
+            .sum();
+        let felt_us = self.rates.elapsed(break_us.clone());
+        !self.faults.iter().any(restarts)
+            && felt_us < UNNOTICED_ASLEEP_US
+            && felt_us - asleep_us < UNNOTICED_US
+    }
+}
+
+impl Schedule {
+    /// The spans in which an era can empty this server's cache: from when it can be founded, until its founder
+    /// is back and the server has then had its time to catch up.
+    pub(crate) fn era_spans(&self, server: usize) -> impl Iterator<Item = Range<Micros>> {
+        self.foundings.iter().map(move |(founder, span_us)| {
+            let away = self.standing[*founder].absences().find(|absence| absence.contains(&span_us.end));
+            span_us.start..self.standing[server].settles_us(away.map_or(span_us.end, |absence| absence.end))
+        })
+    }
+}
