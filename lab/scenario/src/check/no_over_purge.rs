@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::copies::Reread;
 use super::{Evidence, Verdict};
-use crate::schedule::{CATCH_UP_US, Standing};
+use crate::schedule::CATCH_UP_US;
 use crate::{ATTEMPT_TIMEOUT_US, Attempt, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
 
 /// A request that its publisher gave up on may sit this much longer in an overloaded intake's queues.
@@ -144,10 +144,18 @@ fn may_be_dated_on_arrival(evidence: &Evidence, reread: &Reread) -> bool {
 
 /// The last resort is allowed only where the plan forces it, and the server has owned up to it.
 fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
-    let (plan, server) = (evidence.plan, reread.read.server);
-    let logs_fall_short = plan.retention_us.is_some() || plan.schedule.fills_every_disk(reread.read.ended_us);
-    (logs_fall_short || plan.schedule.has_thin_link() || may_span_new_era(evidence, reread))
-        && plan.schedule.standing(server).worst(Micros::MIN, reread.read.ended_us) == Standing::Absent
+    let (plan, server, read_us) = (evidence.plan, reread.read.server, reread.read.ended_us);
+    let (schedule, standing) = (&plan.schedule, plan.schedule.standing(server));
+    // The copy was held, and the logs or the link fell short, while the server can have been behind.
+    let is_forced = |absence: &Range<Micros>| {
+        let behind = absence.start..standing.settles_us(absence.end).min(read_us);
+        absence.start <= read_us
+            && reread.body_fetched_us <= behind.end
+            && (plan.retention_us.is_some()
+                || schedule.fills_every_disk(&behind)
+                || schedule.has_thin_link(server, &behind))
+    };
+    (standing.absences().any(is_forced) || may_span_new_era(evidence, reread))
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
 }
 

@@ -155,16 +155,28 @@ fn a_bystander_must_be_kept() {
 }
 
 #[test]
-fn full_disks_excuse_a_last_resort_only_if_they_cut_every_log_short() {
-    for (count, expected) in [(2, (1, 1)), (3, (0, 0))] {
-        let full =
-            format!("fault='disk_full', where='all', role='intake', count={count}, at_ms=20000, for_ms=5000");
+fn a_last_resort_needs_every_disk_full_or_a_thin_link_while_the_server_is_behind() {
+    let full = |count, at_ms| {
+        format!("fault='disk_full', where='all', role='intake', count={count}, at_ms={at_ms}, for_ms=1000")
+    };
+    let thin =
+        |place, at_ms| format!("fault='bandwidth', where='{place}', mbit_s=1, at_ms={at_ms}, for_ms=1000");
+    let split = "fault='partition', sides=[['eu'], ['rest']], at_ms=40000, for_ms=10000";
+    for (fault, fetched_s, expected) in [
+        (full(3, 45_000), 39.0, (0, 0)),
+        (full(2, 45_000), 39.0, (1, 1)),
+        (full(3, 1000), 39.0, (1, 1)),
+        (full(3, 45_000), 85.0, (1, 1)),
+        (thin("frankfurt", 51_000), 39.0, (0, 0)),
+        (thin("frankfurt", 1000), 39.0, (1, 1)),
+        (thin("oc", 51_000), 39.0, (1, 1)),
+    ] {
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
-        let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &[SPLIT, &full]);
-        story.fetch(FAR, BYSTANDER, 1.0);
-        story.fetch(FAR, BYSTANDER, 55.0);
+        let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &[split, &fault]);
+        story.fetch(FAR, BYSTANDER, fetched_s);
+        story.fetch(FAR, BYSTANDER, 90.0);
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
-        assert_eq!(story.verdict("no-over-purge"), expected);
+        assert_eq!(story.verdict("no-over-purge"), expected, "{fault}, fetched at {fetched_s}");
     }
 }
 

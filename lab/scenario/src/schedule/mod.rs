@@ -206,17 +206,21 @@ impl Schedule {
         absences.map(|absence| absence.end).fold(self.faults_end_us(), Micros::max)
     }
 
-    /// Whether some link is so thin that giving up on a catch-up is the documented behaviour.
-    pub(crate) fn has_thin_link(&self) -> bool {
+    /// Whether the server's link, or an intake's, is so thin in this span that a catch-up may be given up.
+    pub(crate) fn has_thin_link(&self, server: usize, span: &Range<Micros>) -> bool {
         self.faults.iter().any(|fault| {
             matches!(fault.fault.kind, FaultKind::Link(LinkFault::Bandwidth { mbit_s, .. })
                 if mbit_s < connectivity::USABLE_MBIT_S)
+                && fault.overlaps(span.start, span.end)
+                && fault.affected.iter().any(|&node| node == server || node < self.isolation.len())
         })
     }
 
-    /// Whether every intake's disk has been full by this time, so that each log may have dropped its frames.
-    pub(crate) fn fills_every_disk(&self, by_us: Micros) -> bool {
-        let fills = |it: &ScheduledFault| it.action() == Some(NodeFault::DiskFull) && it.start_us <= by_us;
+    /// Whether every intake's disk is full at some time in this span, and so may drop what was saved in it.
+    pub(crate) fn fills_every_disk(&self, span: &Range<Micros>) -> bool {
+        let fills = |it: &ScheduledFault| {
+            it.action() == Some(NodeFault::DiskFull) && it.overlaps(span.start, span.end)
+        };
         (0..self.isolation.len()).all(|intake| self.outages(intake).any(fills))
     }
 
