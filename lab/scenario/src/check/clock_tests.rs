@@ -184,3 +184,20 @@ fn a_third_clock_makes_a_late_purge_kill_more_only_by_what_it_lost_wildly() {
         assert_eq!(story.verdict("no-over-purge").1, violations, "{ppm} {fetched_s}");
     }
 }
+
+#[test]
+fn a_third_clock_counts_only_while_the_purge_is_late_and_can_pass_its_node() {
+    let aside =
+        |for_ms| format!("fault='partition', sides=[['{NEAR}'], ['rest']], at_ms=5000, for_ms={for_ms}");
+    for (faults, violations) in [
+        (vec![rate(NEAR, STOPPED, 30, 35), aside(35_000)], 0),
+        (vec![rate(NEAR, STOPPED, 30, 35), aside(60_000)], 1),
+        (vec![rate(NEAR, STOPPED, 12, 17)], 1),
+    ] {
+        let mut story = split_with(&faults);
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, 26.0);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations, "{faults:?}");
+    }
+}

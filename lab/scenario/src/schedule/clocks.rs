@@ -138,7 +138,15 @@ impl Schedule {
         let error_us = |node: usize| self.rates[node].integrate(gap.clone(), |rate| (rate - 1.0).abs());
         // A relay with a wildly slow clock takes old frames for fresh ones, and says so.
         let loss = |rate: f64| (1.0 - rate / (1.0 - SLEW)).max(0.0);
-        let relay_us = self.rates.iter().map(|rates| rates.integrate(gap.clone(), loss)).fold(0, Micros::max);
+        let late = arrived_us..gap.end;
+        let is_between = |&relay: &usize| {
+            self.bends_clock(relay)
+                && self.has_route(intake, relay, &late)
+                && self.has_route(relay, server, &late)
+        };
+        let relays = (0..self.rates.len()).filter(is_between);
+        let relay_us =
+            relays.map(|relay| self.rates[relay].integrate(late.clone(), loss)).fold(0, Micros::max);
         Some(
             (2 * (error_us(server) + error_us(intake))).max(relay_us)
                 + self.silence_at_start_us(server, intake, &gap),

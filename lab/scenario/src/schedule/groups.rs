@@ -52,29 +52,41 @@ impl Groups {
     ) -> Vec<Option<usize>> {
         let usable: Vec<bool> =
             self.members.iter().map(|nodes| nodes.iter().any(|&node| usable(node))).collect();
-        let carries =
-            |from: usize, to: usize| !links.is_cut(self.members[from][0], self.members[to][0], now_ns);
-        let reach = |source: usize, linked: &dyn Fn(usize, usize) -> bool| {
-            let mut reached = vec![false; usable.len()];
-            let mut open = vec![source];
-            while let Some(from) = open.pop() {
-                for to in 0..usable.len() {
-                    if !reached[to] && usable[to] && linked(from, to) {
-                        reached[to] = true;
-                        open.push(to);
-                    }
-                }
-            }
-            reached
-        };
+        let carries = |from, to| self.carries(links, now_ns, from, to);
         let mut sides = vec![None; usable.len()];
         for intake in (0..intakes).filter(|&intake| usable[intake]) {
             if sides[intake].is_none() {
-                let (there, back) = (reach(intake, &carries), reach(intake, &|from, to| carries(to, from)));
+                let (there, back) =
+                    (reach(intake, &usable, carries), reach(intake, &usable, |from, to| carries(to, from)));
                 let both = (0..usable.len()).filter(|&group| there[group] && back[group]);
                 both.for_each(|group| sides[group] = Some(intake));
             }
         }
         sides
     }
+
+    /// Whether partitions leave any route from one node to another.
+    pub fn has_route(&self, links: &Links, now_ns: u64, from: usize, to: usize) -> bool {
+        let carries = |from, to| self.carries(links, now_ns, from, to);
+        reach(self.of[from], &vec![true; self.members.len()], carries)[self.of[to]]
+    }
+
+    fn carries(&self, links: &Links, now_ns: u64, from: usize, to: usize) -> bool {
+        !links.is_cut(self.members[from][0], self.members[to][0], now_ns)
+    }
+}
+
+/// For each group: whether `source` has a route to it through usable ones.
+fn reach(source: usize, usable: &[bool], is_linked: impl Fn(usize, usize) -> bool) -> Vec<bool> {
+    let mut reached = vec![false; usable.len()];
+    let mut open = vec![source];
+    while let Some(from) = open.pop() {
+        for to in 0..usable.len() {
+            if !reached[to] && usable[to] && is_linked(from, to) {
+                reached[to] = true;
+                open.push(to);
+            }
+        }
+    }
+    reached
 }

@@ -12,6 +12,7 @@ mod timeline;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use groups::Groups;
 use larkspur_world::{Fault, FaultKind, LinkFault, Links, NodeFault, Rates, World};
 pub(crate) use physics::{Offered, Physics, Reach, TAIL_PROMISE_US};
 pub(crate) use timeline::{CATCH_UP_US, Standing, Timeline};
@@ -114,6 +115,7 @@ pub struct Schedule {
     pub links: Links,
     /// Each span in which an intake may found an era.
     foundings: Vec<(usize, Range<Micros>)>,
+    groups: Groups,
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
     /// If there is only one intake: absent while it runs and no running server has a usable link to it.
@@ -147,7 +149,17 @@ impl Schedule {
             }
         }
         let rates = clocks::rates(world.nodes().len(), &scheduled);
-        Ok(Self { faults: scheduled, links, foundings, standing, isolation, lone_intake, bad_disks, rates })
+        Ok(Self {
+            groups: Groups::new(world, &scheduled)?,
+            faults: scheduled,
+            links,
+            foundings,
+            standing,
+            isolation,
+            lone_intake,
+            bad_disks,
+            rates,
+        })
     }
 
     /// In a split a publisher reaches only its own side.
@@ -167,6 +179,13 @@ impl Schedule {
         };
         self.isolation[intake].worst(from_us, to_us) == Standing::Absent
             && !self.faults.iter().any(|fault| fault.is_partition() && changes(fault))
+    }
+
+    /// Whether partitions leave a route from one node to another at some moment of the span.
+    fn has_route(&self, from: usize, to: usize, span: &Range<Micros>) -> bool {
+        let heals_us = self.faults.iter().map(|fault| fault.end_us).filter(|at_us| span.contains(at_us));
+        let mut moments_us = heals_us.chain([span.start.max(0)]);
+        moments_us.any(|at_us| self.groups.has_route(&self.links, at_us as u64 * 1000, from, to))
     }
 
     /// Whether a fault is in force in the span that may make any save slower than a round trip to a majority.
