@@ -1,5 +1,5 @@
 //! With no split, 99.9% of purges offered to a live intake, up to 40,000 a second, are acknowledged
-//! within 1 s. One publisher's flood does not slow the others.
+//! within 1 s. One publisher's flood does not slow the others. The same goes for the majority's side of a split.
 
 use rustc_hash::FxHashMap;
 
@@ -11,6 +11,14 @@ use crate::{Attempt, SECOND, seconds};
 const FLOOD_PURGES: u64 = 40_000;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
+    judge(evidence, false)
+}
+
+pub(super) fn check_in_split(evidence: &Evidence) -> Verdict {
+    judge(evidence, true)
+}
+
+fn judge(evidence: &Evidence, in_split: bool) -> Verdict {
     let Evidence { plan, record, .. } = evidence;
     let is_first = |attempt: &Attempt| attempt.intake == plan.intakes_by_distance(attempt.city)[0];
     let period = |attempt: &Attempt| (attempt.publisher, attempt.due_us / SECOND);
@@ -18,7 +26,6 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for attempt in record.attempts.iter().filter(|attempt| is_first(attempt)) {
         *offered.entry(period(attempt)).or_default() += u64::from(attempt.purges);
     }
-    let excuses: Vec<_> = plan.schedule.faults.iter().filter(|fault| fault.slows_saves()).collect();
 
     let mut verdict = Verdict::default();
     for attempt in &record.attempts {
@@ -26,9 +33,11 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let from_us = if is_first(attempt) { attempt.due_us } else { attempt.sent_us };
         let until_us = from_us + SECOND;
         if plan.schedule.standing(attempt.intake).worst(from_us, until_us) == Standing::Fair
-            && !excuses.iter().any(|fault| fault.overlaps(from_us, until_us))
+            && plan.schedule.is_split(from_us, until_us) == in_split
+            && plan.schedule.publisher_stays_in_reach(attempt.city, attempt.intake, &(from_us..until_us))
+            && !plan.schedule.must_wait_for_slow_disk(from_us, until_us)
             // While a host moves, intakes rightly refuse whoever they do not take for its owner.
- && evidence.tenures.has_one_owner(attempt.publisher, from_us - SECOND, until_us)
+            && evidence.tenures.has_one_owner(attempt.publisher, from_us - SECOND, until_us)
             && offered.get(&period(attempt)).is_none_or(|&purges| purges <= FLOOD_PURGES)
         {
             verdict.examine(

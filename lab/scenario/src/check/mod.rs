@@ -16,6 +16,7 @@ mod no_over_purge;
 mod not_hiding;
 mod receipt;
 mod receipt_time;
+mod refuses;
 mod revocation;
 mod saved;
 mod table;
@@ -55,8 +56,10 @@ pub(crate) const CHECKS: [(&str, Check); 11] = [
     ("bounded-cost", bounded_cost::check),
 ];
 
-/// For runs with a table of publishers. Each is reported only if it examined something.
-const TABLE_CHECKS: [(&str, Check); 4] = [
+/// Not every run gives these something to examine, and each is reported only if it did.
+const OCCASIONAL_CHECKS: [(&str, Check); 6] = [
+    ("accepts-in-split", accepts::check_in_split),
+    ("refuses", refuses::check),
     ("table", table::check),
     ("revocation", revocation::check),
     ("in-force", in_force::check),
@@ -64,8 +67,17 @@ const TABLE_CHECKS: [(&str, Check); 4] = [
 ];
 
 /// These promise speed or thrift. A run that misses them is still safe.
-const OTHER_PROMISES: [&str; 7] =
-    ["fast", "catch-up", "not-hiding", "accepts", "bounded-cost", "in-force", "receipt-time"];
+const OTHER_PROMISES: [&str; 9] = [
+    "fast",
+    "catch-up",
+    "not-hiding",
+    "accepts",
+    "accepts-in-split",
+    "refuses",
+    "bounded-cost",
+    "in-force",
+    "receipt-time",
+];
 
 /// A check that a harness adds to a report counts as one.
 pub fn is_safety_check(name: &str) -> bool {
@@ -74,8 +86,8 @@ pub fn is_safety_check(name: &str) -> bool {
 
 pub(crate) fn check_all(evidence: &Evidence) -> BTreeMap<&'static str, Verdict> {
     let judge = |(name, check): (&'static str, Check)| (name, check(evidence));
-    let of_table = TABLE_CHECKS.into_iter().map(judge).filter(|(_, verdict)| verdict.examined > 0);
-    CHECKS.into_iter().map(judge).chain(of_table).collect()
+    let occasional = OCCASIONAL_CHECKS.into_iter().map(judge).filter(|(_, verdict)| verdict.examined > 0);
+    CHECKS.into_iter().map(judge).chain(occasional).collect()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]

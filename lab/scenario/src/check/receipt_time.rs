@@ -1,4 +1,5 @@
-//! Under a publisher's own bound, its receipts finish within that bound, whichever servers are dead or cut off.
+//! A receipt finishes within its publisher's bound, whichever servers are dead or cut off. While the bound or
+//! the host's owner changes, it may take the default one.
 
 use super::bounded_staleness::BOUND_US;
 use super::{Evidence, Verdict};
@@ -10,14 +11,18 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for receipt in &record.receipts {
         let Some(attempt) = evidence.acknowledgement(receipt.request) else { continue };
         let (site, acknowledged_us) = (attempt.publisher, attempt.ended_us);
-        let bound_us = tenures.bound_us(site, acknowledged_us, acknowledged_us);
         // Another intake may have confirmed the bound a moment before this one knew that.
-        let (from_us, due_us) = (attempt.sent_us - SECOND, acknowledged_us + bound_us);
-        let mut moments_us = (acknowledged_us..=due_us).step_by(SECOND as usize / 20);
-        if bound_us < BOUND_US
-            && tenures.steady_bound_us(site, from_us, due_us).is_some()
+        let from_us = attempt.sent_us - SECOND;
+        let own_us = tenures.bound_us(site, acknowledged_us, acknowledged_us);
+        let bound_us = tenures.steady_bound_us(site, from_us, acknowledged_us + own_us).unwrap_or(BOUND_US);
+        let due_us = acknowledged_us + bound_us;
+        if due_us < plan.end_us
             && plan.schedule.standing(attempt.intake).worst(from_us, due_us) == Standing::Fair
-            && moments_us.all(|at_us| plan.schedule.publisher_reaches(attempt.city, attempt.intake, at_us))
+            && plan.schedule.publisher_stays_in_reach(
+                attempt.city,
+                attempt.intake,
+                &(acknowledged_us..due_us),
+            )
         {
             let is_prompt = receipt.done_us.is_some_and(|done_us| done_us <= due_us + record.clock_error_us);
             verdict.examine(1, is_prompt, || {

@@ -563,6 +563,58 @@ fn a_live_intake_acknowledges_within_a_second_unless_flooded_or_split() {
 }
 
 #[test]
+fn the_majoritys_side_of_a_split_acknowledges_within_a_second() {
+    let mut story = Story::new(&[SPLIT]);
+    story.purge(INTAKE, 20.0);
+    story.purge("frankfurt-intake", 20.0).outcome = Outcome::Refused;
+    // This publisher is on the other side.
+    let frankfurt = story.plan.world.intakes()[story.node("frankfurt-intake")];
+    let stranded = story.purge(INTAKE, 21.0);
+    (stranded.city, stranded.outcome) = (frankfurt, Outcome::Unreachable);
+    assert_eq!(story.verdict("accepts-in-split"), (1, 0));
+    story.purge(INTAKE, 30.0).ended_us = us(31.1);
+    assert_eq!([story.verdict("accepts-in-split"), story.verdict("accepts")], [(2, 1), (0, 0)]);
+    assert!(story.report().is_safe());
+}
+
+#[test]
+fn slow_disks_excuse_an_acknowledgement_only_if_every_majority_has_one() {
+    for (count, expected) in [(1, (1, 1)), (2, (0, 0))] {
+        let mut story =
+            Story::new(&[&format!("fault='slow_disk', where='all', role='intake', count={count}, ms=400")]);
+        story.purge(INTAKE, 1.0).ended_us = us(2.1);
+        assert_eq!(story.verdict("accepts"), expected);
+    }
+}
+
+#[test]
+fn an_intake_without_a_majority_must_answer_unless_it_is_paused() {
+    let mut story = Story::new(&[SPLIT, "fault='pause', where='frankfurt-intake', at_ms=30000, for_ms=5000"]);
+    story.purge("frankfurt-intake", 20.0).outcome = Outcome::Refused;
+    story.purge("frankfurt-intake", 29.0).outcome = Outcome::TimedOut;
+    assert_eq!(story.verdict("refuses"), (1, 0));
+    // It loses its majority while it holds this one.
+    story.purge("frankfurt-intake", 9.99).outcome = Outcome::TimedOut;
+    assert_eq!(story.verdict("refuses"), (2, 1));
+}
+
+#[test]
+fn a_receipt_takes_no_longer_than_the_default_bound_at_a_connected_intake() {
+    for (intake, done_s, violations) in
+        [(INTAKE, 30.04, 0), (INTAKE, 30.06, 1), ("frankfurt-intake", 51.0, 0)]
+    {
+        let mut story = Story::new(&[SPLIT]);
+        for (intake, sent_s, done_s) in
+            [(INTAKE, 1.0, 1.5), (intake, if intake == INTAKE { 20.0 } else { 9.0 }, done_s)]
+        {
+            let request = story.purge(intake, sent_s).request;
+            story.record.receipts.push(Receipt { request, done_us: Some(us(done_s)) });
+        }
+        assert_eq!(story.verdict("receipt-time").1, violations, "{intake} {done_s}");
+    }
+}
+
+#[test]
 fn digests_and_memory_are_bounded() {
     let mut story = Story::new(&[]);
     let cost = NodeCost {

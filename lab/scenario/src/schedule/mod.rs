@@ -97,9 +97,8 @@ impl ScheduledFault {
         matches!(self.fault.kind, FaultKind::Link(LinkFault::Partition { .. }))
     }
 
-    /// Even at an intake that it leaves connected.
-    pub(crate) fn slows_saves(&self) -> bool {
-        self.is_partition() || matches!(self.action(), Some(NodeFault::SlowDisk { .. }))
+    fn slows_clock_wildly(&self) -> bool {
+        matches!(self.action(), Some(NodeFault::ClockRate { ppm }) if ppm < 0.0 && clocks::is_wild(ppm))
     }
 
     pub(crate) fn overlaps(&self, from_us: Micros, to_us: Micros) -> bool {
@@ -167,6 +166,39 @@ impl Schedule {
         at_us < 0 || self.links.client_reaches(city, intake, at_us as u64 * 1000)
     }
 
+    pub(crate) fn publisher_stays_in_reach(&self, city: usize, intake: usize, span: &Range<Micros>) -> bool {
+        let cuts_us = self.faults.iter().map(|fault| fault.start_us).filter(|at_us| span.contains(at_us));
+        cuts_us.chain([span.start]).all(|at_us| self.publisher_reaches(city, intake, at_us))
+    }
+
+    /// Whether one process runs for the whole span, on a clock that shows it.
+    pub(crate) fn runs_throughout(&self, node: usize, span: &Range<Micros>) -> bool {
+        let faults =
+            self.faults.iter().filter(|it| it.overlaps(span.start, span.end) && it.affected.contains(&node));
+        { faults }.all(|fault| match fault.action() {
+            Some(NodeFault::DiskFull) => fault.end_us > span.end,
+            Some(NodeFault::Pause) => false,
+            _ => !fault.restarts() && !fault.slows_clock_wildly(),
+        })
+    }
+
+    pub(crate) fn is_split(&self, from_us: Micros, to_us: Micros) -> bool {
+        self.faults.iter().any(|fault| fault.is_partition() && fault.overlaps(from_us, to_us))
+    }
+
+    /// Whether every majority of the intakes that are connected throughout the span has a slow disk in it.
+    pub(crate) fn must_wait_for_slow_disk(&self, from_us: Micros, to_us: Micros) -> bool {
+        let slow = self.faults.iter().filter(|fault| {
+            matches!(fault.action(), Some(NodeFault::SlowDisk { .. })) && fault.overlaps(from_us, to_us)
+        });
+        let is_quick = |intake: &usize| {
+            self.standing[*intake].worst(from_us, to_us) != Standing::Absent
+                && !slow.clone().any(|fault| fault.affected.contains(intake))
+        };
+        let intakes = self.isolation.len();
+        slow.clone().next().is_some() && 2 * (0..intakes).filter(is_quick).count() <= intakes
+    }
+
     pub(crate) fn standing(&self, node: usize) -> &Timeline {
         &self.standing[node]
     }
@@ -190,7 +222,8 @@ impl Schedule {
 
     /// Whether a fault is in force in the span that may make any save slower than a round trip to a majority.
     pub(crate) fn hinders_intakes(&self, from_us: Micros, to_us: Micros) -> bool {
-        self.faults.iter().any(|fault| fault.slows_saves() && fault.overlaps(from_us, to_us))
+        self.is_split(from_us, to_us)
+            || self.must_wait_for_slow_disk(from_us, to_us)
             || self.standing[..self.isolation.len()]
                 .iter()
                 .any(|it| it.worst(from_us, to_us) != Standing::Fair)
