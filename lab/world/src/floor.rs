@@ -87,7 +87,7 @@ impl World {
     pub fn fastest_paths_ms(&self, source: usize) -> Vec<f64> {
         let cities = 0..self.cities().len();
         let transit = cities.clone().filter(|&city| self.cities()[city].has_nodes()).collect();
-        shortest_paths(source, cities.len(), transit, |from, to| self.one_way_ms(from, to))
+        shortest_paths(source, cities.len(), transit, |from, to, _| self.one_way_ms(from, to))
     }
 
     /// On direct paths, from this intake to the farthest of the nearest majority.
@@ -99,19 +99,20 @@ impl World {
 }
 
 /// Dijkstra's algorithm: the length from `source` to each of `places`, by paths that pass only through `transit`.
+/// `hop` is also given the length so far, for links that change while a path is followed.
 pub fn shortest_paths(
     source: usize,
     places: usize,
     mut transit: Vec<usize>,
-    hop: impl Fn(usize, usize) -> f64,
+    hop: impl Fn(usize, usize, f64) -> f64,
 ) -> Vec<f64> {
-    let mut best: Vec<f64> = (0..places).map(|to| hop(source, to)).collect();
+    let mut best: Vec<f64> = (0..places).map(|to| hop(source, to, 0.0)).collect();
     while let Some(nearest) =
         (0..transit.len()).min_by(|&a, &b| best[transit[a]].total_cmp(&best[transit[b]]))
     {
         let via = transit.swap_remove(nearest);
         for to in 0..places {
-            best[to] = best[to].min(best[via] + hop(via, to));
+            best[to] = best[to].min(best[via] + hop(via, to, best[via]));
         }
     }
     best

@@ -163,13 +163,7 @@ impl Links {
             let touched = fault.sides[from] != 0 || fault.sides[to] != 0;
             let lost = match fault.effect {
                 Effect::Loss { chance } => touched && random.f64() < chance,
-                Effect::Spells { chance, tick_ns } if touched => {
-                    let nodes = self.city_of.len();
-                    let (a, b) =
-                        if from_city == to_city { (from, to) } else { (nodes + from_city, nodes + to_city) };
-                    let pair = (a.min(b) as u64) << 32 | a.max(b) as u64;
-                    in_spell(mix(self.seed ^ fault.start_ns ^ tick_ns, pair), now_ns / tick_ns, chance)
-                }
+                Effect::Spells { .. } => self.has_spell(fault, from, to, now_ns),
                 Effect::Mtu { bytes } => touched && packet_bytes > bytes,
                 Effect::Partition { .. } => fault.cuts(from, to),
                 Effect::Delay { ns, jitter_ns, .. } => {
@@ -178,7 +172,7 @@ impl Links {
                     }
                     false
                 }
-                Effect::Spells { .. } | Effect::Bandwidth { .. } => false,
+                Effect::Bandwidth { .. } => false,
             };
             if lost {
                 return None;
@@ -209,6 +203,21 @@ impl Links {
     /// Whether a partition loses everything that one node sends straight to another.
     pub fn is_cut(&self, from: usize, to: usize, now_ns: u64) -> bool {
         self.in_force(now_ns).any(|fault| fault.cuts(from, to))
+    }
+
+    /// Whether a spell of loss takes everything that one node sends straight to another.
+    pub fn is_in_spell(&self, from: usize, to: usize, now_ns: u64) -> bool {
+        self.in_force(now_ns).any(|fault| self.has_spell(fault, from, to, now_ns))
+    }
+
+    #[inline]
+    fn has_spell(&self, fault: &Scheduled, from: usize, to: usize, now_ns: u64) -> bool {
+        let Effect::Spells { chance, tick_ns } = fault.effect else { return false };
+        let (nodes, from_city, to_city) = (self.city_of.len(), self.city_of(from), self.city_of(to));
+        let (a, b) = if from_city == to_city { (from, to) } else { (nodes + from_city, nodes + to_city) };
+        let pair = (a.min(b) as u64) << 32 | a.max(b) as u64;
+        (fault.sides[from] != 0 || fault.sides[to] != 0)
+            && in_spell(mix(self.seed ^ fault.start_ns ^ tick_ns, pair), now_ns / tick_ns, chance)
     }
 
     /// Whether a client in `city`, such as a publisher, can talk both ways with a node.

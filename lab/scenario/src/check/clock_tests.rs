@@ -132,8 +132,8 @@ fn only_a_late_purge_kills_more_and_only_for_its_own_two_clocks() {
 }
 
 #[test]
-fn a_slewed_server_is_held_to_the_speed_promise_and_a_wild_one_is_not() {
-    for (ppm, judged) in [(SLEW, 12), (-SLEW, 12), (200_000, 11), (STOPPED, 11)] {
+fn a_server_is_held_to_the_speed_promise_unless_its_clock_is_wildly_slow() {
+    for (ppm, judged) in [(SLEW, 12), (-SLEW, 12), (200_000, 12), (STOPPED, 11)] {
         let mut story = Story::new(&[&rate(FAR, ppm, 0, 5)]);
         story.purge(INTAKE, 1.0);
         story.apply("all", 1.1);

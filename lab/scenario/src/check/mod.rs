@@ -9,6 +9,8 @@ mod clock_tests;
 mod copies;
 mod evidence;
 mod fast;
+#[cfg(test)]
+mod fast_tests;
 mod in_force;
 mod never_lost;
 mod no_going_back;

@@ -188,7 +188,7 @@ impl Meter {
             self.last_us[index] = self.last_us[index].max(at_us);
         }
         // A link that is too thin or slow to count as a route may still be good enough for these purges.
-        let own = match self.physics.reach(entry.intake.into(), server.node, entry.first_us) {
+        let own = match self.physics.reach(entry.intake.into(), server.node, entry.first_us, at_us) {
             Reach::Both => &mut server.tally.fair,
             Reach::TailOnly => &mut server.tally.distant,
             Reach::Neither if is_absent => return,

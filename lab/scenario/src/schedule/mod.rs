@@ -4,6 +4,7 @@ mod clocks;
 mod connectivity;
 mod eras;
 mod groups;
+mod paths;
 mod physics;
 #[cfg(test)]
 mod tests;

@@ -1,14 +1,17 @@
 //! Works out which purges no system could have delivered in the promised time, under the faults in force.
 
 use std::collections::BTreeSet;
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::Result;
 use larkspur_protocol::MAX_INTAKES;
 use larkspur_types::Purge;
-use larkspur_world::{FaultKind, LinkFault, Links, PROMISE_MS, World, shortest_paths};
+use larkspur_world::{FaultKind, LinkFault, NodeFault, PROMISE_MS, World};
+use rustc_hash::FxHashMap;
 
-use super::connectivity::{self, FAIR_LOSS, USABLE_MTU};
+use super::connectivity;
 use super::groups::Groups;
+use super::paths::{Conditions, Paths};
 use super::{Schedule, ScheduledFault, Standing, Timeline};
 use crate::{MILLISECOND, Micros, SECOND};
 
@@ -32,44 +35,48 @@ pub(crate) enum Reach {
 
 #[derive(Debug)]
 pub(crate) struct Physics {
-    /// For each node. Delays and caps are left out, since `paths` weighs them.
+    /// For each node, under only those faults that [`disconnects`] names.
     standing: Vec<Timeline>,
-    group_of: Vec<usize>,
-    /// For each group of nodes, from each intake.
-    paths: Vec<Vec<Timeline<Reach>>>,
+    paths: Paths,
+    /// For each intake and group of nodes: what the paths allow as they stand.
+    floors: Vec<Vec<Timeline<Reach>>>,
+    /// By intake and time of arrival, for each group: what a flood achieves.
+    floods: Mutex<FxHashMap<(usize, Micros), Vec<Reach>>>,
 }
 
-/// All that the fastest paths depend on.
-#[derive(PartialEq)]
-struct Conditions {
-    link_faults: Vec<usize>,
-    /// For each group: whether one of its nodes is connected, healthy and so able to forward.
-    forwards: Vec<bool>,
-    /// For each city: whether its link can bring in the purges of the intakes elsewhere.
-    can_receive: Vec<bool>,
-    /// For each intake: whether its city's link can take out its purges.
-    can_send: Vec<bool>,
+/// Whether a fault can put a node outside the speed promise. The paths weigh delays and caps. A purge needs
+/// no disk to travel, and a fast clock slows nothing.
+fn disconnects(fault: &ScheduledFault) -> bool {
+    match fault.fault.kind {
+        FaultKind::Link(LinkFault::Bandwidth { .. } | LinkFault::Delay { .. }) => false,
+        FaultKind::Node { action: NodeFault::SlowDisk { .. }, .. } => false,
+        FaultKind::Node { action: NodeFault::ClockRate { ppm }, .. } => ppm < 0.0,
+        _ => true,
+    }
+}
+
+/// Whether a fault keeps an intake from sending a purge that has reached it. It needs no majority for that.
+fn holds_up(fault: &ScheduledFault, at_us: Micros) -> bool {
+    let is_slow = matches!(fault.action(), Some(NodeFault::SlowCpu { .. })) || fault.slows_clock_wildly();
+    is_slow && fault.overlaps(at_us, at_us) || fault.halt_us().contains(&at_us)
 }
 
 impl Physics {
     pub fn new(world: &World, Schedule { faults, links, .. }: &Schedule, offered: &Offered) -> Result<Self> {
-        let is_cap =
-            |it: &&ScheduledFault| matches!(it.fault.kind, FaultKind::Link(LinkFault::Bandwidth { .. }));
-        let is_delay =
-            |it: &&ScheduledFault| matches!(it.fault.kind, FaultKind::Link(LinkFault::Delay { .. }));
-        let others: Vec<_> = faults.iter().filter(|it| !is_cap(it) && !is_delay(it)).cloned().collect();
-        let standing = connectivity::derive(world, &others, links)?.standing;
-        let groups = Groups::new(world, faults)?;
+        let disconnecting: Vec<_> = faults.iter().filter(|it| disconnects(it)).cloned().collect();
+        let standing = connectivity::derive(world, &disconnecting, links)?.standing;
+        let intakes = 0..world.intakes().len();
 
         let mut changes_us = BTreeSet::from([0, Micros::MAX]);
         changes_us.extend(standing.iter().flat_map(Timeline::changes_us));
-        changes_us.extend(faults.iter().flat_map(|fault| [fault.start_us, fault.end_us]));
+        changes_us.extend(faults.iter().flat_map(|it| [it.start_us, it.halt_us().start, it.end_us]));
         // Whether a cap is too thin follows the load.
+        let is_cap =
+            |it: &&ScheduledFault| matches!(it.fault.kind, FaultKind::Link(LinkFault::Bandwidth { .. }));
         let is_capped = |&at_us: &Micros| faults.iter().filter(is_cap).any(|cap| cap.overlaps(at_us, at_us));
         changes_us.extend((0..=offered.len() as Micros).map(|second| second * SECOND).filter(is_capped));
 
-        let mut paths = vec![vec![Timeline::default(); world.intakes().len()]; groups.members.len()];
-        let (mut last_conditions, mut floors_ms) = (None, Vec::new());
+        let mut paths = Paths::new(Groups::new(world, faults)?);
         for &[now_us, until_us] in Vec::from_iter(changes_us).array_windows() {
             let now_ns = now_us as u64 * 1000;
             let links = links.during(now_ns..now_ns + 1);
@@ -78,76 +85,67 @@ impl Physics {
                 links.wide_area_mbit_s(city, now_ns) * 1e6
                     >= HEADROOM * (purges * 8 * Purge::BYTES as u64) as f64
             };
-            let from_elsewhere = |city: usize| {
-                world
-                    .intakes()
-                    .iter()
-                    .zip(purges)
-                    .filter(|&(&home, _)| home != city)
-                    .map(|(_, sent)| sent)
-                    .sum()
-            };
+            let sent_by_city = || world.intakes().iter().copied().zip(purges);
+            let from_elsewhere =
+                |city: usize| sent_by_city().filter(|&(home, _)| home != city).map(|(_, sent)| sent).sum();
             let is_fair = |&node: &usize| standing[node].worst(now_us, now_us) == Standing::Fair;
+            let issues =
+                |intake| !faults.iter().any(|it| it.affected.contains(&intake) && holds_up(it, now_us));
+            let link_faults: Vec<usize> = (0..faults.len())
+                .filter(|&it| faults[it].action().is_none() && faults[it].overlaps(now_us, now_us))
+                .collect();
             let conditions = Conditions {
-                link_faults: (0..faults.len())
-                    .filter(|&it| faults[it].action().is_none() && faults[it].overlaps(now_us, now_us))
-                    .collect(),
-                forwards: groups.members.iter().map(|nodes| nodes.iter().any(is_fair)).collect(),
+                has_spells: link_faults.iter().any(|&it| {
+                    matches!(
+                        faults[it].fault.kind,
+                        FaultKind::Link(LinkFault::Loss { burst_ms: Some(_), .. })
+                    )
+                }),
+                link_faults,
+                forwards: paths.groups.members.iter().map(|nodes| nodes.iter().any(is_fair)).collect(),
+                issues: intakes.clone().map(issues).collect(),
                 can_receive: (0..world.cities().len())
                     .map(|city| carries(city, from_elsewhere(city)))
                     .collect(),
-                can_send: world
-                    .intakes()
-                    .iter()
-                    .zip(purges)
-                    .map(|(&city, sent)| carries(city, sent))
-                    .collect(),
+                can_send: sent_by_city().map(|(city, sent)| carries(city, sent)).collect(),
             };
-            if last_conditions.as_ref() != Some(&conditions) {
-                floors_ms = conditions.floors_ms(&groups, &links, now_ns);
-                last_conditions = Some(conditions);
-            }
-            for (group, timelines) in paths.iter_mut().enumerate() {
-                for (timeline, floors_ms) in timelines.iter_mut().zip(&floors_ms) {
-                    timeline.extend(now_us..until_us, Reach::of_floor(floors_ms[group]));
+            paths.extend(now_us..until_us, conditions, links);
+        }
+
+        let floors = |intake| {
+            let mut timelines = vec![Timeline::default(); paths.groups.members.len()];
+            for (span_us, floors_ms) in paths.floors_ms(intake) {
+                for (timeline, floor_ms) in timelines.iter_mut().zip(floors_ms) {
+                    timeline.extend(span_us.clone(), Reach::of_floor(floor_ms));
                 }
             }
-        }
-        Ok(Self { standing, group_of: groups.of, paths })
+            timelines
+        };
+        Ok(Self { standing, floors: intakes.map(floors).collect(), paths, floods: Mutex::default() })
     }
 
+    /// A limit does not bind if the paths were too slow when the purge arrived, or if faults that began
+    /// on its way, or spells of loss, would have held up even a flood.
     #[inline]
-    pub fn reach(&self, intake: usize, server: usize, arrived_us: Micros) -> Reach {
-        let at_us = arrived_us.max(0);
-        let is_fair =
-            |node: usize, for_us| self.standing[node].worst(at_us, at_us + for_us) == Standing::Fair;
-        if is_fair(intake, 0) && is_fair(server, TAIL_PROMISE_US) {
-            self.paths[self.group_of[server]][intake].worst(at_us, at_us + PROMISE_US)
-        } else {
-            Reach::Neither
+    pub fn reach(&self, intake: usize, server: usize, arrived_us: Micros, applied_us: Micros) -> Reach {
+        let (at_us, group) = (arrived_us.max(0), self.paths.groups.of[server]);
+        let span_us = at_us..at_us + TAIL_PROMISE_US;
+        if self.standing[server].worst(span_us.start, span_us.end) != Standing::Fair {
+            return Reach::Neither;
         }
-    }
-}
-
-impl Conditions {
-    /// From each intake to each group. It is infinite where no path is left.
-    fn floors_ms(&self, groups: &Groups, links: &Links, now_ns: u64) -> Vec<Vec<f64>> {
-        let nodes: Vec<usize> = groups.members.iter().map(|nodes| nodes[0]).collect();
-        let delay_ms = |from: usize, to: usize| {
-            let quality = links.quality(from, to, USABLE_MTU.into(), now_ns);
-            if quality.loss <= FAIR_LOSS { quality.delay_ms } else { f64::INFINITY }
+        let reach = self.floors[intake][group].worst(at_us, at_us);
+        // Floods are costly to work out, and a purge that met its limits has shown that it could.
+        let was_prompt = match reach {
+            Reach::Both => applied_us <= arrived_us + PROMISE_US,
+            Reach::TailOnly => applied_us <= arrived_us + TAIL_PROMISE_US,
+            Reach::Neither => true,
         };
-        let delays_ms: Vec<Vec<f64>> =
-            nodes.iter().map(|&from| nodes.iter().map(|&to| delay_ms(from, to)).collect()).collect();
-        let transit: Vec<usize> = (0..nodes.len()).filter(|&group| self.forwards[group]).collect();
-        let city = |group: usize| links.city_of(nodes[group]);
-        let from_intake = |(intake, &can_send): (usize, &bool)| {
-            shortest_paths(intake, nodes.len(), transit.clone(), |from, to| {
-                let has_room = city(from) == city(to) || can_send && self.can_receive[city(to)];
-                if has_room { delays_ms[from][to] } else { f64::INFINITY }
-            })
-        };
-        self.can_send.iter().enumerate().map(from_intake).collect()
+        if was_prompt || self.paths.are_steady(span_us.clone()) {
+            return reach;
+        }
+        let mut floods = self.floods.lock().unwrap_or_else(PoisonError::into_inner);
+        let flood = || self.paths.flood_ms(intake, span_us).into_iter().map(Reach::of_floor).collect();
+        reach.max(floods.entry((intake, at_us)).or_insert_with(flood)[group])
     }
 }
 

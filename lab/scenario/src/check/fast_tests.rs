@@ -1,0 +1,149 @@
+//! What physics excuses from the speed promise, and what it does not.
+
+use crate::story::Story;
+
+const INTAKE: &str = "washington-intake";
+const NEAR: &str = "washington-0";
+const FAR: &str = "frankfurt-0";
+
+#[test]
+fn each_server_is_held_to_its_own_figures() {
+    let mut story = Story::new(&[]);
+    story.purge(INTAKE, 1.0).purges = 94;
+    story.apply("all", 1.151);
+    assert_eq!(story.verdict("fast"), (12, 0));
+    story.purge(INTAKE, 2.0).purges = 6;
+    story.apply(FAR, 2.152);
+    story.apply("all", 2.1);
+    assert_eq!(story.verdict("fast"), (12, 1));
+    assert_eq!(story.report().latency.latency_ms.p95.0, 150.0);
+}
+
+#[test]
+fn speed_is_promised_only_up_to_10_percent_loss() {
+    for (percent, expected) in [(10, (12, 12)), (11, (0, 0))] {
+        let mut story = Story::new(&[&format!("fault='loss', where='all', percent={percent}")]);
+        story.purge(INTAKE, 1.0);
+        story.apply("all", 1.501);
+        assert_eq!(story.verdict("fast"), expected);
+        assert!(story.report().latency.latency_ms.p95.0 >= 500.0);
+    }
+}
+
+/// The verdict of `fast` on one server that applies a purge after `latency_ms`, while the others are prompt.
+fn speed_of(server: &str, latency_ms: f64, faults: &[&str]) -> u64 {
+    let mut story = Story::new(faults);
+    story.purge(INTAKE, 1.0);
+    story.apply(server, 1.001 + latency_ms / 1e3);
+    story.apply("all", 1.101);
+    story.verdict("fast").1
+}
+
+#[test]
+fn a_delay_excuses_only_the_limits_that_the_fastest_path_exceeds() {
+    // Frankfurt is 52 ms from Washington.
+    for (added_ms, latency_ms, misses) in [
+        (1, 151.0, 1),
+        (90, 151.0, 1),
+        (110, 990.0, 0),
+        (110, 1010.0, 1),
+        (400, 1010.0, 1),
+        (1000, 5000.0, 0),
+    ] {
+        let delay = format!("fault='delay', where='eu', ms={added_ms}");
+        assert_eq!(speed_of(FAR, latency_ms, &[&delay]), misses, "{added_ms} ms added");
+    }
+}
+
+#[test]
+fn a_cap_excuses_only_if_it_cannot_carry_twice_the_purges() {
+    // 20,000 purges a second are 1.28 Mbit/s.
+    for (place, mbit_s, server, misses) in [
+        ("washington", 150.0, FAR, 1),
+        ("washington", 2.8, FAR, 1),
+        ("washington", 2.3, FAR, 0),
+        ("washington", 2.3, NEAR, 1),
+        ("frankfurt", 2.8, FAR, 1),
+        ("frankfurt", 2.3, FAR, 0),
+    ] {
+        let mut story = Story::with_load(
+            "seconds = 3\nload = [{purges_per_s = 20000, from = 'washington'}]",
+            &[&format!("fault='bandwidth', where='{place}', mbit_s={mbit_s}")],
+        );
+        story.purge(INTAKE, 1.0);
+        story.apply(server, 1.2);
+        story.apply("all", 1.1);
+        assert_eq!(story.verdict("fast").1, misses, "{place} at {mbit_s} Mbit/s, {server}");
+    }
+}
+
+#[test]
+fn a_slow_server_is_excused_and_no_other_is() {
+    let slow = "fault='slow_cpu', where='frankfurt-0', mbit_s=4";
+    assert_eq!([FAR, "frankfurt-1", NEAR].map(|server| speed_of(server, 200.0, &[slow])), [0, 1, 1]);
+}
+
+#[test]
+fn a_detour_round_a_partition_excuses_only_if_it_is_too_long() {
+    let cut = |side| format!("fault='partition', sides=[['eu'], {side}]");
+    assert_eq!(speed_of(FAR, 200.0, &[&cut("['washington']")]), 1);
+    assert_eq!(speed_of(FAR, 200.0, &[&cut("['na', 'sa', 'af']")]), 0);
+}
+
+#[test]
+fn a_fault_that_begins_on_the_way_excuses_only_a_purge_that_no_path_has_carried_past_it() {
+    // The purge reaches its intake at 1,001 ms. Frankfurt is 52 ms away, and over 150 ms through Asia.
+    let detour = "fault='partition', sides=[['eu'], ['na', 'sa', 'af']]";
+    for (at_ms, others, misses) in
+        [(1000, &[][..], 0), (1040, &[], 0), (1056, &[], 1), (1140, &[detour], 0), (1400, &[detour], 1)]
+    {
+        let delay = format!("fault='delay', where='eu', ms=5000, at_ms={at_ms}");
+        assert_eq!(speed_of(FAR, 5100.0, &[others, &[&delay]].concat()), misses, "{at_ms} {others:?}");
+    }
+}
+
+#[test]
+fn a_purge_on_a_long_way_is_excused_if_its_last_link_fails_first() {
+    let faults = ["fault='partition', sides=[['eu'], ['na']]", "fault='delay', where='na', ms=300"];
+    for (at_ms, misses) in [(1250, 0), (1900, 1)] {
+        let delay = format!("fault='delay', where='eu', ms=5000, at_ms={at_ms}");
+        assert_eq!(speed_of(FAR, 5500.0, &[&faults[..], &[&delay]].concat()), misses, "{at_ms}");
+    }
+}
+
+#[test]
+fn a_spell_of_loss_excuses_only_while_it_closes_every_path() {
+    // The first of these worlds is cut down to one link.
+    let loss = "fault='loss', where='all', percent=10, burst_ms=300";
+    let rest = "fault='partition', sides=[['frankfurt', 'washington-intake'], ['rest']]";
+    let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+    for (faults, is_excused) in [(&[loss, rest][..], true), (&[loss], false)] {
+        let mut story = Story::with_intakes(&["washington"], settings, faults);
+        let (intake, server, links) =
+            (story.node(INTAKE), story.node(FAR), story.plan.schedule.links.clone());
+        let is_lost = |at_ms: u64| links.is_in_spell(intake, server, at_ms * 1_000_000);
+        let lost_ms = (0..90_000).find(|&at_ms| (at_ms..at_ms + 150).all(is_lost)).unwrap();
+        let clear_ms = (0..90_000).find(|&at_ms| !(at_ms..at_ms + 150).any(is_lost)).unwrap();
+        for (at_ms, misses) in [(lost_ms, u64::from(!is_excused)), (clear_ms, 1)] {
+            let at_s = at_ms as f64 / 1e3;
+            story.purge(INTAKE, at_s);
+            story.apply(FAR, at_s + 0.9);
+            story.apply("all", at_s + 0.1);
+            assert_eq!(story.verdict("fast").1, misses, "{faults:?} at {at_s}");
+        }
+    }
+}
+
+#[test]
+fn an_intake_is_excused_only_while_it_cannot_send() {
+    for (fault, misses) in [
+        ("fault='pause', where='washington-intake', at_ms=900, for_ms=300", 0),
+        ("fault='slow_cpu', where='washington-intake', mbit_s=1", 0),
+        ("fault='kill', where='washington-intake', at_ms=0, for_ms=500", 1),
+        ("fault='leave', where='washington-intake', at_ms=900", 1),
+        ("fault='slow_disk', where='all', ms=900", 1),
+        ("fault='clock_rate', where='washington-intake', ppm=1000000", 1),
+    ] {
+        assert_eq!(speed_of(FAR, 400.0, &[fault]), misses, "{fault}");
+    }
+}
