@@ -1,16 +1,20 @@
 //! An intake that is not in touch with a majority refuses, so that its publisher can try another at once.
 
 use super::{Evidence, Verdict};
-use crate::schedule::Standing;
-use crate::{ATTEMPT_TIMEOUT_US, Outcome, seconds};
+use crate::{ATTEMPT_TIMEOUT_US, Micros, Outcome, SECOND, seconds};
+
+/// An intake may take this long to find that it is out of touch. Until then it may keep a request for as long
+/// as the lab's publishers wait, so only `tests/promises` sees those answers.
+const NOTICE_US: Micros = 3 * SECOND;
 
 /// That it acknowledges nothing while it is cut off is for `saved` to judge.
 pub(super) fn check(Evidence { plan, record, .. }: &Evidence) -> Verdict {
     let (schedule, mut verdict) = (&plan.schedule, Verdict::default());
     for attempt in &record.attempts {
         let span_us = attempt.sent_us..attempt.sent_us + ATTEMPT_TIMEOUT_US;
-        if schedule.standing(attempt.intake).worst(span_us.start, span_us.end) == Standing::Absent
-            && schedule.runs_throughout(attempt.intake, &span_us)
+        let noticing_us = span_us.start - NOTICE_US..span_us.end;
+        if schedule.lacks_majority_throughout(attempt.intake, &noticing_us)
+            && schedule.runs_throughout(attempt.intake, &noticing_us)
             && schedule.publisher_stays_in_reach(attempt.city, attempt.intake, &span_us)
         {
             verdict.examine(1, attempt.outcome != Outcome::TimedOut, || {

@@ -509,8 +509,8 @@ fn an_intake_without_a_majority_must_answer_unless_it_is_paused() {
     story.purge("frankfurt-intake", 20.0).outcome = Outcome::Refused;
     story.purge("frankfurt-intake", 29.0).outcome = Outcome::TimedOut;
     assert_eq!(story.verdict("refuses"), (1, 0));
-    // It loses its majority while it holds this one.
-    story.purge("frankfurt-intake", 9.99).outcome = Outcome::TimedOut;
+    story.purge("frankfurt-intake", 12.9).outcome = Outcome::TimedOut;
+    story.purge("frankfurt-intake", 13.1).outcome = Outcome::TimedOut;
     assert_eq!(story.verdict("refuses"), (2, 1));
 }
 

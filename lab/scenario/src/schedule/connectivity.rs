@@ -35,6 +35,7 @@ pub(super) struct Connectivity {
     pub standing: Vec<Timeline>,
     /// For each intake: absent while partitions leave it no route at all to a majority of intakes.
     pub isolation: Vec<Timeline>,
+    pub outnumbered: Vec<Timeline>,
     pub lone_intake: Timeline,
     pub foundings: Vec<(usize, Range<Micros>)>,
 }
@@ -97,6 +98,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let mut result = Connectivity {
         standing: vec![Timeline::default(); nodes],
         isolation: vec![Timeline::default(); intakes],
+        outnumbered: vec![Timeline::default(); intakes],
         lone_intake: Timeline::default(),
         foundings: Vec::new(),
     };
@@ -181,6 +183,9 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         let is_too_slow = |intake: usize| rates[intake].at(now).0 < SILENT_RATE;
         for (intake, wait) in waits.iter_mut().enumerate() {
             let side = || (0..intakes).filter(|&peer| !halted[peer] && in_touch[peer] == in_touch[intake]);
+            if side().count() < majority {
+                result.outnumbered[intake].extend(now..until, Standing::Absent);
+            }
             let is_stuck = !halted[intake]
                 && matches!(recovery[intake], Recovery::Waiting | Recovery::FoundingBy(_))
                 && side().count() >= majority

@@ -118,6 +118,8 @@ pub struct Schedule {
     groups: Groups,
     standing: Vec<Timeline>,
     isolation: Vec<Timeline>,
+    /// For each intake: absent while no majority of intakes runs on its side, on whatever links.
+    outnumbered: Vec<Timeline>,
     /// If there is only one intake: absent while it runs and no running server has a usable link to it.
     lone_intake: Timeline,
     bad_disks: Vec<(usize, Range<Micros>)>,
@@ -136,7 +138,7 @@ impl Schedule {
             );
         }
         scheduled.sort_by_key(|fault| fault.start_us);
-        let connectivity::Connectivity { standing, isolation, lone_intake, foundings } =
+        let connectivity::Connectivity { standing, isolation, outnumbered, lone_intake, foundings } =
             connectivity::derive(world, &scheduled, &links)?;
         let mut bad_disks = Vec::new();
         for fault in scheduled.iter().filter(|fault| fault.spoils_disk()) {
@@ -156,6 +158,7 @@ impl Schedule {
             foundings,
             standing,
             isolation,
+            outnumbered,
             lone_intake,
             bad_disks,
             rates,
@@ -181,6 +184,10 @@ impl Schedule {
             Some(NodeFault::Pause) => false,
             _ => !fault.restarts() && !fault.slows_clock_wildly(),
         })
+    }
+
+    pub(crate) fn lacks_majority_throughout(&self, intake: usize, span: &Range<Micros>) -> bool {
+        self.outnumbered[intake].absences().any(|it| it.start <= span.start && span.end <= it.end)
     }
 
     pub(crate) fn is_split(&self, from_us: Micros, to_us: Micros) -> bool {

@@ -80,12 +80,16 @@ impl Paths {
             let held_us = span_us.start.saturating_add(ms_to_us(so_far_ms));
             let by_stage = self.stages_in(held_us..span_us.end).filter_map(|stage| {
                 let link_ms = |stage| self.link_ms(stage, intake, from, to);
-                let least_ms = stage.sends(intake, from).then(|| link_ms(stage)).filter(|ms| ms.is_finite())?;
+                let least_ms =
+                    stage.sends(intake, from).then(|| link_ms(stage)).filter(|ms| ms.is_finite())?;
                 let chances_us = held_us.max(stage.span_us.start)..span_us.end.min(stage.span_us.end);
                 let is_open = |&at_us: &Micros| !self.is_in_spell(stage, from, to, at_us);
                 let sent_us = chances_us.step_by(MILLISECOND as usize).find(is_open)?;
                 let crossed = self.stages_in(sent_us..sent_us + ms_to_us(least_ms));
-                Some((sent_us - held_us) as f64 / MILLISECOND as f64 + crossed.map(link_ms).fold(least_ms, f64::max))
+                Some(
+                    (sent_us - held_us) as f64 / MILLISECOND as f64
+                        + crossed.map(link_ms).fold(least_ms, f64::max),
+                )
             });
             by_stage.fold(f64::INFINITY, f64::min)
         })
