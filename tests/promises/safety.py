@@ -6,11 +6,13 @@ from collections.abc import Iterable
 
 from history import STALENESS_BOUND_S, Finding, Floors, History, settled_at
 from reach import RESTARTS
-from record import NO_REPLY, Purge, Read, Recall, Receipt, Visit
+from record import NO_REPLY, Fault, Purge, Read, Recall, Receipt, Visit
 
 # One second for the wire and receive queues, and the one more that catch-up is allowed.
 DOUBT_S = 2
 DOUBT_PER_S_OF_LATENESS = 0.002
+# A catch-up is sifted only if it has more frames than this, and a frame holds up to this many keys.
+SIFTED_FRAMES, FRAME_KEYS = 3072, 140
 
 
 def bound_of(history: History, read: Read) -> int:
@@ -176,10 +178,19 @@ def was_fetched_while_sifting(history: History, held: Read) -> bool:
     if held.hit or not (held.edge in history.agents or history.shields_of[held.edge]):
         return False
     return any(
-        held.end >= split.end and held.start <= history.first_hit(held.edge, split.latest)
+        held.end >= split.end
+        and held.start <= history.first_hit(held.edge, split.latest)
+        and most_frames_behind(history, held.edge, split) > SIFTED_FRAMES
         for split in history.faults
         if split.sides and history.reach.cut_off.throughout(held.edge, split.end - 0.01, split.end - 0.01)
     )
+
+
+def most_frames_behind(history: History, edge: str, split: Fault) -> int:
+    """At the heal. A hit from before the split shows that it had all that was over 10 s old then."""
+    last_hit = max((hit.start for hit in history.hits_at[edge] if hit.end < split.earliest), default=-math.inf)
+    missed = (each for each in history.purges.values() if last_hit - STALENESS_BOUND_S <= each.sent <= split.latest)
+    return sum(1 + purge.filler // FRAME_KEYS for purge in missed)
 
 
 def hard_purge_drops_body(history: History) -> Finding:
@@ -213,10 +224,8 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
         if fault.earliest <= read.end and fault.latest >= purge.sent:
             # A paused node's datagrams wait in its receive queue.
             doubt_s += fault.latest - fault.earliest if fault.kind == "pause" else fault.delay_s
-            # So do those behind a thin link.
-            doubt_s += (fault.latest - fault.earliest) * (
-                fault.kind == "thin_link" and read.edge in fault.nodes
-            )
+            if fault.kind == "thin_link" and read.edge in fault.nodes:
+                doubt_s += longest_queued_s(history, purge, read.edge, fault)
             if fault.kind in RESTARTS and (intakes := history.reach.intakes & set(fault.nodes)):
                 restarted |= intakes
                 outage_s = max(outage_s, history.first_hit(read.edge, fault.latest) - fault.earliest)
@@ -231,6 +240,12 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
         if left <= purge.end and purge.sent <= back:
             latest = max(latest, history.first_hit(read.edge, back + DOUBT_S))
     return latest
+
+
+def longest_queued_s(history: History, purge: Purge, edge: str, thin_link: Fault) -> float:
+    """From the purge until the link recovers, or until a hit past the bound shows that it has come through."""
+    through = history.first_hit(edge, purge.end + STALENESS_BOUND_S) if purge.acknowledged else math.inf
+    return max(0, min(thin_link.latest, through) - max(thin_link.earliest, purge.sent))
 
 
 def right_page(history: History) -> Finding:

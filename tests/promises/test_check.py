@@ -54,6 +54,7 @@ class Story:
                 1, "a", "site", {"prefixes": ["site/news"]}, 10, 10.1, 200, dialect="PURGE /news/.*"
             ),
             "refused": Purge(2, "c", "site", {"tags": ["none"]}, 45, 45.5, 503),
+            "majority": Purge(114, "a", "site", {"tags": ["none"]}, 45, 45.2, 200),
             "bad": Purge(
                 3, "a", "site", {"urls": [f"https://{LOGO}", "/"]}, 29, 29.1, 400, expected_refusal=400
             ),
@@ -350,12 +351,16 @@ class CheckerTest(unittest.TestCase):
                 found = safety.no_over_purge(story.history()).violations
                 self.assertEqual(sum("start=66" in each for each in found), violations)
 
-    def test_only_a_fetch_in_flight_at_the_heal_is_lost_to_sifting_and_only_by_a_child(self) -> None:
-        for child, end, violations in [(True, 60.5, 0), (True, 59, 1), (False, 60.5, 1)]:
-            with self.subTest(child=child, end=end):
-                story = (
-                    (Story().with_shield() if child else Story()).doctor("cut off", end=end).refetch("healed")
-                )
+    def test_only_a_fetch_in_flight_at_a_long_catch_up_is_lost_to_sifting_and_only_by_a_child(self) -> None:
+        for child, end, missed, violations in [
+            (True, 60.5, 500_000, 0),
+            (True, 60.5, 400_000, 1),
+            (True, 59, 500_000, 1),
+            (False, 60.5, 500_000, 1),
+        ]:
+            with self.subTest(child=child, end=end, missed=missed):
+                story = Story().with_shield() if child else Story()
+                story.doctor("cut off", end=end).refetch("healed").doctor("majority", filler=missed)
                 self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
     def test_a_read_that_waits_for_the_heal_may_be_a_hit(self) -> None:
@@ -363,12 +368,21 @@ class CheckerTest(unittest.TestCase):
             story = Story().serve_first_copy("cut off").doctor("cut off", end=end)
             self.assertEqual(len(safety.unsure_never_serves(story.history()).violations), violations)
 
-    def test_a_thin_link_adds_its_own_length_to_the_doubt_behind_it(self) -> None:
-        for node, until, violations in [("far", 12, 0), ("far", 10.5, 1), ("near", 12, 1)]:
-            story = Story().with_fault("thin_link", 10, until, nodes=[node])
-            story.read("early", "far", ONE, 13, "fwd=miss; detail=purged; stored")
+    def test_a_thin_link_adds_to_the_doubt_only_while_it_can_hold_the_purge(self) -> None:
+        for node, since, until, fetched_at, violations in [
+            ("far", 10, 12, 13, 0),
+            ("far", 10, 10.5, 13, 1),
+            ("far", 2, 10.5, 13, 1),
+            ("near", 10, 12, 13, 1),
+            ("far", 10, 39, 22, 0),
+            ("far", 10, 39, 23.5, 1),
+        ]:
+            story = Story().with_fault("thin_link", since, until, nodes=[node])
+            story.read("through", "far", LOGO, 20.2, "hit")
+            story.read("early", "far", ONE, fetched_at, "fwd=miss; detail=purged; stored")
             story.read("again", "far", ONE, 24, "fwd=miss; detail=purged; stored")
-            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+            found = safety.no_over_purge(story.history()).violations
+            self.assertEqual(sum("start=24," in each for each in found), violations, (node, since, until))
 
     def test_a_purge_gets_over_150_ms_only_where_no_faster_path_is_left(self) -> None:
         for cut, stale_at, violations in [
