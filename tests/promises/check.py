@@ -32,6 +32,7 @@ RECOVERY: dict[str, list[Check]] = {
 }
 LIVENESS: dict[str, list[Check]] = {
     "": [*liveness.CHECKS],
+    "partition": [liveness.accepts_in_split, liveness.refuses],
     "lossy": [liveness.only_the_heavy_are_slowed],
     "heads_leave": [restart_checks.leaving_delays_no_receipt],
     "table": [*table_checks.LIVENESS],

@@ -7,6 +7,8 @@ from history import STALENESS_BOUND_S, Finding, Floors, History
 from record import Phase, Purge, Status, Turn
 
 CATCH_UP_S = 30
+# The manual's 500 ms for a majority to return and 2 s for the save, and half a second for the way.
+REFUSAL_S = 3
 FAST_S = 0.15
 # Where light itself is too slow. Reads repeat every 25 ms, so a purge gets 10 to 35 ms over its floor.
 OVER_THE_FLOOR_S = 0.01
@@ -36,17 +38,45 @@ def open_loop(history: History) -> Finding:
     return allowing(0.05, finding)
 
 
-def accepts(history: History) -> Finding:
-    finding = Finding()
+def acknowledged_in_time(history: History, in_split: bool) -> Finding:
+    finding, reach = Finding(), history.reach
     for purge in history.purges.values():
-        # A wait hides the time of the acknowledgement, and the publisher of large batches is over its rate.
-        if purge.waited or purge.expected_refusal or purge.may_refuse or purge.filler > 1000:
+        # A wait hides the time of the acknowledgement.
+        if purge.waited or not is_plain(purge):
             continue
-        if not purge.unfinished and history.reach.unsplit.throughout(
-            purge.intake, purge.sent, purge.sent + 1
-        ):
+        second = purge.intake, purge.sent, purge.sent + 1
+        if reach.connected.throughout(*second) and reach.unsplit.throughout(*second) != in_split:
             finding.judge(purge.acknowledged and purge.end - purge.sent <= 1, purge)
     return allowing(0.001, finding)
+
+
+def is_plain(purge: Purge) -> bool:
+    """Nothing but faults gives a reason to refuse it. The publisher of large batches is over its rate."""
+    return not (purge.unfinished or purge.expected_refusal or purge.may_refuse or purge.filler > 1000)
+
+
+def accepts(history: History) -> Finding:
+    return acknowledged_in_time(history, in_split=False)
+
+
+def accepts_in_split(history: History) -> Finding:
+    return acknowledged_in_time(history, in_split=True)
+
+
+def refuses(history: History) -> Finding:
+    """A running intake that lacks a majority, or loses it while it holds a request, says 503 and is not silent."""
+    finding, reach, slowest_s = Finding(), history.reach, 0.0
+    for purge in filter(is_plain, history.purges.values()):
+        span = purge.intake, purge.sent, purge.sent + REFUSAL_S
+        # The command tries again by itself, and hides each status.
+        if purge.acknowledged or purge.dialect.startswith("larkspur"):
+            continue
+        if reach.connected.throughout(*span) or not reach.running.throughout(*span):
+            continue
+        finding.judge(purge.status == 503 and purge.end - purge.sent <= REFUSAL_S, purge)
+        slowest_s = max(slowest_s, purge.end - purge.sent)
+    finding.note = f"the slowest took {slowest_s:.2f} s"
+    return finding
 
 
 def only_the_heavy_are_slowed(history: History) -> Finding:

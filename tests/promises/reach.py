@@ -55,6 +55,7 @@ class Reach:
         self.cut_off = Timeline(surely, self.surely_cut_off)
         self.city_cut_off = Timeline(surely, self.surely_cut_off_with_city)
         self.connected = Timeline(self.maybe, self.surely_connected)
+        self.running = Timeline(self.maybe, self.surely_running)
         self.unsplit = Timeline(self.maybe, self.connected_without_split)
 
     def over_at(self, fault: Fault, faults: list[Fault]) -> float:
@@ -95,6 +96,14 @@ class Reach:
     def surely_connected(self, faults: list[Fault]) -> set[str]:
         cuts = self.cuts(faults)
         return self.with_majority(self.unreliable(faults), cuts | {(b, a) for a, b in cuts})
+
+    def surely_running(self, faults: list[Fault]) -> set[str]:
+        """With a clock that lets its timers run."""
+        halts = [fault for fault in faults if fault.kind in (*RESTARTS, "pause") or fault.ppm < -SLEW_PPM]
+        return set(self.city_of) - {node for fault in halts for node in fault.nodes}
+
+    def round_trip_s(self, first: str, second: str) -> float:
+        return 2 * self.one_way_s.get(self.city_of[first], {}).get(self.city_of[second], 0)
 
     @staticmethod
     def unreliable(faults: list[Fault]) -> set[str]:

@@ -188,8 +188,12 @@ def was_fetched_while_sifting(history: History, held: Read) -> bool:
 
 def most_frames_behind(history: History, edge: str, split: Fault) -> int:
     """At the heal. A hit from before the split shows that it had all that was over 10 s old then."""
-    last_hit = max((hit.start for hit in history.hits_at[edge] if hit.end < split.earliest), default=-math.inf)
-    missed = (each for each in history.purges.values() if last_hit - STALENESS_BOUND_S <= each.sent <= split.latest)
+    last_hit = max(
+        (hit.start for hit in history.hits_at[edge] if hit.end < split.earliest), default=-math.inf
+    )
+    missed = (
+        each for each in history.purges.values() if last_hit - STALENESS_BOUND_S <= each.sent <= split.latest
+    )
     return sum(1 + purge.filler // FRAME_KEYS for purge in missed)
 
 

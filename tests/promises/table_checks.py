@@ -8,6 +8,9 @@ from liveness import allowing
 from record import Command, Listing, TokenUse
 from safety import judge_floors
 
+# Commands given at once may take longer than a second between intakes with a longer round trip.
+FAR_APART_S = 0.2
+
 
 def revocation(history: History) -> Finding:
     """A token whose revocation has settled works nowhere."""
@@ -82,7 +85,7 @@ def publishers_stay(history: History) -> Finding:
 
 
 def in_force(history: History) -> Finding:
-    """Each connected edge serves a new host a second after its command was started, unless it had to take turns."""
+    """Each connected edge serves a new host a second after its command was started, unless a far one or the file's competed."""
     finding, connected, in_turn = Finding(), history.reach.connected, list[bool]()
     for read in history.reads:
         if read.purpose != "in force":
@@ -91,29 +94,27 @@ def in_force(history: History) -> Finding:
         start, end = command.sent, command.sent + 1
         if not all(connected.throughout(node, start, end) for node in (read.edge, command.intake)):
             continue
+        rivals = (each.intake for each in history.all(Command) if each.sent <= end and start <= each.end)
         if any(
-            each.intake != command.intake and each.sent <= end and start <= each.end
-            for each in history.all(Command)
+            not rival or history.reach.round_trip_s(rival, command.intake) > FAR_APART_S for rival in rivals
         ):
             in_turn.append(read.status == 421)
         else:
             finding.judge(read.status != 421, command, read)
-    allowing(0.001, finding).note += f"; beside other changes, {sum(in_turn)} of {len(in_turn)} were late"
+    allowing(
+        0.001, finding
+    ).note += f"; beside far changes and edits of the file, {sum(in_turn)} of {len(in_turn)} were late"
     return finding
 
 
 def receipt_time(history: History) -> Finding:
-    """Under a publisher's own bound a receipt takes no longer, whoever is dead. Saving the purge has its 1 s too."""
+    """A receipt takes no longer than its publisher's bound, whoever is dead. Saving the purge has its 1 s too."""
     finding, slowest_s = Finding(), 0.0
     done = {receipt.purge for receipt in history.done_receipts()}
     for purge in history.acknowledged:
         bound_s = history.bound_s(purge.host, purge.sent, purge.end)
         due = purge.sent + 1 + bound_s
-        if (
-            purge.waited
-            and bound_s < STALENESS_BOUND_S
-            and history.reach.connected.throughout(purge.intake, purge.sent, due)
-        ):
+        if purge.waited and history.reach.connected.throughout(purge.intake, purge.sent, due):
             finding.judge(purge.number in done and purge.end <= due, purge)
             slowest_s = max(slowest_s, purge.end - purge.sent)
     finding.note = f"the slowest took {slowest_s:.2f} s from sending"

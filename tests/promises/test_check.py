@@ -13,6 +13,7 @@ import safety
 import table_checks
 from history import History
 from record import (
+    NO_REPLY,
     Change,
     Command,
     Event,
@@ -81,6 +82,7 @@ class Story:
             "light": Purge(109, "a", "site", {}, 100.2, 100.3, 200),
             "held back": Purge(110, "a", "greedy", {}, 100.1, 100.9, 200, filler=30_000),
             "past a leave": Purge(111, "a", "site", {}, 121, 121.5, 200, waited=True),
+            "its receipt": Receipt(111, "a", 121.5, 200, DONE),
             "in the era": Purge(112, "a", "site", {}, 225, 225.1, 200),
         }
         self.events: list[Event] = [
@@ -186,6 +188,10 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (safety.right_reply, Story().doctor("receipt", body={"done": True, "servers": {"pending": 1}})),
     (liveness.open_loop, Story().doctor("turn", skipped=True)),
     (liveness.accepts, Story().doctor("purge", end=11.1)),
+    (liveness.accepts_in_split, Story().doctor("majority", end=46.1)),
+    (liveness.accepts_in_split, Story().doctor("majority", status=503)),
+    (liveness.refuses, Story().doctor("refused", status=NO_REPLY)),
+    (liveness.refuses, Story().doctor("refused", sent=39.9, end=43)),
     (liveness.fast_95_percent, Story().serve_first_copy("witness")),
     (liveness.fast_99_9_percent, Story().serve_first_copy("after receipt")),
     (liveness.not_hiding, Story().doctor("bystander", cache_status="x; fwd=stale; detail=unconfirmed")),
@@ -215,6 +221,8 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (table_checks.publishers_stay, Story().doctor("bystander", status=421)),
     (table_checks.in_force, Story().doctor("added", status=421)),
     (table_checks.receipt_time, Story().doctor("waited", end=98.1)),
+    (table_checks.receipt_time, Story().doctor("waited", host="site", end=106.1)),
+    (table_checks.in_force, Story().doctor("added", status=421).doctor("revoke", end=74.5)),
     (restart_checks.any_majority_serves, Story().doctor("in the era", end=260.1)),
     (restart_checks.any_majority_serves, Story().doctor("far in the era", start=260, end=260.1)),
     (restart_checks.copies_kept, Story().refetch("kept").doctor("kept", purpose="sleeper")),
