@@ -8,6 +8,7 @@ fn two_intake_cities_are_cut_off_together() {
     run.recovers().passes(&["catch-up"]).refuses(2.0..19.0, &["eu"]).revalidates(12.1..20.0, &["eu"]);
     run.acknowledges(4.0..19.0, &["chicago", "osaka"]).hits(0.0..28.0, &["na", "as", "sa", "oc", "af"]);
     run.acknowledges(24.0..28.0, &["all"]).hits(25.0..28.0, &["eu"]);
+    run.passes(&["accepts-in-split", "refuses", "receipt-time"]);
 }
 
 #[test]
@@ -32,6 +33,20 @@ fn intakes_that_no_other_intake_reaches_save_through_other_cities() {
     let sides = "sides = [['na'], ['eu'], ['as']]";
     let run = Trial::lasting(25).fault("partition", 2.0..25.0, sides).run();
     run.recovers().hits(0.0..25.0, &["all"]).acknowledges(8.0..25.0, &["london", "chicago"]);
+}
+
+#[test]
+fn a_city_that_reaches_the_intakes_only_through_six_others_goes_on_serving() {
+    let chain = ["na", "london", "frankfurt", "johannesburg", "sao-paulo", "sydney", "tokyo", "osaka"];
+    let intakes = ["washington", "chicago", "san-jose"].map(String::from);
+    let trial = (0..6).fold(Trial::lasting(25).args(|args| args.intakes = intakes.into()), |trial, link| {
+        trial.fault(
+            "partition",
+            2.0..25.0,
+            &format!("sides = [['{}'], {:?}]", chain[link], &chain[link + 2..]),
+        )
+    });
+    trial.run().recovers().hits(0.0..25.0, &chain);
 }
 
 #[test]
