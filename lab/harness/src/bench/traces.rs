@@ -9,9 +9,6 @@ use larkspur_scenario::{Ledger, Meter, Micros, Plan, Record, SECOND, Sighting};
 use crate::blueprint::Blueprint;
 use crate::machine_time::to_us;
 
-/// A killed agent takes the end of its trace with it, but its cache has those frames: up to this many of a stream.
-const UNFLUSHED_FRAMES: u64 = 1024;
-
 /// `to_plan` turns this machine's time into the plan's.
 pub fn tally(
     plan: &Plan,
@@ -35,9 +32,7 @@ pub fn tally(
                         meter.applied(edge, stream, position.0, at_us)
                     }
                     (TraceEvent::Resumed { stream, position }, at_us) => {
-                        for back in 0..position.sequence().min(UNFLUSHED_FRAMES) {
-                            meter.applied(edge, stream, position.0 - back, at_us);
-                        }
+                        meter.resumed(ledger, edge, stream, position, at_us)
                     }
                     (TraceEvent::Skipped(Skip::FreshStart), at_us) => fresh_starts_us.push(at_us),
                     (TraceEvent::Skipped(Skip::NewEra), at_us) => meter.new_era(edge, at_us),

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use larkspur_protocol::Position;
+
 use super::histogram::bin;
 use super::ledger::{Entry, PAGE_FRAMES};
 use super::tally::Applied;
@@ -13,6 +15,10 @@ use crate::{ATTEMPT_TIMEOUT_US, MILLISECOND, Micros, Plan, SECOND};
 
 /// A frame's purges were all sent before anyone applied it, so by this long after, each is settled.
 const SETTLED_US: Micros = ATTEMPT_TIMEOUT_US + 100 * MILLISECOND;
+/// A killed agent takes the end of its trace with it, but its cache has those frames: up to this many of a stream.
+const UNFLUSHED_FRAMES: u64 = 1024;
+/// A real process can outlive the start of its fault by this long.
+const KILL_LAG_US: Micros = SECOND;
 const NEVER: Micros = Micros::MAX;
 
 #[derive(Clone, Copy)]
@@ -33,6 +39,7 @@ struct Server {
     restarts_us: VecDeque<Micros>,
     fresh_starts_us: Vec<Micros>,
     eras_us: Vec<Range<Micros>>,
+    stops_us: Vec<Micros>,
     tally: ServerTally,
 }
 
@@ -62,6 +69,11 @@ impl Meter {
             counted: Vec::new(),
             restarts_us: plan.schedule.outages(node).map(|outage| outage.end_us).collect(),
             fresh_starts_us: Vec::new(),
+            stops_us: plan
+                .schedule
+                .outages(node)
+                .map(|outage| outage.halt_us().start.min(outage.end_us))
+                .collect(),
             eras_us: plan.schedule.era_spans(node).collect(),
             tally: ServerTally::default(),
         };
@@ -98,6 +110,19 @@ impl Meter {
         if server.restarts_us.front().is_some_and(|&restart_us| restart_us <= at_us) {
             server.restarts_us.retain(|&restart_us| restart_us > at_us);
             server.fresh_starts_us.push(at_us);
+        }
+    }
+
+    /// A new process says that its cache has a stream up to `position`. It is believed only for frames that its
+    /// predecessor lived to see.
+    pub fn resumed(&mut self, ledger: &Ledger, server: usize, stream: u8, position: Position, at_us: Micros) {
+        let stops_us = &self.servers[self.slots[server - self.first_node] as usize].stops_us;
+        let Some(&stopped_us) = stops_us.iter().rfind(|&&stop_us| stop_us <= at_us) else { return };
+        for position in (0..position.sequence().min(UNFLUSHED_FRAMES)).map(|back| position.0 - back) {
+            let entry = ledger.find(FrameKey::new(stream, position)).map(|index| &ledger.entries[index]);
+            if entry.is_some_and(|entry| entry.first_us <= stopped_us + KILL_LAG_US) {
+                self.applied(server, stream, position, at_us);
+            }
         }
     }
 

@@ -171,3 +171,21 @@ fn the_floor_is_of_the_pairs_that_were_measured() {
     assert!(farthest_ms(&[]) > 100.0);
     assert!(farthest_ms(&["fault='partition', sides=[['na'], ['rest']]"]) < 35.0);
 }
+
+#[test]
+fn a_bookmark_is_believed_only_for_frames_from_before_a_scheduled_stop() {
+    let kill = "fault='kill', where='frankfurt-0', at_ms=5000, for_ms=5000";
+    for (faults, purged_s, is_believed) in
+        [(&[kill][..], 4.9, true), (&[kill], 6.1, false), (&[], 4.9, false)]
+    {
+        let mut story = Story::new(faults);
+        story.purge(INTAKE, 1.0).outcome = crate::Outcome::Refused;
+        let (id, _) = story.purge(INTAKE, purged_s).saved().unwrap();
+        let (server, ledger) = (story.node("frankfurt-0"), story.ledger());
+        let mut meter = Meter::new(&story.plan, [server]);
+        meter.resumed(&ledger, server, id.stream, larkspur_protocol::Position(id.position + 1), us(10.1));
+        let tally = &meter.finish(&ledger).servers[&server];
+        let is_lacking = tally.overdue > 0 || tally.fair.quantile_ms(0.5).is_infinite();
+        assert_eq!(!is_lacking, is_believed, "{faults:?} {purged_s}");
+    }
+}

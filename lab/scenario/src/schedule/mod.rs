@@ -72,7 +72,7 @@ impl ScheduledFault {
     }
 
     /// When its victims surely talk to nobody. A full disk leaves them talking, and a hand-over does for a while.
-    fn halt_us(&self) -> Range<Micros> {
+    pub(crate) fn halt_us(&self) -> Range<Micros> {
         match self.action() {
             Some(NodeFault::Leave) => self.start_us + HAND_OVER_US..self.end_us,
             Some(NodeFault::Pause) => self.start_us..self.end_us,
