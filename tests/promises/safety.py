@@ -261,7 +261,10 @@ def right_page(history: History) -> Finding:
         genuine = bool(fetch and fetch.url == read.url and read.body == f"{fetch.url} {fetch.version}")
         fetched = read.number in fetching_reads
         shared = "collapsed" in read.cache_status or bool(history.shields_of[read.edge])
-        truthful = not fetched if read.hit else fetched or shared
+        # A shield that was given up on may still fetch for the read, but not the copy that it got.
+        gave_up = "after-error" in read.cache_status and bool(history.shields_of[read.edge])
+        is_own_copy = not fetched or (gave_up and bool(fetch and fetch.read != read.number))
+        truthful = is_own_copy if read.hit else fetched or shared
         finding.judge(genuine and truthful, read, fetch)
     return finding
 

@@ -371,6 +371,21 @@ class CheckerTest(unittest.TestCase):
                 story.doctor("cut off", end=end).refetch("healed").doctor("majority", filler=missed)
                 self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
+    def test_a_hit_may_have_caused_a_fetch_only_at_a_shield_that_it_gave_up_on(self) -> None:
+        for child, detail, is_served, violations in [
+            (True, "; detail=after-error", False, 0),
+            (True, "; detail=after-error", True, 1),
+            (True, "", False, 1),
+            (False, "; detail=after-error", False, 1),
+        ]:
+            with self.subTest(child=child, detail=detail, is_served=is_served):
+                story = Story().with_shield() if child else Story()
+                story.doctor("newer copy", cache_status=f"x; hit{detail}")
+                story.events.append(Fetch(999, TWO, 2, story.named["newer copy"].number, 26, 30))
+                if is_served:
+                    story.doctor("newer copy", fetch=999)
+                self.assertEqual(len(safety.right_page(story.history()).violations), violations)
+
     def test_a_read_that_waits_for_the_heal_may_be_a_hit(self) -> None:
         for end, violations in [(60.5, 0), (59.9, 1)]:
             story = Story().serve_first_copy("cut off").doctor("cut off", end=end)
