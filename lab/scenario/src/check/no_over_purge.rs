@@ -22,17 +22,25 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             && !may_be_given_up(evidence, reread)
             && !may_be_dated_on_arrival(evidence, reread)
         {
+            let latest = &latest[reread.read.object];
             verdict.judge(
                 is_kept,
                 || may_be_dated_late(evidence, reread),
-                || {
-                    let (read, fetched_s) = (evidence.describe(reread.read), seconds(reread.fetched_us));
-                    format!("{read}; nothing had purged the copy that it fetched at about {fetched_s:.3} s")
-                },
+                || describe(evidence, reread, latest),
             );
         }
     }
     verdict
+}
+
+fn describe(evidence: &Evidence, reread: &Reread, latest: &[LatestIssues]) -> String {
+    let (read, fetched_s) = (evidence.describe(reread.read), seconds(reread.fetched_us));
+    let last =
+        issues_before(evidence, reread, latest).any_us.map_or("it had no purge".to_owned(), |issued_us| {
+            let (issued_s, doubt_s) = (seconds(issued_us), seconds(doubt_us(evidence, reread, issued_us)));
+            format!("its last purge was issued by {issued_s:.3} s, with a doubt of {doubt_s:.3} s")
+        });
+    format!("{read}; nothing had purged the copy that it fetched at about {fetched_s:.3} s: {last}")
 }
 
 /// Of the bystanders' copies, the share that no server ever dropped, even as a last resort.
@@ -89,14 +97,23 @@ fn latest_issues(evidence: &Evidence, object: usize) -> Vec<LatestIssues> {
     evidence.plan.readers.objects[object].purges.iter().map(running).collect()
 }
 
+/// Of the purges that were sent before the read ended.
+fn issues_before(evidence: &Evidence, Reread { read, .. }: &Reread, latest: &[LatestIssues]) -> LatestIssues {
+    let purges = &evidence.plan.readers.objects[read.object].purges;
+    let sent =
+        purges.partition_point(|&(due_us, _)| due_us <= read.ended_us + evidence.record.clock_error_us);
+    latest[..sent].last().copied().unwrap_or_default()
+}
+
+fn doubt_us(evidence: &Evidence, reread: &Reread, issued_us: Micros) -> Micros {
+    evidence.plan.schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, reread.read.ended_us)
+}
+
 fn may_be_purged(evidence: &Evidence, reread: &Reread, latest: &[LatestIssues]) -> bool {
-    let (object, error_us) =
-        (&evidence.plan.readers.objects[reread.read.object], evidence.record.clock_error_us);
-    let sent = object.purges.partition_point(|&(due_us, _)| due_us <= reread.read.ended_us + error_us);
-    let LatestIssues { any_us, hard_us } = latest[..sent].last().copied().unwrap_or_default();
+    let object = &evidence.plan.readers.objects[reread.read.object];
+    let LatestIssues { any_us, hard_us } = issues_before(evidence, reread, latest);
     let may_follow = |issued_us: Micros, fetched_us: Micros| {
-        let doubt_us = evidence.plan.schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, reread.read.ended_us);
-        issued_us + doubt_us + error_us >= fetched_us
+        issued_us + doubt_us(evidence, reread, issued_us) + evidence.record.clock_error_us >= fetched_us
     };
     // Only a hard purge reaches back past a 304 to the body, and it leaves nothing to revalidate.
     let hard_us = hard_us.filter(|_| reread.served() != Some(Served::Revalidated));
@@ -116,7 +133,7 @@ fn may_be_dated_late(evidence: &Evidence, reread: &Reread) -> bool {
         };
         let is_hard = !evidence.plan.readers.soft.contains(&attempt.request);
         let fetched_us = if is_hard { reread.body_fetched_us } else { reread.fetched_us };
-        let doubt_us = schedule.doubt_us(issued_us - ATTEMPT_TIMEOUT_US, read.ended_us);
+        let doubt_us = doubt_us(evidence, reread, issued_us);
         let arrived_us = attempt.saved().map_or(attempt.sent_us, |(_, arrived_us)| arrived_us);
         schedule.clock_doubt_us(read.server, attempt.intake, arrived_us).is_some_and(|more_us| {
             more_us > 0 && schedule.own_time_us(read.server, issued_us + doubt_us..fetched_us) <= more_us
