@@ -32,7 +32,7 @@ impl<'a> Evidence<'a> {
         let mut reads: Vec<&Read> = record.reads.iter().collect();
         reads.sort_by_key(|read| (read.started_us, read.server, read.object));
         let applied = record.tally.applied.iter().map(|it| ((it.server, it.frame), it.at_us)).collect();
-        let (tenures, mut rereads) = (Tenures::new(plan, record), rereads(plan, &reads, &record.agents));
+        let (tenures, mut rereads) = (Tenures::new(plan, record), rereads(plan, &reads, record));
         rereads.retain(|Reread { read, body_fetched_us, .. }| {
             let site = plan.readers.objects[read.object].publisher;
             !tenures.may_have_moved(site, read.server, *body_fetched_us, read.ended_us)
