@@ -115,6 +115,24 @@ fn two_clocks_that_err_alike_cancel_unless_the_intake_restarts_in_the_gap() {
 }
 
 #[test]
+fn a_relays_clock_misdates_only_by_what_it_gains_while_the_intake_is_down_and_only_with_a_second_error() {
+    let kill = || format!("fault='kill', where='{INTAKE}', at_ms=30000, for_ms=10000");
+    let own = || rate(FAR, SLEW, 14, 20);
+    for (faults, violations) in [
+        (vec![own(), rate(NEAR, SLEW, 30, 40), kill()], 0),
+        (vec![own(), rate(NEAR, SLEW, 21, 32), kill()], 1),
+        (vec![own(), rate(NEAR, -SLEW, 30, 40), kill()], 1),
+        (vec![rate(NEAR, SLEW, 30, 40), kill()], 1),
+    ] {
+        let mut story = split_with(&faults);
+        story.purge(INTAKE, 20.0);
+        story.apply(FAR, 51.0);
+        story.read(FAR, PAGE, 90.0, Hit, 19.6);
+        assert_eq!(story.verdict("no-going-back").1, violations, "{faults:?}");
+    }
+}
+
+#[test]
 fn only_a_late_purge_kills_more_and_only_for_its_own_two_clocks() {
     for (bent, server, fetched_s, violations) in [
         (FAR, FAR, 25.0, 0),

@@ -128,7 +128,14 @@ impl Schedule {
         let (gain, loss) = (|rate: f64| (rate - 1.0).max(0.0), |rate: f64| (1.0 - rate).max(0.0));
         let (before, after) = (gap.start..arrived_us, arrived_us..gap.end);
         let gained_us = own.integrate(before.clone(), gain) + theirs.integrate(before, loss);
-        gained_us.min(own.integrate(after.clone(), loss) + theirs.integrate(after, gain))
+        // While the intake is down, a relay's clock ages its last reading.
+        let relay_gain_us = |relay: usize| -> Micros {
+            let down = self.outages(intake).map(|it| it.start_us.max(after.start)..it.end_us.min(after.end));
+            down.map(|span| self.rates[relay].integrate(span, gain)).sum()
+        };
+        let relays = self.relays(intake, server, &after).filter(|&relay| relay != server && relay != intake);
+        let relayed_us = relays.map(relay_gain_us).fold(0, Micros::max);
+        gained_us.min(own.integrate(after.clone(), loss) + theirs.integrate(after.clone(), gain) + relayed_us)
     }
 
     /// How much later, on its own clock, a server may date a late purge because the two clocks disagree.
@@ -139,18 +146,22 @@ impl Schedule {
         // A relay with a wildly slow clock takes old frames for fresh ones, and says so.
         let loss = |rate: f64| (1.0 - rate / (1.0 - SLEW)).max(0.0);
         let late = arrived_us..gap.end;
-        let is_between = |&relay: &usize| {
-            self.bends_clock(relay)
-                && self.has_route(intake, relay, &late)
-                && self.has_route(relay, server, &late)
-        };
-        let relays = (0..self.rates.len()).filter(is_between);
+        let relays = self.relays(intake, server, &late);
         let relay_us =
             relays.map(|relay| self.rates[relay].integrate(late.clone(), loss)).fold(0, Micros::max);
         Some(
             (2 * (error_us(server) + error_us(intake))).max(relay_us)
                 + self.silence_at_start_us(server, intake, &gap),
         )
+    }
+
+    /// The nodes with erring clocks through which the intake's frames can reach the server in this span.
+    fn relays(&self, intake: usize, server: usize, span: &Range<Micros>) -> impl Iterator<Item = usize> {
+        (0..self.rates.len()).filter(move |&relay| {
+            self.bends_clock(relay)
+                && self.has_route(intake, relay, span)
+                && self.has_route(relay, server, span)
+        })
     }
 
     /// A server that starts while an intake is silent has only other nodes' word for the age of its last reading.
