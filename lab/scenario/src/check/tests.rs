@@ -512,6 +512,17 @@ fn the_majoritys_side_of_a_split_acknowledges_within_a_second() {
 }
 
 #[test]
+fn an_intake_may_refuse_for_one_round_trip_after_an_absence_that_can_hide_a_revocation() {
+    for (away_s, sent_s, violations) in [(9, 20.09, 0), (9, 20.12, 1), (8, 20.09, 1)] {
+        let pause =
+            format!("fault='pause', where='frankfurt-intake', at_ms={}000, for_ms={away_s}000", 20 - away_s);
+        let mut story = Story::new(&[&pause]);
+        story.purge("frankfurt-intake", sent_s).outcome = Outcome::Refused;
+        assert_eq!(story.verdict("accepts").1, violations, "{away_s} {sent_s}");
+    }
+}
+
+#[test]
 fn slow_disks_excuse_an_acknowledgement_only_if_every_majority_has_one() {
     for (count, expected) in [(1, (1, 1)), (2, (0, 0))] {
         let mut story =
