@@ -114,7 +114,10 @@ class Rig:
         guarded = f"larkspur_gate {gate}; {proxy(8085)}"
         starters = {
             "varnish": (8081, lambda: self.varnish(8081, f"vcl 4.1;\n{BACKEND}{HIDE_TAGS}")),
-            "varnish+agent": (8082, lambda: self.varnish(8082, f"vcl 4.1;\n{SHIPPED_VCL}{use_gate}{BACKEND}{HIDE_TAGS}")),
+            "varnish+agent": (
+                8082,
+                lambda: self.varnish(8082, f"vcl 4.1;\n{SHIPPED_VCL}{use_gate}{BACKEND}{HIDE_TAGS}"),
+            ),
             "varnish+xkey": (8083, lambda: self.varnish(8083, (HERE / "xkey.vcl").read_text())),
             "nginx": (8084, lambda: self.nginx("alone", self.cores, proxy(8084))),
             "nginx+agent": (8085, lambda: self.nginx("guarded", self.cores, guarded, module=True)),

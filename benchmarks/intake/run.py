@@ -98,7 +98,9 @@ class Network:
         raise TimeoutError("the intakes did not become ready")
 
     def request(self, publisher: int, load: Load) -> str:
-        urls = [f"https://p{publisher}.example/news/2027/story-{n}.html" for n in range(load.urls_per_request)]
+        urls = [
+            f"https://p{publisher}.example/news/2027/story-{n}.html" for n in range(load.urls_per_request)
+        ]
         body, bearer = json.dumps({"urls": urls}), {"Authorization": f"Bearer {self.tokens[publisher]}"}
         head = f"HTTP/1.1\r\nHost: intake\r\nAuthorization: {bearer['Authorization']}\r\n"
         if load.reads_receipts:

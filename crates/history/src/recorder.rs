@@ -84,12 +84,12 @@ impl Recorder {
     /// One request, with [`BRIEF_KEY_BYTES`] of its keys. It is for those that are too old to be [`Self::recent`].
     pub async fn brief(&self, publisher: String, id: PurgeId) -> Result<Option<Request>> {
         let find = move |store: &Store| store.find(&publisher, id, BRIEF_KEY_BYTES);
-        let mut found = self.read(find.clone()).await?;
-        if found.is_none() && id.stream == self.shared.options.stream {
+        let mut found = self.read(find.clone()).await;
+        if !matches!(found, Ok(Some(_))) && id.stream == self.shared.options.stream {
             self.flush().await?;
-            found = self.read(find).await?;
+            found = self.read(find).await;
         }
-        Ok(found.map(|found| found.record.request))
+        Ok(found?.map(|found| found.record.request))
     }
 
     /// What to ask of another intake that holds the stream.

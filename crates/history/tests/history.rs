@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use larkspur_history::{
-    Api, Doubt, KeyList, Lane, Options, Outcome, Query, Recorder, Request, Spot, Subject, Understood,
+    Api, BRIEF_KEY_BYTES, Doubt, KeyList, Lane, Options, Outcome, Query, Recorder, Request, Spot, Subject,
+    Understood,
 };
 use larkspur_keys::{Fingerprinter, Host, Prefix, Tag, Url};
 use larkspur_protocol::{Position, PurgeId};
@@ -192,6 +193,64 @@ async fn records_that_cannot_be_written_are_owned_up_to() {
     // A commit that was under way may yet fail.
     _ = recorder.search(query(None)).await;
     assert!(matches!(search(&[&recorder], &query(Some("p0"))).await.doubts[..], [Doubt::Dropped { .. }]));
+}
+
+#[tokio::test]
+async fn a_receipt_gets_the_same_brief_from_memory_and_from_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let recorder = start(options(folder.path(), 0));
+    let mut long = noise("p0", 10_000);
+    long.keys.push_everything();
+    let short = noise("p0", 64);
+    // Threads record out of order.
+    recorder.record([(id(2), &short), (id(1), &long)]);
+    let shown = |request: &Request| request.keys.understood(false, BRIEF_KEY_BYTES);
+    assert!(shown(&long).all && shown(&long).omitted > 0);
+    for (position, request) in [(1, &long), (2, &short)] {
+        let brief = recorder.recent("p0", id(position)).unwrap();
+        assert!(shown(&brief) == shown(request) && brief.keys.bytes() < 2 * BRIEF_KEY_BYTES);
+        assert_eq!(recorder.brief("p0".into(), id(position)).await.unwrap(), Some(brief));
+        assert_eq!(recorder.recent("p1", id(position)), None);
+        assert_eq!(recorder.brief("p1".into(), id(position)).await.unwrap(), None);
+    }
+
+    let filler = noise("flood", 1_900);
+    recorder.record((3..10_000).map(|position| (id(position), &filler)));
+    assert_eq!(recorder.recent("p0", id(2)), None);
+    assert_eq!(recorder.recent("flood", id(5_000)), Some(filler));
+    assert_eq!(recorder.brief("p0".into(), id(2)).await.unwrap(), Some(short));
+}
+
+#[tokio::test]
+async fn a_purge_is_dated_done_by_its_own_stream() {
+    let folder = tempfile::tempdir().unwrap();
+    let recorder = start(options(folder.path(), 0));
+    recorder.record([1, 2].map(id).into_iter().zip([&noise("p0", 32); 2]));
+    recorder.note_done(&[Position(1), Position(9)]);
+    for (position, is_done) in [(1, true), (2, false)] {
+        let found = recorder.find("p0".into(), id(position)).await.unwrap().unwrap();
+        assert_eq!(found.done_ms.is_some(), is_done);
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_begun_again_is_not_read_through_an_old_connection() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = start(options(folder.path(), 0));
+    first.record([(id(1), &noise("p0", 32))]);
+    first.end().await.unwrap();
+    let recorder = start(options(folder.path(), 0));
+    // Several at once leave idle connections behind.
+    let ask = || recorder.search(query(None));
+    for _ in 0..20 {
+        _ = tokio::join!(ask(), ask(), ask());
+    }
+    let file = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    file.execute("UPDATE rows SET data = x'ff000000ff' WHERE owner = 'p0'", []).unwrap();
+    assert!(ask().await.is_err());
+    assert!(ask().await.is_ok());
+    recorder.record([(id(2), &noise("p0", 32))]);
+    assert_eq!(positions(&[&recorder], query(None)).await, [2]);
 }
 
 #[tokio::test]
