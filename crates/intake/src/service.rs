@@ -8,7 +8,7 @@ use larkspur_history::{Api, BRIEF_KEY_BYTES, Request, Understood};
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publisher, Publishers, TokenHash};
-use larkspur_runtime::{Clock, Protocol};
+use larkspur_runtime::{Clock, Machine, Protocol};
 use larkspur_service::http::Capacity;
 use larkspur_service::{CancellationToken, LivePublishers};
 use larkspur_types::{Purge, Time};
@@ -32,8 +32,10 @@ use crate::waiters::Waiters;
 
 /// Reading a body is work even if it names few keys, or none. Each run of this many bytes counts as a purge.
 const BODY_BYTES_PER_PURGE: usize = 512;
-/// How long a request waits at an intake that has just started, or has just found a majority again.
+/// How long a request waits at an intake that has lost its majority, or has only just become ready.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
+/// Anyone may ask whether the intake is ready, so answers are reused: each takes a turn on the protocol thread.
+const TROUBLE_REUSE: Duration = Duration::from_millis(200);
 /// A receipt under a publisher's own bound can fall back while a change to that publisher spreads.
 const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -73,9 +75,22 @@ pub struct Service {
 }
 
 impl Service {
-    /// Gives [`Service::publishers`] a moment to succeed, if it would not now.
+    /// Why the intake is not ready, if it is not.
+    pub async fn trouble(&self) -> Option<&'static str> {
+        let mut last = self.trouble.lock().await;
+        if let Some((_, trouble)) = last.filter(|&(asked, _)| self.clock.now() - asked < TROUBLE_REUSE) {
+            return trouble;
+        }
+        let answer = self.protocol.call(|machine, now| machine.report(now).trouble()).await;
+        last.insert((self.clock.now(), answer.unwrap_or(Some("overloaded")))).1
+    }
+
+    /// Gives [`Service::publishers`] a moment to succeed, if it would not now. An intake that is still starting
+    /// does not, since another can take the request sooner.
     pub async fn await_publishers(&self) {
-        if self.publishers().is_err() {
+        if self.publishers().is_err()
+            && (self.confirmation.as_of().is_some() || Box::pin(self.trouble()).await.is_none())
+        {
             Box::pin(wait_until(CONFIRMATION_PATIENCE, || self.publishers().is_ok())).await;
         }
     }
