@@ -50,6 +50,8 @@ pub struct Tuning {
     pub fan_out: u8,
     /// How many cities one node feeds with this intake's stream, unless more have no other way to get it.
     pub wide_fan_out: u8,
+    /// An intake also sends its stream straight to every city, while one copy for each comes to no more than this.
+    pub direct_mbit_s: u32,
     /// The least time between an intake's frames.
     pub frame_spacing_us: u64,
     /// The time between datagrams from a second parent in another city, for frames that have slack.
@@ -85,6 +87,7 @@ impl Default for Tuning {
             sparse_frames_per_s: 150,
             fan_out: 8,
             wide_fan_out: 6,
+            direct_mbit_s: 16,
             frame_spacing_us: 2000,
             wide_spacing_us: 16_000,
             city_spacing_us: 10_000,

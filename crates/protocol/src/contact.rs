@@ -4,7 +4,9 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
-use crate::timing::{BASE_ROUND_TRIP_KEPT_FOR, Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
+use crate::timing::{
+    BASE_ROUND_TRIP_KEPT_FOR, Cadence, LONGEST_QUEUE, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR,
+};
 
 /// Even at 30% loss each way, this many failures in a row are one in a thousand.
 const TRIES_BEFORE_LOST: u32 = 10;
@@ -45,6 +47,8 @@ pub(crate) struct Contact {
     jitter: Duration,
     /// The least round trip of a long while, and when it was measured.
     base: (Duration, Time),
+    /// When an answer last came too late for any queue to explain.
+    stalled_until: Time,
 }
 
 impl Contact {
@@ -59,6 +63,7 @@ impl Contact {
             round_trip: Duration::ZERO,
             jitter: Duration::ZERO,
             base: (Duration::MAX, Time::ZERO),
+            stalled_until: Time::ZERO,
         }
     }
 
@@ -107,6 +112,15 @@ impl Contact {
         self.waiting_since.filter(|&since| since <= asked).map(|since| since < asked)
     }
 
+    /// Whether this ask was held up by something else than a queue. A node that wakes answers all its asks at once.
+    pub fn was_stalled(&self, now: Time, asked: Time) -> bool {
+        asked < self.stalled_until || self.is_beyond_any_queue(now - asked)
+    }
+
+    fn is_beyond_any_queue(&self, round_trip: Duration) -> bool {
+        round_trip.saturating_sub(self.base_round_trip()) > LONGEST_QUEUE
+    }
+
     pub fn ask_soon(&mut self) {
         self.last_asked = None;
     }
@@ -130,6 +144,9 @@ impl Contact {
 
     pub fn answered(&mut self, now: Time, asked: Time) {
         self.excuse();
+        if self.is_beyond_any_queue(now - asked) {
+            self.stalled_until = now;
+        }
         self.samples.retain(|(at, _)| now - *at < ROUND_TRIPS_KEPT_FOR);
         if self.samples.is_full() {
             self.samples.remove(0);

@@ -162,6 +162,7 @@ impl Intake {
     fn publish_sealed(&mut self, now: Time) {
         for frame in self.replication.take_sealed() {
             self.node.accept(now, frame.borrowed(), Lateness::default());
+            self.overlay.push_directly(now, &frame, &self.node.cx);
         }
     }
 
@@ -248,6 +249,7 @@ impl Intake {
         self.publish_sealed(now);
         let node_due =
             self.node.poll(now, |stream, tries| self.overlay.repair_source(now, stream, tries), host);
+        let node_due = node_due.min(self.overlay.send_direct_push(now, &mut self.node.cx, host));
         self.replication.settle(now, host);
         if self.next_tick <= now {
             self.next_tick = nearest_beat(now + TICK);

@@ -15,7 +15,6 @@ pub(crate) const ASK_IN_TURN: Cadence = Cadence { interval: secs(3600), ..ASK_CA
 pub(crate) const ALERT_FOR: Duration = secs(2);
 /// No route or lease is taken from a peer that has not been heard for this long.
 pub(crate) const PEER_STALE_AFTER: Duration = secs(3);
-pub(crate) const PEER_FORGOTTEN_AFTER: Duration = secs(20);
 /// A node stays subscribed to a parent that it has dropped, so that the change leaves no gap.
 pub(crate) const PARENT_LINGERS_FOR: Duration = ms(400);
 /// As a split begins, cities try each other's stale routes in turn. None of those lasts this long.
@@ -27,9 +26,15 @@ pub(crate) const CALM_LINKS_INTERVAL: Duration = secs(2);
 pub(crate) const PLAN_INTERVAL: Duration = secs(1);
 /// An answer that takes this much longer than the least recent round trip has met a queue, or jitter.
 pub(crate) const ANSWER_LATE_AFTER: Duration = ms(20);
+/// No queue on a link between cities is this long. A later answer shows a longer path, or a node that was frozen.
+pub(crate) const LONGEST_QUEUE: Duration = ms(250);
 /// A node whose link has choked takes its traffic back in steps this far apart, except the step that choked it.
 pub(crate) const SHEDDING_STEP: Duration = secs(1);
 pub(crate) const CHOKE_REMEMBERED_FOR: Duration = secs(20);
+/// The more sites there are, the longer the direct push waits, so that it takes as many datagrams in any fleet.
+pub(crate) const DIRECT_SPACING_FOR_A_SITE: Duration = ms(1);
+/// A stream that runs this far ahead of the direct push's budget does without it, until it has kept within for the pause.
+pub(crate) const DIRECT_BURST: Duration = ms(100);
+pub(crate) const DIRECT_PAUSE: Duration = ms(400);
 
 fits!(ASK_CALMLY.interval, ASK_CALMLY.retry.saturating_mul(9) => PEER_STALE_AFTER);
-fits!(PEER_STALE_AFTER => PEER_FORGOTTEN_AFTER);

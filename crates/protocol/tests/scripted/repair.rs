@@ -6,7 +6,8 @@ use crate::network::{Fate, Net, NodeId, kind, ms, secs};
 
 /// An intake that is 40 ms from two neighbouring cities, each with it as its only parent.
 fn far_pair() -> (Net, [NodeId; 2]) {
-    let mut net = Net::starting(1, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
+    let tuning = Tuning { parents: 1, sparse_frames_per_s: 0, direct_mbit_s: 0, ..Tuning::default() };
+    let mut net = Net::starting(1, tuning);
     let heads = ["north", "south"].map(|city| net.add_city::<1>(city)[0]);
     heads.iter().for_each(|&head| net.set_delay(0, head, ms(40)));
     net.run(secs(6));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::Tuning;
+use larkspur_protocol::{Event, EventCursor, Shedding, Tuning};
 
 use crate::network::{Fate, Net, NodeId, Packet, address, kind, ms, secs};
 
@@ -16,7 +16,11 @@ struct World {
 
 impl World {
     fn new(parents: u8, sparse_frames_per_s: u32) -> Self {
-        let mut net = Net::starting(1, Tuning { parents, sparse_frames_per_s, ..Tuning::default() });
+        Self::tuned(Tuning { parents, sparse_frames_per_s, direct_mbit_s: 0, ..Tuning::default() })
+    }
+
+    fn tuned(tuning: Tuning) -> Self {
+        let mut net = Net::starting(1, tuning);
         // They would cost more than all the rest of a burst, and no promise rests on routes.
         net.checks_promises = false;
         let (hub, bypass, far) = (1, 2, Vec::from_iter(3..8));
@@ -122,6 +126,18 @@ fn a_longer_path_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn a_far_longer_path_is_not_taken_for_a_queue_even_with_loss() {
+    let World { mut net, far, .. } = World::new(2, 0);
+    let mut random = fastrand::Rng::with_seed(1);
+    net.filter(move |_| if random.u8(..10) == 0 { Fate::Drop } else { Fate::Delay(ms(200)) });
+    net.run(secs(3));
+    for head in far {
+        let mut events = net[head].edge().unwrap().events().read(&mut EventCursor::default()).1;
+        assert!(!events.any(|(_, it)| matches!(it, Event::LinkChanged { shedding: Shedding::Copies, .. })));
+    }
+}
+
+#[test]
 fn a_thin_transit_city_is_soon_rid_of_its_children() {
     let mut world = World::new(2, 0);
     let hub = world.hub;
@@ -204,6 +220,22 @@ fn sparse_traffic_survives_the_loss_of_both_usual_parents() {
     world.net.drop_if(|packet| packet.kind() == kind::PULL);
     let purge = world.net.submit(0, 1);
     world.net.run_until(ms(70), |net| !net.lacks(head, purge));
+}
+
+#[test]
+fn a_small_stream_pays_a_sudden_delay_only_once() {
+    let World { mut net, far, .. } = World::tuned(Tuning { sparse_frames_per_s: 0, ..Tuning::default() });
+    net.filter(|_| Fate::Delay(ms(600)));
+    let purge = net.submit(0, 1);
+    net.run_until(ms(700), |net| far.iter().all(|&head| !net.lacks(head, purge)));
+}
+
+#[test]
+fn a_large_stream_goes_only_down_the_tree() {
+    let mut world = World::tuned(Tuning { direct_mbit_s: 8, ..Tuning::default() });
+    world.burst(secs(1));
+    let sent = world.record_burst(secs(1));
+    assert!(!sent.iter().any(|it| it.from == 0 && world.far.contains(&it.to) && it.kind() == kind::PUSH));
 }
 
 #[test]

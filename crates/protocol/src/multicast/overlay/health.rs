@@ -53,6 +53,9 @@ pub(super) struct Health {
 impl Health {
     /// Takes another city's answer to an ask that was sent at `asked`, before the contact does.
     pub fn hear(&mut self, now: Time, contact: &Contact, asked: Time) {
+        if contact.was_stalled(now, asked) {
+            return;
+        }
         // A queue that has stood for long is in every recent round trip.
         let may_have_queued = (now - asked).saturating_sub(contact.base_round_trip()) > ANSWER_LATE_AFTER;
         // Otherwise the end of a split would look like heavy loss.

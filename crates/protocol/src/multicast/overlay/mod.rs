@@ -2,6 +2,7 @@
 
 mod advice;
 mod builder;
+mod direct;
 mod gossip;
 mod health;
 mod peers;
@@ -20,9 +21,13 @@ use larkspur_types::Time;
 
 use crate::config::Config;
 use crate::contact::Source;
+use crate::context::Context;
+use crate::datagram::Network;
 use crate::event::Shedding;
+use crate::frame::Frame;
 use crate::position::PerIntake;
 use crate::wire::{Advice, CityId, Neighbours, Profile, Site};
+use direct::DirectPush;
 use health::Health;
 use peers::Peers;
 use planner::Planner;
@@ -39,8 +44,9 @@ pub(crate) struct Overlay {
     link: (bool, Shedding),
     choices: PerIntake<Choice>,
     sticky_parents: PerIntake<StickyParent>,
-    /// Only an intake has one.
+    /// Only an intake has these two.
     planner: Option<Planner>,
+    direct: Option<DirectPush>,
     advice: PerIntake<Advice>,
     links_sent_at: Time,
     /// How many peers the last message of links went past.
@@ -67,6 +73,7 @@ impl Overlay {
             choices: config.intakes.iter().map(|_| Choice::default()).collect(),
             sticky_parents: config.intakes.iter().map(|_| StickyParent::default()).collect(),
             planner: own_stream.map(|stream| Planner::new(now, stream, Site { city, is_intake: true })),
+            direct: own_stream.map(|_| DirectPush::new(&config.tuning)),
             advice: config.intakes.iter().map(|_| Advice::default()).collect(),
             links_sent_at: Time::ZERO,
             links_sent: 0,
@@ -77,6 +84,16 @@ impl Overlay {
             wants_list: true,
             last_answer: now,
         }
+    }
+
+    /// Takes a new frame of an intake's own stream.
+    pub fn push_directly(&mut self, now: Time, frame: &Frame, cx: &Context) {
+        self.direct.iter_mut().for_each(|direct| direct.enqueue(now, frame, cx.tuning()));
+    }
+
+    /// Returns when to call again.
+    pub fn send_direct_push(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) -> Time {
+        self.direct.as_mut().map_or(Time::NEVER, |direct| direct.send(now, cx, network))
     }
 
     pub fn learn(&mut self, now: Time, address: SocketAddr) {

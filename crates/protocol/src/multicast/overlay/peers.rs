@@ -10,7 +10,7 @@ use super::routes::toll_us;
 use crate::config::Config;
 use crate::contact::Contact;
 use crate::position::{MAX_INTAKES, PerIntake};
-use crate::timing::{PARENT_LINGERS_FOR, PEER_FORGOTTEN_AFTER, PEER_STALE_AFTER, TICK};
+use crate::timing::{PARENT_LINGERS_FOR, PEER_STALE_AFTER, TICK, TREE_OUTLASTS_SPLIT_FOR};
 use crate::wire::{NEIGHBOURS, Neighbours, Profile, StreamMask, Subscription};
 
 /// Further addresses are ignored until some are forgotten.
@@ -43,6 +43,11 @@ impl Peer {
 
     pub fn live_profile(&self, now: Time) -> Option<&Profile> {
         if now - self.heard < PEER_STALE_AFTER { self.known_profile(now) } else { None }
+    }
+
+    /// One that has never answered may hear this node all the same.
+    pub fn takes_direct_push(&self) -> bool {
+        self.profile.as_ref().map_or(self.contact.last_answered().is_none(), |it| !it.is_choked)
     }
 
     pub fn is_avoided(&self, own: &Health) -> bool {
@@ -120,7 +125,7 @@ impl Peers {
                 || self.neighbours.contains(address)
         };
         self.all.retain(|address, peer| {
-            now - peer.heard < PEER_FORGOTTEN_AFTER
+            now - peer.heard < TREE_OUTLASTS_SPLIT_FOR
                 || peer.known_profile(now).is_some()
                 || peer.subscription.streams != 0
                 || is_pinned(address)

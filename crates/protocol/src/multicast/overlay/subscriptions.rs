@@ -59,6 +59,11 @@ impl Overlay {
         if self.next_choice <= now || now < self.alert_until || self.is_disturbed(now) {
             self.next_choice = now + HOUSEKEEPING_INTERVAL;
             self.peers.review(now);
+            if let Some(direct) = &mut self.direct {
+                let has_room = self.health.shedding() == Shedding::Nothing;
+                let takers = self.peers.all.values().filter(|peer| has_room && peer.takes_direct_push());
+                direct.address_to(takers.map(|peer| peer.contact.address), cx.tuning());
+            }
             let choices = self.choose(now, if is_thin { 1 } else { usual_parents + usize::from(is_sparse) });
             self.announce(now, &choices, cx);
             self.choices = choices;
