@@ -63,7 +63,7 @@ async fn main() -> Result<()> {
         "no link is emulated for NATS: give --real-links, and delay them from outside"
     );
     let version = server::version(&args.nats_server).await?;
-    let Part { mut team, clocks, addresses, nodes, .. } = Part::join(&args.bench, &plan).await?;
+    let (Part { clocks, addresses, nodes, .. }, mut team) = Part::join(&args.bench, &plan).await?;
     let stage = Arc::new(Stage::new(plan, clocks));
     let plan = &stage.plan;
 
@@ -115,7 +115,7 @@ async fn main() -> Result<()> {
             meter.applied(node, stream, position, to_plan(at_us));
         }
     }
-    let clock_error_us = 2 * stage.clocks.offsets().errors_us().last().unwrap_or(&0);
+    let clock_error_us = 2 * stage.clock_errors_us().last().unwrap_or(&0);
     let record = Record { tally: meter.finish(&ledger), clock_error_us, ..Record::default() };
     if let Some(record) = team.gather(record, Record::merge).await? {
         let report = Report::new(plan, &Record { attempts, ..record }, Harness::default()).to_json();

@@ -95,6 +95,7 @@ fn parts_share_a_run_and_one_of_them_reports_on_all() {
     assert_eq!(report["checks"]["fast"]["examined"], 10);
     assert!(report["clock_error_ms"].as_f64() > Some(0.0));
     assert!(report["latency_ms"]["p50"].as_f64() >= Some(report["floor_ms"]["p50"].as_f64().unwrap() * 0.9));
+    assert!(report["lag_ms"]["transit_between_cities"]["datagrams"].as_u64() > Some(0));
     for other in others {
         let output = other.wait_with_output().unwrap();
         assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");

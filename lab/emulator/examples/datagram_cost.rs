@@ -131,7 +131,7 @@ async fn main() -> Result<()> {
     Map { addresses: (0..world.nodes().len()).map(address).collect(), world: world.clone() }
         .write(&folder.join("map"))?;
     let lab =
-        reach.map(|_| LabConfig { map: Some("map".into()), faults: "faults".into(), trace: None, seed: 0 });
+        reach.map(|_| LabConfig { map: Some("map".into()), faults: "faults".into(), ..LabConfig::default() });
 
     let (peers, train, own_bytes, period_ms) = match pattern {
         Pattern::FanOut => (60, 1, 900, 2),

@@ -10,7 +10,7 @@ use crate::bent_clock::BentClock;
 use crate::links::EmulatedLinks;
 use crate::trace::Trace;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LabConfig {
     /// A [`crate::Map`], read at the start. Without one, links and clocks are the real ones.
@@ -22,6 +22,10 @@ pub struct LabConfig {
     /// The same on every node, so that they agree on spells of loss.
     #[serde(default)]
     pub seed: u64,
+    /// Counts the real time between machines toward each link's delay. The harness must keep
+    /// [`crate::Gauges::set_offset_us`] up to date.
+    #[serde(default)]
+    pub absorb_transit: bool,
 }
 
 impl LabConfig {
@@ -46,7 +50,7 @@ pub fn seams<S>(config: &Config<S>) -> Result<Seams> {
     let mut seams = Seams::default();
     let Some(lab) = LabConfig::of(config)? else { return Ok(seams) };
     if let Some(map) = &lab.map {
-        let links = EmulatedLinks::open(map, &lab.faults, lab.seed, config.address)?;
+        let links = EmulatedLinks::open(map, &lab, config.address)?;
         seams.clock = Clock::new(BentClock::new(&lab.faults, links.node, boot_time()));
         seams.transport = Some(Box::new(links));
     }

@@ -7,10 +7,14 @@ mod bent_clock;
 mod city_link;
 mod config;
 mod delay_line;
+mod gauges;
+mod header;
 mod links;
 mod schedule;
+mod shared_words;
 mod trace;
 
 pub use config::{LabConfig, seams};
+pub use gauges::{Count, Gauges, Lag, Readings};
 pub use schedule::{ClockFault, Faults, Map};
 pub use trace::{TraceEvent, TraceRecord, read_trace};

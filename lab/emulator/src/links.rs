@@ -1,24 +1,27 @@
 //! Puts the world's link model between a node and its socket.
 //!
-//! The sender decides each datagram's fate. One for another city leaves at once, with its delay in a
-//! header, and waits in the receiver: so it outlives its sender, and no two clocks are compared. It takes the
-//! patient lane if its delay outlasts a rest, so that a busy receiver is woken only when it is due.
-//! One for the same city waits in the sender, where a single wake-up serves a relay's whole fan-out.
+//! The sender decides each datagram's fate. One for another city or another machine leaves at once, with its
+//! delay in a header, and waits in the receiver: so it outlives its sender, and its real transit can count toward
+//! that delay. It takes the patient lane if its delay outlasts a rest, so that a busy receiver is woken only when
+//! it is due. Any other waits in the sender, where a single wake-up serves a relay's whole fan-out.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_protocol::{BEAT, PATIENT_MARK, is_patient};
-use larkspur_runtime::{Batch, Transport};
+use larkspur_protocol::{BEAT, is_patient};
+use larkspur_runtime::{Batch, Transport, boot_time};
 use larkspur_service::files::Watch;
 use larkspur_types::Time;
 use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, Queue, ms_to_ns};
 use rustc_hash::FxHashMap;
 
 use crate::city_link::{CityLink, Direction};
+use crate::config::LabConfig;
 use crate::delay_line::DelayLine;
+use crate::gauges::{Count, Gauges, Lag};
+use crate::header::Header;
 use crate::schedule::{FOLLOW_INTERVAL, Faults, Map};
 
 /// The model's clock starts this long before the schedule's zero, since nodes run before it does.
@@ -30,12 +33,14 @@ const IPV6_EXTRA_BYTES: usize = 20;
 /// other nodes have queued since would look like a backlog, and its datagrams would be dropped.
 const LONGEST_BACKDATING_NS: u64 = 1_000_000;
 
-/// A byte that chooses the receiver's lane, and the microseconds still to wait.
-type Header = [u8; 5];
+/// A batch is stamped before the kernel sends it, and sending is the node's work, which transit must not hide. So
+/// each stamp is later than the last by what it costs the simulator's machines to start a train, or to add to one.
+const TRAIN_TIME: Duration = Duration::from_micros(9);
+const SEGMENT_TIME: Duration = Duration::from_micros(1);
 
 enum Stage {
-    OnTheWire,
-    InCityQueue,
+    BeforeCityQueue,
+    Last,
 }
 
 pub(crate) struct EmulatedLinks {
@@ -43,6 +48,12 @@ pub(crate) struct EmulatedLinks {
     pub node: usize,
     nodes: FxHashMap<SocketAddr, u32>,
     node_count: usize,
+    /// Peers with another IP address are on other machines.
+    machine: IpAddr,
+    absorb_transit: bool,
+    gauges: Gauges,
+    /// Where the headers are, in the batch, of the datagrams for other machines.
+    unstamped: Vec<(usize, SocketAddr)>,
     healthy: Links,
     links: Links,
     zero: Time,
@@ -59,20 +70,24 @@ pub(crate) struct EmulatedLinks {
 }
 
 impl EmulatedLinks {
-    pub fn open(map: &Path, faults: &Path, seed: u64, address: SocketAddr) -> Result<Self> {
+    pub fn open(map: &Path, lab: &LabConfig, address: SocketAddr) -> Result<Self> {
         let Map { world, addresses } = Map::read(map)?;
         let node_count = world.nodes().len();
         ensure!(addresses.len() == node_count, "{} needs one address for each node", map.display());
-        let faults_file = Watch::new(faults);
-        let faults = Faults::read(faults)?;
+        let faults_file = Watch::new(&lab.faults);
+        let faults = Faults::read(&lab.faults)?;
         let moved = || faults.moved.iter().find(|moved| moved.0 == address).map(|moved| moved.1);
         let node = (addresses.iter().position(|&listed| listed == address).or_else(moved))
             .with_context(|| format!("{address} is not in {}", map.display()))?;
-        let healthy = Links::new(&world, seed);
+        let healthy = Links::new(&world, lab.seed);
         let mut emulator = Self {
             node,
             nodes: addresses.into_iter().zip(0..).collect(),
             node_count,
+            machine: address.ip(),
+            absorb_transit: lab.absorb_transit,
+            gauges: Gauges::open(map)?,
+            unstamped: Vec::new(),
             links: healthy.clone(),
             healthy,
             zero: Time::ZERO,
@@ -121,6 +136,43 @@ impl EmulatedLinks {
         Some(Duration::from_nanos(sent_ns - real.as_nanos() + transit_ns))
     }
 
+    fn enqueue(&mut self, batch: &mut Batch, to: SocketAddr, datagram: &[u8], header: Header) {
+        let start = batch.bytes.len();
+        Header { is_patient: is_patient(datagram) || header.delay > BEAT, ..header }.write(&mut batch.bytes);
+        batch.bytes.extend_from_slice(datagram);
+        batch.push(to, start..batch.bytes.len());
+        if header.crosses_machines {
+            self.unstamped.push((start, to));
+            self.gauges.count(Count::DatagramsSent, 1);
+            self.gauges.count(Count::BytesSent, datagram.len());
+        }
+    }
+
+    /// What is left of the link's delay when a datagram from another machine arrives.
+    fn delay_after_transit(&self, arrived: Time, header: Header) -> Duration {
+        // Clocks err, so it can seem to arrive before it left. It then waits for that as well.
+        let transit_us = self.gauges.stamp(arrived).wrapping_sub(header.stamp) as i32;
+        let [transit, early] =
+            [transit_us, transit_us.saturating_neg()].map(|us| Duration::from_micros(us.max(0) as u64));
+        let (left, unabsorbed) = if self.absorb_transit {
+            (header.delay.saturating_sub(transit) + early, transit.saturating_sub(header.delay))
+        } else {
+            (header.delay, transit)
+        };
+        let (whole, rest) = if header.crosses_cities {
+            (Lag::TransitBetweenCities, Lag::UnabsorbedBetweenCities)
+        } else {
+            (Lag::TransitInCity, Lag::UnabsorbedInCity)
+        };
+        self.gauges.note(whole, transit);
+        self.gauges.note(rest, unabsorbed);
+        left
+    }
+
+    fn note_taken(&self, datagram: &[u8], late: Duration) {
+        self.gauges.note(if is_patient(datagram) { Lag::Resting } else { Lag::Waking }, late);
+    }
+
     fn incoming(&mut self, datagram: &[u8]) -> &mut DelayLine<Stage> {
         if is_patient(datagram) { &mut self.patient } else { &mut self.prompt }
     }
@@ -154,17 +206,22 @@ impl Transport for EmulatedLinks {
         for &peer in to {
             // An address that is not on the map, such as that of an edge started by hand, has a perfect link.
             let Some(&node) = self.nodes.get(&peer) else {
-                enqueue(batch, peer, datagram, Duration::ZERO);
+                self.enqueue(batch, peer, datagram, Header::default());
                 continue;
             };
             let wide = self.links.city_of(node as usize) != self.links.city_of(self.node);
+            let crosses_machines = peer.ip() != self.machine;
             match self.delay(
                 real,
                 node as usize,
                 wide,
                 datagram.len() + usize::from(peer.is_ipv6()) * IPV6_EXTRA_BYTES,
             ) {
-                Some(delay) if wide => enqueue(batch, peer, datagram, delay),
+                Some(delay) if wide || (crosses_machines && self.absorb_transit) => {
+                    let header =
+                        Header { crosses_cities: wide, crosses_machines, delay, ..Header::default() };
+                    self.enqueue(batch, peer, datagram, header);
+                }
                 Some(delay) => self.outgoing.push(real + delay, peer, datagram.to_vec()),
                 None => {}
             }
@@ -172,9 +229,17 @@ impl Transport for EmulatedLinks {
     }
 
     fn release_outgoing(&mut self, real: Time, batch: &mut Batch) {
-        while let Some((_, peer, datagram)) = self.outgoing.pop(if self.holding { real } else { Time::NEVER })
+        while let Some((due, peer, datagram)) =
+            self.outgoing.pop(if self.holding { real } else { Time::NEVER })
         {
-            enqueue(batch, peer, &datagram, Duration::ZERO);
+            self.gauges.note(Lag::Sending, real - due);
+            let header = Header { crosses_machines: peer.ip() != self.machine, ..Header::default() };
+            self.enqueue(batch, peer, &datagram, header);
+        }
+        let (mut leaves, mut last) = (real, None);
+        for (start, to) in self.unstamped.drain(..) {
+            leaves = leaves + if last.replace(to) == Some(to) { SEGMENT_TIME } else { TRAIN_TIME };
+            Header::restamp(&mut batch.bytes[start..], self.gauges.stamp(leaves));
         }
     }
 
@@ -184,14 +249,19 @@ impl Transport for EmulatedLinks {
 
     /// The datagram without its header, unless it has yet to wait.
     fn receive<'a>(&mut self, arrived: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
-        let Some((&[_, delay_us @ ..], datagram)): Option<(&Header, _)> = datagram.split_first_chunk() else {
-            return Some(datagram);
-        };
-        let delay = Duration::from_micros(u32::from_le_bytes(delay_us).into());
-        if delay.is_zero() {
+        let Some((header, datagram)) = Header::split(datagram) else { return Some(datagram) };
+        let mut due = arrived + header.delay;
+        if header.crosses_machines {
+            self.gauges.count(Count::BytesReceived, datagram.len());
+            due = arrived + self.delay_after_transit(arrived, header);
+        }
+        let real = boot_time();
+        if !header.crosses_cities && due <= real {
+            self.note_taken(datagram, real - due);
             return Some(datagram);
         }
-        self.incoming(datagram).push(arrived + delay, Stage::OnTheWire, datagram.to_vec());
+        let stage = if header.crosses_cities { Stage::BeforeCityQueue } else { Stage::Last };
+        self.incoming(datagram).push(due, stage, datagram.to_vec());
         None
     }
 
@@ -200,25 +270,67 @@ impl Transport for EmulatedLinks {
             let is_patient_first = self.patient.deadline() <= self.prompt.deadline();
             let line = if is_patient_first { &mut self.patient } else { &mut self.prompt };
             let (due, stage, datagram) = line.pop(real)?;
-            let Stage::OnTheWire = stage else { return Some(datagram) };
+            if let Stage::Last = stage {
+                self.note_taken(&datagram, real - due);
+                return Some(datagram);
+            }
             let entered_ns = due.as_nanos().max(real.as_nanos().saturating_sub(LONGEST_BACKDATING_NS));
             match self
                 .city_link
                 .admit(Direction::In, entered_ns, datagram.len(), self.city_mbit_s(due))
                 .map(Time::from_nanos)
             {
-                Some(through) if through <= real => return Some(datagram),
-                Some(through) => self.incoming(&datagram).push(through, Stage::InCityQueue, datagram),
+                Some(through) if through <= real => {
+                    self.note_taken(&datagram, real - due);
+                    return Some(datagram);
+                }
+                Some(through) => self.incoming(&datagram).push(through, Stage::Last, datagram),
                 None => {}
             }
         }
     }
 }
 
-fn enqueue(batch: &mut Batch, to: SocketAddr, datagram: &[u8], delay: Duration) {
-    let start = batch.bytes.len();
-    batch.bytes.push(if is_patient(datagram) || delay > BEAT { PATIENT_MARK } else { 0 });
-    batch.bytes.extend_from_slice(&u32::try_from(delay.as_micros()).unwrap_or(u32::MAX).to_le_bytes());
-    batch.bytes.extend_from_slice(datagram);
-    batch.push(to, start..batch.bytes.len());
+#[cfg(test)]
+mod tests {
+    use larkspur_world::World;
+
+    use super::*;
+
+    /// When the receiver gets a datagram that took `transit` between machines whose clocks are an hour apart,
+    /// and the least that the world allows, both from when it was sent.
+    fn taken_after(to_same_city: bool, transit: Duration, absorb_transit: bool) -> [Duration; 2] {
+        let (folder, world) = (tempfile::tempdir().unwrap(), World::open(None, Some(300)).unwrap());
+        let city_of = |node: usize| world.nodes()[node].city;
+        let peer = (1..).find(|&node| (city_of(node) == city_of(0)) == to_same_city).unwrap();
+        let address = |node: usize| SocketAddr::from(([192, 0, 2, node.min(1) as u8], node as u16));
+        let [mut sender, mut receiver] = [0, peer].map(|node| {
+            let path = folder.path().join(node.to_string());
+            Map { world: world.clone(), addresses: (0..307).map(address).collect() }.write(&path).unwrap();
+            let lab =
+                LabConfig { faults: folder.path().join("none"), absorb_transit, ..LabConfig::default() };
+            EmulatedLinks::open(&path, &lab, address(node)).unwrap()
+        });
+        let (sent, hour, mut batch) = (boot_time(), Duration::from_secs(3600), Batch::default());
+        receiver.gauges.set_offset_us(-(hour.as_micros() as i64));
+        sender.send(sent, &[address(peer)], b"hello", &mut batch);
+        sender.release_outgoing(sent, &mut batch);
+        assert_eq!(receiver.receive(sent + hour + transit, &batch.bytes), None);
+        let least = Duration::from_secs_f64(world.one_way_ms(city_of(0), city_of(peer)) / 1e3);
+        [receiver.deadline(false) - (sent + hour), least]
+    }
+
+    #[test]
+    fn real_transit_counts_toward_the_delay_and_never_shortens_it() {
+        let slack = Duration::from_micros(200);
+        for to_same_city in [false, true] {
+            for transit in [0, 50, 3_000, 500_000].map(Duration::from_micros) {
+                let [taken, least] = taken_after(to_same_city, transit, true);
+                assert!((least.max(transit)..least.max(transit) + slack).contains(&taken), "{taken:?}");
+            }
+        }
+        let transit = Duration::from_millis(3);
+        let [taken, least] = taken_after(false, transit, false);
+        assert!(taken >= least + transit);
+    }
 }

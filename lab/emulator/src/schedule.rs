@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::city_link::CityLink;
+use crate::gauges::Gauges;
 
 /// How often the file of faults is looked at.
 pub(crate) const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,9 +51,10 @@ impl Map {
         read_json(path)
     }
 
-    /// It also empties the cities' queues, whose times may be from before the machine last booted.
+    /// It also empties the gauges and the cities' queues, whose times may be from before the machine last booted.
     pub fn write(&self, path: &Path) -> Result<()> {
         files::replace(&CityLink::path(path), &[], files::PUBLIC)?;
+        files::replace(&Gauges::path(path), &[], files::PUBLIC)?;
         files::replace(path, &serde_json::to_vec(self)?, files::PUBLIC)
     }
 }

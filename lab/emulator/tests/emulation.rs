@@ -21,8 +21,12 @@ impl Lab {
     fn new() -> Self {
         let files = Files::new();
         let folder = files.0.path();
-        let config =
-            LabConfig { map: Some(folder.join("map")), faults: folder.join("faults"), trace: None, seed: 1 };
+        let config = LabConfig {
+            map: Some(folder.join("map")),
+            faults: folder.join("faults"),
+            seed: 1,
+            ..LabConfig::default()
+        };
         let world = World::open(None, Some(300)).unwrap();
         let map = Map { addresses: world.nodes().iter().map(|_| free_address()).collect(), world };
         map.write(&folder.join("map")).unwrap();

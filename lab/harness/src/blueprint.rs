@@ -85,6 +85,8 @@ pub struct Blueprint {
     pub intake_threads: usize,
     pub retention_s: Option<u32>,
     pub emulate_links: bool,
+    /// As [`LabConfig::absorb_transit`].
+    pub absorb_transit: bool,
     pub trace_applies: bool,
     /// Whether a `rollback` may be asked for.
     pub keep_backups: bool,
@@ -139,12 +141,16 @@ impl Blueprint {
         self.folder.join("publishers.jsonl")
     }
 
+    pub fn map_path(&self) -> PathBuf {
+        self.folder.join("map.json")
+    }
+
     pub fn faults_path(&self) -> PathBuf {
         self.folder.join("faults.json")
     }
 
     pub fn write(&self) -> Result<()> {
-        let [secrets, map] = ["secrets.toml", "map.json"].map(|name| self.folder.join(name));
+        let (secrets, map) = (self.folder.join("secrets.toml"), self.map_path());
         let publishers = self.publishers_path();
         self.secrets().write(&secrets)?;
         // An earlier run's file goes with the table that its intakes have saved.
@@ -226,6 +232,7 @@ impl Blueprint {
             faults: self.faults_path(),
             trace: (self.trace_applies && details.role == Role::Edge).then(|| self.files(node).trace),
             seed: self.seed,
+            absorb_transit: self.absorb_transit,
         };
         let config = Config {
             name: (details.role == Role::Edge).then(|| city_in_name(&details.name)),

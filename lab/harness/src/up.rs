@@ -97,6 +97,7 @@ impl Cluster {
             intake_threads: 1,
             retention_s: None,
             emulate_links: true,
+            absorb_transit: false,
             trace_applies: false,
             keep_backups: true,
             edges: Edges::new(&args.edges, &world)?,

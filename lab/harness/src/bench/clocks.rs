@@ -1,74 +1,94 @@
 //! One timeline for many machines: part 0's clock, which the others probe throughout the run.
 //!
-//! A probe's answer was written at some moment of its round trip, so taking the middle errs by at most
-//! half of it. The quickest probe of each two seconds is kept, and drift between them is taken as linear.
+//! A probe's answer was written at some moment of its round trip, which bounds the offset on both sides. The
+//! tightest bounds so far are kept, and widen as the clocks may drift. The offset in use glides toward their
+//! middle. The emulator times datagrams by the very offsets that the measure uses, so their error is in no latency.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use larkspur_emulator::Gauges;
 use parking_lot::Mutex;
 
 use crate::machine_time::now_us;
 
-const PROBE_GAP: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_millis(500);
-const WINDOW_US: i64 = 2_000_000;
+const STEP_GAP: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_millis(200);
+/// With more parts than this, each probes less often than it steps, so that part 0's load stops growing.
+const MOST_PROBES_IN_A_STEP: f64 = 200.0;
+/// Two crystals, each within 100 parts in a million.
+const MOST_DRIFT: f64 = 200e-6;
+/// Less than waking a thread takes, so that no step delivers a waiting datagram early.
+const LONGEST_GLIDE_US: f64 = 30.0;
 
+/// The offset in use from some moment, which is what to add to a local reading to get part 0's.
 #[derive(Clone, Copy, Debug)]
-struct Probe {
+struct Step {
     local_us: i64,
-    /// What to add to a local reading to get part 0's.
     offset_us: i64,
-    round_trip_us: i64,
+    error_us: i64,
 }
 
-/// The measured offsets so far. Empty on part 0, whose own clock is the reference.
+/// The offsets so far. Empty on part 0, whose own clock is the reference.
 #[derive(Clone, Debug, Default)]
-pub struct Offsets(Vec<Probe>);
+pub struct Offsets {
+    steps: Vec<Step>,
+    /// Where the true offset lay at the last step.
+    bounds_us: Option<[f64; 2]>,
+}
 
 impl Offsets {
-    fn note(&mut self, probe: Probe) {
-        match self.0.last_mut() {
-            Some(best) if best.local_us / WINDOW_US == probe.local_us / WINDOW_US => {
-                if probe.round_trip_us < best.round_trip_us {
-                    *best = probe;
-                }
-            }
-            _ => self.0.push(probe),
-        }
+    /// `probed_us` is the least and the most that a probe has just found the offset to be.
+    fn step(&mut self, local_us: i64, probed_us: Option<[f64; 2]>) {
+        let last = self.steps.last();
+        let drift_us = last.map_or(0.0, |last| (local_us - last.local_us) as f64 * MOST_DRIFT);
+        let known = self.bounds_us.map(|[least, most]| [least - drift_us, most + drift_us]);
+        let both = known.zip(probed_us).map(|(old, new)| [old[0].max(new[0]), old[1].min(new[1])]);
+        // They disagree only if a clock has jumped, and then the new ones hold.
+        self.bounds_us = both.filter(|[least, most]| least <= most).or(probed_us).or(known);
+        let Some([least, most]) = self.bounds_us else { return };
+        let middle = least.midpoint(most);
+        let glide = |from: f64| middle.clamp(from - LONGEST_GLIDE_US, from + LONGEST_GLIDE_US);
+        let offset_us = last.map_or(middle, |last| glide(last.offset_us as f64)).clamp(least, most).round();
+        let error_us = ((offset_us - least).max(most - offset_us) + drift_us).ceil() as i64;
+        self.steps.push(Step { local_us, offset_us: offset_us as i64, error_us });
     }
 
     pub fn to_reference_us(&self, local_us: i64) -> i64 {
-        let next = self.0.partition_point(|probe| probe.local_us <= local_us);
-        let offset_us = match (self.0[..next].last(), self.0.get(next)) {
-            (Some(before), Some(after)) => {
-                let change_us = after.offset_us - before.offset_us;
-                before.offset_us
-                    + change_us * (local_us - before.local_us) / (after.local_us - before.local_us)
-            }
-            (Some(only), None) | (None, Some(only)) => only.offset_us,
-            (None, None) => 0,
-        };
-        local_us + offset_us
+        let in_use = self.steps.partition_point(|step| step.local_us <= local_us).saturating_sub(1);
+        local_us + self.steps.get(in_use).map_or(0, |step| step.offset_us)
     }
 
-    /// The newest window may hold only a slow probe so far, so the one before it competes.
     fn present_offset_us(&self) -> i64 {
-        self.0.iter().rev().take(2).min_by_key(|probe| probe.round_trip_us).map_or(0, |probe| probe.offset_us)
+        self.steps.last().map_or(0, |step| step.offset_us)
     }
 
-    /// The most by which each kept probe can be wrong, in order of size.
-    pub fn errors_us(&self) -> Vec<i64> {
-        let mut errors: Vec<_> = self.0.iter().map(|probe| probe.round_trip_us / 2).collect();
+    /// The most by which each offset in use during a span of local time can be wrong, in order of size.
+    pub fn errors_us(&self, span_us: Range<i64>) -> Vec<i64> {
+        let steps = self.steps.iter().filter(|step| span_us.contains(&step.local_us));
+        let mut errors: Vec<_> = steps.map(|step| step.error_us).collect();
         errors.sort_unstable();
         errors
     }
 }
 
+#[derive(Default)]
+struct State {
+    offsets: Offsets,
+    follower: Option<Arc<Gauges>>,
+}
+
+impl State {
+    fn tell_follower(&self) {
+        self.follower.iter().for_each(|gauges| gauges.set_offset_us(self.offsets.present_offset_us()));
+    }
+}
+
 #[derive(Clone)]
-pub struct Clocks(Arc<Mutex<Offsets>>);
+pub struct Clocks(Arc<Mutex<State>>);
 
 impl Clocks {
     pub fn alone() -> Self {
@@ -76,20 +96,23 @@ impl Clocks {
     }
 
     /// Answers probes if there is no `reference` to send them to. Its thread ends with this value.
-    pub fn start(socket: UdpSocket, reference: Option<SocketAddr>) -> Result<Self> {
+    pub fn start(socket: UdpSocket, reference: Option<SocketAddr>, parts: usize) -> Result<Self> {
         socket.set_read_timeout(Some(PATIENCE))?;
         let clocks = Self::alone();
-        let offsets = Arc::downgrade(&clocks.0);
+        let state = Arc::downgrade(&clocks.0);
         std::thread::spawn(move || {
-            while let Some(offsets) = offsets.upgrade() {
+            while let Some(state) = state.upgrade() {
                 let Some(reference) = reference else {
                     answer(&socket);
                     continue;
                 };
-                if let Some(probe) = ask(&socket, reference) {
-                    offsets.lock().note(probe);
-                }
-                std::thread::sleep(PROBE_GAP.mul_f64(0.5 + fastrand::f64()));
+                let is_turn = fastrand::f64() * (parts as f64) < MOST_PROBES_IN_A_STEP;
+                let probed_us = is_turn.then(|| ask(&socket, reference)).flatten();
+                let mut state = state.lock();
+                state.offsets.step(now_us(), probed_us);
+                state.tell_follower();
+                drop(state);
+                std::thread::sleep(STEP_GAP.mul_f64(0.5 + fastrand::f64()));
             }
         });
         Ok(clocks)
@@ -97,23 +120,31 @@ impl Clocks {
 
     /// Waits for the first measurement, on a part that probes.
     pub async fn settle(&self) -> Result<()> {
-        for _ in 0..300 {
-            tokio::time::sleep(PROBE_GAP).await;
-            if !self.0.lock().0.is_empty() {
+        let is_known = || !self.0.lock().offsets.steps.is_empty();
+        for _ in 0..600 {
+            tokio::time::sleep(STEP_GAP).await;
+            if is_known() {
                 break;
             }
         }
-        ensure!(!self.0.lock().0.is_empty(), "part 0 answers no clock probes: is UDP to its port open?");
+        ensure!(is_known(), "part 0 answers no clock probes: is UDP to its port open?");
         Ok(())
+    }
+
+    /// Keeps this machine's emulators on the timeline.
+    pub fn steer(&self, gauges: Arc<Gauges>) {
+        let mut state = self.0.lock();
+        state.follower = Some(gauges);
+        state.tell_follower();
     }
 
     /// What to add to this machine's clock now, to get part 0's.
     pub fn offset_us(&self) -> i64 {
-        self.0.lock().present_offset_us()
+        self.0.lock().offsets.present_offset_us()
     }
 
     pub fn offsets(&self) -> Offsets {
-        self.0.lock().clone()
+        self.0.lock().offsets.clone()
     }
 }
 
@@ -128,7 +159,8 @@ fn answer(socket: &UdpSocket) {
     }
 }
 
-fn ask(socket: &UdpSocket, reference: SocketAddr) -> Option<Probe> {
+/// The least and the most that the offset can be.
+fn ask(socket: &UdpSocket, reference: SocketAddr) -> Option<[f64; 2]> {
     let sent_us = now_us();
     socket.send_to([sent_us.to_le_bytes(), [0; 8]].as_flattened(), reference).ok()?;
     let mut packet = Packet::default();
@@ -136,9 +168,7 @@ fn ask(socket: &UdpSocket, reference: SocketAddr) -> Option<Probe> {
     while i64::from_le_bytes(packet[0]) != sent_us {
         socket.recv(packet.as_flattened_mut()).ok()?;
     }
-    let round_trip_us = now_us() - sent_us;
-    let local_us = sent_us + round_trip_us / 2;
-    Some(Probe { local_us, offset_us: i64::from_le_bytes(packet[1]).checked_sub(local_us)?, round_trip_us })
+    Some([now_us(), sent_us].map(|local_us| i64::from_le_bytes(packet[1]) as f64 - local_us as f64))
 }
 
 #[cfg(test)]
@@ -146,28 +176,38 @@ mod tests {
     use super::*;
 
     #[test]
-    fn follows_drift_and_ignores_slow_probes() {
+    fn follows_drift_within_the_stated_error_though_every_probe_is_slow_one_way() {
         let true_offset_us = |local_us: i64| 13_000 + local_us / 15_000;
         let mut offsets = Offsets::default();
         for step in 0..600 {
             let local_us = step * 100_000;
-            let queued_us = if step % 7 == 0 { 0 } else { 9_000 };
-            let offset_us = true_offset_us(local_us) + queued_us / 2;
-            offsets.note(Probe { local_us, offset_us, round_trip_us: 400 + queued_us });
+            let [back_us, out_us] = [0, 3].map(|lucky| if step % 7 == lucky { 200 } else { 9_000 });
+            let probed_us = [-back_us, out_us].map(|us| (true_offset_us(local_us) + us) as f64);
+            offsets.step(local_us, Some(probed_us));
         }
-        for local_us in (0..58_000_000).step_by(333_333) {
-            assert!((offsets.to_reference_us(local_us) - local_us - true_offset_us(local_us)).abs() <= 2);
+        let stated_us = *offsets.errors_us(2_000_000..i64::MAX).last().unwrap();
+        assert!(stated_us < 500, "{stated_us}");
+        for local_us in (2_000_000..60_000_000).step_by(33_333) {
+            let error_us = offsets.to_reference_us(local_us) - local_us - true_offset_us(local_us);
+            assert!(error_us.abs() <= stated_us);
         }
-        assert_eq!(offsets.errors_us().last(), Some(&200));
+    }
+
+    #[test]
+    fn a_clock_that_jumps_is_followed_at_once() {
+        let mut offsets = Offsets::default();
+        offsets.step(0, Some([-200.0, 200.0]));
+        offsets.step(100_000, Some([50_000.0, 50_400.0]));
+        assert!((50_000..=50_400).contains(&offsets.present_offset_us()));
     }
 
     #[tokio::test]
     async fn a_shared_clock_measures_as_no_offset_within_the_stated_error() {
         let [reference, asker] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-        let asking = Clocks::start(asker, Some(reference.local_addr().unwrap())).unwrap();
-        let _answering = Clocks::start(reference, None).unwrap();
+        let asking = Clocks::start(asker, Some(reference.local_addr().unwrap()), 2).unwrap();
+        let _answering = Clocks::start(reference, None, 2).unwrap();
         asking.settle().await.unwrap();
-        let (offsets, now_us) = (asking.offsets(), now_us());
-        assert!((offsets.to_reference_us(now_us) - now_us).abs() <= offsets.errors_us().last().unwrap() + 1);
+        let offsets = asking.offsets();
+        assert!(offsets.present_offset_us().abs() <= *offsets.errors_us(0..i64::MAX).last().unwrap());
     }
 }

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use larkspur_emulator::Readings;
 use larkspur_scenario::{Harness, Histogram};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::census::{RoleCost, Roles};
+use super::incidents::Incident;
+use super::lags;
 use super::machine::MachineLoad;
 
 /// Past these, processes wait for a core long enough to show in the latency.
@@ -19,6 +22,9 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Findings {
     pub machines: Vec<MachineLoad>,
     pub roles: Roles,
+    pub readings: Readings,
+    /// Part 0 adds them once all else is merged.
+    pub incidents: Vec<Incident>,
     pub load_lateness: Histogram,
     pub read_wait: Histogram,
     /// Nodes that ended unasked.
@@ -29,6 +35,7 @@ impl Findings {
     pub fn merge(&mut self, other: Self) {
         self.machines.extend(other.machines);
         self.roles.merge(other.roles);
+        self.readings.merge(&other.readings);
         self.load_lateness.merge(&other.load_lateness);
         self.read_wait.merge(&other.read_wait);
         self.failures.extend(other.failures);
@@ -38,6 +45,7 @@ impl Findings {
         self.machines.sort_by_key(|machine| machine.part);
         let limits = self.machine_limits();
         notes.extend(self.machine_notes());
+        notes.extend(lags::note(&self.readings));
         notes.extend(self.roles.0.iter().map(|(role, cost)| role_note(role, cost)));
         let roles: BTreeMap<_, _> =
             self.roles.0.iter().map(|(role, cost)| (role, role_figures(cost))).collect();
@@ -50,6 +58,9 @@ impl Findings {
                 json!({"p50": self.read_wait.quantile_ms(0.5), "p95": self.read_wait.quantile_ms(0.95)}),
             ),
             ("roles", json!(roles)),
+            ("lag_ms", lags::figures(&self.readings)),
+            ("lost_between_machines_ratio", json!(lags::lost_ratio(&self.readings))),
+            ("incidents", json!(self.incidents)),
             ("failed_nodes", json!(self.failures.len())),
         ];
         let mut warnings: Vec<String> = self.failures.into_iter().take(FAILURES_NAMED).collect();

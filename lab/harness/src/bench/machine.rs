@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use larkspur_emulator::{Count, Gauges, Lag, Readings};
 use larkspur_scenario::{Histogram, MILLISECOND, SECOND};
 use serde::{Deserialize, Serialize};
 
+use super::lags::round;
 use super::stage::Stage;
 
 const TICK_US: i64 = 20 * MILLISECOND;
@@ -24,10 +26,37 @@ pub struct MachineLoad {
     /// How late the harness's own timer woke. About one millisecond of it is the timer's grain.
     pub wake_up_p99_ms: f64,
     pub wake_up_worst_ms: f64,
-    /// The most by which its clock's measured offset can be wrong, at the median probe and the worst.
+    /// To and from other machines, in its busiest second.
+    pub peak_sent_mbit_s: f64,
+    pub peak_received_mbit_s: f64,
+    /// The mean of [`Lag::Waking`].
+    pub waking_ms: f64,
+    /// The most by which its clock's measured offset can be wrong, at the median and at worst.
     pub clock_error_median_us: i64,
     pub clock_error_worst_us: i64,
     pub clock_offset_us: i64,
+}
+
+/// One machine in one second of the load.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MachineSecond {
+    pub part: usize,
+    pub second: i64,
+    busy_percent: f64,
+    stolen_percent: f64,
+    pub wake_up_worst_ms: f64,
+    /// To and from other machines.
+    sent_mbit_s: f64,
+    received_mbit_s: f64,
+    /// Of the datagrams that it received.
+    transit_p99_ms: f64,
+    waking_p99_ms: f64,
+}
+
+pub struct Watched {
+    pub load: MachineLoad,
+    pub seconds: Vec<MachineSecond>,
+    pub readings: Readings,
 }
 
 #[derive(Clone, Copy)]
@@ -58,22 +87,50 @@ impl CpuTicks {
     }
 }
 
-pub async fn watch(stage: Arc<Stage>) -> Result<MachineLoad> {
+pub async fn watch(stage: Arc<Stage>, gauges: Arc<Gauges>, part: usize) -> Result<Watched> {
     stage.sleep_until(0).await;
-    let first = CpuTicks::read()?;
-    let (mut last, mut load, mut lateness) = (first, MachineLoad::default(), Histogram::default());
+    let first = (CpuTicks::read()?, gauges.read());
+    let (mut last, mut seconds, mut lateness) = (first.clone(), Vec::new(), Histogram::default());
+    let mut latest_us = 0;
     for at_us in (TICK_US..=stage.plan.load_us).step_by(TICK_US as usize) {
         stage.sleep_until(at_us).await;
-        lateness.add((stage.now_us() - at_us).max(0), 1);
+        let late_us = (stage.now_us() - at_us).max(0);
+        lateness.add(late_us, 1);
+        latest_us = latest_us.max(late_us);
         if at_us % SECOND == 0 {
-            let now = CpuTicks::read()?;
-            load.busiest_second_percent = load.busiest_second_percent.max(now.since(last).0);
+            let now = (CpuTicks::read()?, gauges.read());
+            let ((busy_percent, stolen_percent), readings) = (now.0.since(last.0), now.1.since(&last.1));
+            let mbit_s = |count| round(readings.count(count) as f64 * 8e-6);
+            let p99_ms = |lag| round(readings.quantile_ms(lag, 0.99));
+            seconds.push(MachineSecond {
+                part,
+                second: at_us / SECOND - 1,
+                busy_percent: busy_percent.round(),
+                stolen_percent: stolen_percent.round(),
+                wake_up_worst_ms: std::mem::take(&mut latest_us) as f64 / 1e3,
+                sent_mbit_s: mbit_s(Count::BytesSent),
+                received_mbit_s: mbit_s(Count::BytesReceived),
+                transit_p99_ms: p99_ms(Lag::TransitBetweenCities).max(p99_ms(Lag::TransitInCity)),
+                waking_p99_ms: p99_ms(Lag::Waking),
+            });
             last = now;
         }
     }
-    (load.busy_percent, load.stolen_percent) = last.since(first);
-    (load.wake_up_p99_ms, load.wake_up_worst_ms) = (lateness.quantile_ms(0.99), lateness.quantile_ms(1.0));
-    Ok(load)
+    let ((busy_percent, stolen_percent), readings) = (last.0.since(first.0), last.1.since(&first.1));
+    let peak = |figure: fn(&MachineSecond) -> f64| seconds.iter().map(figure).fold(0.0, f64::max);
+    let load = MachineLoad {
+        part,
+        busy_percent: round(busy_percent),
+        busiest_second_percent: peak(|second| second.busy_percent),
+        stolen_percent: round(stolen_percent),
+        wake_up_p99_ms: lateness.quantile_ms(0.99),
+        wake_up_worst_ms: lateness.quantile_ms(1.0),
+        peak_sent_mbit_s: peak(|second| second.sent_mbit_s),
+        peak_received_mbit_s: peak(|second| second.received_mbit_s),
+        waking_ms: round(readings.mean_ms(Lag::Waking)),
+        ..MachineLoad::default()
+    };
+    Ok(Watched { load, seconds, readings })
 }
 
 #[cfg(test)]

@@ -7,6 +7,8 @@ mod ballast;
 mod census;
 mod clocks;
 mod findings;
+mod incidents;
+mod lags;
 mod machine;
 mod operators;
 mod origin;
@@ -26,9 +28,10 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, ensure};
 use findings::Findings;
 use futures_util::future::OptionFuture;
+use larkspur_emulator::Gauges;
 use larkspur_scenario::{Ledger, MILLISECOND, Micros, Outcome, Plan, Progress, Record, Report, SECOND};
 use larkspur_world::NodeFault;
-use machine::MachineLoad;
+use machine::{MachineLoad, MachineSecond, Watched};
 use operators::Operators;
 pub use part::Part;
 use publishers::Publishers;
@@ -64,6 +67,9 @@ pub struct BenchArgs {
     /// Emulates no delay and applies no fault of links or clocks, for when they come from outside
     #[arg(long)]
     pub real_links: bool,
+    /// Adds each link's whole delay to the real time between machines, which otherwise counts toward it
+    #[arg(long, conflicts_with = "real_links")]
+    pub add_transit: bool,
     /// Runs on several machines: each part's address, with commas between them. Its nodes use the ports that follow.
     /// Written CITY=HOST:PORT, a part runs only that city's nodes, and one without a city runs none
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires_all = ["part", "key"], conflicts_with = "shield")]
@@ -108,15 +114,26 @@ fn plan_to_fit(args: &BenchArgs) -> Result<(Plan, Vec<String>)> {
 
 async fn run(
     args: &BenchArgs,
-    (plan, mut notes): (Plan, Vec<String>),
+    (plan, notes): (Plan, Vec<String>),
     folder: PathBuf,
     started: &mut Option<Arc<Fleet>>,
 ) -> Result<ExitCode> {
-    let Part { number, cores, mut team, clocks, key, addresses, nodes, ports: _ports } =
-        Part::join(args, &plan).await?;
+    let (part, mut team) = Part::join(args, &plan).await?;
+    let outcome = take_part(args, (plan, notes), folder, started, part, &mut team).await;
+    team.pass_on(outcome).await
+}
+
+async fn take_part(
+    args: &BenchArgs,
+    (plan, mut notes): (Plan, Vec<String>),
+    folder: PathBuf,
+    started: &mut Option<Arc<Fleet>>,
+    Part { number, cores, clocks, key, addresses, nodes, ports: _ports }: Part,
+    team: &mut Team,
+) -> Result<ExitCode> {
     let stage = Arc::new(Stage::new(plan, clocks));
     let plan = &stage.plan;
-    let origin = origin::start(Arc::clone(&stage), number, &mut team).await?;
+    let origin = origin::start(Arc::clone(&stage), number, team).await?;
     let fleet = started.insert(Fleet::new(Blueprint {
         program: std::env::current_exe()?,
         world: plan.world.clone(),
@@ -128,6 +145,7 @@ async fn run(
         intake_threads: (cores / 2).clamp(1, MAX_INTAKE_THREADS),
         retention_s: plan.retention_us.map(|retention_us| (retention_us / SECOND) as u32),
         emulate_links: !args.real_links,
+        absorb_transit: !args.add_transit,
         trace_applies: true,
         edges: Edges::new(&args.edges, &plan.world)?,
         keep_backups: plan.schedule.faults.iter().any(|fault| fault.action() == Some(NodeFault::Rollback)),
@@ -135,6 +153,8 @@ async fn run(
         addresses,
         key,
     })?);
+    let gauges = Arc::new(Gauges::open(&fleet.blueprint.map_path())?);
+    stage.clocks.steer(Arc::clone(&gauges));
     // The first edge to join becomes its city's head, and the placement has left room for that one.
     for first_wave in [true, false] {
         fleet.start(|node| placement::is_first_of_its_kind(&plan.world, node) == first_wave).await?;
@@ -153,16 +173,22 @@ async fn run(
     stage.set_zero(team.spread(Some(now_us() + LEAD_US - plan.start_us)).await?);
     notes.extend(schedule_faults(&stage, fleet)?);
 
-    let (record, mut findings) = perform(&stage, fleet, operators, &mut team).await?;
-    findings.machines.iter_mut().for_each(|machine| (machine.part, machine.cores) = (number, cores));
+    let watch = machine::watch(Arc::clone(&stage), gauges, number);
+    let (record, mut findings, seconds) = perform(&stage, fleet, operators, watch, team).await?;
+    std::fs::write(fleet.blueprint.folder.join("machine.json"), serde_json::to_vec(&seconds)?)?;
+    findings.machines.iter_mut().for_each(|machine| machine.cores = cores);
     // No node stops before every part has finished, and the counting then has the machines to itself.
     team.barrier().await?;
     fleet.stop().await;
-    let Some((record, findings)) =
-        pool(&mut team, &stage, &fleet.blueprint, cores, (record, findings)).await?
+    let pooled = pool(team, &stage, &fleet.blueprint, cores, (record, findings)).await?;
+    let mut incidents =
+        team.spread(pooled.as_ref().map(|(record, _)| incidents::choose(plan, &record.tally))).await?;
+    incidents::explain(&mut incidents, &stage, &fleet.blueprint, &seconds);
+    let Some(((record, findings), incidents)) = pooled.zip(team.gather(incidents, incidents::merge).await?)
     else {
         return Ok(ExitCode::SUCCESS);
     };
+    let findings = Findings { incidents, ..findings };
     Report::new(plan, &record, findings.into_harness(notes)).deliver(&args.lab)
 }
 
@@ -208,28 +234,30 @@ async fn perform(
     stage: &Arc<Stage>,
     fleet: &Arc<Fleet>,
     operators: Option<Operators>,
+    watch: impl Future<Output = Result<Watched>> + Send + 'static,
     team: &mut Team,
-) -> Result<(Record, Findings)> {
+) -> Result<(Record, Findings, Vec<MachineSecond>)> {
     let publishers = Publishers::new(Arc::clone(stage), &fleet.blueprint);
     let actors = async {
         anyhow::Ok(tokio::try_join!(
             tokio::spawn(Arc::clone(&publishers).run()),
             tokio::spawn(readers::run(Arc::clone(stage), Arc::clone(fleet))),
             async { Ok(census::run(stage, &fleet.blueprint).await) },
-            tokio::spawn(machine::watch(Arc::clone(stage))),
+            tokio::spawn(watch),
             tokio::spawn(OptionFuture::from(operators.map(Operators::run))),
         )?)
     };
     let ((load, reads, census, machine, operated), ()) =
         tokio::try_join!(actors, follow_progress(stage, &publishers, team))?;
-    let (load, errors_us) = (load?, stage.clocks.offsets().errors_us());
+    let (load, errors_us) = (load?, stage.clock_errors_us());
+    let Watched { load: machine, seconds, readings } = machine?;
     let machine = MachineLoad {
         nodes: fleet.blueprint.local.len(),
         first_node: fleet.blueprint.local.first().map(|&node| stage.plan.world.nodes()[node].name.clone()),
         clock_error_median_us: errors_us.get(errors_us.len() / 2).copied().unwrap_or(0),
         clock_error_worst_us: errors_us.last().copied().unwrap_or(0),
         clock_offset_us: stage.clocks.offset_us(),
-        ..machine?
+        ..machine
     };
     let mut record = Record {
         attempts: load.attempts,
@@ -249,11 +277,13 @@ async fn perform(
     let findings = Findings {
         machines: vec![machine],
         roles: census.roles,
+        readings,
+        incidents: Vec::new(),
         load_lateness: load.lateness,
         read_wait: load.read_wait,
         failures: fleet.failures(),
     };
-    Ok((record, findings))
+    Ok((record, findings, seconds))
 }
 
 fn retime(record: &mut Record, to_plan: impl Fn(i64) -> Micros) {

@@ -18,7 +18,6 @@ const LEAST_KEY_BYTES: usize = 16;
 pub struct Part {
     pub number: usize,
     pub cores: usize,
-    pub team: Team,
     pub clocks: Clocks,
     pub key: RootKey,
     /// Of every node in the world.
@@ -29,9 +28,11 @@ pub struct Part {
 }
 
 impl Part {
-    pub async fn join(args: &BenchArgs, plan: &Plan) -> Result<Self> {
+    pub async fn join(args: &BenchArgs, plan: &Plan) -> Result<(Self, Team)> {
         let cores = available_parallelism()?.get();
-        let Some((number, key)) = args.part.zip(args.key.as_ref()) else { return Self::alone(plan, cores) };
+        let Some((number, key)) = args.part.zip(args.key.as_ref()) else {
+            return Ok((Self::alone(plan, cores)?, Team::default()));
+        };
         ensure!(number < args.parts.len(), "--part counts from 0, and --parts lists {}", args.parts.len());
         ensure!(key.len() >= LEAST_KEY_BYTES, "--key needs at least {LEAST_KEY_BYTES} characters");
         let key = RootKey::new(key.as_bytes());
@@ -42,15 +43,19 @@ impl Part {
         let listener = larkspur_service::http::listen(parts[number])?;
         let probes =
             UdpSocket::bind(parts[number]).with_context(|| format!("cannot use {}", parts[number]))?;
-        let clocks = Clocks::start(probes, (number > 0).then_some(parts[0]))?;
+        let clocks = Clocks::start(probes, (number > 0).then_some(parts[0]), parts.len())?;
 
         let mut team =
             Team::assemble(listener, number, &parts, key.derive(&essence(args, plan, &parts))).await?;
-        let mut all_cores = team.share(vec![(number, cores)], Vec::extend).await?;
-        all_cores.sort_unstable();
-        if number > 0 {
-            clocks.settle().await?;
+        let meeting = async {
+            if number > 0 {
+                clocks.settle().await?;
+            }
+            team.share(vec![(number, cores)], Vec::extend).await
         }
+        .await;
+        let mut all_cores = team.pass_on(meeting).await?;
+        all_cores.sort_unstable();
         let places = if cities.iter().any(Option::is_some) {
             placement::place_by_city(&plan.world, &cities)?
         } else {
@@ -59,7 +64,7 @@ impl Part {
         };
         let nodes = (0..places.len()).filter(|&node| places[node] == number).collect();
         let addresses = placement::addresses(&places, &parts)?;
-        Ok(Self { number, cores, team, clocks, key, addresses, nodes, ports: None })
+        Ok((Self { number, cores, clocks, key, addresses, nodes, ports: None }, team))
     }
 
     fn alone(plan: &Plan, cores: usize) -> Result<Self> {
@@ -67,7 +72,6 @@ impl Part {
         Ok(Self {
             number: 0,
             cores,
-            team: Team::default(),
             clocks: Clocks::alone(),
             key: RootKey::new(&Key::generate().0),
             addresses: ports.for_nodes(),
@@ -95,6 +99,17 @@ fn essence(args: &BenchArgs, plan: &Plan, parts: &[SocketAddr]) -> String {
     let version = env!("CARGO_PKG_VERSION");
     format!(
         "{:?}",
-        (version, parts, args.real_links, world, seed, tuning, end_us, purges, &schedule.faults, table)
+        (
+            version,
+            parts,
+            (args.real_links, args.add_transit),
+            world,
+            seed,
+            tuning,
+            end_us,
+            purges,
+            &schedule.faults,
+            table
+        )
     )
 }

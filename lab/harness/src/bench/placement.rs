@@ -68,18 +68,44 @@ pub fn place(world: &World, cores: &[usize], will_catch_up: impl Fn(usize) -> bo
             too_large.push(edges);
         }
     }
+    // Heads choose first. One that is too much for a small machine has it to itself, and takes no other's room.
+    for edges in &too_large {
+        parts[edges[0]] = emptiest(&room);
+        room[parts[edges[0]]] -= head_cost(edges) + edge_cost(edges);
+    }
+    // Beside its head, a city takes the room that is there. The rest of each is laid end to end over the others.
+    let mut rest = Vec::new();
     for edges in too_large {
-        let (mut left, mut overhead) = (&edges[..], head_cost(edges));
-        while !left.is_empty() {
-            let part = emptiest(&room);
-            let cost = left.len() as f64 * edge_cost(edges) + overhead;
-            let even_share = cost / (cost / room[part].max(1.0)).ceil();
-            let count = (((even_share - overhead) / edge_cost(edges)).ceil() as usize).clamp(1, left.len());
-            left.split_off(..count).into_iter().flatten().for_each(|&edge| parts[edge] = part);
-            room[part] -= std::mem::take(&mut overhead) + count as f64 * edge_cost(edges);
+        let (part, cost) = (parts[edges[0]], edge_cost(edges));
+        let (near, far) = edges[1..].split_at(((room[part] / cost) as usize).min(edges.len() - 1));
+        near.iter().for_each(|&edge| parts[edge] = part);
+        room[part] -= near.len() as f64 * cost;
+        rest.extend(far.iter().map(|&edge| (edge, cost)));
+    }
+    lay_end_to_end(rest, &room, reserved, &mut parts);
+    parts
+}
+
+/// Shares edges, each with its cost, among the machines from `first` on, in proportion to their room.
+fn lay_end_to_end(mut edges: Vec<(usize, f64)>, room: &[f64], first: usize, parts: &mut [usize]) {
+    let mut roomiest_first = Vec::from_iter((first..room.len()).filter(|&part| room[part] > 0.0));
+    roomiest_first.sort_by(|&a, &b| room[b].total_cmp(&room[a]));
+    let free: f64 = roomiest_first.iter().map(|&part| room[part]).sum();
+    let stretch = free / edges.iter().map(|&(_, cost)| cost).sum::<f64>();
+    let (mut machines, mut part, mut left) = (roomiest_first.into_iter(), first, 0.0);
+    // Edges that catch up start on a fresh machine, or they would slow those that are measured beside them.
+    edges.sort_by(|a, b| a.1.total_cmp(&b.1));
+    for kind in edges.chunk_by(|a, b| a.1 == b.1) {
+        for (place, &(edge, cost)) in kind.iter().enumerate() {
+            let mut must_move = place == 0;
+            while (std::mem::take(&mut must_move) || left < cost * stretch / 2.0)
+                && let Some(next) = machines.next()
+            {
+                (part, left) = (next, left.min(cost) + room[next]);
+            }
+            (parts[edge], left) = (part, left - cost * stretch);
         }
     }
-    parts
 }
 
 /// Whether the node is an intake or the first edge of its city.
@@ -139,6 +165,18 @@ mod tests {
             assert!(nodes.iter().all(|&nodes| nodes <= 2 * 6000 / (count - 8)), "{nodes:?}");
             let pieces: HashSet<_> = world.nodes().iter().map(|node| node.city).zip(parts).skip(7).collect();
             assert!(pieces.len() <= count + 180, "{} pieces on {count} machines", pieces.len());
+        }
+    }
+
+    #[test]
+    fn a_thousand_small_machines_are_all_used_and_heads_get_the_larger_ones() {
+        let world = World::open(None, Some(4000)).unwrap();
+        let cores = [vec![4; 8], vec![2; 90], vec![1; 902]].concat();
+        let parts = place(&world, &cores, |_| false);
+        let nodes = nodes_on_each(&parts, 1000);
+        assert!(nodes[98..].iter().all(|nodes| (4..=5).contains(nodes)), "{nodes:?}");
+        for head in (7..4007).filter(|&node| is_first_of_its_kind(&world, node)) {
+            assert_eq!((cores[parts[head]], nodes[parts[head]]), (2, 1));
         }
     }
 

@@ -8,7 +8,7 @@ use super::clocks::Clocks;
 use crate::machine_time::{from_us, now_us, sleep_until};
 
 /// Actors are started by the plan's time, and note what happens by this machine's clock. Their notes
-/// are put on the plan's time afterwards, when the offsets between clocks are best known.
+/// are put on the plan's time afterwards.
 pub struct Stage {
     pub plan: Plan,
     pub clocks: Clocks,
@@ -37,7 +37,14 @@ impl Stage {
         sleep_until(from_us(self.to_local_us(plan_us))).await;
     }
 
-    /// Turns a reading of this machine's clock into the plan's time, by all the probes so far.
+    /// The most by which each offset in use during the plan can be wrong, in order of size.
+    pub fn clock_errors_us(&self) -> Vec<i64> {
+        self.clocks
+            .offsets()
+            .errors_us(self.to_local_us(self.plan.start_us)..self.to_local_us(self.plan.end_us))
+    }
+
+    /// Turns a reading of this machine's clock into the plan's time, by the offset that was then in use.
     pub fn hindsight(&self) -> impl Fn(i64) -> Micros + Sync + use<> {
         let (offsets, zero_us) = (self.clocks.offsets(), self.zero_us.load(Ordering::Relaxed));
         move |local_us| offsets.to_reference_us(local_us) - zero_us

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,15 @@ const FAN_OUT: usize = 4;
 const MAX_MESSAGE_BYTES: u64 = 4 << 30;
 const ASSEMBLY_TIME: Duration = Duration::from_secs(180);
 const GREETING_TIME: Duration = Duration::from_secs(5);
+/// A machine that has lost its power closes no connection. It is given up after this long without a packet.
+const SILENCE: Duration = Duration::from_secs(40);
+/// In place of a length: what follows is why the run has failed.
+const FAILURE_MARK: u64 = u64::MAX;
+
+/// Why another part has given up.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Failure(String);
 
 /// The same on parts that were given the same key and arguments.
 pub type Greeting = [u8; 32];
@@ -27,6 +37,14 @@ struct Link {
 }
 
 impl Link {
+    fn new(part: usize, stream: TcpStream) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        let socket = SockRef::from(&stream);
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE / 4).with_interval(SILENCE / 8))?;
+        socket.set_tcp_user_timeout(Some(SILENCE))?;
+        Ok(Self { part, stream })
+    }
+
     async fn send(&mut self, message: &[u8]) -> Result<()> {
         let sending = async {
             self.stream.write_u64(message.len() as u64).await?;
@@ -37,18 +55,22 @@ impl Link {
 
     async fn receive(&mut self) -> Result<Vec<u8>> {
         let receiving = async {
-            let length = self.stream.read_u64().await?;
+            let first = self.stream.read_u64().await?;
+            let length = if first == FAILURE_MARK { self.stream.read_u64().await? } else { first };
             ensure!(length <= MAX_MESSAGE_BYTES, "it sent a message of {length} bytes");
             let mut message = vec![0; length as usize];
             self.stream.read_exact(&mut message).await?;
-            Ok(message)
+            Ok((first == FAILURE_MARK, message))
         };
-        receiving.await.with_context(|| format!("lost part {}: its own output says why", self.part))
+        let (has_failed, message) = receiving.await.with_context(|| format!("lost part {}", self.part))?;
+        ensure!(!has_failed, Failure(String::from_utf8_lossy(&message).into_owned()));
+        Ok(message)
     }
 }
 
 #[derive(Default)]
 pub struct Team {
+    part: usize,
     parent: Option<Link>,
     children: Vec<Link>,
 }
@@ -61,7 +83,18 @@ impl Team {
         addresses: &[SocketAddr],
         greeting: Greeting,
     ) -> Result<Self> {
-        let mut team = Self::default();
+        let mut team = Self { part, ..Self::default() };
+        let joined = team.connect(listener, addresses, greeting).await;
+        team.pass_on(joined).await.map(|()| team)
+    }
+
+    async fn connect(
+        &mut self,
+        listener: TcpListener,
+        addresses: &[SocketAddr],
+        greeting: Greeting,
+    ) -> Result<()> {
+        let part = self.part;
         let children =
             (part * FAN_OUT + 1).min(addresses.len())..((part + 1) * FAN_OUT + 1).min(addresses.len());
         if part > 0 {
@@ -69,7 +102,7 @@ impl Team {
             let stream = timeout(ASSEMBLY_TIME, greet(addresses[parent], part, greeting))
                 .await
                 .map_err(|_| anyhow!("part {parent} did not answer at {}", addresses[parent]))??;
-            team.parent = Some(Link { part: parent, stream });
+            self.parent = Some(Link::new(parent, stream)?);
         }
         let mut missing: Vec<usize> = children.collect();
         while !missing.is_empty() {
@@ -81,12 +114,28 @@ impl Team {
                 && missing.contains(&child)
             {
                 missing.retain(|&other| other != child);
-                stream.set_nodelay(true)?;
                 stream.write_u8(0).await?;
-                team.children.push(Link { part: child, stream });
+                self.children.push(Link::new(child, stream)?);
             }
         }
-        Ok(team)
+        Ok(())
+    }
+
+    /// Tells the neighbours of an error, so that part 0 can name the first cause among a thousand machines.
+    pub async fn pass_on<T>(&mut self, outcome: Result<T>) -> Result<T> {
+        let Err(error) = &outcome else { return outcome };
+        let text = match error.downcast_ref() {
+            Some(Failure(text)) => text.clone(),
+            None => format!("part {} failed: {error:#}", self.part),
+        };
+        for link in self.parent.iter_mut().chain(&mut self.children) {
+            let telling = async {
+                link.stream.write_u64(FAILURE_MARK).await?;
+                link.send(text.as_bytes()).await
+            };
+            let _ = timeout(GREETING_TIME, telling).await;
+        }
+        outcome
     }
 
     /// Merges every part's value, in no set order. Only part 0 gets the result.
@@ -136,7 +185,6 @@ fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
 async fn greet(address: SocketAddr, part: usize, greeting: Greeting) -> Result<TcpStream> {
     loop {
         if let Ok(mut stream) = TcpStream::connect(address).await {
-            stream.set_nodelay(true)?;
             stream.write_all(&greeting).await?;
             stream.write_u32(part as u32).await?;
             (stream.read_u8().await).with_context(|| {
@@ -180,6 +228,17 @@ mod tests {
             team.share(value, |sum, other| *sum += other).await.unwrap()
         });
         assert_eq!(JoinSet::from_iter(sharing).join_all().await, vec![253; 23]);
+    }
+
+    #[tokio::test]
+    async fn every_part_hears_the_first_cause_of_a_failure() {
+        let failing = teams(90).await.into_iter().map(|mut team| async move {
+            let outcome = if team.part == 77 { Err(anyhow!("disk full")) } else { team.barrier().await };
+            (team.pass_on(outcome).await.unwrap_err().to_string(), team)
+        });
+        for (error, team) in JoinSet::from_iter(failing).join_all().await {
+            assert_eq!(error, if team.part == 77 { "disk full" } else { "part 77 failed: disk full" });
+        }
     }
 
     #[tokio::test]

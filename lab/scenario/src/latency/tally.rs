@@ -44,6 +44,8 @@ pub(crate) struct ServerTally {
     pub overdue: u64,
     /// How many of those it still lacked when the run ended.
     pub outstanding: u64,
+    /// From its intake until it was applied, of the purge that took longest while the server was connected.
+    pub slowest_us: std::ops::Range<Micros>,
 }
 
 impl ServerTally {
@@ -101,6 +103,11 @@ impl Tally {
             let mine = self.last_us.entry(page).or_insert_with(|| vec![Micros::MIN; PAGE_FRAMES]);
             mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine = theirs.max(*mine));
         }
+    }
+
+    /// Each server's slowest purge, from its intake until it was applied or the run ended.
+    pub fn slowest(&self) -> impl Iterator<Item = (usize, std::ops::Range<Micros>)> {
+        self.servers.iter().map(|(&node, server)| (node, server.slowest_us.clone()))
     }
 
     /// How many seconds from zero have purges.
