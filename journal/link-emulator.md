@@ -34,5 +34,5 @@ A head is no longer awake anyway, so a waiting datagram now arrives in silence: 
 would then be connected until somebody told it, and 4,000 calls do not land together. One schedule file for each machine,
 checked with a `stat` every 50 ms (0.7% of the threads' time), has neither problem, and leaves the admin port read-only.
 
-**Not modelled.** The real path's delay is not subtracted. At first each process also had its own copy of its city's link;
+**Since then.** The real path's delay [counts toward the link's](real-transit.md). At first each process also had its own copy of its city's link;
 [honest-lab.md](honest-lab.md) tells how they came to share it.

@@ -82,7 +82,7 @@ pub fn explain(incidents: &mut [Incident], stage: &Stage, blueprint: &Blueprint,
     }
 }
 
-pub fn merge(ours: &mut Vec<Incident>, theirs: Vec<Incident>) {
+pub fn merge(ours: &mut [Incident], theirs: Vec<Incident>) {
     for (ours, theirs) in ours.iter_mut().zip(theirs) {
         ours.events.extend(theirs.events);
         ours.machines.extend(theirs.machines);

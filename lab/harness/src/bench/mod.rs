@@ -184,7 +184,8 @@ async fn take_part(
     let mut incidents =
         team.spread(pooled.as_ref().map(|(record, _)| incidents::choose(plan, &record.tally))).await?;
     incidents::explain(&mut incidents, &stage, &fleet.blueprint, &seconds);
-    let Some(((record, findings), incidents)) = pooled.zip(team.gather(incidents, incidents::merge).await?)
+    let Some(((record, findings), incidents)) =
+        pooled.zip(team.gather(incidents, |ours, theirs| incidents::merge(ours, theirs)).await?)
     else {
         return Ok(ExitCode::SUCCESS);
     };

@@ -210,6 +210,7 @@ mod tests {
     use super::*;
 
     async fn teams(parts: usize) -> Vec<Team> {
+        crate::process::raise_open_file_limit().unwrap();
         let mut listeners = Vec::new();
         for _ in 0..parts {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
@@ -224,10 +225,10 @@ mod tests {
 
     #[tokio::test]
     async fn every_part_gets_the_merge_of_all() {
-        let sharing = teams(23).await.into_iter().enumerate().map(|(value, mut team)| async move {
+        let sharing = teams(1000).await.into_iter().enumerate().map(|(value, mut team)| async move {
             team.share(value, |sum, other| *sum += other).await.unwrap()
         });
-        assert_eq!(JoinSet::from_iter(sharing).join_all().await, vec![253; 23]);
+        assert_eq!(JoinSet::from_iter(sharing).join_all().await, vec![499_500; 1000]);
     }
 
     #[tokio::test]

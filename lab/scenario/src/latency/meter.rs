@@ -211,6 +211,11 @@ impl Meter {
             server.catch_up(entry, at_us, self.end_us);
         } else {
             self.last_us[index] = self.last_us[index].max(at_us);
+            let (span_us, slowest_us) =
+                (entry.first_us..at_us.min(self.end_us), &mut server.tally.slowest_us);
+            if span_us.end - span_us.start > slowest_us.end - slowest_us.start {
+                *slowest_us = span_us;
+            }
         }
         // A link that is too thin or slow to count as a route may still be good enough for these purges.
         let own = match self.physics.reach(entry.intake.into(), server.node, entry.first_us, at_us) {
