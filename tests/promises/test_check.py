@@ -386,6 +386,12 @@ class CheckerTest(unittest.TestCase):
                     story.doctor("newer copy", fetch=999)
                 self.assertEqual(len(safety.right_page(story.history()).violations), violations)
 
+    def test_a_wait_for_a_receipt_need_not_be_refused_by_an_intake_that_dies_in_it(self) -> None:
+        for waited, violations in [(True, 0), (False, 1)]:
+            story = Story().doctor("refused", status=NO_REPLY, end=50, waited=waited)
+            story.with_fault("kill", 50, 51, nodes=["c"])
+            self.assertEqual(len(liveness.refuses(story.history()).violations), violations)
+
     def test_a_read_that_waits_for_the_heal_may_be_a_hit(self) -> None:
         for end, violations in [(60.5, 0), (59.9, 1)]:
             story = Story().serve_first_copy("cut off").doctor("cut off", end=end)
