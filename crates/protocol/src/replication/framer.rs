@@ -13,6 +13,8 @@ use crate::timing::{SAVE_TIMEOUT, WRITE_OFF_INTERVAL};
 
 /// About a second of the fastest load.
 const MAX_UNSAVED_PURGES: usize = 1 << 20;
+/// After a frame with fewer, the whole spacing would gather little, and the farthest cities have no time to spare.
+const BUSY_FRAME_PURGES: usize = 4;
 
 struct Unsaved {
     ticket: u64,
@@ -34,6 +36,7 @@ pub(super) struct Framer {
     open: Vec<u8>,
     sealed: Vec<Frame>,
     spacing: Duration,
+    next_seal: Time,
     last_sealed: Time,
     /// No frame beyond this has been acknowledged.
     saved: Position,
@@ -55,6 +58,7 @@ impl Framer {
             open: Vec::new(),
             sealed: Vec::new(),
             spacing: Duration::from_micros(tuning.frame_spacing_us),
+            next_seal: now,
             last_sealed: now,
             saved: opening,
             unsaved: VecDeque::new(),
@@ -124,7 +128,9 @@ impl Framer {
 
     /// Seals the open purges if it is time, and returns when it next will be.
     pub fn poll(&mut self, now: Time) -> Time {
-        if !self.open.is_empty() && self.last_sealed + self.spacing <= now {
+        if !self.open.is_empty() && self.next_seal <= now {
+            let is_quiet = self.open.len() < BUSY_FRAME_PURGES * Purge::BYTES;
+            self.next_seal = now + if is_quiet { self.spacing / 2 } else { self.spacing };
             for payload in std::mem::take(&mut self.open).chunks(MAX_FRAME_PURGES * Purge::BYTES) {
                 self.seal(now, 0, payload);
             }
@@ -137,7 +143,7 @@ impl Framer {
         {
             self.seal(now, self.next.0 - self.saved.next().0, &[]);
         }
-        if self.open.is_empty() { Time::NEVER } else { self.last_sealed + self.spacing }
+        if self.open.is_empty() { Time::NEVER } else { self.next_seal }
     }
 
     /// Acknowledges what is saved, and refuses what has waited too long.
