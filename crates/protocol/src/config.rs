@@ -52,11 +52,11 @@ pub struct Tuning {
     pub wide_fan_out: u8,
     /// An intake also sends its stream straight to every city, while one copy for each comes to no more than this.
     pub direct_mbit_s: u32,
-    /// The least time between an intake's frames.
+    /// The least time between an intake's frames, or half of it while they hold few purges.
     pub frame_spacing_us: u64,
     /// The time between datagrams from a second parent in another city, for frames that have slack.
     pub wide_spacing_us: u64,
-    /// The time between datagrams inside a city, which frames that have come far divide by their number.
+    /// The time between datagrams inside a city, unless frames that have come far must leave sooner.
     /// It sets most of an edge's protocol CPU.
     pub city_spacing_us: u64,
     /// How many successive datagrams carry a small frame, room permitting.
@@ -90,7 +90,7 @@ impl Default for Tuning {
             direct_mbit_s: 16,
             frame_spacing_us: 2000,
             wide_spacing_us: 16_000,
-            city_spacing_us: 10_000,
+            city_spacing_us: 12_000,
             copies: 3,
             wide_sure_copies: 2,
             tail_copies: 5,

@@ -27,7 +27,7 @@ use crate::table::{Replica, TableContent};
 use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::wire::{
     Answer, Ask, Body, Digest, Lateness, Message, Placement, Profile, Subscription, Undecodable,
-    prefixed_frames,
+    pushed_frames,
 };
 
 pub(crate) struct Node {
@@ -127,7 +127,7 @@ impl Node {
         match message.body {
             Body::Push { next_ms, .. } => {
                 let first = self.arrivals.len();
-                self.cx.counters.frames_pushed += self.accept_all(now, prefixed_frames(tail, intakes));
+                self.cx.counters.frames_pushed += self.accept_all(now, pushed_frames(tail, intakes));
                 self.multicast.notice_push(now, &self.arrivals[first..], next_ms, &self.streams);
             }
             Body::Parity(parity) => {
@@ -138,7 +138,7 @@ impl Node {
                 }
             }
             Body::Repair => {
-                let repaired = self.accept_all(now, prefixed_frames(tail, intakes));
+                let repaired = self.accept_all(now, pushed_frames(tail, intakes));
                 self.cx.counters.frames_repaired += repaired;
                 self.multicast.notice_repair(repaired);
             }

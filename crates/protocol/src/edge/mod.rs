@@ -206,6 +206,7 @@ impl Edge {
         }
         let traffic = (self.node.multicast.is_sparse(), self.node.multicast.cities_fed());
         self.city.review(now, traffic, &mut self.node.cx, host);
+        self.node.multicast.follow_plan(self.city.overlay());
         if !self.city.is_joining() {
             self.choose_sources(now);
             self.send_asks(now, host);

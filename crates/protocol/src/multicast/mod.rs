@@ -101,6 +101,11 @@ impl Multicast {
         self.push.subscribe(now, from, ask, pace);
     }
 
+    /// Takes how long each stream may wait in this city. Only its head has an overlay, and knows.
+    pub fn follow_plan(&mut self, overlay: Option<&Overlay>) {
+        self.push.set_slack(overlay.into_iter().flat_map(Overlay::slack).collect());
+    }
+
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
         if arrival.late < FRAME_FRESH_FOR {
             self.fresh_frames += 1 + arrival.frame.purges().len() / SMALL_FRAME_PURGES;
@@ -120,8 +125,9 @@ impl Multicast {
 
     /// A push has brought these new frames, and has said when the next is due.
     pub fn notice_push(&mut self, now: Time, new: &[Arrival], next_ms: u8, streams: &Streams) {
-        // When traffic is sparse, a spare parent covers the first.
-        let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()));
+        // When traffic is sparse, a spare parent covers the first. Otherwise the push after a lost one repeats
+        // its frames about as soon as a probe would fetch them, so only a longer silence is worth one.
+        let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()) * 3 / 2);
         self.puller.hear_push(now, new, next, streams);
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::config::Tuning;
-use crate::timing::{BEAT, nearest_beat};
-use crate::wire::Subscription;
+use crate::timing::nearest_beat;
+use crate::wire::{Slack, Subscription};
 
 /// On a busy link new frames carry the repeats, so a lull must be this many times longer to get its own.
 const BUSY_LULL_FACTOR: u32 = 3;
@@ -14,13 +14,13 @@ const BUSY_LULL_FACTOR: u32 = 3;
 /// How soon a subscriber needs a frame from this node, the soonest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
-    /// It has reached a city so far away that it cannot wait there either.
-    Critical,
     /// It is bound for a far city, and this is its fastest way.
     Urgent,
-    /// It has slack, or is needed only if the first parent's is lost.
+    /// It has slack, and this is its fastest way.
     Patient,
-    /// Both, or the link is thin.
+    /// It is bound for a far city, but is needed only if the first parent's is lost.
+    UrgentBackup,
+    /// It has slack and a faster way, or the link is thin.
     Backup,
 }
 
@@ -90,22 +90,25 @@ impl Pace {
         if self.is_between_cities { urgency == Urgency::Urgent } else { self.feeds_relay }
     }
 
+    /// Between cities a patient frame waits for its receiver's beat, so it does not wait here too.
     fn spacing(&self, urgency: Urgency) -> Duration {
         match urgency {
-            Urgency::Critical => Duration::ZERO,
-            Urgency::Urgent if self.is_between_cities => Duration::ZERO,
-            Urgency::Patient if self.is_between_cities => self.spacing.min(BEAT / 2),
+            Urgency::Urgent | Urgency::Patient if self.is_between_cities => Duration::ZERO,
+            Urgency::UrgentBackup => self.spacing / 2,
             _ => self.spacing,
         }
     }
 
-    /// When a small frame that comes now must leave. `urgent` counts such frames since the link was last used.
-    ///
-    /// Urgent frames divide the spacing by their number, so datagrams go where they save most waiting. They
-    /// leave only as one arrives, or on the beat, and so need no wake-up of their own.
-    pub fn due(&self, now: Time, last_sent: Time, urgency: Urgency, urgent: u32) -> Time {
-        let spacing = self.spacing(urgency);
-        if now - last_sent >= spacing / urgent.max(1) { now } else { nearest_beat(last_sent + spacing) }
+    /// When a small frame that comes now must leave. Only a head knows its `slack`, and spends it for the whole city.
+    pub fn due(&self, now: Time, last_sent: Time, urgency: Urgency, slack: Option<Slack>) -> Time {
+        let spaced = last_sent + self.spacing(urgency);
+        let due = if spaced <= now { now } else { nearest_beat(spaced) };
+        match slack {
+            _ if self.is_between_cities => due,
+            Some(slack) => due.min(now + slack.in_city()),
+            None if urgency == Urgency::Urgent => now,
+            None => due,
+        }
     }
 
     /// When frames that have been repeated so often go again, unless newer ones have come. The wait doubles.

@@ -8,8 +8,9 @@ use super::pace::{Pace, Urgency};
 use super::send_queue::SendQueue;
 use crate::datagram::Network;
 use crate::frame::Frame;
+use crate::position::PerIntake;
 use crate::timing::{SUBSCRIPTION_LASTS_FOR, TREE_OUTLASTS_SPLIT_FOR};
-use crate::wire::{Ask, CityId, Lateness, Outbox, Subscription};
+use crate::wire::{Ask, CityId, Lateness, Outbox, Slack, Subscription};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 
@@ -47,12 +48,18 @@ impl Group {
 
 pub(super) struct Push {
     groups: Vec<Group>,
+    /// Empty except at a head.
+    slack: PerIntake<Slack>,
     due: Time,
 }
 
 impl Push {
     pub fn new() -> Self {
-        Self { groups: Vec::new(), due: Time::NEVER }
+        Self { groups: Vec::new(), slack: PerIntake::new(), due: Time::NEVER }
+    }
+
+    pub fn set_slack(&mut self, slack: PerIntake<Slack>) {
+        self.slack = slack;
     }
 
     pub fn subscribers(&self) -> usize {
@@ -122,10 +129,11 @@ impl Push {
         feeds_cities: bool,
     ) {
         let fed = |wants: Subscription| if is_sparse { wants.streams } else { wants.streams & !wants.spare };
+        let slack = self.slack.get(usize::from(frame.stream)).copied();
         let groups =
             self.groups.iter_mut().filter(|group| feeds_cities || !group.queue.pace().is_between_cities);
         for group in groups.filter(|group| fed(group.wants) >> frame.stream & 1 == 1) {
-            group.queue.push((now, is_sparse), frame, late, urgency(group.wants, frame.stream));
+            group.queue.push((now, is_sparse), frame, late, (urgency(group.wants, frame.stream), slack));
             self.due = self.due.min(group.queue.due());
         }
     }
@@ -158,9 +166,9 @@ impl Push {
 
 fn urgency(wants: Subscription, stream: u8) -> Urgency {
     match [wants.slack, wants.backup].map(|mask| wants.lean || mask >> stream & 1 == 1) {
-        [false, false] if wants.critical >> stream & 1 == 1 => Urgency::Critical,
         [false, false] => Urgency::Urgent,
+        [true, false] => Urgency::Patient,
+        [false, true] => Urgency::UrgentBackup,
         [true, true] => Urgency::Backup,
-        _ => Urgency::Patient,
     }
 }

@@ -13,7 +13,7 @@ use super::pace::{Pace, Urgency};
 use crate::datagram::Network;
 use crate::frame::Frame;
 use crate::timing::PARITY_WAIT;
-use crate::wire::{Body, Lateness, Outbox, Parity};
+use crate::wire::{Body, Lateness, Outbox, Parity, Slack};
 
 /// A frame this large is worth a datagram of its own, so it never waits.
 const LARGE_FRAME_BYTES: usize = 256;
@@ -57,9 +57,8 @@ pub(super) struct SendQueue {
     /// When new frames were last sent. Repeats do not make a link busy.
     last_sent: Time,
     last_large: Time,
-    /// Both are of the newest frames, which leave or have left together.
+    /// Of the newest frames, which leave or have left together.
     urgency: Urgency,
-    urgent_frames: u32,
     due: Time,
 }
 
@@ -72,7 +71,6 @@ impl SendQueue {
             last_sent: Time::ZERO,
             last_large: Time::ZERO,
             urgency: Urgency::Urgent,
-            urgent_frames: 0,
             due: Time::NEVER,
         }
     }
@@ -85,23 +83,28 @@ impl SendQueue {
         self.due
     }
 
-    pub fn push(&mut self, (now, is_sparse): (Time, bool), frame: &Frame, late: Lateness, urgency: Urgency) {
+    pub fn push(
+        &mut self,
+        (now, is_sparse): (Time, bool),
+        frame: &Frame,
+        late: Lateness,
+        (urgency, slack): (Urgency, Option<Slack>),
+    ) {
         if self.queue.back().is_none_or(|newest| newest.sends > 0) {
-            (self.urgency, self.urgent_frames) = (urgency, 0);
+            self.urgency = urgency;
         }
         self.urgency = self.urgency.min(urgency);
-        self.urgent_frames += u32::from(urgency == Urgency::Urgent);
         let mut queued = Queued { cover: Cover::Nothing, frame: frame.clone(), late, sends: 0 };
         if queued.is_large() && !self.pace.is_lean {
             // In a flood a parity fills at once, and twins would not fit the link.
             let is_parity_slow = now - std::mem::replace(&mut self.last_large, now) >= PARITY_WAIT / 4;
             queued.cover = match urgency {
-                Urgency::Critical | Urgency::Urgent if is_parity_slow => Cover::Twin,
+                Urgency::Urgent if is_parity_slow => Cover::Twin,
                 Urgency::Backup => Cover::Nothing,
                 _ => Cover::Parity,
             };
         }
-        let due = self.pace.due(now, self.last_sent, urgency, self.urgent_frames);
+        let due = self.pace.due(now, self.last_sent, urgency, slack);
         self.due = self.due.min(if is_sparse || queued.is_large() { now } else { due });
         self.queue.push_back(queued);
     }
@@ -220,7 +223,7 @@ mod tests {
     }
 
     /// Feeds one subscriber a small frame every millisecond for a second. Returns the prompt and patient datagrams.
-    fn datagrams(pace: Pace, urgency: Urgency, is_sparse: bool) -> [usize; 2] {
+    fn datagrams(pace: Pace, urgency: (Urgency, Option<Slack>), is_sparse: bool) -> [usize; 2] {
         let address = ([127, 0, 0, 1], 1).into();
         let (mut queue, mut outbox, mut sent) =
             (SendQueue::new(pace), Outbox::new(address), Sent(Vec::new()));
@@ -246,7 +249,7 @@ mod tests {
                 let now = (Time::ZERO + Duration::from_micros(number * spacing_us), false);
                 let (position, payload) = (Position(number), [0; 600].into());
                 let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload };
-                queue.push(now, &frame, Lateness::default(), urgency);
+                queue.push(now, &frame, Lateness::default(), (urgency, None));
                 queue.send(now, &[address], &mut outbox, &mut sent);
             }
             sent.0.len()
@@ -261,19 +264,23 @@ mod tests {
     #[test]
     fn between_cities_only_urgent_frames_wake_the_receiver_and_they_go_twice() {
         let pace = Pace::between_cities(&Tuning::default());
-        assert_eq!(datagrams(pace, Urgency::Urgent, false), [2000, 0]);
-        assert_eq!(datagrams(pace, Urgency::Patient, false), [0, 500]);
-        assert_eq!(datagrams(pace, Urgency::Backup, false), [0, 63]);
-        assert_eq!(datagrams(pace, Urgency::Backup, true), [1000, 0]);
+        assert_eq!(datagrams(pace, (Urgency::Urgent, None), false), [2000, 0]);
+        assert_eq!(datagrams(pace, (Urgency::Patient, None), false), [0, 1000]);
+        assert_eq!(datagrams(pace, (Urgency::UrgentBackup, None), false), [0, 125]);
+        assert_eq!(datagrams(pace, (Urgency::Backup, None), false), [0, 63]);
+        assert_eq!(datagrams(pace, (Urgency::Backup, None), true), [1000, 0]);
     }
 
     #[test]
-    fn in_a_city_urgent_frames_shorten_the_spacing_and_a_busy_relay_gets_twins() {
-        let pace = Pace::from_head(&Tuning { city_spacing_us: 8000, ..Tuning::default() });
-        assert_eq!(datagrams(pace, Urgency::Patient, false), [125, 0]);
-        assert_eq!(datagrams(pace, Urgency::Urgent, false), [334, 0]);
-        assert_eq!(datagrams(pace, Urgency::Critical, false), [1000, 0]);
-        let to_relay = pace.adapted_to(Subscription { relays: true, ..Subscription::default() });
-        assert_eq!(datagrams(to_relay, Urgency::Patient, false), [250, 0]);
+    fn in_a_city_only_the_head_holds_urgent_frames_and_a_busy_relay_gets_twins() {
+        let tuning = Tuning { city_spacing_us: 8000, ..Tuning::default() };
+        let (head, relay) = (Pace::from_head(&tuning), Pace::from_relay(&tuning));
+        let slack = |ms| Some(Slack::new(Duration::from_millis(ms)));
+        assert_eq!(datagrams(head, (Urgency::Patient, slack(40)), false), [125, 0]);
+        assert_eq!(datagrams(head, (Urgency::Urgent, slack(3)), false), [250, 0]);
+        assert_eq!(datagrams(head, (Urgency::Urgent, slack(0)), false), [1000, 0]);
+        assert_eq!(datagrams(relay, (Urgency::Urgent, None), false), [1000, 0]);
+        let to_relay = head.adapted_to(Subscription { relays: true, ..Subscription::default() });
+        assert_eq!(datagrams(to_relay, (Urgency::Patient, slack(40)), false), [250, 0]);
     }
 }

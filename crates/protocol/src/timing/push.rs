@@ -20,6 +20,20 @@ pub(crate) const BACKPRESSURE_LAG: Duration = ms(300);
 fits!(QUEUEING_TARGET => QUEUEING_SEVERE);
 fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
 
+// ---- Slack ----
+
+/// Nineteen purges in twenty should arrive by then, which is four fifths of the 150 ms that are promised.
+pub(crate) const AIM: Duration = ms(120);
+/// The longest wait in a city that is too far for that.
+pub(crate) const LATE_WAIT: Duration = ms(3);
+/// A frame that arrives this late needs all that is left of the promise for real machines' delays.
+pub(crate) const NO_WAIT_AFTER: Duration = ms(137);
+/// A frame that may wait no longer in its city is urgent: it waits nowhere else, and has more copies.
+pub(crate) const URGENT_WAIT: Duration = ms(7);
+
+fits!(AIM, LATE_WAIT => NO_WAIT_AFTER);
+fits!(LATE_WAIT => URGENT_WAIT);
+
 // ---- The push and repair ----
 
 pub(crate) const SUBSCRIPTION_LASTS_FOR: Duration = ms(1500);

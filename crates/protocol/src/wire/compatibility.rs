@@ -14,7 +14,7 @@ use super::exchange::{
     Answer, Ask, CityView, Grant, HolderReport, Nonce, OverlayRole, Placement, Profile, Rank, Route,
     Subscription,
 };
-use super::frames::Lateness;
+use super::frames::{Bases, Lateness};
 use super::message::{Body, CityRow, EraStanding, Message, Pull, Report};
 use super::outbox::Outbox;
 use super::parity::Parity;
@@ -90,15 +90,7 @@ fn ask() -> Body {
         nonce: NONCE,
         digest: digest(),
         table: 21,
-        subscribe: Subscription {
-            streams: 3,
-            slack: 1,
-            critical: 2,
-            spare: 2,
-            backup: 2,
-            lean: true,
-            relays: false,
-        },
+        subscribe: Subscription { streams: 3, slack: 1, spare: 2, backup: 2, lean: true, relays: false },
         is_far: true,
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 })),
         wants_peers: true,
@@ -141,7 +133,6 @@ fn view() -> Placement {
         parents: [2, 3].map(address).into(),
         far_parents: [(address(8), 2)].into_iter().collect(),
         slack: 2,
-        critical: 1,
         catch_up_source: address(4),
         gossip_peer: address(5),
         far_witness: Some((address(9), Duration::from_millis(3))),
@@ -196,7 +187,8 @@ fn encoded(value: impl Serialize) -> Vec<u8> {
 
 /// Every kind with its tail, and every variant of the types inside them.
 fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
-    let (late_frame, frame) = (encoded((Lateness::new(Duration::from_millis(700)), FRAME)), encoded(FRAME));
+    let (late_frame, frame) =
+        (encoded(Bases::default().entry(FRAME, Lateness::new(Duration::from_millis(700)))), encoded(FRAME));
     let piece = |header: Bundle, rest: &[u8]| {
         let bundle = [&encoded(header), rest].concat();
         let piece = ChunkPiece {
@@ -276,9 +268,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ),
         ("queueing", Body::Queueing { delay_us: 4_500 }),
         ("links", Body::Links(Links { site, distances })),
-        ("advice_for_a_far_site", advice(Slack::Nowhere)),
-        ("advice_for_a_transit_site", advice(Slack::InCity)),
-        ("advice_for_a_near_site", advice(Slack::Everywhere)),
+        ("advice", advice(Slack::new(Duration::from_millis(9)))),
     ];
     let with_tails = [
         ("push", Body::Push { next_ms: 5 }, late_frame.clone()),

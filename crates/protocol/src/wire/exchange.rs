@@ -39,8 +39,6 @@ pub(crate) struct Subscription {
     pub streams: StreamMask,
     /// Those of them whose frames can wait to share a datagram.
     pub slack: StreamMask,
-    /// Those whose frames must not wait even inside a city.
-    pub critical: StreamMask,
     /// Those that it takes here only because traffic is sparse. A parent leaves them out as soon as a burst begins.
     pub spare: StreamMask,
     /// Those for which another node is its first parent.
@@ -165,8 +163,6 @@ pub(crate) struct CityView {
     pub far_parents: ArrayVec<(SocketAddr, StreamMask), FAR_PARENTS>,
     /// The streams that reach this city with time to spare.
     pub slack: StreamMask,
-    /// Those that reach it with none left.
-    pub critical: StreamMask,
     pub catch_up_source: SocketAddr,
     /// Drawn afresh for each answer.
     pub gossip_peer: SocketAddr,

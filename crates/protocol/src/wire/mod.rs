@@ -23,7 +23,7 @@ pub(crate) use exchange::{
     Answer, Ask, CityView, FAR_PARENTS, Grant, HolderReport, MAX_TRANSIT_CITIES, NEIGHBOURS, Neighbours,
     Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS, StreamMask, Subscription, log_distance_us,
 };
-pub(crate) use frames::{Lateness, chunk_frames, prefixed_frames};
+pub(crate) use frames::{Lateness, chunk_frames, pushed_frames};
 pub(crate) use message::{Body, CityRow, EraStanding, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
 pub(crate) use parity::Parity;

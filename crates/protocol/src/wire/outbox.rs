@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use super::envelope::{Envelope, append};
-use super::frames::Lateness;
+use super::frames::{Bases, Lateness};
 use super::message::Body;
 use crate::datagram::{MAX_WHOLE_BYTES, Network, PATIENT_MARK};
 use crate::era::Era;
@@ -63,7 +63,14 @@ impl Outbox {
         network: &'a mut N,
     ) -> FramePacker<'a, N> {
         let header_bytes = self.encode(body, &[]).len();
-        FramePacker { bytes: &mut self.bytes, header_bytes, to, network, sent_bytes: 0 }
+        FramePacker {
+            bytes: &mut self.bytes,
+            header_bytes,
+            bases: Bases::default(),
+            to,
+            network,
+            sent_bytes: 0,
+        }
     }
 }
 
@@ -71,6 +78,7 @@ impl Outbox {
 pub(crate) struct FramePacker<'a, N: Network> {
     bytes: &'a mut Vec<u8>,
     header_bytes: usize,
+    bases: Bases,
     to: &'a [SocketAddr],
     network: &'a mut N,
     sent_bytes: usize,
@@ -86,8 +94,9 @@ impl<N: Network> FramePacker<'_, N> {
     pub fn offer(&mut self, frame: &Frame, late: Lateness) -> bool {
         let before = self.bytes.len();
         if before + frame.payload.len() <= MAX_WHOLE_BYTES {
-            append(&(late, frame.borrowed()), self.bytes);
+            append(&self.bases.entry(frame.borrowed(), late), self.bytes);
             if self.bytes.len() <= MAX_WHOLE_BYTES {
+                self.bases.advance(frame.borrowed());
                 return true;
             }
             self.bytes.truncate(before);
@@ -99,7 +108,8 @@ impl<N: Network> FramePacker<'_, N> {
     pub fn add(&mut self, frame: &Frame, late: Lateness) {
         if !self.offer(frame, late) {
             self.flush();
-            append(&(late, frame.borrowed()), self.bytes);
+            append(&self.bases.entry(frame.borrowed(), late), self.bytes);
+            self.bases.advance(frame.borrowed());
         }
     }
 
@@ -118,6 +128,7 @@ impl<N: Network> FramePacker<'_, N> {
             self.network.send(self.to, self.bytes);
             self.sent_bytes += self.bytes.len();
             self.bytes.truncate(self.header_bytes);
+            self.bases = Bases::default();
         }
     }
 }
@@ -129,6 +140,7 @@ mod tests {
     use super::*;
     use crate::frame::{MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES};
     use crate::position::Position;
+    use crate::wire::{Message, pushed_frames};
 
     impl Network for Vec<usize> {
         fn send(&mut self, _: &[SocketAddr], message: &[u8]) {
@@ -136,10 +148,35 @@ mod tests {
         }
     }
 
+    impl Network for Vec<Vec<u8>> {
+        fn send(&mut self, _: &[SocketAddr], message: &[u8]) {
+            self.push(message.to_vec());
+        }
+    }
+
+    #[test]
+    fn frames_in_any_order_are_read_back_and_small_ones_take_few_bytes() {
+        let address = (Ipv6Addr::LOCALHOST, 1).into();
+        let frame = |number: u64| {
+            let (position, stamp_us) = (Position((9 << 40) + (number ^ 5)), (1 << 45) + 900 * (number ^ 5));
+            let skipped = u64::from(number == 7);
+            let frame: Frame =
+                Frame { stream: number as u8 % 3, position, skipped, stamp_us, payload: [1; 8].into() };
+            (Lateness::new(std::time::Duration::from_secs(u64::from(number == 9))), frame)
+        };
+        let (mut outbox, to, mut sent) = (Outbox::new(address), [address], Vec::<Vec<u8>>::new());
+        let mut packer = outbox.pack(&to, &Body::Repair, &mut sent);
+        (0..200).map(frame).for_each(|(late, frame)| packer.add(&frame, late));
+        assert!(packer.finish() < 200 * 16);
+        let tails = sent.iter().map(|message| Message::decode(message, 3).unwrap().0.tail);
+        let read = tails.flat_map(|tail| pushed_frames(tail, 3)).map(Option::unwrap);
+        assert!(read.map(|(late, frame)| (late, frame.owned())).eq((0..200).map(frame)));
+    }
+
     #[test]
     fn a_new_frame_always_fits_a_datagram_and_a_larger_one_is_sent_alone() {
         let (address, position) = ((Ipv6Addr::LOCALHOST, u16::MAX).into(), Position(u64::MAX));
-        let (mut outbox, to, mut sizes) = (Outbox::new(address), [address], Vec::new());
+        let (mut outbox, to, mut sizes) = (Outbox::new(address), [address], Vec::<usize>::new());
         outbox.era = Era::new(u32::MAX, u32::MAX);
         let mut packer = outbox.pack(&to, &Body::Push { next_ms: 9 }, &mut sizes);
         for purges in [MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, 1] {

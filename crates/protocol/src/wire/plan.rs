@@ -6,6 +6,7 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use super::city::CityId;
+use crate::timing::{LATE_WAIT, URGENT_WAIT};
 
 /// So many fit a message that is small enough for any path.
 pub(crate) const LINKS_IN_A_MESSAGE: usize = 50;
@@ -42,15 +43,34 @@ pub(crate) struct Links {
 }
 
 /// Where a stream's frames may wait to share a datagram, without delaying those that decide the slowest purges.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
-pub(crate) enum Slack {
-    /// The site is so far that any wait may break the promise.
-    Exhausted,
-    #[default]
-    Nowhere,
-    /// The site is near, but feeds a far one.
-    InCity,
-    Everywhere,
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Slack {
+    /// How long they may wait at the site's head, before they go down its city's tree.
+    in_city_us: u16,
+    /// Whether they may wait on their way there too, since the site is near and feeds no far one.
+    pub on_the_way: bool,
+}
+
+impl Slack {
+    pub fn new(in_city: Duration) -> Self {
+        let in_city_us = in_city.as_micros().try_into().unwrap_or(u16::MAX);
+        Self { in_city_us, on_the_way: in_city > URGENT_WAIT }
+    }
+
+    pub fn in_city(self) -> Duration {
+        Duration::from_micros(self.in_city_us.into())
+    }
+
+    pub fn is_urgent(self) -> bool {
+        self.in_city() <= URGENT_WAIT
+    }
+}
+
+/// A site without advice may be a far one.
+impl Default for Slack {
+    fn default() -> Self {
+        Self::new(LATE_WAIT)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

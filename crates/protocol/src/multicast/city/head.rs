@@ -14,7 +14,7 @@ use crate::position::Progress;
 use crate::timing::{CITY_ROW_INTERVAL, HEAD_TRIED_FOR};
 use crate::wire::{
     Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, STANDBYS,
-    Slack, StreamMask,
+    StreamMask,
 };
 
 pub(super) struct Head {
@@ -86,9 +86,7 @@ impl Head {
             far_parents: self.far_parents(if standbys.contains(&from) { ask.digest.len() as u8 } else { 0 }),
             term: self.rank.term,
             parents: self.roster.parents(place),
-            slack: self.overlay.streams_with(Slack::InCity),
-            critical: self.overlay.streams_with(Slack::Exhausted)
-                & !self.overlay.streams_with(Slack::Nowhere),
+            slack: self.overlay.streams_with_slack(),
             catch_up_source: self.roster.catch_up_source(place),
             gossip_peer: self.roster.gossip_peer(place, rng),
             far_witness: nearest

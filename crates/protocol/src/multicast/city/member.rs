@@ -205,12 +205,7 @@ impl Member {
         else {
             return;
         };
-        let all = Subscription {
-            streams: StreamMask::MAX,
-            slack: view.slack,
-            critical: view.critical,
-            ..Subscription::default()
-        };
+        let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
         parents.want(now, parent, all, false);
         let is_next_to_head = view.parents.contains(&self.head.address);
         let standbys = view.standbys.iter().filter(|it| is_next_to_head && !view.parents.contains(it));

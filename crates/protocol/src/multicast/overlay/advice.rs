@@ -66,11 +66,18 @@ impl Overlay {
         network.send(&intakes, cx.outbox.encode(&Body::Links(links), &[]));
     }
 
-    /// The streams that have at least this much slack here.
-    pub fn streams_with(&self, slack: Slack) -> StreamMask {
+    pub fn slack(&self) -> impl Iterator<Item = Slack> {
+        self.advice.iter().map(|advice| advice.slack)
+    }
+
+    /// The streams whose frames are in no hurry once they are here.
+    pub fn streams_with_slack(&self) -> StreamMask {
+        self.streams_where(|slack| !slack.is_urgent())
+    }
+
+    pub(super) fn streams_where(&self, holds: impl Fn(Slack) -> bool) -> StreamMask {
         (0..)
-            .zip(&self.advice)
-            .filter(|(_, advice)| advice.slack >= slack)
-            .fold(0, |mask, (stream, _)| mask | 1 << stream)
+            .zip(self.slack())
+            .fold(0, |mask, (stream, slack)| mask | StreamMask::from(holds(slack)) << stream)
     }
 }

@@ -1,6 +1,7 @@
 //! Builds one stream's tree so that no site feeds more than a few others, and no site's death cuts another off.
 //!
 //! It starts from the fastest paths. A site with too many children then gives up those that lose least by moving.
+//! That alone leaves long chains, so each site then takes another's place wherever it gains more than the other loses.
 //! It works in small steps, so that a large plan never holds up the push.
 
 use std::cmp::Reverse;
@@ -9,9 +10,12 @@ use std::collections::BinaryHeap;
 use arrayvec::ArrayVec;
 
 use super::tree::{Graph, ROOT, Tree};
+use crate::timing::AIM;
 
 /// Sites beyond this percentile of distance decide how late the slowest purges are.
 const FARTHEST_PERCENTILE: usize = 92;
+/// How many faster parents each site tries.
+const SWAPS_TRIED: usize = 4;
 
 /// How many children a site may have, second parents' included.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -25,6 +29,7 @@ pub(super) struct FanOut {
 enum Stage {
     FastestPaths,
     Shedding(usize),
+    Swapping(usize),
     SecondParents(usize),
     ThirdParents(usize),
 }
@@ -91,7 +96,12 @@ impl Builder {
             Stage::Shedding(done) if done < count => {
                 Stage::Shedding(done + usize::from(!self.shed_a_child(self.order[done])))
             }
-            Stage::Shedding(_) => Stage::SecondParents(0),
+            Stage::Shedding(_) => Stage::Swapping(0),
+            Stage::Swapping(done) if done < count * SWAPS_TRIED => {
+                self.try_faster_parent(self.order[done / SWAPS_TRIED], done % SWAPS_TRIED);
+                Stage::Swapping(done + 1)
+            }
+            Stage::Swapping(_) => Stage::SecondParents(0),
             Stage::SecondParents(done) if done < count => {
                 Stage::SecondParents(done + usize::from(!self.guard_a_child(self.order[farthest(done)])))
             }
@@ -129,10 +139,12 @@ impl Builder {
 
     fn weigh(&mut self) {
         let far_us = self.costs_us[self.order[self.order.len() * FARTHEST_PERCENTILE / 100]].unwrap_or(0);
-        // The farthest sites weigh 13 times as much as near ones, and one at three quarters of their distance thrice.
+        // The farthest sites weigh seven times as much as near ones. Near the promise, one outweighs a continent.
         let weight = |cost_us: &Option<u32>| {
-            let share = u64::from(cost_us.unwrap_or(0).min(far_us)) * 100 / u64::from(far_us.max(1));
-            80 + share.pow(6) / 100_u64.pow(6).div_ceil(1000)
+            let cost_us = cost_us.unwrap_or(0);
+            let share = u64::from(cost_us.min(far_us)) * 100 / u64::from(far_us.max(1));
+            let over_aim_ms = u64::from(cost_us / 1000).saturating_sub(AIM.as_millis() as u64).min(30);
+            160 + share.pow(6) / 100_u64.pow(6).div_ceil(1000) + over_aim_ms.pow(3)
         };
         self.weights = self.costs_us.iter().map(weight).collect();
         for (child, parent) in self.tree.first.iter().enumerate() {
@@ -166,16 +178,20 @@ impl Builder {
         best
     }
 
+    /// The weight of a site and all that it feeds, and how many levels lie below it.
+    fn burden(&self, site: usize) -> (u64, usize) {
+        let subtree = self.subtree(site);
+        (subtree.iter().map(|&(site, _)| self.weights[site]).sum(), subtree.last().map_or(0, |it| it.1))
+    }
+
     /// What the subtree of `child` would lose by its best move, and the new parent.
     fn best_move(&self, child: usize) -> Option<(u64, usize)> {
-        let subtree = self.subtree(child);
-        let below = subtree.last().map_or(0, |&(_, depth)| depth);
+        let (weight, below) = self.burden(child);
         let is_allowed = |parent: usize| {
             (!self.has_shed[parent] || self.loads[parent] < self.bound(parent))
                 && self.tree.may_feed(&self.graph, parent, child, below)
         };
         let (cost_us, parent) = self.best_parent(child, |parent| is_allowed(parent).then_some(0))?;
-        let weight: u64 = subtree.iter().map(|&(site, _)| self.weights[site]).sum();
         Some((u64::from(cost_us.saturating_sub(self.costs_us[child]?)) * weight, parent))
     }
 
@@ -193,6 +209,29 @@ impl Builder {
             None => {}
         }
         true
+    }
+
+    /// Moves a site to its `rank`th fastest parent, if that has room, or a child that loses less by making room.
+    fn try_faster_parent(&mut self, child: usize, rank: usize) -> Option<()> {
+        let (from, present_us) = self.tree.first[child].zip(self.costs_us[child])?;
+        let (weight, below) = self.burden(child);
+        let mut offers: Vec<_> = (0..self.graph.len())
+            .filter_map(|parent| Some((self.costs_us[parent]? + self.graph.hop_us(parent, child)?, parent)))
+            .filter(|&(us, parent)| us < present_us && self.tree.may_feed(&self.graph, parent, child, below))
+            .collect();
+        offers.sort_unstable();
+        let &(cost_us, parent) = offers.get(rank)?;
+        self.move_child(child, from, parent);
+        if self.loads[parent] > self.bound(parent) {
+            let others = self.children[parent].iter().filter(|&&other| other != child);
+            match others.filter_map(|&other| Some((self.best_move(other)?, other))).min() {
+                Some(((loss, to), other)) if loss < u64::from(present_us - cost_us) * weight => {
+                    self.move_child(other, parent, to)
+                }
+                _ => self.move_child(child, parent, from),
+            }
+        }
+        Some(())
     }
 
     fn move_child(&mut self, child: usize, from: usize, to: usize) {
@@ -289,6 +328,20 @@ mod tests {
             let slowest_us = (1..count).map(|site| tree.cost_us(&graph, site).unwrap()).max().unwrap();
             let farthest_us = (1..count).map(|site| graph.hop_us(ROOT, site).unwrap()).max().unwrap();
             assert!(slowest_us < farthest_us + 12_000, "{slowest_us} against {farthest_us}");
+        }
+    }
+
+    #[test]
+    fn a_site_near_the_promise_is_fed_directly_and_no_chain_is_long() {
+        for seed in 0..5 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut places: Vec<_> = (0..90).map(|_| (rng.f32() * 100_000.0, rng.f32() * 50_000.0)).collect();
+            (places[ROOT], places[1]) = ((0.0, 0.0), (130_000.0, 55_000.0));
+            let far = |a: usize, b: usize| (places[a].0 - places[b].0).hypot(places[a].1 - places[b].1);
+            let Builder { tree, .. } = built(90, |a, b| Some(2500 + far(a, b) as u32));
+            assert_eq!(tree.first[1], Some(ROOT));
+            let hops: usize = (0..90).map(|site| tree.route(site).count()).sum();
+            assert!(hops < 250, "{hops} hops");
         }
     }
 

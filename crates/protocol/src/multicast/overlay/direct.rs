@@ -43,7 +43,7 @@ impl DirectPush {
             (self.budget, self.resumes_at) = (budget(tuning), now + DIRECT_PAUSE);
         }
         if self.resumes_at <= now {
-            self.queue.push((now, false), frame, Lateness::default(), Urgency::Backup);
+            self.queue.push((now, false), frame, Lateness::default(), (Urgency::Backup, None));
         }
     }
 

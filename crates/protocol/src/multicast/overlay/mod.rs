@@ -8,6 +8,7 @@ mod health;
 mod peers;
 mod planner;
 mod routes;
+mod slack;
 mod sources;
 mod sticky_parent;
 mod subscriptions;

@@ -6,20 +6,17 @@ use std::net::SocketAddr;
 use larkspur_types::Time;
 
 use super::builder::{Builder, FanOut};
+use super::slack::slack;
 use super::tree::{Graph, ROOT, Tree};
-use crate::timing::{PEER_STALE_AFTER, PLAN_INTERVAL};
+use crate::timing::{AIM, PEER_STALE_AFTER, PLAN_INTERVAL};
 use crate::wire::{Advice, Links, Site, Slack};
 
 /// Further sites get no advice, and choose by speed alone.
 const MAX_SITES: usize = 1024;
 /// A new tree must save one part in so many of the delay, or noise would keep every route changing.
 const LEAST_GAIN: u64 = 50;
-/// Four fifths of the 150 ms that are promised.
-const LATEST_AIM_US: u32 = 120_000;
-/// A site that is reached this late has only 15 ms left of them, and real hops take some of that.
-const EXHAUSTED_US: u32 = 135_000;
-/// What a frame with slack may wait inside a city, and again on its way there.
-const SLACK_US: u32 = 10_000;
+/// Or it must be no worse, and save so much for a site that is near the promise.
+const LEAST_FAR_GAIN_US: u32 = 2000;
 /// Each tick takes as many of the builder's steps as visit about so many sites.
 const VISITS_IN_A_TICK: usize = 30_000;
 
@@ -92,37 +89,15 @@ impl Planner {
             return Vec::new();
         };
         let [new_us, old_us] = [&built.tree, &self.tree].map(|tree| tree.total_us(&built.graph, built.fed()));
-        if new_us + new_us / LEAST_GAIN >= old_us && built.fan_out == self.fan_out {
+        let helps_far_site = built.fed().any(|site| {
+            let [new_us, old_us] = [&built.tree, &self.tree].map(|tree| tree.cost_us(&built.graph, site));
+            old_us > new_us.map(|new_us| new_us.max(AIM.as_micros() as u32) + LEAST_FAR_GAIN_US)
+        });
+        let least_gain_us = if helps_far_site { 0 } else { new_us / LEAST_GAIN };
+        if new_us + least_gain_us >= old_us && built.fan_out == self.fan_out {
             return Vec::new();
         }
         (self.slack, self.fan_out, self.tree) = (slack(&built.tree, &built.graph), built.fan_out, built.tree);
         (0..self.graph.len()).filter_map(|site| Some((self.heard[site]?.0, self.advice(site)?))).collect()
     }
-}
-
-/// A site has slack unless it is among this stream's slowest twentieth, or waiting would put it among the slowest
-/// twentieth of all streams, or near the promise.
-fn slack(tree: &Tree, graph: &Graph) -> Vec<Slack> {
-    let sites = || 0..graph.len();
-    let costs_us: &Vec<_> = &sites().map(|site| tree.cost_us(graph, site)).collect();
-    let own_us = p95(costs_us.iter().flatten().copied().collect());
-    let intakes = sites().filter(|&site| graph.vertices[site].site.is_intake);
-    let direct_us = intakes.flat_map(|intake| sites().filter_map(move |site| graph.hop_us(intake, site)));
-    let aim_us = p95(direct_us.collect()).min(LATEST_AIM_US);
-    let late_after = |wait_us: u32| {
-        let far_us = own_us.min(aim_us.saturating_sub(wait_us));
-        sites().filter(move |&site| costs_us[site].is_none_or(|cost_us| cost_us >= far_us))
-    };
-    let mut slack = vec![Slack::Everywhere; graph.len()];
-    late_after(2 * SLACK_US).flat_map(|site| tree.route(site)).for_each(|site| slack[site] = Slack::InCity);
-    late_after(SLACK_US).for_each(|site| slack[site] = Slack::Nowhere);
-    sites()
-        .filter(|&site| costs_us[site] >= Some(EXHAUSTED_US))
-        .for_each(|site| slack[site] = Slack::Exhausted);
-    slack
-}
-
-fn p95(mut values: Vec<u32>) -> u32 {
-    values.sort_unstable();
-    values.get(values.len() * 19 / 20).copied().unwrap_or(0)
 }

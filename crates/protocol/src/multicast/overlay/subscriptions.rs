@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::event::{Event, RouteCause, Shedding};
 use crate::position::PerIntake;
 use crate::timing::{ALERT_FOR, HOUSEKEEPING_INTERVAL};
-use crate::wire::{Neighbours, OverlayRole, Profile, Route, Slack, StreamMask, Subscription};
+use crate::wire::{Neighbours, OverlayRole, Profile, Route, StreamMask, Subscription};
 
 impl Overlay {
     /// Subscribes to every stream at the nearest neighbours until there are routes, which saves a new head a round trip.
@@ -144,7 +144,7 @@ impl Overlay {
 
     /// Works out what to ask each peer to push.
     pub(super) fn renew_subscriptions(&mut self, now: Time, tuning: &Tuning) {
-        let slack = self.streams_with(Slack::Everywhere);
+        let slack = self.streams_where(|slack| slack.on_the_way);
         for peer in self.peers.all.values_mut().filter(|_| tuning.push) {
             let streams = peer.wanted(now, &self.health);
             let is_backup =
@@ -153,7 +153,6 @@ impl Overlay {
             let subscription = Subscription {
                 streams,
                 slack: streams & slack,
-                critical: 0,
                 spare: streams & peer.spare,
                 backup: streams & backup.fold(0, |mask, (stream, _)| mask | 1 << stream),
                 relays: false,
