@@ -51,6 +51,11 @@ impl Landmark {
         Self { passed: bookmark.map(|bookmark| bookmark.landmark.clone()), next: None }
     }
 
+    /// Whether the cache has ever been confirmed, under this process or an earlier one.
+    pub fn exists(&self) -> bool {
+        self.passed.is_some() || self.next.is_some()
+    }
+
     pub fn confirm(&mut self, now: Time, as_of: Time, held: impl FnOnce() -> Positions) {
         if let Some((_, positions)) = self.next.take_if(|(noted, _)| *noted < as_of) {
             self.passed = Some(positions);

@@ -126,7 +126,7 @@ fn write((event, skipped): (Event, u64)) {
             );
         }
         Event::StartedLate => {
-            warn!(topic, skipped, "invalidated the copies that were fetched before any other node was heard");
+            warn!(topic, skipped, "invalidated the copies that were fetched before it knew where to start");
         }
         Event::EpochOpened { epoch } => info!(topic, epoch, skipped, "recovered, and opened an epoch"),
         Event::EraBegan => {

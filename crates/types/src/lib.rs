@@ -7,7 +7,7 @@ mod time;
 mod token_bucket;
 
 pub use fair_share::water_level;
-pub use key_filter::{HeldKeys, KeyFilter};
+pub use key_filter::{FilterBank, HeldKeys, KeyFilter};
 pub use purge::{Fingerprint, Purge};
 pub use time::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, lease_term, lease_wait};
 pub use token_bucket::TokenBucket;

@@ -2,13 +2,18 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
+use super::ranges::Ranges;
 use crate::event::Event;
-use crate::position::Positions;
-use crate::streams::Streams;
+use crate::position::{Position, Positions};
+use crate::span::Span;
+use crate::streams::{LONG_GAP_FRAMES, Streams};
 use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, GOAL_KEPT_FOR, LAST_RESORT_AFTER, LAST_RESORT_AT_LATEST};
+use crate::wire::Nonce;
 
 /// A node that is reading this fast may well finish, and its cache is worth a late finish.
 const WORTH_WAITING_BYTES_PER_S: u64 = 512 << 10;
+/// A shorter gap weighs little more than a full cache's sieve, and making one can cost the fetches in flight.
+const LEAST_SIFTED_FRAMES: u64 = 3 * LONG_GAP_FRAMES;
 
 /// Decides when a node is far enough behind to read chunks.
 #[derive(Default)]
@@ -18,7 +23,9 @@ pub(crate) struct Backlog {
     /// The oldest goal that has not been reached.
     unreached: Option<(Positions, Time)>,
     catching_up_since: Option<Time>,
-    is_long: bool,
+    /// In any one stream.
+    longest_gap: u64,
+    gain: ClockGain,
     /// Of chunks, since catching up began.
     bytes_read: u64,
 }
@@ -46,13 +53,25 @@ impl Backlog {
         self.catching_up_since.and(self.goal())
     }
 
-    /// How far chunks are being read. A frame that the push loses meanwhile is not worth a whole chunk.
-    pub fn chunk_goal(&self) -> Option<&Positions> {
-        self.catching_up_since.and(self.first_goal())
+    /// What is being read in chunks. A frame that the push loses meanwhile is not worth a whole one.
+    pub(super) fn gaps(&self, streams: &Streams) -> Ranges {
+        let goal = self.catching_up_since.and(self.first_goal()).into_iter().flat_map(|goal| goal.iter());
+        let gaps = streams.iter().zip(goal).flat_map(|((index, stream), &through)| {
+            stream.held.gaps(Span { after: Position(0), through }).map(move |gap| (index, gap))
+        });
+        gaps.collect()
     }
 
     pub fn is_long(&self) -> bool {
-        self.is_long
+        self.longest_gap > LONG_GAP_FRAMES
+    }
+
+    pub fn is_worth_sifting(&self) -> bool {
+        self.longest_gap > LEAST_SIFTED_FRAMES
+    }
+
+    pub fn hear_clock(&mut self, now: Time, clock: Nonce) {
+        self.gain.hear(now, clock);
     }
 
     pub fn notice_chunk(&mut self, bytes: usize) {
@@ -62,9 +81,10 @@ impl Backlog {
     /// Whether it has got nowhere for too long, or is still far behind. Always being a little behind is neither.
     pub fn is_hopeless(&self, now: Time) -> bool {
         let limit = Duration::from_secs(self.bytes_read / WORTH_WAITING_BYTES_PER_S)
-            .clamp(LAST_RESORT_AFTER, LAST_RESORT_AT_LATEST);
+            .clamp(LAST_RESORT_AFTER, LAST_RESORT_AT_LATEST)
+            + self.gain.total;
         self.unreached_for(now) > limit
-            || (self.is_long && self.catching_up_since.is_some_and(|since| now - since > limit))
+            || (self.is_long() && self.catching_up_since.is_some_and(|since| now - since > limit))
     }
 
     pub fn unreached_for(&self, now: Time) -> Duration {
@@ -87,18 +107,35 @@ impl Backlog {
 
     fn compare(&mut self, now: Time, streams: &Streams) {
         if self.catching_up_since.is_none() {
-            self.bytes_read = 0;
+            (self.bytes_read, self.gain) = Default::default();
         }
         self.goal.take_if(|(_, heard)| now - *heard > GOAL_KEPT_FOR);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
-            (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
+            (self.unreached, self.catching_up_since, self.longest_gap) = (None, None, 0);
             return;
         };
         self.unreached.take_if(|(unreached, _)| streams.covers(unreached));
         let (unreached, since) = self.unreached.get_or_insert_with(|| (goal.clone(), now));
         unreached.lower_to(goal);
-        self.is_long = streams.iter().zip(goal.iter()).any(|((_, stream), goal)| stream.is_far_behind(*goal));
-        let behind = self.is_long || now - *since > GAP_NEEDS_CATCH_UP_AFTER;
+        let gaps = streams.iter().zip(goal.iter()).map(|((_, stream), &goal)| stream.behind(goal));
+        self.longest_gap = gaps.max().unwrap_or(0);
+        let behind = self.longest_gap > LONG_GAP_FRAMES || now - *since > GAP_NEEDS_CATCH_UP_AFTER;
         self.catching_up_since = behind.then(|| self.catching_up_since.unwrap_or(now));
+    }
+}
+
+/// How much this node's clock has gained on its grantors'. A racing clock must not run out the wait for the last resort.
+#[derive(Default)]
+struct ClockGain {
+    total: Duration,
+    /// The present grantor's first reading, when it came, and the total by then.
+    first: Option<(Nonce, Time, Duration)>,
+}
+
+impl ClockGain {
+    fn hear(&mut self, now: Time, clock: Nonce) {
+        self.first.take_if(|(first, ..)| first.incarnation != clock.incarnation);
+        let (first, heard, before) = *self.first.get_or_insert((clock, now, self.total));
+        self.total = before + (now - heard).saturating_sub(clock.sent - first.sent);
     }
 }

@@ -3,39 +3,39 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_types::{KeyFilter, Time, TokenBucket};
+use larkspur_types::{Time, TokenBucket};
 
 use super::cache::{CACHE_BYTES, ChunkCache};
 use super::chunk::Chunk;
 use super::ranges::{Point, Ranges};
-use super::sieve::Sieve;
+use super::sieve::Label;
 use super::transport::{Receiver, Sender};
 use crate::contact::Source;
 use crate::position::Position;
 use crate::span::Span;
-use crate::status::Counters;
 use crate::streams::{LONG_GAP_FRAMES, Streams};
 use crate::wire::{ChunkKey, ChunkWants};
 
 /// More is fetched for a reader only while it is less than this far behind in the cache. Otherwise that would push
 /// out chunks that it has yet to take.
 const CREDIT_BYTES: u64 = CACHE_BYTES / 3;
+/// A reader with more than this waiting for it is not keeping up.
+const BACKLOG_BYTES: u64 = CREDIT_BYTES / 4;
 
 pub(super) enum Sifting {
     /// It takes whole chunks.
     Off,
-    /// There is no room for its sieve until another reader has finished.
-    Queued,
-    Uploading,
-    On(Sieve),
+    /// With its lane in the bank of filters.
+    Uploading(u8),
+    On(u8, Label),
 }
 
 pub(super) struct Reader {
     pub address: SocketAddr,
     pub heard: Time,
     pub hops: u8,
-    pub round_trip: Duration,
-    pub is_in_city: bool,
+    /// Readers in the city come first, and then those that came first.
+    pub rank: (bool, Time, SocketAddr),
     pub is_far_behind: bool,
     /// Less what is on its way.
     wanted: Ranges,
@@ -60,8 +60,7 @@ impl Reader {
             address,
             heard: now,
             hops: wants.hops,
-            round_trip,
-            is_in_city: wants.is_in_city,
+            rank: (!wants.is_in_city, now, address),
             is_far_behind: false,
             wanted,
             from_log,
@@ -106,23 +105,29 @@ impl Reader {
     }
 
     fn is_ready(&self) -> bool {
-        matches!(self.sifting, Sifting::Off | Sifting::On(_))
+        !matches!(self.sifting, Sifting::Uploading(_))
     }
 
-    /// Starts a chunk that is at hand, if there is room for one. The history comes first, or it would
-    /// wait for every turn of the carousel.
-    pub fn start_chunk(&mut self, cache: &ChunkCache, streams: &Streams, counters: &mut Counters) {
-        self.sender.is_backlogged = self.credit_lag(cache).is_none_or(|lag| lag > CREDIT_BYTES / 4);
+    /// A chunk that is at hand, if there is room for one. The history comes first, or it would wait for every turn of
+    /// the carousel.
+    pub fn next_chunk(&mut self, cache: &ChunkCache, streams: &Streams) -> Option<Chunk> {
+        self.sender.is_backlogged = self.credit_lag(cache).is_none_or(|lag| lag > BACKLOG_BYTES);
         if !self.is_ready() || !self.sender.is_starved() {
-            return;
+            return None;
         }
-        let Some(chunk) = self.cut_from_history(streams).or_else(|| self.advance(cache).cloned()) else {
-            return;
-        };
+        self.cut_from_history(streams).or_else(|| self.advance(cache).cloned())
+    }
+
+    /// Whether to sift a chunk for it now, while that costs little more.
+    pub fn can_share(&self, chunk: &Chunk) -> bool {
+        let has_room = self.sender.is_starved() || self.sender.unfinished_bytes() < BACKLOG_BYTES as usize;
+        self.sieve().is_some() && has_room && self.wanted.overlaps(chunk.stream, chunk.span)
+    }
+
+    pub fn start(&mut self, chunk: Chunk, cache: &ChunkCache) {
         self.wanted.remove(chunk.stream, chunk.span);
         self.advance(cache);
-        let sifted = if let Sifting::On(sieve) = &self.sifting { sieve.sift(&chunk, counters) } else { None };
-        self.sender.push(sifted.unwrap_or(chunk));
+        self.sender.push(chunk);
     }
 
     fn cut_from_history(&self, streams: &Streams) -> Option<Chunk> {
@@ -138,14 +143,15 @@ impl Reader {
         Some(ChunkKey::after(stream, span.after))
     }
 
-    /// What its sieve takes, or may soon.
-    pub fn sieve_bytes(&self) -> usize {
-        match &self.sifting {
-            Sifting::Off | Sifting::Queued => 0,
-            Sifting::Uploading if self.receiver.bytes() > 0 => self.receiver.bytes(),
-            Sifting::Uploading => KeyFilter::MAX_BYTES,
-            Sifting::On(sieve) => sieve.bytes(),
+    pub fn lane(&self) -> Option<u8> {
+        match self.sifting {
+            Sifting::Off => None,
+            Sifting::Uploading(lane) | Sifting::On(lane, _) => Some(lane),
         }
+    }
+
+    pub fn sieve(&self) -> Option<(u8, &Label)> {
+        if let Sifting::On(lane, label) = &self.sifting { Some((*lane, label)) } else { None }
     }
 }
 

@@ -3,32 +3,30 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use larkspur_types::{KeyFilter, Time, TokenBucket};
+use larkspur_types::{FilterBank, Time, TokenBucket};
 
 use super::cache::ChunkCache;
 use super::chunk::Chunk;
 use super::reader::{Reader, Sifting};
+use super::sieve::{Sieve, sift};
 use crate::config::Tuning;
 use crate::context::Context;
 use crate::datagram::Network;
+use crate::status::Counters;
 use crate::streams::Streams;
-use crate::timing::{
-    CHUNK_BURST, CHUNK_BURST_PER_READER, SOURCE_SILENT_AFTER, WANTS_INTERVAL, WANTS_KEPT_FOR,
-};
+use crate::timing::{CHUNK_BURST, CHUNK_BURST_PER_READER, WANTS_INTERVAL, WANTS_KEPT_FOR};
 use crate::wire::{ChunkKey, ChunkWants};
 
 const MAX_READERS: usize = 256;
 /// With fewer the tree would be a chain.
 const LEAST_STREAMS: usize = 2;
-const MAX_SIEVES_BYTES: usize = 10 * KeyFilter::MAX_BYTES;
 /// Pieces for one reader go out in runs, which the host can send as one train.
 const RUN_PIECES: usize = 8;
-/// About half a millisecond's work, after which the push has its turn.
-const PURGES_SIFTED_AT_ONCE: u64 = 100_000;
 
 pub(super) struct Readers {
     /// In the order of their next turns.
     all: VecDeque<Reader>,
+    filters: FilterBank,
     total: TokenBucket,
     share: TokenBucket,
     /// How many readers of whole chunks the link can feed as fast as an intake does.
@@ -44,6 +42,7 @@ impl Readers {
         let budget = |mbit_s, burst| TokenBucket::new(u64::from(mbit_s) * 125_000, burst);
         Self {
             all: VecDeque::new(),
+            filters: FilterBank::default(),
             total: budget(total_mbit_s, CHUNK_BURST),
             share: budget(share_mbit_s, CHUNK_BURST_PER_READER),
             most_streams: (total_mbit_s / root_mbit_s.max(1)).max(LEAST_STREAMS as u32) as usize,
@@ -57,11 +56,8 @@ impl Readers {
 
     pub fn bytes(&self) -> usize {
         let chunks = self.all.iter().flat_map(|reader| reader.sender.unfinished());
-        chunks.map(Chunk::shared_bytes).sum::<usize>() + self.sieves_bytes()
-    }
-
-    fn sieves_bytes(&self) -> usize {
-        self.all.iter().map(Reader::sieve_bytes).sum()
+        let uploads = self.all.iter().map(|reader| reader.receiver.bytes());
+        chunks.map(Chunk::shared_bytes).chain(uploads).sum::<usize>() + self.filters.bytes()
     }
 
     /// For a change that may let it send.
@@ -71,7 +67,7 @@ impl Readers {
         Some(reader)
     }
 
-    /// A reader that finds no room is ignored, and asks again.
+    /// A reader that finds no room is ignored, and asks again. One whose sieve finds none is sent whole chunks.
     pub fn hear(
         &mut self,
         now: Time,
@@ -82,47 +78,50 @@ impl Readers {
         if self.all.len() < MAX_READERS && self.all.iter().all(|reader| reader.address != from) {
             self.all.push_back(Reader::new(now, from, wants, cx.rng.u32(..), self.share));
         }
-        let has_room = self.sieves_bytes() + KeyFilter::MAX_BYTES <= MAX_SIEVES_BYTES;
+        let free = (0..FilterBank::LANES).find(|&lane| self.all.iter().all(|it| it.lane() != Some(lane)));
         let reader = self.wake(from)?;
         (reader.heard, reader.hops) = (now, wants.hops);
-        match (wants.sieve, &reader.sifting) {
-            (None, _) => (reader.sifting, reader.receiver) = (Sifting::Off, Default::default()),
-            (Some(id), Sifting::On(sieve)) if sieve.id == id => {}
-            (Some(_), Sifting::Uploading) => {}
-            (Some(_), _) => reader.sifting = if has_room { Sifting::Uploading } else { Sifting::Queued },
+        match wants.sieve.zip(reader.lane().or(free)) {
+            None => (reader.sifting, reader.receiver) = (Sifting::Off, Default::default()),
+            Some((id, _)) if reader.sieve().is_some_and(|(_, label)| label.id == id) => {}
+            Some((_, lane)) => reader.sifting = Sifting::Uploading(lane),
         }
         Some(reader)
     }
 
+    pub fn install(&mut self, from: SocketAddr, Sieve { label, filter }: Sieve) -> Option<()> {
+        let reader = self.wake(from)?;
+        let lane = reader.lane()?;
+        reader.sifting = Sifting::On(lane, label);
+        self.filters.set(lane, &filter);
+        Some(())
+    }
+
     /// Those that are taking a long run of whole chunks. One that has moved on soon stops counting.
-    pub fn streams(&self, now: Time) -> impl Iterator<Item = &Reader> + Clone {
+    fn streams(&self, now: Time) -> impl Iterator<Item = &Reader> {
         let is_present = move |reader: &&Reader| now - reader.heard < WANTS_INTERVAL * 4;
         self.all.iter().filter(is_present).filter(|it| it.is_far_behind && matches!(it.sifting, Sifting::Off))
     }
 
-    /// The nearest are kept, since the others have more sources to choose from.
+    /// The latest is turned away, since a change of source stalls everyone behind a reader.
     pub fn is_one_too_many(&self, now: Time, address: SocketAddr, cache: &ChunkCache) -> bool {
-        // The push or a slow processor may leave room for fewer than the link's rate suggests.
-        let most = if self.are_all_behind(now, cache) { LEAST_STREAMS } else { self.most_streams };
-        let ranks = self.streams(now).map(|reader| (reader.round_trip, reader.address));
-        let own = ranks.clone().find(|&(_, other)| other == address);
-        own.is_some_and(|own| ranks.filter(|&other| other < own).count() >= most)
+        // The link may carry less than its setting says.
+        let is_full = self.streams(now).all(|it| it.sender.is_queueing() && it.credit_lag(cache).is_none());
+        let most = if is_full { LEAST_STREAMS } else { self.most_streams };
+        let own = self.streams(now).find(|reader| reader.address == address);
+        own.is_some_and(|own| self.streams(now).filter(|other| other.rank < own.rank).count() >= most)
     }
 
     pub fn expire(&mut self, now: Time) {
         self.all.retain(|reader| now - reader.heard < WANTS_KEPT_FOR);
+        if self.all.iter().all(|reader| reader.lane().is_none()) {
+            self.filters = FilterBank::default();
+        }
     }
 
     /// Each with how far it is behind in the cache.
     pub fn with_credit<'a>(&'a self, cache: &'a ChunkCache) -> impl Iterator<Item = (u64, &'a Reader)> {
         self.all.iter().filter_map(|reader| Some((reader.credit_lag(cache)?, reader)))
-    }
-
-    /// Whether reading on would only push out chunks that every reader has yet to take. A node waits for its own
-    /// city alone, where a slow relay is soon replaced.
-    pub fn are_all_behind(&self, now: Time, cache: &ChunkCache) -> bool {
-        let mut present = self.all.iter().filter(|it| it.sender.unanswered_for(now) < SOURCE_SILENT_AFTER);
-        present.clone().any(|reader| reader.is_in_city) && present.all(|it| it.credit_lag(cache).is_none())
     }
 
     /// The log is read as a carousel, round and round. This is the next chunk for the reader that is least behind.
@@ -156,6 +155,20 @@ impl Readers {
         }
     }
 
+    /// For the reader whose turn it is. One look in the bank serves all others that have sieves too.
+    fn start_chunk(&mut self, cache: &ChunkCache, streams: &Streams, counters: &mut Counters) {
+        let Some(chunk) = self.all[0].next_chunk(cache, streams) else { return };
+        if self.all[0].sieve().is_none() {
+            return self.all[0].start(chunk, cache);
+        }
+        let takers = Vec::from_iter(self.all.iter_mut().filter(|reader| reader.can_share(&chunk)));
+        let sieves = Vec::from_iter(takers.iter().filter_map(|reader| reader.sieve()));
+        let sifted = sift(&chunk, &sieves, |key| self.filters.lanes_with(key), counters);
+        for (reader, sifted) in takers.into_iter().zip(sifted) {
+            reader.start(sifted.unwrap_or_else(|| chunk.clone()), cache);
+        }
+    }
+
     /// Sends what is due, paced and in turn. Returns when to call again.
     pub fn send(
         &mut self,
@@ -167,15 +180,16 @@ impl Readers {
         if self.due > now {
             return self.due;
         }
-        let (most_sifted, mut idle_turns) = (cx.counters.purges_sifted + PURGES_SIFTED_AT_ONCE, 0);
+        // Sifting a chunk is about half a millisecond's work, after which the push has its turn.
+        let (sifted_before, mut idle_turns) = (cx.counters.purges_sifted, 0);
         while idle_turns < self.all.len()
             && self.total.is_ready(now)
-            && cx.counters.purges_sifted < most_sifted
+            && cx.counters.purges_sifted == sifted_before
         {
-            let reader = &mut self.all[0];
             let mut bytes = 0;
-            if reader.share.is_ready(now) {
-                reader.start_chunk(cache, streams, &mut cx.counters);
+            if self.all[0].share.is_ready(now) {
+                self.start_chunk(cache, streams, &mut cx.counters);
+                let reader = &mut self.all[0];
                 bytes = (0..RUN_PIECES)
                     .map_while(|_| reader.sender.send_piece(now, &mut cx.outbox, network))
                     .sum();

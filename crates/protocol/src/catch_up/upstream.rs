@@ -66,7 +66,8 @@ impl Upstream {
         self.last_asked = now;
         self.receiver.repeat_ack(now);
         let round_trip_ms = u16::try_from(self.source.round_trip.as_millis()).unwrap_or(u16::MAX);
-        let wants = ChunkWants { spans, hops, sieve: sieve.map(|sieve| sieve.id), round_trip_ms, is_in_city };
+        let wants =
+            ChunkWants { spans, hops, sieve: sieve.map(|sieve| sieve.label.id), round_trip_ms, is_in_city };
         cx.outbox.send(self.source.address, &Body::ChunkWants(wants), network);
     }
 

@@ -142,11 +142,15 @@ impl Edge {
             return;
         }
         self.review_bookmark(now, &answer.digest, answer.goal.as_ref(), host);
-        self.hear_first_word(now, &answer.digest, answer.profile.as_ref(), host);
+        // A far witness shows a member no profile, and may be a recovering intake.
+        if is_far || answer.placement.is_some() {
+            self.hear_first_word(now, &answer.digest, answer.profile.as_ref(), host);
+        }
         self.grantors.hear_answer(from, asked);
         self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
         if let Some(goal) = answer.goal.filter(|_| self.grantors.present() == Some(from)) {
             self.node.catch_up.set_goal(now, asked, goal);
+            answer.clock.into_iter().for_each(|clock| self.node.catch_up.hear_clock(now, clock));
         }
         if let Some((clock, grant)) = answer.clock.zip(answer.grant) {
             if !matches!(self.start, Start::Settled) {

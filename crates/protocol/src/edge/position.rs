@@ -68,9 +68,13 @@ impl Edge {
             self.node.streams.skip_to(&positions.iter().map(|_| floor).collect());
         }
         if self.start.move_to(now, positions) {
-            self.node.cx.counters.late_starts += 1;
-            self.node.cx.events.emit(now, Event::StartedLate);
+            self.count_late_start(now);
         }
+    }
+
+    fn count_late_start(&mut self, now: Time) {
+        self.node.cx.counters.late_starts += 1;
+        self.node.cx.events.emit(now, Event::StartedLate);
     }
 
     /// An edge that gets no grant is on the wrong side of a split, and its readers fill its cache meanwhile.
@@ -97,7 +101,13 @@ impl Edge {
             node.catch_up.make_sieve(&node.streams, &mut node.cx, || host.held_keys(now));
         }
         if let Some((target, cause)) = node.catch_up.last_resort(now, &node.streams, is_confirmed) {
-            self.take_last_resort(now, cause, host);
+            // A new edge's first word can come from a node that is behind the logs, and was then no start at all.
+            if cause == Skip::PastRetention && !self.landmark.exists() {
+                host.invalidate_all(Skip::FreshStart);
+                self.count_late_start(now);
+            } else {
+                self.take_last_resort(now, cause, host);
+            }
             self.node.streams.skip_to(&target);
             self.node.catch_up.review(now, &self.node.streams, &mut self.node.cx.events);
         }

@@ -86,6 +86,7 @@ impl Backfill {
         quorum.in_touch(now).for_each(|report| goal.raise_to(&report.synced));
         catch_up.set_goal(now, now, goal);
         catch_up.review(now, streams, events);
+        catch_up.notice_gone(dropped_everywhere(now, quorum, catch_up.discarded()));
         let best = self.best_source(now, quorum, overlay, &streams.prefixes(), catch_up);
         catch_up.suggest_source(now, best, false);
     }
@@ -143,11 +144,12 @@ impl Backfill {
             .filter_map(|report| {
                 let (source, profile) = overlay.reach(now, overlay.intake_address(report.index))?;
                 let standing_us = log_distance_us(profile.routes[usize::from(report.index)].iter());
-                Some((standing_us.unwrap_or(u32::MAX), source))
+                let is_too_short = catch_up.is_asked_below(&report.discarded);
+                Some(((is_too_short, standing_us.unwrap_or(u32::MAX)), source))
             })
             .collect();
-        direct.sort_by_key(|&(standing_us, source)| {
-            (standing_us, catch_up.shuns(now, source.address), source.round_trip)
+        direct.sort_by_key(|&(standing, source)| {
+            (standing, catch_up.shuns(now, source.address), source.round_trip)
         });
         let indirect = overlay.catch_up_source(now, catch_up.source(), |it| catch_up.shuns(now, it));
         let choices: Vec<Source> = direct.into_iter().map(|(_, source)| source).chain(indirect).collect();
@@ -157,5 +159,17 @@ impl Backfill {
             _ => {}
         }
         choices.get(self.stalls % choices.len().max(1)).copied()
+    }
+}
+
+/// The part of what this log has dropped that no other can supply. Only a majority can tell.
+fn dropped_everywhere(now: Time, quorum: &Quorum, own: &Positions) -> Positions {
+    let dropped = |(stream, &own): (usize, &Position)| {
+        let reaching = quorum.in_touch(now).filter(|report| report.synced[stream] >= own);
+        reaching.map(|report| report.discarded[stream]).fold(own, Position::min)
+    };
+    match quorum.has_majority(now) {
+        true => own.iter().enumerate().map(dropped).collect(),
+        false => Positions::zero(own.len()),
     }
 }

@@ -22,6 +22,7 @@ const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
 const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 
+/// A longer gap is better read in chunks than pulled frame by frame.
 pub(crate) const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
 
 /// Past this many holes a frame that would make another is ignored, to be fetched again later.
@@ -34,9 +35,9 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    /// Whether the gap is better read in chunks than pulled frame by frame.
-    pub fn is_far_behind(&self, goal: Position) -> bool {
-        goal.0.saturating_sub(self.held.prefix().0) > LONG_GAP_FRAMES
+    /// How many positions lie between its prefix and the goal.
+    pub fn behind(&self, goal: Position) -> u64 {
+        goal.0.saturating_sub(self.held.prefix().0)
     }
 }
 

@@ -227,3 +227,31 @@ fn answers_that_were_long_on_their_way_do_not_stall_a_catch_up() {
     net.run_until(secs(8), |net| net.is_serving(edge));
     assert_eq!(net[edge].host.last_resorts(), []);
 }
+
+#[test]
+fn frames_that_the_nearest_logs_have_dropped_come_from_one_that_reaches_further_back() {
+    for short_logs in [1, 2] {
+        let (mut net, edges) = far_cities(1, Tuning::default());
+        net.isolate(&edges);
+        let purges = net.run_with_purges(secs(75), 0, ms(20));
+        let dropped = net.outcome(purges[600]).unwrap().unwrap().position;
+        (0..short_logs).for_each(|intake| net[intake].host.disk.marks.discarded[0] = dropped);
+        net.run_with_purges(secs(1), 0, ms(20));
+        net.heal();
+        net.run_until(secs(5), |net| net.is_serving(edges[0]));
+        assert_eq!(net[edges[0]].host.last_resorts(), []);
+    }
+}
+
+#[test]
+fn a_racing_clock_does_not_shorten_the_wait_for_the_last_resort() {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    let edge = edges[0];
+    (0..3).for_each(|intake| net.set_delay(edge, intake, ms(2)));
+    net.run(secs(3));
+    net[edge].set_clock_rate(10.0);
+    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
+    net.acknowledged_purge(0);
+    let took = net.run_until(secs(28), |net| !net[edge].host.last_resorts().is_empty());
+    assert!(took > secs(24), "{took:?}");
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_protocol::Skip;
 
-use crate::network::{Net, NodeId, Told, ms, secs};
+use crate::network::{Net, NodeId, Packet, Told, kind, ms, secs};
 
 fn last_emptied(net: &Net, edge: NodeId) -> Option<Duration> {
     net[edge].host.told.iter().rfind(|(_, told)| matches!(told, Told::InvalidateAll(_))).map(|&(at, _)| at)
@@ -115,4 +115,45 @@ fn a_bookmark_is_kept_although_its_last_frames_died_with_a_cut_off_intake() {
     });
     net.run_until(secs(3), |net| net.is_serving(edge));
     assert_eq!(last_emptied(&net, edge), None);
+}
+
+/// Every log loses what it holds. The intakes are left stopped.
+fn lose_every_frame(net: &mut Net) {
+    for intake in 0..3 {
+        net.crash(intake);
+        net[intake].host.disk.frames.retain(|frame| frame.position.sequence() < 10);
+    }
+}
+
+#[test]
+fn a_new_edge_that_first_hears_from_one_behind_the_logs_starts_again() {
+    let mut net = Net::new(3);
+    let [behind] = net.add_city("north");
+    net.run_with_purges(secs(1), 0, ms(10));
+    net.isolate(&[behind]);
+    net.run_with_purges(secs(1), 0, ms(10));
+    lose_every_frame(&mut net);
+    net.heal();
+    let edge = net.add_edge("south");
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run_until(secs(15), |net| net.is_serving(edge) && !net[behind].host.last_resorts().is_empty());
+    assert_eq!(net[edge].host.last_resorts(), []);
+    assert_eq!(net.status(edge).counters.late_starts, 1);
+}
+
+#[test]
+fn a_member_takes_no_first_word_from_a_recovering_intake_that_it_asks_as_a_witness() {
+    let mut net = Net::new(3);
+    net.run_with_purges(secs(1), 0, ms(10));
+    lose_every_frame(&mut net);
+    (0..2).for_each(|intake| net.restart(intake));
+    let city = ["north"; 2].map(|city| net.add_edge(city));
+    net.run(secs(2));
+    let [head, member] = if net.is_head(city[0]) { city } else { [city[1], city[0]] };
+    net.set_delay(head, member, ms(30));
+    let packets = net.record(|net| net.run(secs(3)));
+    let is_witness =
+        |packet: &Packet| packet.from < 3 && packet.to == member && packet.kind() == kind::ANSWER;
+    assert!(packets.iter().any(is_witness), "the script has missed its aim");
+    assert_eq!(city.map(|edge| last_emptied(&net, edge)), [None; 2]);
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::contact::Source;
 use crate::datagram::Network;
-use crate::timing::{ACK_DELAY, PROBE_AFTER};
+use crate::timing::{ACK_DELAY, PROBE_AFTER, TARGET_QUEUEING};
 use crate::window::{Sample, Window};
 use crate::wire::{Body, CHUNK_PIECE_BYTES, ChunkAck, ChunkPiece, Outbox};
 
@@ -66,9 +66,12 @@ impl<B: AsRef<[u8]>> Sender<B> {
         self.bundles.values().map(|unfinished| &unfinished.bundle)
     }
 
-    /// How long ago the newest piece that is known to have arrived was sent.
-    pub fn unanswered_for(&self, now: Time) -> Duration {
-        now - at(self.newest_acked_us)
+    pub fn is_queueing(&self) -> bool {
+        self.window.queueing() > TARGET_QUEUEING / 3
+    }
+
+    pub fn unfinished_bytes(&self) -> usize {
+        self.unfinished_bytes
     }
 
     /// Whether another bundle would start at once.

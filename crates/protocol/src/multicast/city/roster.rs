@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_types::{STALENESS_BOUND, Time};
+use larkspur_types::{FilterBank, STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
 use super::health::most_misses;
@@ -12,10 +12,10 @@ use crate::wire::{CityRow, MemberReport, STANDBYS, Score};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
 const MAX_MEMBERS: usize = 8192;
-/// Each child takes a whole stream of catch-up, so a node can feed only a few.
-const CATCH_UP_FAN_OUT: usize = 2;
+/// So many relays pass a backlog along in a line. A larger city has several lines.
+const CATCH_UP_LINE: usize = 8;
 /// A relay and those that it sifts for.
-const CATCH_UP_RUN: usize = 11;
+const CATCH_UP_RUN: usize = 1 + FilterBank::LANES as usize;
 /// Each change of relay costs time, and where several are slow the rest may well be.
 const CATCH_UP_RELAYS_TRIED: usize = 4;
 const ROOT: usize = 0;
@@ -171,24 +171,37 @@ impl Roster {
         parents.map(|parent| self.at(parent)).into()
     }
 
-    /// The members stand in runs of addresses, so that few copies of a backlog enter any rack. One of each run reads
-    /// whole chunks, and sifts them for the rest. Those relays form a tree, of which the head feeds only the top.
+    /// The members stand in runs of addresses. One of each run reads whole chunks, and sifts them for the rest. Those
+    /// relays form a line from the head's own run onwards, so that one copy of a backlog enters a rack, and one leaves.
     pub fn catch_up_source(&self, place: usize) -> SocketAddr {
         let member = self.entries[place].address;
-        let run = self.rank(member) / CATCH_UP_RUN;
-        match (self.catch_up_relay(run), run.checked_sub(1)) {
+        let (runs, run) = (self.entries.len().div_ceil(CATCH_UP_RUN), self.rank(member) / CATCH_UP_RUN);
+        let first = self.rank(self.head).div_ceil(CATCH_UP_RUN) % runs;
+        let feeder = |&step: &usize| {
+            if step % CATCH_UP_LINE == 0 { step / CATCH_UP_LINE } else { step }.checked_sub(1)
+        };
+        let feeders = std::iter::successors(feeder(&((run + runs - first) % runs)), feeder);
+        let mut feeders = feeders.map(|step| (first + step) % runs).take(CATCH_UP_RELAYS_TRIED);
+        // The line goes round a run in which a relay has been slow, since the cause may be its rack.
+        let is_sound = |&run: &usize| self.catch_up_relays(run).all(|it| !it.report.is_slow_relay);
+        match (self.catch_up_relay(run), feeders.clone().find(is_sound).or(feeders.next())) {
             (relay, _) if relay != member => relay,
-            (_, Some(before)) => self.catch_up_relay(before / CATCH_UP_FAN_OUT),
+            (_, Some(feeder)) => self.catch_up_relay(feeder),
             (_, None) => self.head,
         }
     }
 
+    fn catch_up_relays(&self, run: usize) -> impl Iterator<Item = &Entry> {
+        let candidates = self.by_address[run * CATCH_UP_RUN..].iter().take(CATCH_UP_RELAYS_TRIED);
+        candidates.map(|address| &self.entries[self.places[address]])
+    }
+
     fn catch_up_relay(&self, run: usize) -> SocketAddr {
-        let mut candidates = self.by_address[run * CATCH_UP_RUN..].iter().take(CATCH_UP_RELAYS_TRIED);
         // Missed asks do not count here. Relaying itself causes some, so the role would never settle.
-        let is_able = |Entry { report, .. }: &Entry| !report.is_leaving && !report.is_slow_relay;
-        let able = candidates.clone().find(|address| is_able(&self.entries[self.places[address]]));
-        able.or(candidates.next_back()).copied().unwrap_or(self.head)
+        let able = self.catch_up_relays(run).find(|it| !it.report.is_leaving && !it.report.is_slow_relay);
+        // The head has room to sift for a short last run.
+        let last = || self.catch_up_relays(run).nth(CATCH_UP_RELAYS_TRIED - 1);
+        able.or_else(last).map_or(self.head, |entry| entry.address)
     }
 
     fn rank(&self, address: SocketAddr) -> usize {
@@ -243,13 +256,13 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashMap;
+    use std::collections::{HashMap, HashSet};
 
     use super::*;
 
     #[test]
     fn few_copies_of_a_backlog_enter_a_host_whatever_the_order_of_joining() {
-        let head = SocketAddr::from(([192, 0, 2, 0], 1));
+        let head = SocketAddr::from(([192, 0, 2, 7], 0));
         let mut members: Vec<_> =
             (0..156).map(|number| SocketAddr::from(([192, 0, 2, 1 + number / 12], number.into()))).collect();
         fastrand::Rng::with_seed(1).shuffle(&mut members);
@@ -259,15 +272,17 @@ mod tests {
         }
         members.drain(..20).for_each(|member| roster.remove(member));
 
-        let mut readers = HashMap::new();
-        for &member in &members {
-            let source = roster.catch_up_source(roster.places[&member]);
-            assert!(source == head || (source < member && roster.places.contains_key(&source)));
-            *readers.entry(source).or_insert(0) += 1;
+        let sources: HashMap<_, _> =
+            members.iter().map(|&member| (member, roster.catch_up_source(roster.places[&member]))).collect();
+        let relays = HashSet::<_>::from_iter(sources.values().copied().filter(|&source| source != head));
+        assert_eq!(relays.len(), 136_usize.div_ceil(CATCH_UP_RUN), "few read whole chunks");
+        let crossings =
+            || relays.iter().map(|to| (sources[to].ip(), to.ip())).filter(|(from, to)| from != to);
+        for member in &members {
+            let mut path = std::iter::successors(Some(member), |reader| sources.get(reader));
+            assert!(path.nth(CATCH_UP_LINE + 3).is_none(), "it reads from the head in a few steps");
+            assert!(crossings().filter(|&(from, _)| from == member.ip()).count() <= 2);
         }
-        assert_eq!(readers[&head], 1);
-        assert!(readers.values().all(|&count| count < CATCH_UP_RUN + CATCH_UP_FAN_OUT));
-        assert_eq!(readers.len(), 1 + 136_usize.div_ceil(CATCH_UP_RUN), "few read whole chunks");
-        assert!(members.iter().all(|host| readers.keys().filter(|it| it.ip() == host.ip()).count() <= 2));
+        assert!(crossings().count() <= 13 + 1, "about one for each host");
     }
 }
