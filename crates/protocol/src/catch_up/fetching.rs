@@ -56,20 +56,30 @@ impl Fetching {
         }
     }
 
-    /// A source that is flowing is kept, unless this node is slow and its city has one that will sift for it. One that
-    /// is busy is left, but only for one that is not.
-    pub fn suggest(&mut self, now: Time, best: Option<Source>, is_in_city: bool) {
-        let is_kept = |it: &Upstream| match self.is_busy(it.source.address) {
-            true => best.is_none_or(|best| self.is_busy(best.address)) && !it.is_silent(now),
-            false => it.is_flowing(now) && !(self.is_slow && is_in_city),
-        };
-        if !self.upstream.as_ref().is_some_and(is_kept) {
-            self.source = best.map(|source| (source, is_in_city));
-            if let Some((upstream, best)) = self.upstream.as_mut().zip(best)
-                && upstream.source.address != best.address
-            {
-                *upstream = Upstream::new(now, best);
+    /// A change stalls everyone behind this node, so a source that sends is kept. One that is shunned is left, but only
+    /// for one that is not. A slow node turns to whoever will sift for it in its city.
+    pub fn keeps_source(
+        &self,
+        now: Time,
+        (best, is_in_city): (Option<Source>, bool),
+        is_shunned: impl Fn(SocketAddr) -> bool,
+    ) -> bool {
+        self.upstream.as_ref().is_some_and(|it| match is_shunned(it.source.address) {
+            true => best.is_none_or(|best| is_shunned(best.address)) && !it.is_silent(now),
+            false if is_in_city => !self.is_slow && it.is_settled(now),
+            false => {
+                it.is_settled(now)
+                    || it.is_sending(now) && best.is_none_or(|best| best.round_trip >= it.source.round_trip)
             }
+        })
+    }
+
+    pub fn turn_to(&mut self, now: Time, best: Option<Source>, is_in_city: bool) {
+        self.source = best.map(|source| (source, is_in_city));
+        if let Some((upstream, best)) = self.upstream.as_mut().zip(best)
+            && upstream.source.address != best.address
+        {
+            *upstream = Upstream::new(now, best);
         }
     }
 

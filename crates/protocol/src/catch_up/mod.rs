@@ -135,12 +135,16 @@ impl CatchUp {
     }
 
     pub fn suggest_source(&mut self, now: Time, best: Option<Source>, is_in_city: bool) {
-        self.fetching.suggest(now, best, is_in_city);
+        let is_shunned = |address| self.shuns(now, address);
+        if !self.fetching.keeps_source(now, (best, is_in_city), is_shunned) {
+            self.fetching.turn_to(now, best, is_in_city);
+        }
     }
 
-    /// Whether that node has said that it is busy.
-    pub fn shuns(&self, _now: Time, address: SocketAddr) -> bool {
-        self.fetching.is_busy(address)
+    /// Whether that node has said that it is busy, or reads from this one. Two nodes can each take the other to be
+    /// nearer to a log.
+    pub fn shuns(&self, now: Time, address: SocketAddr) -> bool {
+        self.fetching.is_busy(address) || self.supply.streams_to(now, address)
     }
 
     /// How long the present source has been asked without sending anything.

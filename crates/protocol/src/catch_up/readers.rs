@@ -98,7 +98,7 @@ impl Readers {
     }
 
     /// Those that are taking a long run of whole chunks. One that has moved on soon stops counting.
-    fn streams(&self, now: Time) -> impl Iterator<Item = &Reader> {
+    pub fn streams(&self, now: Time) -> impl Iterator<Item = &Reader> {
         let is_present = move |reader: &&Reader| now - reader.heard < WANTS_INTERVAL * 4;
         self.all.iter().filter(is_present).filter(|it| it.is_far_behind && matches!(it.sifting, Sifting::Off))
     }
@@ -212,5 +212,27 @@ impl Readers {
                 self.due.min(reader.receiver.due()).min(if was_cut_short { Time::NEVER } else { sends });
         }
         self.due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{City, Config};
+
+    #[test]
+    fn a_reader_whose_sieve_finds_no_lane_takes_whole_chunks_until_one_is_free() {
+        let address = |port| SocketAddr::from(([192, 0, 2, 1], port));
+        let (city, tuning) = (City { name: "north".into(), location: None }, Tuning::default());
+        let mut readers = Readers::new(false, &tuning);
+        let (intakes, seeds) = Default::default();
+        let mut cx =
+            Context::new(Config { address: address(0), city, intakes, seeds, incarnation: 1, tuning });
+        let mut lane = |port, sieve| {
+            let wants = ChunkWants { spans: Vec::new(), hops: 0, sieve, round_trip_ms: 1, is_in_city: true };
+            readers.hear(Time::ZERO, address(port), &wants, &mut cx).unwrap().lane()
+        };
+        assert!((0..FilterBank::LANES).all(|number| lane(number.into(), Some(1)) == Some(number)));
+        assert_eq!([lane(99, Some(1)), lane(3, None), lane(99, Some(1))], [None, None, Some(3)]);
     }
 }

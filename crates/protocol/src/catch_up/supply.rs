@@ -114,6 +114,10 @@ impl Supply {
         !reader.from_source.is_empty()
     }
 
+    pub fn streams_to(&self, now: Time, address: SocketAddr) -> bool {
+        self.readers.streams(now).any(|reader| reader.address == address)
+    }
+
     pub fn is_one_too_many(&self, now: Time, address: SocketAddr) -> bool {
         self.readers.is_one_too_many(now, address, &self.cache)
     }

@@ -38,8 +38,12 @@ impl Upstream {
     }
 
     /// Such a source is kept, since catch-up's own queues lengthen the round trips that rank sources.
-    pub fn is_flowing(&self, now: Time) -> bool {
+    pub fn is_settled(&self, now: Time) -> bool {
         self.last_heard - self.began > SOURCE_KEPT_AFTER && !self.is_silent(now)
+    }
+
+    pub fn is_sending(&self, now: Time) -> bool {
+        self.last_heard > self.began && !self.is_silent(now)
     }
 
     pub fn is_silent(&self, now: Time) -> bool {

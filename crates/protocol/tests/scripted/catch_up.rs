@@ -10,7 +10,7 @@ use larkspur_protocol::{Position, Skip, Tuning};
 use crate::network::{Fate, Net, NodeId, Packet, kind, ms, secs};
 
 /// The edges are 40 ms from the first intake, further from the others, and 5 ms from each other.
-fn far_cities(count: usize, tuning: Tuning) -> (Net, Vec<NodeId>) {
+pub fn far_cities(count: usize, tuning: Tuning) -> (Net, Vec<NodeId>) {
     let mut net = Net::starting(3, tuning);
     let edges: Vec<_> = (0..count).map(|number| net.add_edge(&format!("city-{number}"))).collect();
     for (&edge, further) in edges.iter().zip(0..) {
@@ -23,7 +23,7 @@ fn far_cities(count: usize, tuning: Tuning) -> (Net, Vec<NodeId>) {
 }
 
 /// About 4 MB in 3,500 frames.
-fn miss_a_minute(net: &mut Net, edges: &[NodeId]) {
+pub fn miss_a_minute(net: &mut Net, edges: &[NodeId]) {
     net.checks_promises = false;
     net.isolate(edges);
     for _ in 0..3500 {
@@ -34,47 +34,15 @@ fn miss_a_minute(net: &mut Net, edges: &[NodeId]) {
 }
 
 /// At this rate that takes about four seconds.
-fn thin() -> Tuning {
+pub fn thin() -> Tuning {
     Tuning { catch_up_mbit_s: 16, catch_up_root_mbit_s: 8, ..Tuning::default() }
 }
 
 /// Each source and reader between which pieces were acknowledged.
-fn links_during(net: &mut Net, duration: Duration) -> BTreeSet<(NodeId, NodeId)> {
+pub fn links_during(net: &mut Net, duration: Duration) -> BTreeSet<(NodeId, NodeId)> {
     let packets = net.record(|net| net.run(duration));
     let acks = packets.iter().filter(|packet| packet.kind() == kind::CHUNK_ACK);
     acks.map(|packet| (packet.to, packet.from)).collect()
-}
-
-#[test]
-fn a_source_that_is_flowing_is_kept_although_another_now_seems_nearer() {
-    let (mut net, edges) = far_cities(1, thin());
-    miss_a_minute(&mut net, &edges);
-    net.run(ms(1800));
-    net.set_delay(edges[0], 1, ms(5));
-    assert_eq!(links_during(&mut net, secs(2)), [(0, edges[0])].into());
-}
-
-#[test]
-fn the_first_source_to_be_heard_is_left_for_a_nearer_one() {
-    let (mut net, edges) = far_cities(1, thin());
-    miss_a_minute(&mut net, &edges);
-    (0..2).for_each(|intake| net.cut(edges[0], intake));
-    while links_during(&mut net, ms(20)).is_empty() {}
-    net.heal();
-    net.run(ms(1200));
-    assert_eq!(links_during(&mut net, secs(1)), [(0, edges[0])].into());
-}
-
-#[test]
-fn a_source_with_more_readers_than_its_link_can_feed_sends_the_furthest_elsewhere() {
-    let (mut net, edges) = far_cities(6, thin());
-    // The first is the nearest source for all the rest.
-    edges[1..].iter().for_each(|&edge| net.set_delay(edges[0], edge, ms(2)));
-    miss_a_minute(&mut net, &edges);
-    net.run(secs(2));
-    let links = links_during(&mut net, secs(1));
-    assert_eq!(links.len(), edges.len(), "{links:?}");
-    assert!(net.ids().all(|node| links.iter().filter(|(from, _)| *from == node).count() <= 2), "{links:?}");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod network;
 
 mod catch_up;
+mod catch_up_sources;
 mod city;
 mod clocks;
 mod damaged_logs;

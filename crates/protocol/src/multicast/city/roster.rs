@@ -261,6 +261,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn catch_up_goes_round_slow_relays() {
+        let address = |number: usize| SocketAddr::from(([192, 0, 2, number as u8], 1));
+        let (mut roster, members) = (Roster::new(address(0), 8), 3 * CATCH_UP_RUN + 2);
+        let [first, slow, third, short] = [0, 1, 2, 3].map(|run| 1 + run * CATCH_UP_RUN);
+        for number in 1..=members {
+            let report =
+                MemberReport { is_slow_relay: number == slow || number >= short, ..Default::default() };
+            roster.hear(Time::ZERO, address(number), report, None);
+        }
+        let sources = [slow, slow + 1, third, short]
+            .map(|number| roster.catch_up_source(roster.places[&address(number)]));
+        assert_eq!(sources, [slow + 1, first, first, 0].map(address));
+    }
+
+    #[test]
     fn few_copies_of_a_backlog_enter_a_host_whatever_the_order_of_joining() {
         let head = SocketAddr::from(([192, 0, 2, 7], 0));
         let mut members: Vec<_> =
