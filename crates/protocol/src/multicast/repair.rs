@@ -24,6 +24,9 @@ const MAX_TRIES: u8 = 8;
 /// The most bytes on order. Each step of backoff halves it, and doubles every wait.
 const WINDOW_BYTES: usize = 192 << 10;
 const MAX_BACKOFF: u32 = 4;
+/// A longer gap comes of an outage, which the parents may have shared. It is pulled only once a digest has offered
+/// it, and leaves half the window to the losses of the moment.
+const SHORT_GAP_FRAMES: u64 = 64;
 
 pub(super) type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
 
@@ -82,7 +85,9 @@ impl Puller {
     pub fn hear_push(&mut self, now: Time, new: &[Arrival], next: Option<Duration>, streams: &Streams) {
         for arrival in new {
             self.last_pushed[usize::from(arrival.frame.stream)] = now;
-            self.notice(now, arrival.frame.stream, arrival.overtook, None, streams);
+            if arrival.overtook.len() <= SHORT_GAP_FRAMES {
+                self.notice(now, arrival.frame.stream, arrival.overtook, None, streams);
+            }
         }
         self.pushed_frames += new.len();
         self.probes = 0;
@@ -158,13 +163,15 @@ impl Puller {
         // Taking those nearly due as well lets them share a request.
         let soon = now + self.loss_delay() / 3;
         let on_order = self.wants.iter().filter(|want| want.due > soon).map(|want| want.ordered_bytes).sum();
-        let mut room = (WINDOW_BYTES >> self.backoff).saturating_sub(on_order);
+        let window = WINDOW_BYTES >> self.backoff;
+        let mut room = window.saturating_sub(on_order);
         let mut wants = std::mem::take(&mut self.wants);
         let mut remainders = Vec::new();
         // The newest can still be on time.
         for want in wants.iter_mut().rev().filter(|want| want.due <= soon && want.tries < MAX_TRIES) {
             let stream = streams.get(want.stream);
-            let frames = (room / stream.history.mean_frame_bytes()) as u64;
+            let reserved = if want.span.len() > SHORT_GAP_FRAMES { window / 2 } else { 0 };
+            let frames = (room.saturating_sub(reserved) / stream.history.mean_frame_bytes()) as u64;
             (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
             if frames == 0 {
                 continue;
@@ -218,4 +225,27 @@ fn left_to_catch_up(stream: &Stream, known: Position) -> Position {
         missing > LONG_GAP_FRAMES
     });
     Position(if is_long { newest.0 - LONG_GAP_FRAMES / 2 } else { 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Stored;
+
+    #[test]
+    fn a_loss_is_pulled_while_a_long_gap_is_on_order() {
+        let (now, streams) = (Time::ZERO, Streams::new(&Stored::empty(1), Time::ZERO));
+        let holder = Some(Source { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(1) });
+        let mut puller = Puller { backoff: MAX_BACKOFF, ..Puller::new(&Tuning::default()) };
+        for (after, through) in [(0, 1000), (1001, 1002)] {
+            puller.notice(
+                now,
+                0,
+                Span { after: Position(after), through: Position(through) },
+                holder,
+                &streams,
+            );
+            assert_eq!(puller.take_due(now, &streams, |_, _| None).len(), 1);
+        }
+    }
 }

@@ -20,7 +20,7 @@ impl Responder {
         Self { budget: TokenBucket::new(u64::from(tuning.repair_mbit_s) * 125_000, REPAIR_BURST) }
     }
 
-    /// What is over budget is dropped, and the asker tries elsewhere.
+    /// What is over budget is dropped, and the asker tries elsewhere. The newest go first, as they can still be on time.
     pub fn answer(
         &mut self,
         now: Time,
@@ -32,7 +32,7 @@ impl Responder {
         let to = [asker];
         let mut packer = cx.outbox.pack(&to, &Body::Repair, network);
         for frame in
-            pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).history.overlapping(span))
+            pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).history.overlapping(span).rev())
         {
             if !self.budget.is_ready(now) {
                 cx.counters.repair_requests_dropped += 1;

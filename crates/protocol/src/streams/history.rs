@@ -67,8 +67,9 @@ impl History {
             .map(|index| &self.frames[index])
     }
 
-    pub fn overlapping(&self, span: Span) -> impl Iterator<Item = &Frame> {
+    pub fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
         let first = self.frames.partition_point(|frame| frame.position <= span.after);
-        self.frames.range(first..).take_while(move |frame| frame.span().after < span.through)
+        let end = self.frames.partition_point(|frame| frame.span().after < span.through);
+        self.frames.range(first..end.max(first))
     }
 }

@@ -67,6 +67,31 @@ fn tries_back_off_when_nobody_answers() {
 }
 
 #[test]
+fn a_long_outage_that_the_parent_shared_is_not_pulled_from_it() {
+    let mut net = Net::starting(1, Tuning::default());
+    let city @ [_, member] = net.add_city("north");
+    net.run(secs(3));
+    net.isolate(&city);
+    net.run_with_purges(secs(1), 0, ms(2));
+    net.heal();
+    net.drop_if(|packet| matches!(packet.kind(), kind::REPAIR | kind::CHUNK_PIECE));
+    let before = pulls(&net, member);
+    let purges = net.run_with_purges(ms(100), 0, ms(2));
+    assert!(!net.lacks(member, purges[25]));
+    assert_eq!(pulls(&net, member), before);
+}
+
+#[test]
+fn a_repair_that_runs_out_of_budget_has_sent_the_newest_frames() {
+    let mut net = Net::starting(1, Tuning { push: false, repair_mbit_s: 1, ..Tuning::default() });
+    let [edge] = net.add_city("north");
+    net.run(secs(1));
+    let purges = Vec::from_iter((0..50).map(|_| net.submit(0, 140)));
+    net.run_until(secs(1), |net| purges.iter().any(|&purge| !net.lacks(edge, purge)));
+    assert!(net.lacks(edge, purges[0]) && !net.lacks(edge, purges[49]));
+}
+
+#[test]
 fn repairs_keep_to_their_budget() {
     let tuning = Tuning { push: false, repair_mbit_s: 1, ..Tuning::default() };
     let mut net = Net::starting(1, tuning);
