@@ -47,15 +47,21 @@ pub fn links_during(net: &mut Net, duration: Duration) -> BTreeSet<(NodeId, Node
 
 #[test]
 fn it_takes_seconds_although_four_datagrams_in_five_are_lost() {
+    let times = [1, 2, 3].map(time_to_catch_up_under_heavy_loss);
+    assert!(times.iter().sum::<Duration>() <= 3 * secs(6), "{times:?}");
+}
+
+fn time_to_catch_up_under_heavy_loss(seed: u64) -> Duration {
     let (mut net, edges) = far_cities(1, Tuning::default());
     net.isolate(&edges);
     net.run_with_purges(secs(70), 0, ms(4));
     net.heal();
-    let mut random = fastrand::Rng::with_seed(1);
+    let mut random = fastrand::Rng::with_seed(seed);
     let is_catch_up = |packet: &Packet| (kind::CHUNK_WANTS..=kind::CHUNK_GONE).contains(&packet.kind());
     net.drop_if(move |packet| (is_catch_up(packet) || packet.kind() == kind::REPAIR) && random.u8(..5) > 0);
-    net.run_until(secs(6), |net| net.is_serving(edges[0]));
+    let took = net.run_until(3 * secs(6), |net| net.is_serving(edges[0]));
     assert_eq!(net[edges[0]].host.last_resorts(), []);
+    took
 }
 
 #[test]
