@@ -431,6 +431,21 @@ fn the_outage_of_every_intake_adds_to_the_doubt() {
 }
 
 #[test]
+fn a_pause_or_a_delay_before_a_purge_adds_no_doubt_while_the_intakes_are_connected() {
+    let away = "fault='kill', where='chicago-intake', at_ms=10000, for_ms=20000";
+    for kind in ["fault='pause', for_ms=5000", "fault='delay', ms=800, for_ms=1000"] {
+        for (at_ms, others, violations) in [(19_900, &[][..], 0), (5000, &[], 1), (5000, &[away], 0)] {
+            let fault = format!("{kind}, where='{FAR}', at_ms={at_ms}");
+            let mut story = Story::new(&[others, &[&fault]].concat());
+            story.purge(INTAKE, 20.0);
+            story.fetch(FAR, PAGE, 25.0);
+            story.fetch(FAR, PAGE, 85.0);
+            assert_eq!(story.verdict("no-over-purge").1, violations, "{fault} {others:?}");
+        }
+    }
+}
+
+#[test]
 fn a_restart_empties_the_cache_once() {
     let mut story = Story::new(&["fault='kill', where='frankfurt-0', at_ms=5000, for_ms=1000"]);
     story.fetch(FAR, BYSTANDER, 1.0);

@@ -291,11 +291,20 @@ impl Schedule {
         let mut doubt_us = TRANSIT_US + (to_us - from_us).max(0) / 250;
         let mut catching_up = false;
         for fault in self.faults.iter().filter(|fault| fault.overlaps(from_us - CATCH_UP_US, to_us)) {
+            // A wait that the purge had no part in counts only if the intake may have sent no newer reading.
+            let is_last_word = || {
+                self.standing[..intakes].iter().any(|it| it.worst(fault.start_us, to_us) == Standing::Absent)
+            };
             match fault.fault.kind {
                 FaultKind::Link(LinkFault::Delay { ms, jitter_ms, .. }) => {
-                    doubt_us += ms_to_us(DELAYED_HOPS * (ms + jitter_ms));
+                    let delay_us = ms_to_us(DELAYED_HOPS * (ms + jitter_ms));
+                    doubt_us +=
+                        if fault.end_us + delay_us > from_us || is_last_word() { delay_us } else { 0 };
                 }
-                FaultKind::Node { action: NodeFault::Pause, .. } => doubt_us += fault.end_us - fault.start_us,
+                FaultKind::Node { action: NodeFault::Pause, .. } => {
+                    let since_us = if is_last_word() { fault.start_us } else { fault.start_us.max(from_us) };
+                    doubt_us += (fault.end_us - since_us).max(0);
+                }
                 // A clock adds to the doubt only at its own node, or for its own intake's purges.
                 FaultKind::Node { action: NodeFault::ClockStep { .. }, .. } => continue,
                 FaultKind::Node { action: NodeFault::ClockRate { ppm }, .. } if !clocks::is_wild(ppm) => {
