@@ -248,6 +248,12 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
             false,
         ),
         (
+            "a disk that was full breaks no wait",
+            3,
+            vec![stop("kill", "frankfurt", 10, 1), away(25), stop("disk_full", "frankfurt", 15, 5)],
+            true,
+        ),
+        (
             "full disks found nothing",
             3,
             vec![away(40), stop("disk_full", "frankfurt", 10, 40), stop("disk_full", "washington", 10, 40)],

@@ -40,16 +40,15 @@ impl<'a> Wait<'a> {
             left_us -= (stretch.end - stretch.start) as f64 * rate;
             (left_us <= 0.0).then_some(due_us as Micros)
         })?;
-        let is_full = |it: &&ScheduledFault| {
-            it.action() == Some(NodeFault::DiskFull) && it.overlaps(span_us.start, span_us.start)
-        };
+        let is_full = |it: &&ScheduledFault| it.fills_disk() && it.overlaps(span_us.start, span_us.start);
         (!self.faults.iter().any(is_full)).then(|| due_us.max(span_us.start)..span_us.end)
     }
 
     /// A new process waits afresh, and a clock that stands still shows no break.
     fn may_overlook(&self, break_us: Range<Micros>) -> bool {
-        let restarts =
-            |it: &&ScheduledFault| it.restarts() && (break_us.start..=break_us.end).contains(&it.end_us);
+        let restarts = |it: &&ScheduledFault| {
+            it.restarts() && !it.fills_disk() && (break_us.start..=break_us.end).contains(&it.end_us)
+        };
         let pauses = self.faults.iter().filter(|it| it.action() == Some(NodeFault::Pause));
         let asleep_us: Micros = pauses
             .map(|it| self.rates.elapsed(it.start_us.max(break_us.start)..it.end_us.min(break_us.end)))

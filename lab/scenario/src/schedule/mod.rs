@@ -98,6 +98,11 @@ impl ScheduledFault {
         matches!(self.fault.kind, FaultKind::Link(LinkFault::Partition { .. }))
     }
 
+    /// Its process goes on, though it counts as an outage.
+    fn fills_disk(&self) -> bool {
+        self.action() == Some(NodeFault::DiskFull)
+    }
+
     fn slows_clock_wildly(&self) -> bool {
         matches!(self.action(), Some(NodeFault::ClockRate { ppm }) if ppm < 0.0 && clocks::is_wild(ppm))
     }
@@ -278,9 +283,7 @@ impl Schedule {
 
     /// Whether every intake's disk is full at some time in this span, and so may drop what was saved in it.
     pub(crate) fn fills_every_disk(&self, span: &Range<Micros>) -> bool {
-        let fills = |it: &ScheduledFault| {
-            it.action() == Some(NodeFault::DiskFull) && it.overlaps(span.start, span.end)
-        };
+        let fills = |it: &ScheduledFault| it.fills_disk() && it.overlaps(span.start, span.end);
         (0..self.isolation.len()).all(|intake| self.outages(intake).any(fills))
     }
 
