@@ -565,6 +565,20 @@ fn an_intake_without_a_majority_must_answer_unless_it_is_paused() {
 }
 
 #[test]
+fn an_intake_that_hears_a_majority_in_turns_may_take_its_time_to_refuse() {
+    let away = |city, at_s| format!("fault='pause', where='{city}-intake', at_ms={at_s}000, for_ms=10000");
+    let faults = [away("chicago", 10), away("frankfurt", 10), away("frankfurt", 20), away("london", 19)];
+    let (cities, settings) =
+        (["washington", "chicago", "frankfurt", "london"], "seconds = 100\nload = [{purges_per_s = 1}]");
+    for (sent_s, violations) in [(19.5, 0), (23.1, 1)] {
+        let mut story = Story::with_intakes(&cities, settings, &faults.each_ref().map(String::as_str));
+        story.purge(INTAKE, 14.0).outcome = Outcome::Refused;
+        story.purge(INTAKE, sent_s).outcome = Outcome::TimedOut;
+        assert_eq!(story.verdict("refuses").1, violations, "{sent_s}");
+    }
+}
+
+#[test]
 fn a_receipt_takes_no_longer_than_the_default_bound_at_a_connected_intake() {
     for (intake, done_s, violations) in
         [(INTAKE, 30.04, 0), (INTAKE, 30.06, 1), ("frankfurt-intake", 51.0, 0)]

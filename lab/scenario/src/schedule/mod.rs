@@ -191,8 +191,15 @@ impl Schedule {
         })
     }
 
+    /// If partitions or intakes come and go, it may hear a majority in turns, so that does not count.
     pub(crate) fn lacks_majority_throughout(&self, intake: usize, span: &Range<Micros>) -> bool {
+        let changes_sides = |fault: &ScheduledFault| {
+            let halts_intake =
+                !fault.halt_us().is_empty() && fault.affected.iter().any(|&node| node < self.isolation.len());
+            (fault.is_partition() || halts_intake) && span.contains(&fault.end_us)
+        };
         self.outnumbered[intake].absences().any(|it| it.start <= span.start && span.end <= it.end)
+            && !self.faults.iter().any(changes_sides)
     }
 
     pub(crate) fn is_split(&self, from_us: Micros, to_us: Micros) -> bool {
