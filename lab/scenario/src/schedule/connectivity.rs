@@ -105,6 +105,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let rates = rates(nodes, faults);
     let mut waits: Vec<_> = (0..intakes).map(|intake| Wait::new(intake, &rates[intake], faults)).collect();
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
+    let mut is_stranger = vec![false; intakes];
     let mut changes: BTreeSet<Micros> = faults
         .iter()
         .flat_map(|fault| {
@@ -142,13 +143,16 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         }
         let recovered: Vec<bool> =
             recovery.iter().map(|state| matches!(*state, Recovery::DoneAt(at) if at <= now)).collect();
-        // A replacement has another address than the configured one, and founds no era.
-        let is_at_home = |intake: usize| {
-            let replaces = |fault: &ScheduledFault| fault.action() == Some(NodeFault::Replace);
-            !faults
-                .iter()
-                .any(|fault| replaces(fault) && fault.start_us <= now && fault.victims.contains(&intake))
-        };
+        // A replacement has another address than the configured one, and founds no era until it has once recovered.
+        for intake in 0..intakes {
+            let replaces = |fault: &ScheduledFault| {
+                fault.action() == Some(NodeFault::Replace)
+                    && fault.start_us == now
+                    && fault.victims.contains(&intake)
+            };
+            is_stranger[intake] = faults.iter().any(replaces) || is_stranger[intake] && !recovered[intake];
+        }
+        let is_at_home = |intake: usize| !is_stranger[intake];
         let has_majority = |side| count(side, &|intake| recovered[intake]) >= majority;
         for intake in (0..intakes).filter(|&intake| !recovered[intake]) {
             let side = sides[intake];
