@@ -8,7 +8,6 @@ mod census;
 mod clocks;
 mod findings;
 mod incidents;
-mod joining;
 mod lags;
 mod machine;
 mod operators;
@@ -157,15 +156,10 @@ async fn take_part(
     let gauges = Arc::new(Gauges::open(&fleet.blueprint.map_path())?);
     stage.clocks.steer(Arc::clone(&gauges));
     // The first edge to join becomes its city's head, and the placement has left room for that one.
-    let is_first = |node| placement::is_first_of_its_kind(&plan.world, node);
-    fleet.start(is_first).await?;
-    team.barrier().await?;
-    if args.parts.is_empty() {
-        fleet.start(|node| !is_first(node)).await?;
-    } else {
-        joining::start_members(fleet).await?;
+    for first_wave in [true, false] {
+        fleet.start(|node| placement::is_first_of_its_kind(&plan.world, node) == first_wave).await?;
+        team.barrier().await?;
     }
-    team.barrier().await?;
     let operators = (number == 0).then(|| Operators {
         stage: Arc::clone(&stage),
         fleet: Arc::clone(fleet),
