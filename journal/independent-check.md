@@ -299,3 +299,86 @@ No safety check failed on 820,657 reads, the three upgrades included. 95 results
 | `receipt-time` | **Late:** 2 of 246 under a bound of 2 s. One took 3.002 s where 3 are allowed, and one 5.9 s, sent 4 s after every intake had restarted. |
 | `fast` | Passed: 12 of 10,000 were late at 150 ms and none at 1 s. But 3,946 and 5,051 got more time, by a slower floor or a late read. |
 | The rest | Passed. Catch-up took at most 1.6 s, and a bare majority served within 22 s. `copies-kept` had only 20 reads, since this run has no agents. |
+
+## Narrowing the excuses, and auditing `fast`
+
+The promises were listed afresh from the goals, the README and the guarantees, and compared with both checkers. The protocol's source was not read to decide what is right.
+
+### Gaps that were closed
+
+| Promise | Now | First result |
+|---|---|---|
+| The majority's side of a split acknowledges within 1 s | `accepts-in-split`, in both checkers. It is a check of its own, so `accepts` stays comparable with its goal. | Missed in 3 of 920 `chaos` seeds |
+| An intake without a majority says 503 | `refuses`, in both. Only the outside one sees a request that is held as the split begins, since the lab's publishers give up after 2 s. | The slowest real 503 took 2.33 s |
+| Serving through six other cities | A simulated chain of seven. The outside check's world has too few cities. | Passed. A chain in Europe missed `fast`. |
+| A receipt within the default bound | `receipt-time`, in both | Missed in 23 of 920 seeds. A grantor whose clock is slewed 8% slow takes 10.5 s, and one seed took 19.4 s. |
+| Commands given at once are in force within 1 s | `in-force`, from outside | 0 of 1,078 late |
+
+No sweep judges that a graceful stop delays no receipt, or the history. Only the outside check does. During any split, the lab's `in-force` still counts from the acknowledgement.
+
+### Excuses that were narrowed
+
+Each has a test on either side of its edge.
+
+| Was | Excused | Now |
+|---|---|---|
+| b413ad1 | A lone racing intake, if each server had poor links at some moment | All servers are halted, cut off or losing over 40% at once, for 4 s of its clock (0b3dd2c) |
+| 724d438, 004965e, ce828fb | Any break under 3 s that ended with a pause, a restart within the wait, and time that the founder's clock did not show | The wait is on the founder's clock and starts again with its process. A pause hides only its own part of a break (9e71dab). |
+| 12dccb5, bfc283f | Every absence after the first possible era | Until the founder, and then the server, have been back for 30 s (9e71dab) |
+| d32ec91 | A disk that was ever full, and a thin link anywhere at any time | Only while that server was behind and held the copy (417c346) |
+| 5100941 | Any node's lost time, also before the purge | Only while the purge is late, at a node with routes from the intake and to the server (8886561) |
+| 307489b | A thin link's whole spell, and a fetch in flight at any heal | From the purge until it has come through, and only for over 3,072 frames (eb55c32) |
+| 2c6378a | Any 1,024 frames that a restarted agent named | Only frames from before a scheduled stop (de25172) |
+| From the start | Any pause or delay in the 30 s before a purge; any slow disk, for `accepts` | Only if an intake has been absent since; only if every majority has one |
+
+**The lone intake was measured.** With its clock at 4 and 31 times the true rate and one city cut off, silences of up to 4.8 s on that clock never ended a receipt early, and 5.2 s did.
+Loss of 10 to 70% never did, and 90% did. So "over 10% loss" was never needed. At 31 times, a sudden delay of 250 ms or a spell of loss makes such a silence too. The check does not excuse those.
+
+### What physics excuses from `fast`
+
+The old rule took the worst path in the 150 ms after a purge's arrival. It erred both ways. It excused purges that had landed before a fault began. It demanded those that a fault caught later
+on a long way, and those that spells of loss held up on every path. Now each late purge near a change is followed as a flood (b5f76aa).
+
+The variants were judged on the same 500 runs:
+
+| Variant | Seeds that miss | Verdict |
+|---|---|---|
+| The old rule | 40 | |
+| The flood, with faults striking only at the sender | 43 | Lost. The three new misses were purges on a link as its fault began. The lab's links let those through, but real ones do not. |
+| Also no excuse for an intake that is recovering, leaving or short of a majority | 49 | Taken. It can send, or refuse. A starting intake was holding purges for up to 500 ms. |
+| Also none for slow disks; for fast clocks | 44; 44 | Taken |
+| Also no jitter at all in a path's delay | 50 | Not taken. Enough copies would beat the lab's independent jitter, so half of it is an excuse that physics alone does not give. But a path whose typical datagram is too slow is too slow in the goals' words. |
+
+The guess that many misses were the checker's was wrong: the flood excused none of the 40.
+
+### Arguments
+
+| Argument | Verdict |
+|---|---|
+| A child's hit may leave a fetch at a silent shield | Accepted for `detail=after-error`, if the copy served is another fetch's (573bade) |
+| A real machine's stalls belong in the doubt | Refused. The copy was fetched 4.9 s after its purge, and timers were 0.3 s late. The edge was a shield, so a child had probably fetched the body and the checker had dated it by a later 304 (06271f5). The record was not kept, so that is inferred. |
+| A relay's clock can be the second error while the intake is down | Accepted, since the guarantees name it. Only its gain counts, and only in the outage (05f330b). This can excuse a stale read. |
+| After a long absence an intake needs a round trip to know that a token is good | Refused for `fast`, whose excuses are paths and links. Accepted for `accepts`: it may refuse for that one round trip (994f911). |
+| Recovery may take 60 s with every intake present, if one had drawn an era | Refused. There is nobody to wait for. |
+| 429 for a publisher under 40,000 a second whose requests come in bunches | Not excused |
+
+### Wrong guesses
+
+- `refuses` first demanded an answer within the lab's 2 s from the moment of a split, and failed half of all seeds. The manual gives 3 s to notice, and 2 s to save.
+- A full disk was taken to restart its intake, and so its wait for an era. That raised a false `no-over-purge` in one of 500 seeds.
+
+### What the sweeps found
+
+Two seeds broke a safety check, under the old checker too. In 400 a purge that reached a frozen intake was dated 793 ms early. In 1416 one relay's stopped clock, while the only intake was down, left a stale copy for good.
+
+### The run from outside
+
+`--full --released`, once, on a release build of 994f911 with seed 11193, at a load average of 80 to 190. No safety check failed on 624,574 reads, the three upgrades included.
+
+| Late | Cause |
+|---|---|
+| `open-loop`, 10,948 of 19,518 | The busy machine |
+| `accepts` 134 of 3,292, and `accepts-in-split` 805 of 4,912 | All but one were in the lane with the flood. After each stall the harness sent its requests in a bunch, and 914 of 4,000 got 429. |
+| `refuses`, 3 of 818 | The check's fault: waits for a receipt whose intake was killed later (c71b440) |
+
+`bounded-cost` passed this time, also in the lane that loses segments.
