@@ -112,6 +112,15 @@ fn a_purge_on_a_long_way_is_excused_if_its_last_link_fails_first() {
 }
 
 #[test]
+fn a_purge_that_a_brief_cut_catches_is_excused_like_one_that_arrives_in_it() {
+    for (at_ms, misses) in [(1000, 0), (1010, 0), (1060, 1)] {
+        let cut = format!("fault='partition', sides=[['{INTAKE}'], ['rest']], at_ms={at_ms}, for_ms=500");
+        let far = format!("fault='partition', sides=[['{INTAKE}'], ['na', 'sa', 'as', 'oc', 'af']]");
+        assert_eq!(speed_of(FAR, 1100.0, &[&cut, &far]), misses, "{at_ms}");
+    }
+}
+
+#[test]
 fn a_spell_of_loss_excuses_only_while_it_closes_every_path() {
     // The first of these worlds is cut down to one link.
     let loss = "fault='loss', where='all', percent=10, burst_ms=300";

@@ -73,25 +73,25 @@ impl Paths {
         self.stages_in(span_us).enumerate().all(|(index, stage)| index == 0 && !stage.conditions.has_spells)
     }
 
-    /// How long a purge takes to reach each group if, throughout a span, every node that has it sends it
-    /// to every other all the time. Nothing can be faster. A fault also strikes what is on a link as it begins.
+    /// How long a purge takes to reach each group if every node that gets it sends it to every other, again and
+    /// again through any spell of loss. A fault also strikes what is on a link as it begins.
     pub fn flood_ms(&self, intake: usize, span_us: Range<Micros>) -> Vec<f64> {
         self.shortest_paths(intake, |from, to, so_far_ms| {
             let held_us = span_us.start.saturating_add(ms_to_us(so_far_ms));
-            let by_stage = self.stages_in(held_us..span_us.end).filter_map(|stage| {
-                let link_ms = |stage| self.link_ms(stage, intake, from, to);
-                let least_ms =
-                    stage.sends(intake, from).then(|| link_ms(stage)).filter(|ms| ms.is_finite())?;
+            let link_ms = |stage| self.link_ms(stage, intake, from, to);
+            // Like the floors, it counts on no fault's ending.
+            let mut open = self
+                .stages_in(held_us..span_us.end)
+                .take_while(|stage| stage.sends(intake, from) && link_ms(stage).is_finite());
+            let hop_ms = open.find_map(|stage| {
                 let chances_us = held_us.max(stage.span_us.start)..span_us.end.min(stage.span_us.end);
-                let is_open = |&at_us: &Micros| !self.is_in_spell(stage, from, to, at_us);
-                let sent_us = chances_us.step_by(MILLISECOND as usize).find(is_open)?;
-                let crossed = self.stages_in(sent_us..sent_us + ms_to_us(least_ms));
-                Some(
-                    (sent_us - held_us) as f64 / MILLISECOND as f64
-                        + crossed.map(link_ms).fold(least_ms, f64::max),
-                )
+                let is_clear = |&at_us: &Micros| !self.is_in_spell(stage, from, to, at_us);
+                let sent_us = chances_us.step_by(MILLISECOND as usize).find(is_clear)?;
+                let crossed = self.stages_in(sent_us..sent_us + ms_to_us(link_ms(stage)));
+                let waited_ms = (sent_us - held_us) as f64 / MILLISECOND as f64;
+                Some(waited_ms + crossed.map(link_ms).fold(link_ms(stage), f64::max))
             });
-            by_stage.fold(f64::INFINITY, f64::min)
+            hop_ms.unwrap_or(f64::INFINITY)
         })
     }
 
