@@ -15,7 +15,6 @@ use crate::table::{
     Offers, Registers, Replica, StoredTable, TableContent, TablePiece, TableRefusal, TableRequest, Voter,
     Voting,
 };
-use crate::timing::TABLE_LONGEST_ROUND_TRIP;
 use crate::wire::{Body, Report};
 
 pub(super) struct TableDuties {
@@ -113,8 +112,7 @@ impl TableDuties {
         let lacks_content = self.voter.hear(now, &report.table, &mut node.table);
         let echo = report.echo.filter(|echo| echo.incarnation == node.cx.incarnation());
         if let Some(echo) = echo.filter(|_| lacks_content) {
-            let source =
-                Source { address: from, round_trip: (now - echo.sent).min(TABLE_LONGEST_ROUND_TRIP) };
+            let source = Source { address: from, round_trip: now - echo.sent };
             node.table.follow(now, source, report.table.committed.version);
         }
         self.wake();
@@ -136,21 +134,14 @@ impl TableDuties {
         &self,
         now: Time,
         (from, request): (SocketAddr, &TableRequest),
-        overlay: &Overlay,
+        (replication, overlay): (&Replication, &Overlay),
         node: &mut Node,
         network: &mut impl Network,
     ) {
         let Some(index) = overlay.other_intake_at(from) else { return };
         for (piece, bytes) in node.table.answer(now, (from, request), self.voter.proposal()) {
             node.cx.counters.table_bytes_sent += bytes.len() as u64;
-            send_to_intake(
-                now,
-                overlay,
-                index,
-                (&Body::TablePiece(piece), &bytes),
-                &mut node.cx.outbox,
-                network,
-            );
+            replication.send(now, overlay, index, (&Body::TablePiece(piece), &bytes), &mut node.cx, network);
         }
     }
 
@@ -202,7 +193,7 @@ impl TableDuties {
             && let Some(index) = overlay.other_intake_at(to)
         {
             let body = Body::TableRequest(Box::new(request));
-            send_to_intake(now, overlay, index, (&body, &[]), &mut node.cx.outbox, host);
+            replication.send(now, overlay, index, (&body, &[]), &mut node.cx, host);
         }
         due
     }

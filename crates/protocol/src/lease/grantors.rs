@@ -27,6 +27,8 @@ struct Former {
 #[derive(Default)]
 pub(crate) struct Grantors {
     present: Option<SocketAddr>,
+    /// When it was chosen, until it has answered an ask from since then.
+    unanswered_since: Option<Time>,
     former: Vec<Former>,
     next_report: Time,
     /// It grants nothing. But its answers show its clock, so its first grant can be dated as soon as it is needed.
@@ -58,6 +60,7 @@ impl Grantors {
         self.spare = spare;
         if self.present != grantor {
             events.emit(now, Event::GrantorChanged { grantor });
+            self.unanswered_since = Some(now);
             if let Some(address) = std::mem::replace(&mut self.present, grantor) {
                 self.former.insert(
                     0,
@@ -69,9 +72,11 @@ impl Grantors {
         self.former.retain(|former| former.kept_until > now && Some(former.address) != grantor);
     }
 
-    /// Releases the former grantors, if `release_all_but` the present one succeeds.
+    /// Releases the former grantors, if `release_all_but` the present one succeeds. That voids the grants that are
+    /// on their way, so an edge that changed grantor more often than a round trip would never get one.
     pub fn release(&mut self, now: Time, release_all_but: impl FnOnce(SocketAddr) -> bool) {
-        if self.former.iter().any(|former| former.released_at.is_none())
+        if self.unanswered_since.is_none()
+            && self.former.iter().any(|former| former.released_at.is_none())
             && self.present.is_some_and(release_all_but)
         {
             self.former.iter_mut().for_each(|former| former.released_at = Some(now));
@@ -83,6 +88,7 @@ impl Grantors {
     }
 
     pub fn hear_answer(&mut self, from: SocketAddr, asked: Time) {
+        self.unanswered_since.take_if(|&mut since| self.present == Some(from) && asked >= since);
         self.former.retain(|former| former.address != from || former.released_at.is_none_or(|at| asked < at));
     }
 

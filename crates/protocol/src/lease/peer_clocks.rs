@@ -53,6 +53,11 @@ impl Peer {
         Some(self.samples[earlier.checked_sub(1)?].asked)
     }
 
+    /// A local time from which this clock showed `wait`, in a reading that was heard before `until`.
+    fn witnesses(&self, wait: Duration, until: Time) -> Option<Time> {
+        self.asked_before(self.samples.iter().rfind(|sample| sample.heard < until)?.reading - wait)
+    }
+
     fn remember(&mut self, sample: Sample) {
         let newest = self.newest();
         if sample.asked - newest.asked >= PEER_CLOCK_RESOLUTION && sample.reading > newest.reading {
@@ -99,7 +104,7 @@ impl Peer {
 /// The clocks of the peers that grant this node confirmations: an edge's grantors, or the other intakes.
 pub(crate) struct PeerClocks {
     peers: Vec<Peer>,
-    /// The only intake of a network asks heads, and must trust its own clock when none answers.
+    /// The only intake of a network asks heads, and must trust its own clock when none answers, unless they saw it race.
     is_alone: bool,
 }
 
@@ -145,12 +150,20 @@ impl PeerClocks {
     /// Local times before the one returned lie at least `wait` back, on this node's clock and on a peer's
     /// too. So one clock that runs fast cannot end a wait early. `wait` is at most [`STALENESS_BOUND`].
     pub fn horizon(&self, now: Time, wait: Duration) -> Time {
-        let witnessed = self.peers.iter().filter_map(|peer| peer.asked_before(peer.newest().reading - wait));
+        let by_any = |wait, until| self.peers.iter().filter_map(|peer| peer.witnesses(wait, until)).max();
+        // A peer that has not been heard for so long takes the wait over from one that was heard before it.
+        let witnessed = self.peers.iter().filter_map(|peer| {
+            let (first, newest) = (peer.samples[0], peer.newest());
+            let rest = || by_any(wait.saturating_sub(newest.reading - first.reading), first.asked);
+            peer.witnesses(wait, Time::NEVER).or_else(rest)
+        });
         let spans_wait =
             |peer: &Peer| now - peer.samples[0].asked > wait && now - peer.newest().heard < wait / 2;
         let has_witness = self.peers.iter().any(spans_wait);
-        let witnessed =
-            if self.is_alone && !has_witness { now } else { witnessed.max().unwrap_or(Time::ZERO) };
+        let last_heard = self.peers.iter().map(|peer| peer.newest().heard).max();
+        let is_trusted =
+            self.is_alone && !has_witness && !last_heard.is_some_and(|heard| self.is_racing(heard));
+        let witnessed = if is_trusted { now } else { witnessed.max().unwrap_or(Time::ZERO) };
         witnessed.min(now - wait)
     }
 
@@ -229,6 +242,19 @@ mod tests {
         assert_eq!(exchange(100, 1000).0.horizon(at(120_040), WAIT), at(111_040));
         assert_eq!(PeerClocks::new(false).horizon(at(120_040), WAIT), Time::ZERO);
         assert_eq!(PeerClocks::new(true).horizon(at(120_040), WAIT), at(111_040));
+    }
+
+    #[test]
+    fn two_peers_show_a_wait_between_them_but_no_time_counts_twice() {
+        for (second_from_s, horizon) in [(6, at(101_000)), (3, Time::ZERO)] {
+            let mut clocks = PeerClocks::new(false);
+            for (incarnation, from_s) in [(1, 0), (2, second_from_s)] {
+                for millis in (from_s..=from_s + 5).map(|seconds| 100_000 + 1000 * seconds) {
+                    hear(&mut clocks, millis, Nonce { incarnation, sent: at(millis) });
+                }
+            }
+            assert_eq!(clocks.horizon(at(200_000), WAIT - Duration::from_millis(1)), horizon);
+        }
     }
 
     #[test]

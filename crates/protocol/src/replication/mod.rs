@@ -33,7 +33,7 @@ use crate::span::SpanSet;
 use crate::status::IntakeState;
 use crate::streams::Streams;
 use crate::table::Registers;
-use crate::timing::{FROZEN_AFTER, PENDING_TIMEOUT};
+use crate::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
 use crate::wire::StreamTime;
 use backfill::Backfill;
 use claimer::Claimer;
@@ -61,10 +61,12 @@ pub(crate) struct Replication {
     /// kept from the last count of votes.
     saved: Position,
     has_majority: bool,
-    /// When votes were last counted, if they then showed a majority.
-    majority_seen: Option<Time>,
-    /// A process that wakes from a freeze takes its majority for granted, until peers have had time to answer.
+    /// When votes were last counted, if a majority was then heard.
+    majority_heard: Option<Time>,
+    /// After a split or a freeze it takes its majority for granted, until peers have had time to answer.
     silence_excused_until: Time,
+    /// Until it has first accepted purges, another intake will be quicker than a wait, if there is one.
+    holds_requests: bool,
     is_disk_full: bool,
     announced_state: Option<IntakeState>,
 }
@@ -87,8 +89,9 @@ impl Replication {
             backfill: Backfill::new(intakes),
             saved: Position(0),
             has_majority: false,
-            majority_seen: None,
+            majority_heard: None,
             silence_excused_until: Time::ZERO,
+            holds_requests: intakes == 1,
             is_disk_full: false,
             announced_state: None,
         }
@@ -155,6 +158,7 @@ impl Replication {
 
     pub fn announce(&mut self, now: Time, events: &mut Events) {
         let state = self.state();
+        self.holds_requests |= state == IntakeState::Accepting;
         if self.announced_state.replace(state) != Some(state) {
             events.emit(now, Event::IntakeStateChanged { state });
         }
@@ -175,9 +179,13 @@ impl Replication {
         }
     }
 
-    /// Whether waiting would change nothing for a request.
+    /// Whether a request would gain nothing by waiting.
     fn is_decided(&self) -> bool {
-        matches!(self.state(), IntakeState::Accepting | IntakeState::Replaced | IntakeState::DiskFailed)
+        !self.holds_requests
+            || matches!(
+                self.state(),
+                IntakeState::Accepting | IntakeState::Replaced | IntakeState::DiskFailed
+            )
     }
 
     fn take(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
@@ -225,10 +233,11 @@ impl Replication {
         self.framer.iter_mut().flat_map(Framer::take_sealed)
     }
 
-    /// Acknowledges what is saved, and refuses what has waited too long.
+    /// Acknowledges what is saved, and refuses what has waited too long. That is sooner without a majority.
     pub fn settle(&mut self, now: Time, host: &mut impl IntakeHost) {
         if let Some(framer) = &mut self.framer {
-            framer.settle(now, self.saved, host);
+            let impatience = if self.has_majority { Duration::ZERO } else { SAVE_TIMEOUT - PENDING_TIMEOUT };
+            framer.settle(now + impatience, self.saved, host);
         }
     }
 
@@ -284,11 +293,12 @@ impl Replication {
 
     fn count_votes(&mut self, now: Time) {
         self.saved = self.quorum.saved()[usize::from(self.index)];
-        if self.majority_seen.is_some_and(|seen| now - seen > FROZEN_AFTER) {
+        let is_heard = self.quorum.hears_majority(now);
+        if self.majority_heard.map_or(is_heard, |counted| now - counted > FROZEN_AFTER) {
             self.silence_excused_until = now + PENDING_TIMEOUT;
         }
-        self.majority_seen = self.quorum.has_majority(now).then_some(now);
-        self.has_majority = self.majority_seen.is_some() || now < self.silence_excused_until;
+        self.majority_heard = is_heard.then_some(now);
+        self.has_majority = now < self.silence_excused_until || self.quorum.has_majority(now);
     }
 
     /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.

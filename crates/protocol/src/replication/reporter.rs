@@ -3,12 +3,13 @@ use std::net::SocketAddr;
 use larkspur_types::Time;
 
 use crate::position::{PerIntake, Positions};
-use crate::timing::{REPORT_INTERVAL, VOTE_SPACING, nearest_beat};
+use crate::timing::{INTAKE_UNHEARD_AFTER, REPORT_INTERVAL, VOTE_SPACING, nearest_beat};
 
 #[derive(Default)]
 struct Link {
     last_sent: Time,
     has_news: bool,
+    detour_until: Time,
     /// A process that speaks for this index without holding it, and needs a report to learn whether it may claim it.
     stranger: Option<SocketAddr>,
 }
@@ -40,6 +41,14 @@ impl Reporter {
 
     pub fn notice_stranger(&mut self, index: u8, address: SocketAddr) {
         self.links[usize::from(index)].stranger = Some(address);
+    }
+
+    pub fn notice_overdue(&mut self, now: Time, index: u8) {
+        self.links[usize::from(index)].detour_until = now + INTAKE_UNHEARD_AFTER;
+    }
+
+    pub fn needs_detour(&self, now: Time, index: u8) -> bool {
+        now < self.links[usize::from(index)].detour_until
     }
 
     fn others(&self) -> impl Iterator<Item = (u8, &Link)> {

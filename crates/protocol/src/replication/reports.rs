@@ -14,7 +14,7 @@ use crate::multicast::{Overlay, send_to_intake};
 use crate::position::Progress;
 use crate::status::PeerStatus;
 use crate::streams::Streams;
-use crate::timing::INDEX_FREE_AFTER;
+use crate::timing::{INDEX_FREE_AFTER, INTAKE_OVERDUE_AFTER};
 use crate::wire::{Body, Report};
 
 impl Replication {
@@ -73,11 +73,47 @@ impl Replication {
                 settled: settled.clone(),
                 circle,
             }));
-            send_to_intake(now, overlay, index, (&report, &[]), &mut cx.outbox, network);
+            if self.is_overdue(now, index, overlay) {
+                self.reporter.notice_overdue(now, index);
+            }
+            self.send(now, overlay, index, (&report, &[]), cx, network);
             if let Some(stranger) = stranger {
                 cx.outbox.send(stranger, &report, network);
             }
         }
+    }
+
+    /// Sends to another intake, and by a detour too if it has lately been overdue.
+    pub fn send(
+        &self,
+        now: Time,
+        overlay: &Overlay,
+        index: u8,
+        (body, tail): (&Body, &[u8]),
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        send_to_intake(now, overlay, index, (body, tail), &mut cx.outbox, network);
+        // Near cities are often behind the same cut, so each message tries another.
+        let relays = self.reporter.needs_detour(now, index).then(|| overlay.list(now, &mut cx.rng));
+        if let Some(relay) = relays.and_then(|relays| cx.rng.choice(relays)) {
+            let message = cx.outbox.encode(body, tail).to_vec();
+            cx.outbox.send_with_tail(
+                relay,
+                &Body::Forward { intake: index, hops_left: 0 },
+                &message,
+                network,
+            );
+        }
+    }
+
+    /// The overlay takes a second to give up on a path that has been cut, which is most of the shortest lease.
+    fn is_overdue(&self, now: Time, index: u8, overlay: &Overlay) -> bool {
+        let direct = overlay.source(now, overlay.intake_address(index));
+        let echo = self.quorum.latest(index).and_then(|(report, _)| report.echo);
+        direct
+            .zip(echo)
+            .is_some_and(|(direct, echo)| now - echo.sent > direct.round_trip + INTAKE_OVERDUE_AFTER)
     }
 
     /// Every intake, this one included, in configured order.

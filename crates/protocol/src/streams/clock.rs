@@ -44,9 +44,11 @@ pub(crate) struct StreamClock {
     is_discounted: bool,
     /// Local time minus the stream's, as of that reading. Delay on the way makes it greater, which is safe.
     offset_us: i64,
-    /// The offset before it last rose sharply, until readings have gone on for a while after that.
+    /// The offset before it last rose sharply after a silence, until readings have gone on for a while after that.
     steady_us: Option<i64>,
     rose: Time,
+    /// When any reading was last heard, new or not.
+    observed: Time,
     intervals: VecDeque<Interval>,
     /// On a restarted intake, until the stream's next epoch.
     restart: Option<Restart>,
@@ -78,6 +80,7 @@ impl StreamClock {
             offset_us: UNKNOWN_OFFSET_US,
             steady_us: None,
             rose: now,
+            observed: now,
             intervals,
             restart,
         }
@@ -105,6 +108,7 @@ impl StreamClock {
             restart.nearest_us = views.min_by_key(|view_us| view_us.abs_diff(restart.stored_us));
         }
         let (before_us, reported_us) = (self.offset_us, offset_us(now, time.estimate_us()));
+        let silence = now - std::mem::replace(&mut self.observed, now);
         let is_repeat = time.reading == self.newest.reading;
         if let Some(steady_us) = self.steady_us.take_if(|&mut it| is_repeat && agrees(reported_us, it)) {
             // The rise was only the time that the reading had waited in this node's queue.
@@ -123,7 +127,10 @@ impl StreamClock {
         (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
         let offset_us = before_us.max(self.offset_us);
         if reported_us > before_us && !agrees(reported_us, before_us) {
-            (self.steady_us, self.rose) = (Some(before_us), now);
+            // Otherwise the reading cannot have waited for so long, and the stream's clock has truly lost the time.
+            let may_have_waited =
+                reported_us.abs_diff(before_us) <= (silence + DATING_MARGIN).as_micros() as u64;
+            (self.steady_us, self.rose) = (may_have_waited.then_some(before_us), now);
         } else if now - self.rose > DATES_KEPT_FOR {
             self.steady_us = None;
         }
@@ -262,6 +269,25 @@ mod tests {
         clock.observe(at(501 * SECOND_US), StreamTime { reading: stamp(101 * SECOND_US), age_ms: 50_000 });
         clock.observe(heal, StreamTime { reading: stamp(200 * SECOND_US), age_ms: u64::MAX });
         assert_eq!(clock.date(heal, stamp(150 * SECOND_US)), at(550 * SECOND_US) + DATING_MARGIN);
+    }
+
+    #[test]
+    fn nor_does_one_undo_a_freeze_of_the_intake_that_this_node_saw() {
+        let mut clock = listening();
+        // Peers repeat the last reading through a freeze of 2 s, and the node is cut off just after it.
+        for age_ms in (100..2000).step_by(100) {
+            clock.observe(
+                at(500 * SECOND_US + 1000 * age_ms),
+                StreamTime { reading: stamp(100 * SECOND_US), age_ms },
+            );
+        }
+        clock.observe(at(502 * SECOND_US), stamp(100 * SECOND_US + 1).into());
+        let heal = at(522 * SECOND_US);
+        for reading in [stamp(100 * SECOND_US + 1), stamp(101 * SECOND_US)] {
+            let age_ms = 121_500 - reading.micros / 1000;
+            clock.observe(heal, StreamTime { reading, age_ms });
+        }
+        assert!(clock.date(heal, stamp(101 * SECOND_US)) >= at(503 * SECOND_US));
     }
 
     #[test]

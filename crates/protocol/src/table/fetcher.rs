@@ -40,8 +40,10 @@ impl Session {
     }
 
     fn retry(&self) -> Duration {
-        // An answer that lay in a frozen process's queue shows a round trip as long as the freeze.
-        self.window.round_trip().min(LONGEST_BACKED_OFF_ROUND_TRIP) * 5 / 4 + TABLE_LEAST_RETRY
+        // The first word after a split or a freeze shows a round trip as long as that, and later ones correct it.
+        let round_trip =
+            if self.has_answered { self.window.round_trip() } else { self.lead.source.round_trip };
+        round_trip.min(LONGEST_BACKED_OFF_ROUND_TRIP) * 5 / 4 + TABLE_LEAST_RETRY
     }
 
     fn gives_up_at(&self) -> Time {
@@ -243,5 +245,8 @@ mod tests {
         fetcher.follow(Time::ZERO, source, 1);
         assert!(fetcher.poll(Time::ZERO, held).0.is_some());
         assert!(fetcher.poll(Time::ZERO + Duration::from_secs(3), held).0.is_some());
+
+        fetcher.follow(Time::ZERO, Source { round_trip: Duration::from_millis(100), ..source }, 1);
+        assert!(fetcher.poll(Time::ZERO + Duration::from_millis(3200), held).0.is_some());
     }
 }

@@ -138,7 +138,8 @@ impl Voter {
         }
         replica.release(saved_version(voting.votes, voting.majority));
 
-        if let Some(round) = self.proposer.take_next_round().filter(|_| voting.is_in_touch) {
+        let must_bid = voting.is_in_touch && !self.registers.is_led_by(voting.index, voting.epoch);
+        if let Some(round) = self.proposer.take_next_round().filter(|_| must_bid) {
             self.registers.bid_in(round, voting.index, voting.epoch);
         }
 

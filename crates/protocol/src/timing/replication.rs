@@ -19,6 +19,8 @@ pub(crate) const MARKS_INTERVAL: Duration = ms(500);
 
 // ---- The ways in which an intake can be silent ----
 
+/// Its reports answer nothing newer than a round trip and this. Reports to it go through another city as well.
+pub(crate) const INTAKE_OVERDUE_AFTER: Duration = ms(150);
 /// No report has come for this long. The peer no longer counts towards the majority that accepting purges needs.
 pub(crate) const INTAKE_UNHEARD_AFTER: Duration = secs(1);
 /// Reports come, but answer nothing newer than this. The peer cannot hear this intake, and counts no more either.

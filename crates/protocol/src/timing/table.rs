@@ -17,8 +17,6 @@ pub(crate) const TABLE_REQUEST_SPACING: Duration = ms(1);
 pub(crate) const TABLE_LEAST_RETRY: Duration = ms(15);
 /// A source that has begun a large parcel gets longer, since the next source may have a different snapshot.
 pub(crate) const TABLE_SOURCE_STALLED_AFTER: Duration = ms(500);
-/// The most that the echo in a report is believed to show of the round trip to its sender.
-pub(crate) const TABLE_LONGEST_ROUND_TRIP: Duration = secs(1);
 pub(crate) const TABLE_READER_GONE_AFTER: Duration = secs(1);
 /// Changes outlive the snapshot that replaces them, since other nodes may still be reading a large one.
 pub(crate) const TABLE_CHANGES_KEPT_FOR: Duration = secs(60);

@@ -242,6 +242,19 @@ fn the_only_intake_checks_its_waits_against_a_head() {
 }
 
 #[test]
+fn once_a_head_has_seen_its_clock_race_the_only_intake_ends_no_wait_alone() {
+    let mut net = Net::new(1);
+    let [edge] = net.add_city("north");
+    net[0].set_clock_rate(5.0);
+    net.run(secs(1));
+    net.isolate(&[edge]);
+    let purge = net.acknowledged_purge(0);
+    net.run_while(secs(8), |net| !net.is_done(purge));
+    net.heal();
+    net.run_until(secs(2), |net| net.is_done(purge));
+}
+
+#[test]
 fn one_intakes_racing_clock_does_not_set_anothers_at_a_restart() {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");

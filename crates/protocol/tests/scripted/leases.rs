@@ -40,6 +40,30 @@ fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
     net.run_while(secs(12), |net| net.is_serving(edge));
 }
 
+#[test]
+fn a_head_that_changes_grantor_more_often_than_a_round_trip_stays_confirmed() {
+    let mut net = Net::new(3);
+    let edge = net.add_edge("north");
+    [200, 220, 400].into_iter().enumerate().for_each(|(intake, it)| net.set_delay(edge, intake, ms(it)));
+    net.run(secs(3));
+    // The two nearer intakes lag by turns.
+    [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(a, b)| net.set_delay(a, b, ms(225)));
+    net.drop_if(|packet| {
+        packet.kind() == kind::REPORT && packet.sent.as_millis() / 130 % 2 == packet.to as u128
+    });
+    net.run_while(secs(20), |net| net.is_serving(edge));
+}
+
+#[test]
+fn intakes_go_round_a_cut_between_them_within_half_a_second() {
+    let mut net = Net::new(2);
+    net.add_city::<1>("north");
+    net.set_delay(0, 1, ms(2));
+    net.run(secs(3));
+    net.cut(0, 1);
+    net.run_while(secs(3), |net| net.status(0).confirmation_age_ms < Some(400));
+}
+
 /// The root also reads one intake's clock five times a second.
 fn asks_to_intakes(net: &mut Net, edge: NodeId) -> [usize; 4] {
     // By then it has ended its subscriptions.

@@ -71,6 +71,40 @@ fn a_request_waits_briefly_for_a_majority_to_return() {
 }
 
 #[test]
+fn it_is_pushed_as_soon_as_a_majority_is_heard_again() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    (1..3).for_each(|intake| [0, edge].into_iter().for_each(|near| net.set_delay(near, intake, ms(100))));
+    net.run(secs(1));
+    net.isolate(&[0, edge]);
+    net.run(secs(4));
+    net.heal();
+    let purge = net.submit(0, 1);
+    net.run_until(ms(150), |net| !net.lacks(edge, purge));
+}
+
+#[test]
+fn it_is_refused_promptly_if_that_majority_turns_out_to_be_deaf() {
+    let mut net = Net::new(3);
+    net.isolate(&[0]);
+    net.run(secs(4));
+    net.heal();
+    net.drop_if(|packet| packet.from == 0);
+    let request = net.submit(0, 1);
+    net.run_until(ms(600), |net| net.outcome(request) == Some(Err(Refusal::NoMajority)));
+}
+
+#[test]
+fn a_starting_intake_holds_requests_only_if_it_is_the_only_one() {
+    for (intakes, outcome) in [(3, Some(Err(Refusal::Recovering))), (1, None)] {
+        let mut net = Net::new(intakes);
+        net.restart(0);
+        let request = net.submit(0, 1);
+        assert_eq!(net.outcome(request), outcome);
+    }
+}
+
+#[test]
 fn every_start_claims_the_next_epoch_even_on_an_old_or_empty_disk() {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");

@@ -58,6 +58,7 @@ struct Sample {
     peer: Incarnation,
     reading: Tick,
     asked: Tick,
+    heard: Tick,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -94,8 +95,19 @@ impl Miniature {
     /// Every lease on a confirmation from before this tick has run out.
     fn horizon(&self, now: Tick) -> Tick {
         let wait = if self.has(Rule::FullWait) { self.term } else { 1 };
-        let is_witnessed =
-            |old: &&Sample| self.samples_of(old.peer).any(|newer| newer.reading >= old.reading + wait);
+        let shown_since = |old: &Sample, until| {
+            let heard = self.samples_of(old.peer).rfind(|newer| newer.heard < until);
+            heard.and_then(|newer| newer.reading.checked_sub(old.reading))
+        };
+        // Another peer may take the wait over.
+        let is_witnessed = |old: &&Sample| {
+            let shows_rest = |first: &Sample| {
+                let second = shown_since(first, Tick::MAX).unwrap_or(0);
+                self.samples_of(first.peer).next() == Some(first)
+                    && shown_since(old, first.asked).is_some_and(|shown| shown + second >= wait)
+            };
+            shown_since(old, Tick::MAX) >= Some(wait) || self.samples.iter().any(shows_rest)
+        };
         let witnessed = match self.is_alone || !self.has(Rule::Witness) {
             true => now,
             false => self.samples.iter().filter(is_witnessed).map(|old| old.asked).max().unwrap_or(0),
@@ -140,10 +152,10 @@ impl Leasing for Miniature {
         }
     }
 
-    fn hear_clock(&mut self, _: Tick, asked: Tick, peer: Name, reading: Tick) {
+    fn hear_clock(&mut self, heard: Tick, asked: Tick, peer: Name, reading: Tick) {
         let peer = peer.incarnation;
         if self.samples_of(peer).all(|known| known.asked < asked && known.reading < reading) {
-            self.samples.push(Sample { peer, reading, asked });
+            self.samples.push(Sample { peer, reading, asked, heard });
             self.samples.sort_unstable();
         }
         let is_old = |old: &&Sample| old.asked + self.term <= asked && old.reading + self.term <= reading;

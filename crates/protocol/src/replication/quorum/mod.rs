@@ -385,6 +385,13 @@ impl Quorum {
             && helpers.count() + 1 >= self.majority()
     }
 
+    /// Whether a majority is heard, even if it has not yet shown that it hears this intake.
+    pub fn hears_majority(&self, now: Time) -> bool {
+        let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
+        latest.filter(|(report, heard)| report.recovered && now - *heard < INTAKE_UNHEARD_AFTER).count() + 1
+            >= self.majority()
+    }
+
     pub fn has_majority(&self, now: Time) -> bool {
         self.in_touch(now).filter(|report| report.recovered).count() + 1 >= self.majority()
     }
