@@ -44,9 +44,7 @@ The wait of 20 s is not for safety. It only gives the missing intakes a chance t
 
 ## What is impossible
 
-**Two machines with one index.** Take intakes A, B and C, and a new empty machine for A that can reach only C. Either the old A and B are dead, or they run on behind a split. The new A and C see the same in both cases.
-If they go on, then in the second case the old A and B acknowledge purges that C's edges never hear of, and both sides are confirmed. So no rule is both safe and live there.
-Addresses tell the cases apart, since only one machine answers at the configured one. An index that was claimed from another address founds nothing, and that is kept on disk for when the old machine comes back.
+**Two machines with one index.** A bare majority cannot go on with a replacement that has never recovered, unless its address is configured. [claims-and-homes.md](claims-and-homes.md) has the proof, and the rule for one that has.
 What remains assumed is that the old machine is off before its successor's address is configured, and that it is off if a disk that noted the move is lost.
 
 **Old copies on most disks, with everyone present.** That looks exactly like a power cut to all, which must cost no cache. So a recovery from everyone still assumes a minority of bad disks.

@@ -28,7 +28,7 @@ sixth of that apart, and on a LAN not spaced at all. A fixed ration would have s
 to 495 a second, the log's writer from 6% of all samples to 2%, and an acknowledgement is 7 ms later. That left the commit's second sync too cheap to be worth a new format.
 
 **What that uncovered.** Moving reports by 3 ms failed two scripted tests. A second process could claim an epoch before it heard that its index was held, and two twins
-waited for the same report, which outlasted their random waits. Strangers are now answered at once, and the random wait comes last. Under loss the first race remains.
+waited for the same report, which outlasted their random waits. A claim now [waits for the peers' word](claims-and-homes.md).
 
 ## Step 3: which datagrams buy most time
 

@@ -1,4 +1,4 @@
-//! Runs the protocol's own `quorum.rs` beside the model, and panics if they ever decide differently.
+//! Runs the protocol's own quorum beside the model, and panics if they ever decide differently.
 
 use larkspur_types::Time;
 

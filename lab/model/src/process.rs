@@ -1,4 +1,4 @@
-//! One intake process: the protocol's `quorum.rs`, with small numbers and without clocks.
+//! One intake process: the protocol's quorum, with small numbers and without clocks.
 //!
 //! A moment is represented by the frames that had been acknowledged by then. That set only grows, so
 //! it orders moments, and it is all that a confirmation has to cover.

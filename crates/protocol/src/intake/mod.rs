@@ -23,9 +23,7 @@ use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
 use crate::status::{IntakeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
-use crate::timing::{
-    FAILED_POLL_INTERVAL, GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat,
-};
+use crate::timing::{GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
 use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
 
@@ -243,7 +241,7 @@ impl Intake {
         if self.replication.has_failed() {
             self.table.give_up(host);
             self.replication.announce(now, &mut self.node.cx.events);
-            return now + FAILED_POLL_INTERVAL;
+            return now + TICK;
         }
         let seal_due = self.replication.seal(now);
         self.publish_sealed(now);

@@ -14,7 +14,7 @@ use crate::multicast::{Overlay, send_to_intake};
 use crate::position::Progress;
 use crate::status::PeerStatus;
 use crate::streams::Streams;
-use crate::timing::{INDEX_FREE_AFTER, INTAKE_OVERDUE_AFTER};
+use crate::timing::{INTAKE_OVERDUE_AFTER, INTAKE_UNHEARD_AFTER};
 use crate::wire::{Body, Report};
 
 impl Replication {
@@ -61,7 +61,7 @@ impl Replication {
                 standing,
                 homes: self.quorum.era_marks().homes.into_iter().take(streams.count()).collect(),
                 holder: theirs
-                    .filter(|report| self.quorum.answers_within(now, report, INDEX_FREE_AFTER))
+                    .filter(|report| self.quorum.answers_within(now, report, INTAKE_UNHEARD_AFTER))
                     .map(|_| overlay.intake_address(index)),
                 lacks_frames: self.guard.lacks_frames(&self.quorum),
                 fences: self.quorum.synced_fences().clone(),

@@ -21,7 +21,8 @@ pub(crate) const MARKS_INTERVAL: Duration = ms(500);
 
 /// Its reports answer nothing newer than a round trip and this. Reports to it go through another city as well.
 pub(crate) const INTAKE_OVERDUE_AFTER: Duration = ms(150);
-/// No report has come for this long. The peer no longer counts towards the majority that accepting purges needs.
+/// No report has come for this long. The peer no longer counts towards the majority that accepting purges needs,
+/// and another process may claim its index.
 pub(crate) const INTAKE_UNHEARD_AFTER: Duration = secs(1);
 /// Reports come, but answer nothing newer than this. The peer cannot hear this intake, and counts no more either.
 pub(crate) const INTAKE_DEAF_AFTER: Duration = secs(3);
@@ -29,8 +30,6 @@ pub(crate) const INTAKE_DEAF_AFTER: Duration = secs(3);
 pub(crate) const INTAKE_STALLED_AFTER: Duration = secs(2);
 /// No report has come for this long. Status and metrics show the peer as down, so a brief pause raises no alarm.
 pub(crate) const INTAKE_SHOWN_DOWN_AFTER: Duration = secs(3);
-/// The process that holds an index has answered nothing newer than this. Another may claim the index.
-pub(crate) const INDEX_FREE_AFTER: Duration = secs(1);
 
 // Loss alone must not make a peer unheard, nor a long round trip make it deaf.
 fits!(REPORT_INTERVAL.saturating_mul(20) => INTAKE_UNHEARD_AFTER);
@@ -57,13 +56,11 @@ pub(crate) const ERA_TURN: Duration = secs(1);
 pub(crate) const LOSS_AGREED_AFTER: Duration = ms(500);
 /// Frames that every peer's log has dropped are given up after this, since one may still be in a peer's memory.
 pub(crate) const DISCARDED_FRAMES_WAIT: Duration = secs(1);
-/// An intake whose disk has failed has nothing left to do on time.
-pub(crate) const FAILED_POLL_INTERVAL: Duration = secs(1);
 
 // Service returns within a minute, even if the first era is spoilt and the seventh intake must draw the second.
 fits!(MISSING_INTAKES_WAIT.saturating_mul(2), ERA_TURN.saturating_mul(12), REPLACED_AFTER => secs(60));
 // A restarted intake that only waits for its dead predecessor is never called replaced.
-fits!(INDEX_FREE_AFTER, INTAKE_UNHEARD_AFTER => REPLACED_AFTER);
+fits!(INTAKE_UNHEARD_AFTER.saturating_mul(2) => REPLACED_AFTER);
 
 // ---- Requests ----
 

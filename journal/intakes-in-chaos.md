@@ -1,0 +1,47 @@
+# What chaos showed of the intakes
+
+**Problem.** Of the seeds 700000..705000 at b68847e, 13 missed `accepts`, 19 `receipt-time`, 14 `in-force` and 11 `not-hiding`. I listed the faults beside each miss, and replayed about a dozen with `--watch`.
+Every mend below has a scripted or unit test that fails without it, unless it says otherwise. All figures are simulated.
+
+## A date that was too early
+
+Seed 400 dated a purge 793 ms early. An intake froze for 1.6 s, and an edge saw its offset rise and was then cut off. At the heal, a fast relay's age for the same reading happened to agree with the offset from before the freeze.
+The edge took the rise for a wait in its own queue, and undid it.
+
+A reading can have waited only for as long as the node heard nothing. So a rise is now undone only if it followed a silence of that length. During an intake's freeze, digests go on coming.
+
+Seed 606688 is not mended. The edge's clock gained before the gap, and a relay's gained while the intake was down. The edge sees only their difference, and that relay had no peer to compare its clock with.
+It takes two erring clocks, so the guarantees leave it out.
+
+## Mended
+
+| Check | Seeds | Cause | Mend |
+|---|---|---|---|
+| `not-hiding` | 702757, 701067 | A head changed grantor every 50 ms, as intakes hovered at the age at which they lag. Each return to the first released the others, which voids the grants on their way. It had none for 8 s. | It releases only once the chosen grantor has answered. |
+| `not-hiding`, `in-force` | 703780, 700664 | The link between two intakes was cut, and the overlay takes a second to give up on one. | Messages to an intake that is 150 ms overdue go through a random other city too. |
+| `accepts`, `in-force` | 701397, 702057, 701696 | The first report after a heal shows a round trip as long as the split. If the request for the table was lost, it was repeated after 1.3 s. | The newest report sets the timeout. That also removed a constant. |
+| `in-force` | 700037, 700548 and most others | A leader that had finished a rival's change bid again before its own. | It does not: three round trips, in place of four. |
+| `receipt-time` | 266 | A wait needs a second clock, and began again when its only witness died. | Two peers can witness it in turn. |
+| `fast` | 700564, 700577 | After a short split, requests were held for a round trip. | They are pushed once a majority is heard, which takes half of that. |
+
+## Wrong guesses
+
+- I first sent the detour through the stream's other parents. They are near, and in both seeds were behind the same cut.
+- With only reports on the detour, 700664 got worse: the intake heard of each version and could fetch none.
+- Pushing at the first report left requests unanswered for 2 s when the heal was only one way (703974). Without a majority they are now refused after 500 ms.
+- I meant to push every request at once, since an early purge is harmless. But votes are prefixes, so the refused frames of a split would have to be copied before anything was acknowledged.
+  And after an outage longer than a lease, the intake cannot know that the token is good until a majority has answered.
+
+## A lone intake whose clock races
+
+It trusts its own clock when it hears no head. Between two answers, a clock that is fast enough looks the same as heads that have died, and a machine has no second clock that fails apart from the first.
+So either it trusts the clock, or a network whose edges are all down never ends a receipt. It still trusts it, but not if its heads had seen it race when they last answered.
+
+## Left
+
+| Check | Seeds | What happens |
+|---|---|---|
+| `accepts` | 700096, 700816, 701197, 702987 | Under 90% loss an intake goes on taking purges that it cannot save. At the heal, up to 17 s of them must be copied before the next is acknowledged. |
+| `accepts` | 700767 | The drawer of an era was stopped before it had opened it. All intakes were then present, and still waited 20 s to draw the next. |
+| `not-hiding` | 701057, 703109, 700676 | Under a bound of 2 s, the grantor and the spare fail together, or the grantor's clock stops. |
+| `in-force` | 703459, 704873 | Two changes at once between two intakes that are 250 ms apart. |
