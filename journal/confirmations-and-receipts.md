@@ -38,7 +38,17 @@ Each row adds to those above it. They are single simulated runs of `lossy --seco
 
 So the goal is missed. What is left is the members' round, and cost comes before the last millisecond. I had guessed that only the remote cities matter, but every city is far from some intake.
 Unanswered reports in place of asks would be worse at the same cost: among hundreds of members some lose three in a row, where an ask is soon repeated.
-One way is untried. Pushes could acknowledge members' reports, so that no answer is needed for most of them.
+
+Ways that cost few datagrams or none gain too little. These are single runs of 2 s on 4,000 servers, on a later build, and none was kept.
+
+| Step | p50 / p95 | Datagrams/s |
+|---|---|---|
+| Before | 474 / 546 | 300 |
+| A member whose ask is unanswered sends its progress at its next two wake-ups | 462 / 520 | 304 |
+| Heads also send theirs at each beat | 461 / 510 | 302 |
+
+Timing the asks to follow each other up the tree was not built. Heads and intakes already pass progress on within a tick, so only the members' phase is left. With all members in step, a purge still waits for
+their next ask, which at p95 is 95 of the 100 ms. Nor can progress ride on other messages: a leaf sends its head nothing else.
 
 **Working out a peer's verdict.** A peer's `settled` is the least progress of the processes that it has answered, and they all report to this intake too. So a report names that set by a hash. If it is the set that this intake
 answers for, the peer's vote follows from its synced position and what this intake has heard itself. The model breaks a receipt in five steps if the sets are not compared.

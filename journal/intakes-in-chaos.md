@@ -22,6 +22,8 @@ It takes two erring clocks, so the guarantees leave it out.
 | `accepts`, `in-force` | 701397, 702057, 701696 | The first report after a heal shows a round trip as long as the split. If the request for the table was lost, it was repeated after 1.3 s. | The newest report sets the timeout. That also removed a constant. |
 | `in-force` | 700037, 700548 and most others | A leader that had finished a rival's change bid again before its own. | It does not: three round trips, in place of four. |
 | `receipt-time` | 266 | A wait needs a second clock, and began again when its only witness died. | Two peers can witness it in turn. |
+| `receipt-time` | 700507, 703939, 704523 and others | A change of terms was not yet done when the intakes restarted, so its 10 s began again. | Heads' clocks ran on meanwhile. A version that two nodes have had for a whole lease is done. |
+| `receipt-time` | 74, 102, 245, 701623 | Under the default bound the wait was 9.6 s. That left too little for a far witness, and nothing for a slewed clock. | The default lease follows the same formula as the others: 7.13 s, from 7.85. An edge rides out 0.7 s less of an outage. |
 | `fast` | 700564, 700577 | After a short split, requests were held for a round trip. | They are pushed once a majority is heard, which takes half of that. |
 
 ## Wrong guesses

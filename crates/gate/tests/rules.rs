@@ -25,9 +25,9 @@ fn unrelated(count: u64) -> impl Iterator<Item = Purge> {
 fn a_confirmation_lapses_within_ten_seconds_of_any_clock() {
     let gate = confirmed_gate();
     let stamp = gate.begin_fetch(at(1), [URL]).finish([], None);
-    assert_eq!(stamp.check(at(7_840)), Verdict::Serve);
-    // A clock that is a tenth slow shows this after 8.7 s.
-    assert_eq!(stamp.check(at(7_850)), Verdict::Revalidate(Doubt::Unconfirmed));
+    assert_eq!(stamp.check(at(7_120)), Verdict::Serve);
+    // A clock that is a tenth slow shows this after 7.9 s.
+    assert_eq!(stamp.check(at(7_130)), Verdict::Revalidate(Doubt::Unconfirmed));
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn a_lower_bound_counts_at_once_for_old_and_new_copies_and_spares_the_rest() {
 fn a_higher_bound_does_not_lengthen_a_confirmation_from_before_it() {
     let gate = confirmed_gate();
     let stamp = gate.begin_fetch(at(1), [URL]).finish([], None);
-    for (bound_s, set_at, served_for) in [(5, 1_000, 3_480), (10, 20_000, 7_850)] {
+    for (bound_s, set_at, served_for) in [(5, 1_000, 3_480), (10, 20_000, 7_130)] {
         gate.set_bound(URL, Duration::from_secs(bound_s), at(set_at));
         gate.confirm(at(set_at));
         assert_eq!(stamp.check(at(set_at + 2_000)), Verdict::Revalidate(Doubt::Unconfirmed));

@@ -222,6 +222,7 @@ impl Node {
             nonce: self.cx.nonce(now),
             digest: self.streams.digest(now),
             table: self.table.offered(),
+            aged_table: 0,
             subscribe: Subscription::default(),
             is_far: false,
             profile: None,
@@ -233,6 +234,7 @@ impl Node {
 
     pub fn send_ask(&mut self, to: SocketAddr, mut ask: Ask, network: &mut impl Network) {
         self.multicast.notice_own_ask(&ask);
+        ask.aged_table = ask.profile.as_ref().map_or(0, |_| self.table.aged());
         ask.subscribe.relays = ask.profile.is_none() && self.multicast.is_busy_relay();
         self.send_digest(to, &Body::Ask(Box::new(ask)), network);
     }

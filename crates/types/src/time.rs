@@ -11,11 +11,9 @@ pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 /// How long a confirmation lets an edge serve unchecked, on its own clock, under a staleness bound.
 ///
 /// It falls short of the bound so that [`lease_wait`] fits inside it too, with time to hear from a peer.
-/// A publisher's own bound is also a deadline for its receipts, so there the wait must fit even on a slow clock.
+/// The bound is also a deadline for receipts, so the wait must fit even on a slow clock.
 pub const fn lease_term(bound: Duration) -> Duration {
-    let (percent, less_ms) =
-        if bound.as_millis() < STALENESS_BOUND.as_millis() { (73, 170) } else { (82, 350) };
-    Duration::from_millis((bound.as_millis() as u64 * percent / 100).saturating_sub(less_ms))
+    Duration::from_millis((bound.as_millis() as u64 * 73 / 100).saturating_sub(170))
 }
 
 /// How long another node waits to be sure that such a lease has run out. Linux lets a time daemon slew a

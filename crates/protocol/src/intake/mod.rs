@@ -119,6 +119,7 @@ impl Intake {
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         self.table.hear_rumour(now, ask.table);
+        self.receipts.hear_aged(from, ask.aged_table);
         self.overlay.hear_ask(now, from, ask);
         let overlay = self.profile(now).map(|profile| (&self.overlay, profile));
         self.node.answer(now, (from, ask), overlay, None, network);

@@ -64,6 +64,9 @@ pub(crate) struct Receipts {
     settled: Progress,
     /// What was saved when, as far back as a lease could reach.
     timeline: VecDeque<Moment>,
+    /// The highest version that any node has held for a whole lease, and the highest that a second one has.
+    aged_at_one: Option<(u64, SocketAddr)>,
+    aged_at_two: u64,
     done: Progress,
     ticked: Time,
 }
@@ -82,6 +85,8 @@ impl Receipts {
             progress: zero.clone(),
             settled: zero.clone(),
             timeline: VecDeque::new(),
+            aged_at_one: None,
+            aged_at_two: 0,
             done: zero,
             ticked: Time::ZERO,
         }
@@ -90,6 +95,15 @@ impl Receipts {
     /// A version stays done, so a restart need not wait a whole lease to find that out again.
     pub fn recall_done(&mut self, version: u64) {
         self.done.table = version;
+    }
+
+    /// A node is shown a version only once that is saved. So two nodes' clocks can time the leases from before it,
+    /// and they go on doing so while intakes restart.
+    pub fn hear_aged(&mut self, from: SocketAddr, version: u64) {
+        if let Some((highest, _)) = self.aged_at_one.filter(|&(_, node)| node != from) {
+            self.aged_at_two = self.aged_at_two.max(version.min(highest));
+        }
+        self.aged_at_one = self.aged_at_one.max(Some((version, from)));
     }
 
     pub fn recovered(&mut self, now: Time, epoch: u32) {
@@ -146,10 +160,12 @@ impl Receipts {
         let horizon = clocks.horizon(now, lease_wait(STALENESS_BOUND));
         self.askers.expire(horizon);
         self.reported.retain(|&incarnation, _| self.askers.holds(incarnation));
-        self.knows_all_leases = self.took_over.is_none_or(|at| at < clocks.horizon(now, STALENESS_BOUND));
+        let known_since = if self.predates_table { clocks.horizon(now, STALENESS_BOUND) } else { horizon };
+        self.knows_all_leases = self.took_over.is_none_or(|at| at < known_since);
 
         let votes = quorum.table_votes();
-        let saved = Progress { positions: quorum.saved(), table: saved_version(&votes, quorum.majority()) };
+        let saved_table = saved_version(&votes, quorum.majority());
+        let saved = Progress { positions: quorum.saved(), table: saved_table };
         self.is_timer_held = self.predates_table && saved.table > 0 && !self.knows_all_leases;
         if self.timeline.back().is_none_or(|last| !last.saved.covers(&saved)) {
             let newest_version = votes.iter().map(|vote| vote.committed.version).max().unwrap_or(0);
@@ -159,6 +175,9 @@ impl Receipts {
             self.timeline.pop_front_if(|moment| moment.at < horizon && !self.is_timer_held)
         {
             self.done.raise_to(&moment.saved);
+        }
+        if !self.is_timer_held {
+            self.done.table = self.done.table.max(self.aged_at_two.min(saved_table));
         }
         self.ticked = now;
         self.count(progress, quorum);

@@ -1,6 +1,7 @@
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use larkspur_types::Time;
+use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use super::entry::{Base, TableContent, TableEntry};
 use super::fetcher::Fetcher;
@@ -27,6 +28,9 @@ pub(crate) struct Replica {
     announced: Revision,
     installed: Revision,
     installing: Option<Revision>,
+    /// Versions, and when they were installed, until they have been held for a whole lease.
+    young: VecDeque<(u64, Time)>,
+    aged: u64,
     fetcher: Fetcher,
     server: Server,
 }
@@ -39,6 +43,8 @@ impl Replica {
             announced: Revision::default(),
             installed: Revision::default(),
             installing: None,
+            young: VecDeque::new(),
+            aged: 0,
             fetcher: Fetcher::new(is_intake),
             server: Server::default(),
         }
@@ -47,6 +53,11 @@ impl Replica {
     /// The version that the host has in force.
     pub fn installed(&self) -> u64 {
         self.installed.version
+    }
+
+    /// The newest version that was in force here so long ago that, by this node's clock, no lease is older.
+    pub fn aged(&self) -> u64 {
+        self.aged
     }
 
     /// The version that edges can fetch from here.
@@ -103,6 +114,11 @@ impl Replica {
     /// Returns any request that is due, and when to call again.
     pub fn fetch(&mut self, now: Time) -> (Option<(SocketAddr, TableRequest)>, Time) {
         self.history.expire(now);
+        while let Some((version, _)) =
+            self.young.pop_front_if(|&mut (_, at)| now - at > lease_wait(STALENESS_BOUND))
+        {
+            self.aged = version;
+        }
         self.fetcher.poll(now, self.history.newest())
     }
 
@@ -141,6 +157,7 @@ impl Replica {
     ) -> Option<u64> {
         let revision = self.installing.take()?;
         self.installed = revision;
+        self.young.push_back((revision.version, now));
         if let Some(content) = snapshot {
             self.history
                 .compact(now, TableEntry { base: Base::Nothing { edition: rng.u64(..) }, revision, content });

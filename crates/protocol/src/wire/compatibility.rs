@@ -90,6 +90,7 @@ fn ask() -> Body {
         nonce: NONCE,
         digest: digest(),
         table: 21,
+        aged_table: 19,
         subscribe: Subscription { streams: 3, slack: 1, spare: 2, backup: 2, lean: true, relays: false },
         is_far: true,
         profile: profile(OverlayRole::Head(Rank { term: 6, incarnation: 7 })),

@@ -55,6 +55,8 @@ pub(crate) struct Ask {
     pub digest: Digest,
     /// The version of the table that can be fetched from the sender.
     pub table: u64,
+    /// From heads and intakes: the newest version that the sender has had in force for longer than any lease.
+    pub aged_table: u64,
     /// Renews the asker's subscription to the push, or with no streams ends it.
     pub subscribe: Subscription,
     /// The asker has no profile, but is in another city.

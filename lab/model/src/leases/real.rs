@@ -28,11 +28,12 @@ const START: Duration = Duration::from_secs(100);
 struct Scale(Duration);
 
 impl Scale {
-    /// The protocol's term, its wait and the bound must all end in the same tick.
+    /// The protocol's term and its wait must end in the same tick.
     fn new(term: Tick) -> Self {
-        let tick = Duration::from_millis(10_200) / term.into();
+        let tick = Duration::from_millis(9_000) / term.into();
         assert!(
-            lease_term(STALENESS_BOUND) > tick * (term - 1).into() && STALENESS_BOUND <= tick * term.into()
+            lease_term(STALENESS_BOUND) > tick * (term - 1).into()
+                && lease_wait(STALENESS_BOUND) <= tick * term.into()
         );
         Self(tick)
     }

@@ -144,6 +144,29 @@ fn a_short_bound_still_ends_receipts_just_after_every_intake_has_restarted() {
 }
 
 #[test]
+fn two_heads_time_a_version_through_a_restart_of_every_intake_and_one_does_not() {
+    for (has_second_head, limit) in [(true, secs(5)), (false, secs(10))] {
+        let (mut net, [_, member]) = with_table();
+        has_second_head.then(|| net.add_city::<1>("south"));
+        net.isolate(&[member]);
+        net.acknowledged_change(0, b"b");
+        net.run(secs(5));
+        (0..3).for_each(|intake| net.restart(intake));
+        let took = net.run_until(limit, |net| net.table_done() == 2);
+        assert!(took > limit - secs(2), "{took:?}");
+    }
+}
+
+#[test]
+fn a_receipt_ends_within_the_default_bound_on_slewed_clocks() {
+    let (mut net, [_, member]) = with_table();
+    net.ids().for_each(|node| net[node].set_clock_rate(0.9));
+    net.isolate(&[member]);
+    let purge = net.acknowledged_purge(0);
+    net.run_until(secs(10), |net| net.is_done(purge));
+}
+
+#[test]
 fn a_receipt_ends_within_its_own_bound_though_the_intakes_clocks_are_slewed_slow() {
     for bound in [2, 5, 9].map(secs) {
         let (mut net, [_, member]) = with_table();
