@@ -3,12 +3,18 @@
 **Problem.** Of the seeds 700000..705000 at b68847e, 13 missed `accepts`, 19 `receipt-time`, 14 `in-force` and 11 `not-hiding`. I listed the faults beside each miss, and replayed about a dozen with `--watch`.
 Every mend below has a scripted or unit test that fails without it, unless it says otherwise. All figures are simulated.
 
-## A date that was too early
+## Dates that were too early
 
 Seed 400 dated a purge 793 ms early. An intake froze for 1.6 s, and an edge saw its offset rise and was then cut off. At the heal, a fast relay's age for the same reading happened to agree with the offset from before the freeze.
 The edge took the rise for a wait in its own queue, and undid it.
 
 A reading can have waited only for as long as the node heard nothing. So a rise is now undone only if it followed a silence of that length. During an intake's freeze, digests go on coming.
+
+Seed 1416 left stale copies for good, and I first took it for the same fault. A trace of each new epoch's clock showed a jump of 19 s. A process had written new marks and failed before its checkpoint,
+which held their wall time, so its successor counted the outage twice. The time now follows the marks in the same commit.
+
+That jump hid an earlier loss of 783 ms. By my reading, a lone intake had started its clock from the word of a city behind a delay of 378 ms each way. That is left: such a restart is one error of the stream's clock,
+and harms only together with an opposite one in the same gap. Always believing the disk would give back, after a rollback, what a frozen clock had lost.
 
 Seed 606688 is not mended. The edge's clock gained before the gap, and a relay's gained while the intake was down. The edge sees only their difference, and that relay had no peer to compare its clock with.
 It takes two erring clocks, so the guarantees leave it out.

@@ -38,6 +38,8 @@ pub enum Record<'a> {
     EraWithoutHomes(Era, bool, u16),
     /// Follows each checkpoint, and each state after the first era.
     Era(EraMarks),
+    /// Precedes each state, as in [`Checkpoint::marks_written_ms`]. A commit can outlive a crash that its checkpoint does not.
+    MarksWritten(u64),
 }
 
 impl Record<'_> {

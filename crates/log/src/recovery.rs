@@ -20,10 +20,13 @@ pub struct Recovered {
     pub stored: Stored,
     pub uptime: Duration,
     pub previous_segment_end: u64,
+    pub marks_written_ms: Option<u64>,
     pub damage: Damage,
     /// The last commit, which must be written again before anything counts.
     pub unsettled: Option<(SegmentName, Encoder)>,
     expects_checkpoint: bool,
+    /// It counts once its state has been read intact.
+    next_marks_written_ms: Option<u64>,
 }
 
 /// The last commit that a scan has seen so far in a segment.
@@ -47,9 +50,11 @@ pub fn recover(
         stored: Stored::empty(options.intakes),
         uptime: Duration::ZERO,
         previous_segment_end: 0,
+        marks_written_ms: None,
         damage: Damage::default(),
         unsettled: None,
         expects_checkpoint: false,
+        next_marks_written_ms: None,
     };
     let mut bytes = Vec::new();
     for (name, is_last) in names.iter().map(|&name| (name, Some(&name) == names.last())) {
@@ -175,6 +180,7 @@ impl Recovered {
                 }
                 Record::Torn => tail.holes.clear(),
                 Record::HasCheckpoint => self.expects_checkpoint = true,
+                Record::MarksWritten(written_ms) => self.next_marks_written_ms = Some(written_ms),
                 Record::Checkpoint(..) => {}
                 Record::Frame(frame) => {
                     // Otherwise the log is of a larger network, and its next state says so.
@@ -185,6 +191,7 @@ impl Recovered {
                 }
                 Record::State(state) => {
                     check_owner(state.index, other_network_size(&state.marks, options.intakes), options)?;
+                    self.marks_written_ms = self.next_marks_written_ms.take();
                     segment.began = state.segment_began;
                     self.previous_segment_end = state.previous_segment_end;
                     self.uptime = self.uptime.max(state.uptime);

@@ -74,10 +74,19 @@ impl Log {
     ) -> Result<(Self, Stored), Error> {
         options.check()?;
         let found = checkpoint::Found::read(&storage)?;
-        let Recovered { segments, mut stored, uptime, previous_segment_end, damage, unsettled, .. } =
-            recovery::recover(&storage, &options, found.checkpoint())?;
+        let Recovered {
+            segments,
+            mut stored,
+            uptime,
+            previous_segment_end,
+            damage,
+            unsettled,
+            marks_written_ms,
+            ..
+        } = recovery::recover(&storage, &options, found.checkpoint())?;
         let checkpoint_file = found.open(&storage)?;
-        let marks_written_ms = found.checkpoint().and_then(|checkpoint| checkpoint.marks_written_ms);
+        let marks_written_ms =
+            found.checkpoint().and_then(|checkpoint| checkpoint.marks_written_ms).max(marks_written_ms);
         stored.marks_age =
             Duration::from_millis(marks_written_ms.map_or(0, |then| wall_ms(&storage).saturating_sub(then)));
         let newest = &segments[segments.len() - 1];
@@ -326,6 +335,9 @@ impl Log {
         let mut encoder = Encoder::new(salt, start);
         encoder.push(&Record::Commit);
         if with_state {
+            if let Some(written_ms) = self.marks_written_ms {
+                encoder.push(&Record::MarksWritten(written_ms));
+            }
             encoder.push(&Record::State(Box::new(self.state.clone())));
             encoder.push(&Record::HasCheckpoint);
             if self.state.marks.era.era.number() > 0 {

@@ -82,3 +82,16 @@ fn the_wall_clock_ages_the_marks_from_the_last_commit_unless_it_has_gone_back() 
         assert_eq!(open(&disk, options()).1.marks_age, secs(age_s));
     }
 }
+
+#[test]
+fn marks_that_outlive_a_crash_before_their_checkpoint_are_not_as_old_as_the_earlier_ones() {
+    let (disk, secs) = (MemoryDisk::default(), std::time::Duration::from_secs);
+    let batch = |epoch| Batch { frames: Vec::new(), marks: Some(marks(epoch)) };
+    disk.set_wall_time(secs(100));
+    open(&disk, options()).0.commit(at(0), &batch(1)).unwrap();
+    disk.set_wall_time(secs(120));
+    open(&disk, options()).0.append(at(0), &batch(2)).unwrap();
+    disk.set_wall_time(secs(125));
+    let stored = open(&disk, options()).1;
+    assert_eq!((stored.marks, stored.marks_age), (marks(2), secs(5)));
+}
