@@ -58,7 +58,7 @@ impl Lease {
     pub fn offer(&mut self, now: Time, confirmation: Confirmation) {
         debug_assert!(confirmation.as_of <= now, "a confirmation is dated in the future");
         if self.adopted.as_ref().is_none_or(|adopted| adopted.as_of < confirmation.as_of) {
-            self.pending.retain(|pending| now - pending.as_of < STALENESS_BOUND);
+            self.pending.retain(|pending| now - pending.as_of < lease_term(STALENESS_BOUND));
             // The oldest stay, or a node that is always a little behind would never adopt any.
             self.pending.truncate(MAX_PENDING - 1);
             self.pending.push(confirmation);

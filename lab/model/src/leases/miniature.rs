@@ -74,7 +74,7 @@ pub struct Miniature {
     released_at: Tick,
     lease_table: LeaseTable,
     /// In order.
-    samples: ArrayVec<Sample, { 5 * MAX_INCARNATIONS }>,
+    samples: ArrayVec<Sample, { 6 * MAX_INCARNATIONS }>,
     askers: LeaseTable,
     /// A bit for each asker that has itself reported the purge applied.
     reported: u16,
@@ -158,7 +158,7 @@ impl Leasing for Miniature {
             self.samples.push(Sample { peer, reading, asked, heard });
             self.samples.sort_unstable();
         }
-        let is_old = |old: &&Sample| old.asked + self.term <= asked && old.reading + self.term <= reading;
+        let is_old = |old: &&Sample| old.asked + self.term < asked && old.reading + self.term < reading;
         let newest_old = self.samples_of(peer).rfind(is_old).copied();
         if let Some(kept) = newest_old {
             self.samples.retain(|sample| sample.peer != peer || *sample >= kept);
