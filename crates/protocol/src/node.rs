@@ -37,7 +37,8 @@ pub(crate) struct Node {
     pub catch_up: CatchUp,
     pub leases: Leases,
     pub table: Replica,
-    pub meter: Meter,
+    /// Only heads and intakes have one.
+    pub meter: Option<Meter>,
     /// New frames, which the edge applies or the intake saves.
     arrivals: Vec<Arrival>,
     largest_digest_bytes: usize,
@@ -54,7 +55,7 @@ impl Node {
             catch_up: CatchUp::new(intakes, is_intake, &config.tuning),
             leases: Leases::new(config.incarnation, intakes, is_intake),
             table: Replica::new(is_intake),
-            meter: Meter::new(now, intakes),
+            meter: is_intake.then(|| Meter::new(now, intakes)),
             arrivals: Vec::new(),
             largest_digest_bytes: 0,
             last_housekeeping: now,
@@ -210,7 +211,7 @@ impl Node {
             return false;
         };
         self.cx.counters.purges_received += frame.purges().len() as u64;
-        self.meter.count(now, &arrival, &self.streams);
+        self.meter.iter_mut().for_each(|meter| meter.count(now, &arrival, &self.streams));
         self.multicast.pass_on(now, &arrival);
         self.arrivals.push(arrival);
         true

@@ -1,11 +1,13 @@
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::{Time, water_level};
+use rustc_hash::FxHashMap;
 
 use super::LEAST_CAPACITY;
 use super::meter::Load;
 use crate::position::PerIntake;
-use crate::timing::{BACKPRESSURE_LAG, QUEUEING_SEVERE, QUEUEING_TARGET};
+use crate::timing::{BACKPRESSURE_LAG, LOAD_INTERVAL, QUEUEING_SEVERE};
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
 /// later, so this sets how long a queue gets.
@@ -22,8 +24,11 @@ pub(crate) struct Capacity {
     purges_per_s: u32,
     /// What each stream has brought lately. It falls slowly, or all intakes would fill the same lull at once.
     rates: PerIntake<u32>,
-    /// What heads have reported in this interval.
-    delays: Vec<Duration>,
+    /// What they have brought together, averaged over a few intervals.
+    mean_rate: u32,
+    /// Each head's latest report of a queue, and when it came.
+    queues: FxHashMap<SocketAddr, (Duration, Time)>,
+    is_queueing: bool,
     last_cut: Time,
 }
 
@@ -33,39 +38,47 @@ impl Capacity {
             own_stream: own_stream.into(),
             purges_per_s: u32::MAX,
             rates: (0..intakes).map(|_| 0).collect(),
-            delays: Vec::new(),
+            mean_rate: 0,
+            queues: FxHashMap::default(),
+            is_queueing: false,
             last_cut: Time::ZERO,
         }
     }
 
-    pub fn hear(&mut self, delay: Duration) {
-        if self.delays.len() < MAX_REPORTS {
-            self.delays.push(delay);
+    pub fn hear(&mut self, now: Time, head: SocketAddr, delay: Duration) {
+        if self.queues.len() < MAX_REPORTS {
+            self.queues.insert(head, (delay, now));
         }
     }
 
-    /// Ends an interval. It goes by the median city, so a thin city or a bad region falls behind alone.
-    /// Those of the `cities` that have not reported have no queue, or a lone laggard would speak for all.
-    pub fn review(&mut self, now: Time, load: &Load, cities: usize) {
+    /// Ends an interval.
+    pub fn count(&mut self, load: &Load) {
         for (rate, &newest) in self.rates.iter_mut().zip(&load.purges_per_s) {
             *rate = newest.max(*rate - rate.div_ceil(8));
         }
-        self.delays.resize(self.delays.len().max(cities.min(MAX_REPORTS)), Duration::ZERO);
-        self.delays.sort_unstable();
-        let estimate = f64::from(self.purges_per_s);
-        let median = self.delays.get(self.delays.len().saturating_sub(1) / 2);
-        let estimate = match median.filter(|&&delay| delay > QUEUEING_TARGET) {
-            None => estimate * PROBING_GAIN,
-            Some(_) if now - self.last_cut < BACKPRESSURE_LAG => estimate,
-            Some(&delay) => {
-                self.last_cut = now;
-                let (severity, [mild, severe]) = (delay.div_duration_f64(QUEUEING_SEVERE).min(1.0), CUTS);
-                estimate.min(self.rates.iter().copied().map(f64::from).sum())
-                    * (mild + (severe - mild) * severity)
-            }
-        };
-        self.purges_per_s = (estimate as u32).max(LEAST_CAPACITY);
-        self.delays.clear();
+        let total = load.purges_per_s.iter().fold(0, |total: u32, &rate| total.saturating_add(rate));
+        self.mean_rate = self.mean_rate - self.mean_rate / 4 + total / 4;
+        if !self.is_queueing {
+            self.purges_per_s = (f64::from(self.purges_per_s) * PROBING_GAIN) as u32;
+        }
+    }
+
+    /// It goes by the median city, so a thin city or a bad region falls behind alone. Those of the `cities` that
+    /// have not reported have no queue.
+    pub fn review(&mut self, now: Time, cities: usize) {
+        self.queues.retain(|_, (_, heard)| now - *heard < LOAD_INTERVAL);
+        let mut delays = Vec::from_iter(self.queues.values().map(|&(delay, _)| delay));
+        delays.sort_unstable();
+        let median = delays.iter().rev().nth(cities.clamp(delays.len(), MAX_REPORTS) / 2);
+        // Requests that come in a bunch queue for a moment, at a rate that must still be taken whole.
+        let median = median.filter(|_| self.mean_rate > LEAST_CAPACITY);
+        self.is_queueing = median.is_some();
+        if let Some(delay) = median.filter(|_| now - self.last_cut >= BACKPRESSURE_LAG) {
+            self.last_cut = now;
+            let (severity, [mild, severe]) = (delay.div_duration_f64(QUEUEING_SEVERE).min(1.0), CUTS);
+            let carried = f64::from(self.purges_per_s).min(self.rates.iter().copied().map(f64::from).sum());
+            self.purges_per_s = ((carried * (mild + (severe - mild) * severity)) as u32).max(LEAST_CAPACITY);
+        }
     }
 
     /// This intake's max-min fair share of the estimate, or of `limit` if that is lower.
@@ -80,15 +93,28 @@ impl Capacity {
 mod tests {
     use super::*;
 
+    fn allowance(complaints: u16, purges_per_s: &[u32]) -> u32 {
+        let (mut capacity, now) = (Capacity::new(0, 1), Time::ZERO + BACKPRESSURE_LAG);
+        for port in (0..complaints).chain(0..complaints) {
+            capacity.hear(now, ([127, 0, 0, 1], port).into(), QUEUEING_SEVERE);
+        }
+        for &rate in purges_per_s {
+            capacity.count(&Load { purges_per_s: [rate].into_iter().collect(), delay: None });
+        }
+        capacity.review(now, 10);
+        capacity.allowance(600_000)
+    }
+
     #[test]
-    fn it_takes_most_cities_to_lower_the_allowance() {
-        let allowance = |complaints| {
-            let mut capacity = Capacity::new(0, 1);
-            (0..complaints).for_each(|_| capacity.hear(QUEUEING_SEVERE));
-            let load = Load { purges_per_s: [400_000].into_iter().collect(), delay: None };
-            capacity.review(Time::ZERO + BACKPRESSURE_LAG, &load, 10);
-            capacity.allowance(600_000)
-        };
-        assert_eq!([1, 5, 6].map(allowance), [600_000, 600_000, 200_000]);
+    fn it_takes_most_cities_to_lower_the_allowance_however_often_they_report() {
+        assert_eq!(
+            [1, 5, 6].map(|complaints| allowance(complaints, &[400_000])),
+            [600_000, 600_000, 200_000]
+        );
+    }
+
+    #[test]
+    fn a_bunch_after_a_stall_does_not_lower_it() {
+        assert_eq!(allowance(10, &[40_000, 40_000, 40_000, 0, 80_000]), 600_000);
     }
 }

@@ -5,8 +5,10 @@ use std::net::SocketAddr;
 use larkspur_types::Time;
 
 use super::Edge;
+use crate::backpressure::Meter;
 use crate::contact::Turn;
 use crate::datagram::Network;
+use crate::timing::{QUEUEING_INTERVAL, QUEUEING_TARGET};
 use crate::wire::{Ask, Body, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Profile};
 
 impl Edge {
@@ -110,10 +112,15 @@ impl Edge {
     }
 
     pub(super) fn report_queueing(&mut self, now: Time, network: &mut impl Network) {
+        let Some(overlay) = self.city.overlay() else {
+            self.node.meter = None;
+            return;
+        };
         // The gap and the queue of a city that is back from a split say nothing of what the push can carry.
         let is_returning = self.node.catch_up.backlog().is_long() && !self.node.leases.own().is_valid(now);
-        let delay = self.node.meter.take_load(now).and_then(|load| load.delay).filter(|_| !is_returning);
-        if let Some((delay, overlay)) = delay.zip(self.city.overlay()) {
+        let meter = self.node.meter.get_or_insert_with(|| Meter::new(now, self.node.streams.count()));
+        let delay = meter.take_load(now, QUEUEING_INTERVAL).and_then(|load| load.delay);
+        if let Some(delay) = delay.filter(|&delay| delay > QUEUEING_TARGET && !is_returning) {
             let intakes =
                 Vec::from_iter(self.node.streams.iter().map(|(index, _)| overlay.intake_address(index)));
             let body = Body::Queueing { delay_us: delay.as_micros() as u32 };
