@@ -42,6 +42,21 @@ I expected seven loops to share as TCP flows do. But a flood spills from intake 
 - **Intakes can share by the rates that they see.** With the last interval's rates, all seven filled the same lull, and took 680,000 a second under a limit of 600,000. Each rate now falls slowly.
 - **A frame behind a gap is queueing.** Repairing half a second of lost frames then halved the allowance twice, and so did a region's return from a split. A gap now counts only after 2.5 s, and a head that is catching up reports nothing.
 
+## The first second
+
+Two cures for the overshoot were tried on 100 servers, one run each. Neither was kept.
+
+| Design | Servers missing `fast` in `thin-fleet` | Share acknowledged | `flood` |
+|---|---|---|---|
+| Reports every 100 ms, 8 s and 12 s | 18 and 25 | 0.74 | Passes |
+| Slow start: at most 100,000 a second, or a quarter above the present rate, 8 s | 0 | 0.76 | Fails `accepts`, and retries add 200 ms |
+| Reports every 40 ms, acted on at once, 12 s | 18 | 0.53, or 0.66 with cuts 500 ms apart | Passes |
+
+Quicker reports shortened the first second's tail, but the far cities still missed, and the cuts went deeper. Slow start works, by refusing a flood that the usual fleet can carry.
+
+**A bunch is not a flood.** On a starved machine a publisher of 40,000 a second sent its requests in bunches, and was refused. Each bunch is over 50,000 a second for an interval and
+queues, which can cut the estimate to its floor. A cut now needs the mean rate of several intervals to be that high.
+
 ## What is left
 
 - The first second of a flood on a thin fleet fills its queues before any report is back, and that is when servers miss. Starting low would cure it, but then `flood` would be refused for its first seconds.

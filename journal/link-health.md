@@ -57,6 +57,12 @@ Intakes still plan alone. Reports of load would come a second after a burst had 
 | Added delay leaves a floor just under 150 ms or 1 s | About 9 | Jitter or one more hop is too much |
 | A death, cut or heal, where one large request or a few judged seconds are over 5% | About 12 | Noticing takes 200 to 400 ms |
 
+### Links of a few megabits
+
+At 100 purges a second an intake receives 1.8 Mbit/s, of which half is reports, and its city's head 0.8 more. I tried four more kinds of shedding on 17 chaos seeds that miss `fast` beside such a link or a slow processor:
+a quarter of the reports, intakes that shed like heads, shorter waits for far cities' lean frames, and a choke after four late answers with no loss. The first three together mended no seed, and all four mended two and broke one.
+The last also would take any longer path for a queue. In the seed that I traced, the choke was noticed 3 s after the cap. None was kept: the overhead must fall before a link is thin, and not after.
+
 ## Intakes do not shed
 
 A catch-up chokes a thin link, and the intakes behind it then took each stream from one parent, once. When two other intakes died, acknowledgements needed those intakes, and waited for repairs

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::LEAST_CAPACITY;
 use super::meter::Load;
 use crate::position::PerIntake;
-use crate::timing::{BACKPRESSURE_LAG, LOAD_INTERVAL, QUEUEING_SEVERE};
+use crate::timing::{BACKPRESSURE_LAG, QUEUEING_SEVERE, QUEUEING_TARGET};
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
 /// later, so this sets how long a queue gets.
@@ -26,9 +26,8 @@ pub(crate) struct Capacity {
     rates: PerIntake<u32>,
     /// What they have brought together, averaged over a few intervals.
     mean_rate: u32,
-    /// Each head's latest report of a queue, and when it came.
-    queues: FxHashMap<SocketAddr, (Duration, Time)>,
-    is_queueing: bool,
+    /// What each head has reported in this interval.
+    delays: FxHashMap<SocketAddr, Duration>,
     last_cut: Time,
 }
 
@@ -39,46 +38,43 @@ impl Capacity {
             purges_per_s: u32::MAX,
             rates: (0..intakes).map(|_| 0).collect(),
             mean_rate: 0,
-            queues: FxHashMap::default(),
-            is_queueing: false,
+            delays: FxHashMap::default(),
             last_cut: Time::ZERO,
         }
     }
 
-    pub fn hear(&mut self, now: Time, head: SocketAddr, delay: Duration) {
-        if self.queues.len() < MAX_REPORTS {
-            self.queues.insert(head, (delay, now));
+    pub fn hear(&mut self, head: SocketAddr, delay: Duration) {
+        if self.delays.len() < MAX_REPORTS {
+            self.delays.insert(head, delay);
         }
     }
 
-    /// Ends an interval.
-    pub fn count(&mut self, load: &Load) {
+    /// Ends an interval. It goes by the median city, so a thin city or a bad region falls behind alone.
+    /// Those of the `cities` that have not reported have no queue, or a lone laggard would speak for all.
+    pub fn review(&mut self, now: Time, load: &Load, cities: usize) {
         for (rate, &newest) in self.rates.iter_mut().zip(&load.purges_per_s) {
             *rate = newest.max(*rate - rate.div_ceil(8));
         }
         let total = load.purges_per_s.iter().fold(0, |total: u32, &rate| total.saturating_add(rate));
         self.mean_rate = self.mean_rate - self.mean_rate / 4 + total / 4;
-        if !self.is_queueing {
-            self.purges_per_s = (f64::from(self.purges_per_s) * PROBING_GAIN) as u32;
-        }
-    }
-
-    /// It goes by the median city, so a thin city or a bad region falls behind alone. Those of the `cities` that
-    /// have not reported have no queue.
-    pub fn review(&mut self, now: Time, cities: usize) {
-        self.queues.retain(|_, (_, heard)| now - *heard < LOAD_INTERVAL);
-        let mut delays = Vec::from_iter(self.queues.values().map(|&(delay, _)| delay));
+        let mut delays = Vec::from_iter(self.delays.drain().map(|(_, delay)| delay));
+        delays.resize(delays.len().max(cities.min(MAX_REPORTS)), Duration::ZERO);
         delays.sort_unstable();
-        let median = delays.iter().rev().nth(cities.clamp(delays.len(), MAX_REPORTS) / 2);
-        // Requests that come in a bunch queue for a moment, at a rate that must still be taken whole.
-        let median = median.filter(|_| self.mean_rate > LEAST_CAPACITY);
-        self.is_queueing = median.is_some();
-        if let Some(delay) = median.filter(|_| now - self.last_cut >= BACKPRESSURE_LAG) {
-            self.last_cut = now;
-            let (severity, [mild, severe]) = (delay.div_duration_f64(QUEUEING_SEVERE).min(1.0), CUTS);
-            let carried = f64::from(self.purges_per_s).min(self.rates.iter().copied().map(f64::from).sum());
-            self.purges_per_s = ((carried * (mild + (severe - mild) * severity)) as u32).max(LEAST_CAPACITY);
-        }
+        let estimate = f64::from(self.purges_per_s);
+        // Requests that come in a bunch queue for a moment, even at a rate that must be taken whole.
+        let median =
+            delays.get(delays.len().saturating_sub(1) / 2).filter(|_| self.mean_rate > LEAST_CAPACITY);
+        let estimate = match median.filter(|&&delay| delay > QUEUEING_TARGET) {
+            None => estimate * PROBING_GAIN,
+            Some(_) if now - self.last_cut < BACKPRESSURE_LAG => estimate,
+            Some(&delay) => {
+                self.last_cut = now;
+                let (severity, [mild, severe]) = (delay.div_duration_f64(QUEUEING_SEVERE).min(1.0), CUTS);
+                estimate.min(self.rates.iter().copied().map(f64::from).sum())
+                    * (mild + (severe - mild) * severity)
+            }
+        };
+        self.purges_per_s = (estimate as u32).max(LEAST_CAPACITY);
     }
 
     /// This intake's max-min fair share of the estimate, or of `limit` if that is lower.
@@ -93,15 +89,16 @@ impl Capacity {
 mod tests {
     use super::*;
 
+    /// After intervals with these rates, in each of which so many of ten heads have reported a queue twice.
     fn allowance(complaints: u16, purges_per_s: &[u32]) -> u32 {
-        let (mut capacity, now) = (Capacity::new(0, 1), Time::ZERO + BACKPRESSURE_LAG);
-        for port in (0..complaints).chain(0..complaints) {
-            capacity.hear(now, ([127, 0, 0, 1], port).into(), QUEUEING_SEVERE);
-        }
+        let mut capacity = Capacity::new(0, 1);
         for &rate in purges_per_s {
-            capacity.count(&Load { purges_per_s: [rate].into_iter().collect(), delay: None });
+            for port in (0..complaints).chain(0..complaints) {
+                capacity.hear(([127, 0, 0, 1], port).into(), QUEUEING_SEVERE);
+            }
+            let load = Load { purges_per_s: [rate].into_iter().collect(), delay: None };
+            capacity.review(Time::ZERO + BACKPRESSURE_LAG, &load, 10);
         }
-        capacity.review(now, 10);
         capacity.allowance(600_000)
     }
 

@@ -5,7 +5,7 @@ use larkspur_types::Time;
 use super::LEAST_CAPACITY;
 use crate::position::PerIntake;
 use crate::streams::{Arrival, Streams};
-use crate::timing::{BASE_DELAY_WINDOW, FRAME_FRESH_FOR, QUEUEING_SEVERE};
+use crate::timing::{BASE_DELAY_WINDOW, FRAME_FRESH_FOR, LOAD_INTERVAL, QUEUEING_SEVERE};
 
 /// What the streams brought in one interval.
 pub(crate) struct Load {
@@ -60,9 +60,9 @@ impl Meter {
         }
     }
 
-    /// Ends the interval, if it has lasted so long.
-    pub fn take_load(&mut self, now: Time, interval: Duration) -> Option<Load> {
-        let elapsed = Some(now - self.interval_began).filter(|&elapsed| elapsed >= interval)?;
+    /// Ends the interval, if it is due.
+    pub fn take_load(&mut self, now: Time) -> Option<Load> {
+        let elapsed = Some(now - self.interval_began).filter(|&elapsed| elapsed >= LOAD_INTERVAL)?;
         let ends_window = now - self.window_began >= BASE_DELAY_WINDOW;
         self.interval_began = now;
         if ends_window {
@@ -105,7 +105,7 @@ mod tests {
             let frame: Frame = Frame { stream: 0, position, skipped: 0, stamp_us: ms * 1_000, payload };
             let arrival = streams.accept(at(arrived_ms), frame.borrowed(), Lateness::default())?;
             meter.count(at(arrived_ms), &arrival, &streams);
-            Some(meter.take_load(at(arrived_ms), Duration::from_millis(100))?.delay?.as_millis())
+            Some(meter.take_load(at(arrived_ms))?.delay?.as_millis())
         };
         arrivals.into_iter().filter_map(arrive).collect()
     }

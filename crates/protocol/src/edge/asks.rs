@@ -8,7 +8,7 @@ use super::Edge;
 use crate::backpressure::Meter;
 use crate::contact::Turn;
 use crate::datagram::Network;
-use crate::timing::{QUEUEING_INTERVAL, QUEUEING_TARGET};
+use crate::timing::QUEUEING_TARGET;
 use crate::wire::{Ask, Body, HolderReport, MAX_TRANSIT_CITIES, MemberReport, Profile};
 
 impl Edge {
@@ -119,7 +119,7 @@ impl Edge {
         // The gap and the queue of a city that is back from a split say nothing of what the push can carry.
         let is_returning = self.node.catch_up.backlog().is_long() && !self.node.leases.own().is_valid(now);
         let meter = self.node.meter.get_or_insert_with(|| Meter::new(now, self.node.streams.count()));
-        let delay = meter.take_load(now, QUEUEING_INTERVAL).and_then(|load| load.delay);
+        let delay = meter.take_load(now).and_then(|load| load.delay);
         if let Some(delay) = delay.filter(|&delay| delay > QUEUEING_TARGET && !is_returning) {
             let intakes =
                 Vec::from_iter(self.node.streams.iter().map(|(index, _)| overlay.intake_address(index)));

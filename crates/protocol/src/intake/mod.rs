@@ -23,7 +23,7 @@ use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
 use crate::status::{IntakeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
-use crate::timing::{GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LOAD_INTERVAL, LONG_HISTORY, TICK, nearest_beat};
+use crate::timing::{GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
 use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
 
@@ -102,9 +102,7 @@ impl Intake {
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links((from, &links), &mut node.cx, host),
             Body::Advice(advice) => overlay.handle_advice(advice),
-            Body::Queueing { delay_us } => {
-                self.capacity.hear(now, from, Duration::from_micros(delay_us.into()))
-            }
+            Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
             Body::Cities { rows, hops_left } => self.cities.hear(now, rows, hops_left > 0),
             Body::Forward { intake, hops_left } => {
                 forward(overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
@@ -290,10 +288,9 @@ impl Intake {
         self.send_asks(now, host);
         self.share_city_rows(now, host);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
-        if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now, LOAD_INTERVAL)) {
-            self.capacity.count(&load);
+        if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
+            self.capacity.review(now, &load, self.cities.in_touch(now));
         }
-        self.capacity.review(now, self.cities.in_touch(now));
         self.node.keep_house(now, LONG_HISTORY);
     }
 

@@ -6,10 +6,8 @@ use super::units::{fits, ms, secs};
 
 // ---- Back-pressure ----
 
-/// How often an intake measures the streams' rates, and how long a head's report of a queue counts.
+/// How often the streams' rates and delays are measured, and an intake's allowance follows them.
 pub(crate) const LOAD_INTERVAL: Duration = ms(100);
-/// A head measures queueing at every second tick. A flood fills queues until the first reports are back.
-pub(crate) const QUEUEING_INTERVAL: Duration = ms(35);
 /// A stream that queues for longer than this on its way to a city is too fast for it.
 pub(crate) const QUEUEING_TARGET: Duration = ms(4);
 /// With this much queueing an intake halves its rate, which is the deepest cut.
@@ -20,7 +18,6 @@ pub(crate) const BASE_DELAY_WINDOW: Duration = secs(5);
 pub(crate) const BACKPRESSURE_LAG: Duration = ms(300);
 
 fits!(QUEUEING_TARGET => QUEUEING_SEVERE);
-fits!(QUEUEING_INTERVAL, QUEUEING_INTERVAL => LOAD_INTERVAL);
 fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
 
 // ---- Slack ----
