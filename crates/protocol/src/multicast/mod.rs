@@ -189,3 +189,19 @@ impl Multicast {
         self.puller.review();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Stored;
+
+    #[test]
+    fn one_lost_push_starts_no_probe() {
+        let (tuning, now) = (Tuning::default(), Time::ZERO + Duration::from_secs(1));
+        let promised = Pace::from_head(&tuning).next_repeat(now, pace::Urgency::Patient, 0, false).unwrap();
+        let mut multicast = Multicast::new(&tuning);
+        let streams = Streams::new(&Stored::empty(1), now);
+        multicast.notice_push(now, &[], (promised - now).as_millis() as u8, &streams);
+        assert!(multicast.due() - now > 2 * Duration::from_micros(tuning.city_spacing_us));
+    }
+}

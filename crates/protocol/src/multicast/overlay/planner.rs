@@ -101,3 +101,38 @@ impl Planner {
         (0..self.graph.len()).filter_map(|site| Some((self.heard[site]?.0, self.advice(site)?))).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::config::City;
+    use crate::wire::{CityId, Distance};
+
+    /// Whether the last of twenty sites is moved to a direct link that saves it 3 ms.
+    fn takes_shortcut(one_way_ms: u64) -> bool {
+        let site = |number: u16| {
+            let city = CityId::of(&City { name: number.to_string(), location: None });
+            Site { city, is_intake: number == 0 }
+        };
+        let (mut planner, mut now) = (Planner::new(Time::ZERO, 0, site(0)), Time::ZERO);
+        let mut plan_with = |links: Vec<(u16, u16, u64)>| {
+            now = now + PLAN_INTERVAL;
+            for (from, to, ms) in links {
+                planner.notice(now, ([127, 0, 0, 1], from).into(), site(from), false);
+                let distances = vec![(site(to), Distance::new(Duration::from_millis(2 * ms)))];
+                planner.hear(&Links { site: site(from), distances });
+            }
+            planner.revise(now, FanOut { root: 20, others: 20 })
+        };
+        let near = (1..20).flat_map(|number| [(number, 0, 50), (number, number % 19 + 1, 1)]);
+        assert_eq!(plan_with(near.chain([1, 2].map(|via| (20, via, one_way_ms - 48))).collect()).len(), 20);
+        !plan_with(vec![(20, 0, one_way_ms)]).is_empty()
+    }
+
+    #[test]
+    fn a_small_gain_changes_the_plan_only_for_a_site_near_the_promise() {
+        assert_eq!([90, 140].map(takes_shortcut), [false, true]);
+    }
+}
