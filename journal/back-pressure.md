@@ -50,12 +50,14 @@ Two cures for the overshoot were tried on 100 servers, one run each. Neither was
 |---|---|---|---|
 | Reports every 100 ms, 8 s and 12 s | 18 and 25 | 0.74 | Passes |
 | Slow start: at most 100,000 a second, or a quarter above the present rate, 8 s | 0 | 0.76 | Fails `accepts`, and retries add 200 ms |
-| Reports every 40 ms, acted on at once, 12 s | 18 | 0.53, or 0.66 with cuts 500 ms apart | Passes |
+| Reports every 40 ms, acted on at once (d0c8ffc), 12 s | 18 | 0.53, or 0.66 with cuts 500 ms apart | Passes |
 
 Quicker reports shortened the first second's tail, but the far cities still missed, and the cuts went deeper. Slow start works, by refusing a flood that the usual fleet can carry.
 
 **A bunch is not a flood.** On a starved machine a publisher of 40,000 a second sent its requests in bunches, and was refused. Each bunch is over 50,000 a second for an interval and
-queues, which can cut the estimate to its floor. A cut now needs the mean rate of several intervals to be that high.
+queues, which I take to have cut the estimate to its floor. A cut now needs the mean rate of several intervals to be that high.
+
+**`overload` acknowledges 0.51 of what is offered.** It takes the limit of 600,000 a second, which is 0.40, and then two more seconds of retries after the load has ended.
 
 ## What is left
 

@@ -29,7 +29,7 @@ For the head's rule I searched some 1,500 settings in a model of one city, and s
 
 | Rule at the head, for a frame that arrives at `t` | Measured world: p50 / p95 | Datagrams/s | Built-in: p95 | Datagrams/s |
 |---|---|---|---|---|
-| Before: 10 ms, divided by the number of urgent frames | 11.4 / 5.8 | About 260 | 5.9 | 248 |
+| Before: 10 ms, divided by the number of urgent frames | 11.4 / 5.8 | 268 over 10 s | 5.9 | 248 |
 | 70% of `120 - t` since the last datagram, and 2 to 4 ms at least | 9.4 / 3.8 | 326 | 6.7 | 270 |
 | 70% of `120 - t` since its own arrival. Beyond 120, of `133 - t` | 10.2 / 4.7 | 284 | | |
 | The same, with small frames sealed every 1 ms | 10.0 / 3.8 | 296 | | |
@@ -43,6 +43,13 @@ The trials were switches in one build, which was not kept.
 
 **The two goals still exclude each other.** The frontier moved by about 1 ms. In the model a p95 within 3 needs some 70 more datagrams a second. Pulls, asks and probes are only 40 of the 274, and heads' pushes are 64.
 The built-in world's p95 is no better than it was, because its plan now gives the root's places to the cities near the promise.
+
+With the direct push and the city's other changes, 10 s of seed 2033 gave 10.1 / 4.0 and 284 datagrams a second. The built-in world's worst server was at 145.7.
+
+## Two figures that are steps in the floor
+
+`flood` on 40 servers is 45 ms over its floor at p95. Sydney has exactly a twentieth of those servers, so the floor's p95 is Osaka's 87 ms, and any late frame moves the measured one to Sydney's 131.
+`burst` through Frankfurt on the built-in world is still 11 over, much for the same reason. On 1,000 servers Oceania is just under a twentieth and lies 9 ms beyond the floor's p95, so the rest's repairs decide it.
 
 ## Bytes were costing datagrams
 

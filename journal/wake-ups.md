@@ -88,7 +88,7 @@ The fit came first, and these runs afterwards, with other seeds (d857276, 8 s ea
 | `regional-loss`, 60 | 1.7 / 70.9 | 2.5 / 158.6 |
 | `flood`, 40 | 45.4 / 15.2 | 45.6 / 39.7 |
 
-So the p95 is predicted to within 1 ms, always a little low, and the p99.9 of heavy loads is not. The 45 ms of that small `flood` was not looked into. No server missed the promise in it.
+So the p95 is predicted to within 1 ms, always a little low, and the p99.9 of heavy loads is not. The 45 ms of that small `flood` is [a step in its floor](spending-slack.md#two-figures-that-are-steps-in-the-floor). No server missed the promise in it.
 
 ## Result
 
