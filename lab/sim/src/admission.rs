@@ -17,17 +17,24 @@ pub struct Admission {
     rates: Rates,
     /// Until when the replies to slowed requests are held back, by ticket.
     held: FxHashMap<u64, Time>,
+    /// Requests that have yet to be answered.
+    open: usize,
 }
 
 impl Admission {
     pub fn new() -> Self {
         let limits = Limits::default();
-        Self { rates: Rates::within(&limits), limits, held: FxHashMap::default() }
+        Self { rates: Rates::within(&limits), limits, held: FxHashMap::default(), open: 0 }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open == 0
     }
 
     pub fn admit(&mut self, now: Time, submission: Box<Submission>, intake: &Intake, host: &mut Host) {
         let (ticket, publisher, purges) =
             (submission.ticket, submission.sender.id(), submission.purges.len());
+        self.open += 1;
         self.rates.set_capacity(intake.allowance(self.limits.total_purges_per_s));
         let verdict = self.rates.charge(now, &publisher, self.limits.publisher_purges_per_s, purges);
         if !verdict.admitted {
@@ -42,7 +49,10 @@ impl Admission {
     pub fn reply(&mut self, now: Time, ticket: u64, id: Option<PurgeId>, host: &mut Host) {
         match self.held.remove(&ticket).filter(|&until| until > now) {
             Some(until) => host.complete((until - now).as_nanos() as u64, Input::Reply { ticket, id }),
-            None => host.notify(Notice::Settled { ticket, id }),
+            None => {
+                self.open -= 1;
+                host.notify(Notice::Settled { ticket, id })
+            }
         }
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_log::{Error, Log, Options, TableStore};
 use larkspur_protocol::{
-    Batch, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal, TableBatch,
-    TableContent, TableHost, TableRefusal, TableUpdate, Terms,
+    Batch, Config, Intake, IntakeConfig, IntakeHost, IntakeState, Network, Positions, PurgeId, Read, Refusal,
+    TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Table, TokenTry};
@@ -22,8 +22,8 @@ use crate::event::{Input, Submission};
 use crate::operators::TableEdit;
 use crate::table;
 
-/// How long a request waits for the intake's table of tokens to be confirmed.
 const ROOM_CHECK_NS: u64 = 200_000_000;
+/// How long a request waits for the intake's table of tokens to be confirmed again.
 const TOKEN_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct IntakeProcess {
@@ -87,8 +87,13 @@ impl IntakeProcess {
                 core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon })
             }
             Input::Submit(submission) => daemon.admission.admit(now, submission, core, host),
-            Input::Reply { ticket, id } => host.notify(Notice::Settled { ticket, id }),
-            Input::Admitted(submission) => self.unauthorised.push_back((now + TOKEN_PATIENCE, *submission)),
+            Input::Reply { ticket, id } => daemon.admission.reply(now, ticket, id, host),
+            Input::Admitted(submission) => {
+                let is_starting =
+                    daemon.tokens_until == Time::ZERO && core.status(now).state != IntakeState::Accepting;
+                self.unauthorised
+                    .push_back((if is_starting { now } else { now + TOKEN_PATIENCE }, *submission))
+            }
             Input::Synced if host.has_bug(Bug::AcknowledgeBeforeSync) => {
                 daemon.unsynced = daemon.appended.take();
                 core.handle_synced(now, &Positions::zero(host.env.shared.plan.world.intakes().len()));
@@ -178,6 +183,11 @@ impl IntakeProcess {
             }
         }
         core.poll(now, host)
+    }
+
+    /// As in the daemon, the requests in progress get their answers first.
+    pub fn hand_over(&mut self, now: Time) -> bool {
+        self.daemon.admission.is_idle() && self.core.hand_over(now)
     }
 
     pub fn is_done(&self, now: Time, id: PurgeId, owner: Owner) -> bool {

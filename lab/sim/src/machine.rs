@@ -105,7 +105,7 @@ impl Machine {
     #[inline]
     fn deliver(&mut self, input: Input, env: &mut Environment) {
         let Some(process) = &mut self.process else { return self.refuse(input, env) };
-        if self.is_leaving && matches!(input, Input::Read(_)) {
+        if self.is_leaving && matches!(input, Input::Read(_) | Input::Submit(_)) {
             return self.refuse(input, env);
         }
         if input.is_for_http() && !self.is_paused {

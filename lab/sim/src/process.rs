@@ -82,7 +82,7 @@ impl Process {
                 edge.core.hand_over(now);
                 edge.core.has_handed_over(now)
             }
-            Self::Intake(intake) => intake.core.hand_over(now),
+            Self::Intake(intake) => intake.hand_over(now),
         }
     }
 
