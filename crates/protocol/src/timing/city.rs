@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use super::units::{Cadence, fits, ms, secs};
 
-pub(crate) const JOIN_INTERVAL: Duration = ms(400);
 /// A joiner that was told to be head is named to later joiners for this long, until it is heard as one.
 pub(crate) const HEAD_DESIGNATED_FOR: Duration = secs(2);
+/// An edge that has no head asks for one as often.
 pub(crate) const ASK_HEAD: Cadence = Cadence { interval: ms(100), retry: ms(25) };
 pub(crate) const ASK_RELAY: Cadence = Cadence { interval: ms(300), retry: ms(40) };
 /// A head that has not answered for this long is suspect, and the member probes the standbys.
@@ -28,4 +28,3 @@ pub(crate) const MEMBER_ROUND_TRIP: Duration = ms(1);
 
 fits!(ASK_HEAD.interval, SUSPECT_AFTER, DEAD_AFTER => MEMBER_SILENT_AFTER);
 fits!(PROMPT_ANSWER => ASK_HEAD.retry);
-fits!(JOIN_INTERVAL.saturating_mul(3) => HEAD_DESIGNATED_FOR);

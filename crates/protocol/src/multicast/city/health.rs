@@ -43,10 +43,10 @@ pub(super) struct Health {
     head_blame: f32,
     /// Is reported on top of the misses, and fades as they do.
     handicap: f32,
-    /// When the ask was sent that the head answered last, if that answer was late.
-    late_ask: Option<Time>,
-    /// When the ask was sent that a witness last answered promptly.
-    witnessed: Time,
+    /// The head's answers have all been late, from the ask that was sent at this time on.
+    late_since: Option<Time>,
+    /// When the ask was sent that a witness answered last, if that answer was prompt.
+    witnessed: Option<Time>,
 }
 
 impl Health {
@@ -64,19 +64,18 @@ impl Health {
         Score::new(self.misses) > most_misses(Score::new(self.own_misses()))
     }
 
-    /// Enough to take a spare, though not to depose the head. One late answer will do, since loss delays none, and
-    /// a queue at this end would delay the witness's too.
+    /// Enough to take a spare, though not to depose the head. One late answer will do, since loss delays none.
     pub fn doubts_head(&self) -> bool {
-        self.late_ask.is_some_and(|asked| asked <= self.witnessed) || self.head_blame > LEAST_MARGIN / 2.0
+        self.late_since.is_some() || self.head_blame > LEAST_MARGIN / 2.0
     }
 
     fn own_misses(&self) -> f32 {
         self.misses - self.head_blame
     }
 
-    /// Whether everyone answers it late, which loss alone cannot explain.
+    /// Whether the head's answers are late, and no witness has shown that the queue is at the other end.
     pub fn is_overloaded(&self) -> bool {
-        self.own_misses() > LOST
+        self.late_since > self.witnessed
     }
 
     /// A member that hears everyone badly is slower to call anyone dead, as in Lifeguard.
@@ -105,15 +104,13 @@ impl Health {
     pub fn hear(&mut self, now: Time, (from, asked): (SocketAddr, Time), is_from_head: bool) {
         let cost = |late_at| if now <= late_at { 0.0 } else { LATE };
         if is_from_head {
-            self.late_ask = (now - asked > ANSWER_LATE_AFTER).then_some(asked);
+            self.late_since = (now - asked > ANSWER_LATE_AFTER).then(|| self.late_since.unwrap_or(asked));
             let trial = self.trial.iter_mut().filter(|trial| trial.asked == asked);
             trial.for_each(|trial| trial.cost = cost(asked + PROMPT_ANSWER));
         } else if let Some(index) = self.witnesses.iter().position(|it| (it.0, it.1) == (from, asked)) {
             let (.., late_at) = self.witnesses.swap_remove(index);
             self.head_blame += GAIN * (LOST - cost(late_at));
-            if now <= late_at {
-                self.witnessed = asked;
-            }
+            self.witnessed = (now <= late_at).then_some(asked);
         }
     }
 }

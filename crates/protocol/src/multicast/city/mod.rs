@@ -101,8 +101,8 @@ impl Membership {
     }
 
     /// Only a member has one.
-    pub fn assigned_grantor(&self, now: Time) -> Option<SocketAddr> {
-        self.member().map(|member| member.grantor(now))
+    pub fn assigned_grantor(&self, _now: Time) -> Option<SocketAddr> {
+        self.member().map(Member::grantor)
     }
 
     /// Only the root has one.

@@ -164,9 +164,7 @@ impl Roster {
             None => return [self.head].into_iter().collect(),
             Some(ROOT) if place <= self.direct => [None, Some(ROOT)],
             Some(ROOT) => [Some(ROOT), None],
-            Some(parent) => {
-                [Some(parent), Some(parent % self.fan_out + 1).filter(|&it| self.is_fit(&self.entries[it]))]
-            }
+            Some(parent) => [Some(parent), Some(parent % self.fan_out + 1)],
         };
         parents.map(|parent| self.at(parent)).into()
     }

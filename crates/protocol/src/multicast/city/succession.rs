@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::event::{Event, HeadCause};
-use crate::timing::JOIN_INTERVAL;
+use crate::timing::ASK_HEAD;
 use crate::wire::{Ask, Body, CityId, Join, Placement};
 
 impl Membership {
@@ -97,7 +97,7 @@ impl Membership {
                 self.neighbours.clone_from(head.overlay().neighbours());
             }
             Place::Joining { next_try, acquaintances, dead_head } if *next_try <= now => {
-                *next_try = now + JOIN_INTERVAL;
+                *next_try = now + ASK_HEAD.interval;
                 let Config { intakes, seeds, city, .. } = cx.config();
                 let (to, join) = (
                     [&intakes[..], seeds, &self.neighbours, acquaintances].concat(),

@@ -107,14 +107,6 @@ fn the_root_turns_to_the_heads_second_parent_if_the_first_dies_too() {
 }
 
 #[test]
-fn the_root_turns_to_other_cities_when_the_head_dies_in_a_lull() {
-    let (mut net, [head, root]) = deep_city();
-    net.crash(head);
-    net.run_until(ms(220), |net| net.status(root).parents.len() > 1);
-    assert!(!net.is_head(root));
-}
-
-#[test]
 fn a_lone_purge_comes_through_the_spare_when_the_parents_copies_are_all_lost() {
     let mut net = Net::new(3);
     let [head, _, member] = net.add_city("north");
@@ -167,4 +159,45 @@ fn the_push_goes_on_before_a_head_that_dies_with_the_root_is_replaced() {
     [head, root].into_iter().for_each(|victim| net.crash(victim));
     net.run_with_purges(ms(180), 0, ms(4));
     assert!(!net.is_head(next) && net.status(next).parents.contains(&address(0)));
+}
+
+#[test]
+fn a_member_whose_head_and_standbys_all_die_is_fed_before_it_has_joined_again() {
+    let (mut net, city @ [.., last]) = deep_city::<6>();
+    net.drop_if(move |packet| packet.from == last && packet.kind() == kind::JOIN);
+    let took = slowest(&mut net, ms(900), &[last], |net, elapsed_ms| {
+        city[..5].iter().filter(|_| elapsed_ms == 200).for_each(|&victim| net.crash(victim));
+    });
+    assert!(took < ms(600), "{took:?}");
+}
+
+#[test]
+fn the_root_feeds_the_city_while_its_head_hears_no_other() {
+    let (mut net, [head, root, member]) = deep_city();
+    (0..3).for_each(|intake| net.cut(head, intake));
+    net.run_with_purges(ms(800), 0, ms(4));
+    let took = slowest(&mut net, secs(3), &[root, member], |_, _| {});
+    assert!(net.is_head(head) && took < FAR + ms(40), "{took:?}");
+}
+
+#[test]
+fn a_root_whose_clock_stops_with_the_heads_is_passed_over() {
+    for phase_ms in (0..100).step_by(20) {
+        let (mut net, [head, root, next, _]) = deep_city();
+        net.run(ms(phase_ms));
+        [head, root].into_iter().for_each(|edge| net[edge].set_clock_rate(0.0));
+        net.run_until(secs(2), |net| net.is_head(next));
+    }
+}
+
+#[test]
+fn an_edge_that_started_in_a_split_joins_soon_after_the_heal() {
+    for phase_ms in (0..400).step_by(100) {
+        let mut net = Net::new(3);
+        let edge = net.add_edge("north");
+        net.isolate(&[edge]);
+        net.run(ms(1000 + phase_ms));
+        net.heal();
+        net.run_until(ms(150), |net| net.is_head(edge));
+    }
 }

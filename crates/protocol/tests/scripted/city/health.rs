@@ -50,7 +50,7 @@ fn a_grey_head_hands_over() {
 fn a_lossy_head_hands_over_although_its_whole_city_is_lossy_too() {
     let (mut net, [head, ..]) = deep_city::<8>();
     let mut random = fastrand::Rng::with_seed(1);
-    net.drop_if(move |packet| random.f32() < if packet.involves(head) { 0.4 } else { 0.1 });
+    net.drop_if(move |packet| random.f32() < if packet.involves(head) { 0.35 } else { 0.1 });
     net.run_until(secs(6), |net| !net.is_head(head));
 }
 
@@ -185,4 +185,18 @@ fn a_standby_feeds_the_city_when_the_head_and_the_root_are_both_slow() {
     net.run_with_purges(ms(320), 0, ms(4));
     let took = slowest(&mut net, ms(100), &city[2..], |_, _| {});
     assert!(took < FAR + ms(15), "{took:?}");
+}
+
+#[test]
+fn no_role_changes_when_the_whole_city_is_jittery() {
+    let (mut net, city @ [head, ..]) = deep_city::<10>();
+    let mut random = fastrand::Rng::with_seed(1);
+    net.filter(move |packet| match city.contains(&packet.from) && city.contains(&packet.to) {
+        true => Fate::Delay(ms(random.u64(..10))),
+        false => Fate::Deliver,
+    });
+    net.run(secs(5));
+    let first_parents = |net: &Net| city.map(|edge| net.status(edge).parents[0])[1..].to_vec();
+    let before = first_parents(&net);
+    net.run_while(secs(30), |net| net.is_head(head) && first_parents(net) == before);
 }

@@ -1,18 +1,19 @@
 //! An edge that follows its city's head, and watches for that head's death.
 
+mod spares;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_types::Time;
 
 use super::health::Health;
-use super::parents::Parents;
 use super::suspicion::Suspicion;
 use crate::contact::{Contact, Source, Turn};
 use crate::context::Context;
 use crate::event::{Event, HeadCause};
 use crate::timing::{ASK_HEAD, DEAD_AFTER, MEMBER_SILENT_AFTER, SUSPECT_AFTER, TICK};
-use crate::wire::{CityView, MemberReport, Placement, StreamMask, Subscription};
+use crate::wire::{CityView, MemberReport, Placement};
 
 pub(super) enum Change {
     Succeed,
@@ -72,26 +73,16 @@ impl Member {
 
     /// Whether that is its witness or its spare grantor in another city.
     pub fn is_far(&self, address: SocketAddr) -> bool {
-        self.far_neighbours().any(|neighbour| neighbour == address)
+        self.neighbours().contains(&address)
     }
 
     /// The root reads the nearest city's clock, so that it can date a grant as soon as it is head.
     pub fn spare_grantor(&self, own: SocketAddr) -> Option<SocketAddr> {
-        self.far_neighbours().next().filter(|_| self.standbys().first() == Some(&own))
+        self.neighbours().first().copied().filter(|_| self.standbys().first() == Some(&own))
     }
 
-    /// A rival head can be among the head's neighbours for a moment.
-    fn far_neighbours(&self) -> impl Iterator<Item = SocketAddr> {
-        let neighbours = self.view.iter().flat_map(|view| view.neighbours.iter().copied());
-        neighbours.filter(|it| *it != self.head.address && !self.standbys().contains(it))
-    }
-
-    /// The nearest city can fill a gap soonest. But it may be fed through this one, so the head's parents follow.
-    fn far_parents(&self) -> impl Iterator<Item = (SocketAddr, StreamMask)> + Clone {
-        let nearest = self.far_neighbours().next();
-        let of_head = self.view.iter().flat_map(|view| view.far_parents.iter().copied());
-        let of_head = of_head.filter(move |&(parent, _)| Some(parent) != nearest);
-        nearest.map(|it| (it, StreamMask::MAX)).into_iter().chain(of_head)
+    fn neighbours(&self) -> &[SocketAddr] {
+        self.view.as_ref().map_or(&[], |view| &view.neighbours)
     }
 
     /// The line of succession.
@@ -109,15 +100,8 @@ impl Member {
         self.head.last_answered().filter(|&at| now - at < SUSPECT_AFTER).map(|_| self.head.address)
     }
 
-    /// The head, or a standby while only others can hear the head.
-    pub fn grantor(&self, now: Time) -> SocketAddr {
-        let suspicion = self.suspicion.as_ref().filter(|suspicion| {
-            suspicion.lasted(now) > DEAD_AFTER && suspicion.has_heard(now, self.head.address, DEAD_AFTER)
-        });
-        let standby = self.standbys().iter().find(|&&standby| {
-            standby != self.head.address && suspicion.is_some_and(|it| it.has_heard(now, standby, DEAD_AFTER))
-        });
-        *standby.unwrap_or(&self.head.address)
+    pub fn grantor(&self) -> SocketAddr {
+        self.suspicion.as_ref().and_then(|suspicion| suspicion.grantor).unwrap_or(self.head.address)
     }
 
     /// Any node in the city is about as near as the head.
@@ -127,22 +111,6 @@ impl Member {
 
     pub fn catch_up_source(&self) -> Option<Source> {
         self.view.as_ref().map(|view| self.source(view.catch_up_source))
-    }
-
-    /// The parent, the spare and the gossip peer in turn, without a parent that is failing.
-    pub fn repair_source(&self, stream: u8, tries: u8, parents: &Parents) -> Option<Source> {
-        let (view, turn) = (self.view.as_ref()?, usize::from(tries));
-        let near = match self.spare {
-            Some(Spare::OtherCities) => {
-                let feeding = self.far_parents().filter(|(_, streams)| streams >> stream & 1 == 1);
-                let (far, _) = feeding.cycle().nth(turn)?;
-                return Some(parents.far_source(far).unwrap_or(self.source(far)));
-            }
-            Some(Spare::Near(spare)) if turn % 2 == 0 => spare,
-            Some(Spare::Near(_)) => view.gossip_peer,
-            _ => *view.parents.get(turn % 3).unwrap_or(&view.gossip_peer),
-        };
-        Some(self.source(near))
     }
 
     pub fn excuse_silence(&mut self) {
@@ -164,7 +132,11 @@ impl Member {
         let mut suspicion = self.suspicion.as_mut().filter(|_| is_probed);
         suspicion.iter_mut().for_each(|suspicion| suspicion.hear(now, from));
         let named = match placement? {
-            Placement::View(view) if is_from_head => {
+            Placement::View(mut view) if is_from_head => {
+                // A head that is cut off tries ever worse routes.
+                if let Some(last) = self.view.take().filter(|_| view.parents.is_empty()) {
+                    (view.far_parents, view.neighbours) = (last.far_parents, last.neighbours);
+                }
                 self.head.answered(now, asked);
                 (self.suspicion, self.hands_over) = (None, false);
                 return Some(self.view.insert(view));
@@ -188,58 +160,14 @@ impl Member {
         if self.head.is_overdue(now, SUSPECT_AFTER) {
             self.suspicion.get_or_insert_with(|| Suspicion::new(now));
         }
-        let suspicion = self.suspicion.as_ref()?;
-        let before = self.standbys().iter().take_while(|&&standby| standby != own);
-        let silence = before.chain([&self.head.address]).map(|&node| suspicion.silence(now, node)).min()?;
-        match self.standbys().contains(&own) {
+        let (suspicion, head) = (self.suspicion.as_mut()?, self.head.address);
+        let standbys = self.view.as_ref().map_or(&[][..], |view| &view.standbys);
+        suspicion.choose_grantor(now, (head, own), standbys);
+        let before = standbys.iter().take_while(|&&standby| standby != own);
+        let silence = before.chain([&head]).map(|&node| suspicion.silence(now, node)).min()?;
+        match standbys.contains(&own) {
             true => (silence >= self.health.stretch(DEAD_AFTER)).then_some(Change::Succeed),
             false => (silence >= self.health.stretch(MEMBER_SILENT_AFTER)).then_some(Change::Rejoin),
-        }
-    }
-
-    /// Wants the parent that the view names, and then one spare after another while all before it are failing.
-    /// Near the head the spares go on down the line of standbys. A standby that reaches its own place turns to other cities.
-    /// A wrong guess only costs traffic, so this waits for no verdict.
-    pub fn want_parents(&mut self, now: Time, is_sparse: bool, own: SocketAddr, parents: &mut Parents) {
-        let Some((view, &parent)) = self.view.as_ref().and_then(|view| Some((view, view.parents.first()?)))
-        else {
-            return;
-        };
-        let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
-        parents.want(now, parent, all, false);
-        let is_next_to_head = view.parents.contains(&self.head.address);
-        let standbys = view.standbys.iter().filter(|it| is_next_to_head && !view.parents.contains(it));
-        let mut spare = None;
-        for &next in view.parents[1..].iter().chain(standbys).filter(|_| !self.health.is_overloaded()) {
-            let last = if let Some(Spare::Near(last)) = spare { last } else { parent };
-            if !self.is_failing(now, last, parents) {
-                break;
-            } else if next == own {
-                spare = Some(Spare::OtherCities);
-                self.want_far_parents(now, parents);
-                break;
-            }
-            spare = Some(Spare::Near(next));
-            parents.want(now, next, all, false);
-        }
-        self.spare = spare;
-        if let Some(&idle) = view.parents.get(1).filter(|_| is_sparse && spare.is_none()) {
-            parents.want(now, idle, Subscription { spare: StreamMask::MAX, ..all }, false);
-        }
-    }
-
-    fn is_failing(&self, now: Time, parent: SocketAddr, parents: &Parents) -> bool {
-        let is_doubted = match parent == self.head.address {
-            // While pushes come, they say more than a few lost answers do.
-            true => self.health.doubts_head() || (self.suspicion.is_some() && !parents.expects_push(now)),
-            false => parents.is_late(parent),
-        };
-        is_doubted || parents.is_silent(now, parent)
-    }
-
-    pub fn want_far_parents(&self, now: Time, parents: &mut Parents) {
-        for (parent, streams) in self.far_parents() {
-            parents.want(now, parent, Subscription { streams, ..Subscription::default() }, true);
         }
     }
 
