@@ -23,7 +23,7 @@ pub(crate) const HEAD_TRIED_FOR: Duration = secs(4);
 pub(crate) const PROMPT_ANSWER: Duration = ms(10);
 /// A node that is stopping waits no longer for others to do without it.
 pub(crate) const HAND_OVER_TIMEOUT: Duration = secs(2);
-/// What a head assumes of a member, whose round trip it does not measure.
+/// What is assumed of a member whose round trip is not measured.
 pub(crate) const MEMBER_ROUND_TRIP: Duration = ms(1);
 
 fits!(ASK_HEAD.interval, SUSPECT_AFTER, DEAD_AFTER => MEMBER_SILENT_AFTER);

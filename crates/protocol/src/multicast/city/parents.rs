@@ -109,6 +109,14 @@ impl Parents {
         })
     }
 
+    /// Asks it again at once. Returns whether it has stopped answering, although it may still push.
+    pub fn probe(&mut self, now: Time, address: SocketAddr) -> bool {
+        self.get_mut(address).is_some_and(|parent| {
+            parent.contact.ask_soon();
+            parent.contact.is_overdue(now, SUSPECT_AFTER)
+        })
+    }
+
     pub fn is_late(&self, address: SocketAddr) -> bool {
         self.get(address).is_some_and(|parent| parent.is_late)
     }

@@ -132,12 +132,33 @@ fn a_head_that_had_to_step_down_is_not_next_in_line() {
 }
 
 #[test]
-fn a_head_that_pushes_on_needs_no_spare_though_its_answers_are_lost() {
+fn a_head_that_pushes_on_needs_a_spare_only_once_many_of_its_answers_are_lost() {
     let (mut net, [head, root]) = deep_city();
     net.run_with_purges(ms(100), 0, ms(4));
-    net.drop_if(move |packet| packet.from == head && packet.kind() == kind::ANSWER);
-    net.run_with_purges(ms(200), 0, ms(4));
+    let mut answers = 0;
+    net.drop_if(move |packet| {
+        let is_answer = (packet.from, packet.to, packet.kind()) == (head, root, kind::ANSWER);
+        answers += usize::from(is_answer);
+        is_answer && answers <= 4
+    });
+    net.run_with_purges(ms(300), 0, ms(4));
     assert_eq!(net.status(root).parents, [address(head)]);
+
+    net.drop_if(move |packet| packet.from == head && packet.kind() == kind::ANSWER);
+    net.run_with_purges(ms(260), 0, ms(4));
+    assert!(net.is_head(head) && net.status(root).parents.len() > 1);
+}
+
+#[test]
+fn a_standby_turns_to_other_cities_when_the_head_and_the_root_push_on_but_stop_answering() {
+    let (mut net, [head, root, next, ..]) = deep_city::<8>();
+    net.run_with_purges(ms(100), 0, ms(4));
+    // The others still hear the head, and vouch for it.
+    net.drop_if(move |packet| {
+        [head, root].contains(&packet.from) && packet.to == next && packet.kind() == kind::ANSWER
+    });
+    net.run_with_purges(ms(400), 0, ms(4));
+    assert!(net.is_head(head) && net.status(next).parents.contains(&address(0)));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::suspicion::Suspicion;
 use crate::contact::{Contact, Source, Turn};
 use crate::context::Context;
 use crate::event::{Event, HeadCause};
-use crate::timing::{ASK_HEAD, DEAD_AFTER, MEMBER_SILENT_AFTER, SUSPECT_AFTER, TICK};
+use crate::timing::{ASK_HEAD, DEAD_AFTER, MEMBER_ROUND_TRIP, MEMBER_SILENT_AFTER, SUSPECT_AFTER, TICK};
 use crate::wire::{CityView, MemberReport, Placement};
 
 pub(super) enum Change {
@@ -104,9 +104,12 @@ impl Member {
         self.suspicion.as_ref().and_then(|suspicion| suspicion.grantor).unwrap_or(self.head.address)
     }
 
-    /// Any node in the city is about as near as the head.
+    /// Any node in the city is about as near as the head, unless the head is behind a queue of its own.
     pub fn source(&self, address: SocketAddr) -> Source {
-        Source { address, ..self.head.source() }
+        match address != self.head.address && self.health.doubts_head() && !self.health.is_overloaded() {
+            true => Source { address, round_trip: MEMBER_ROUND_TRIP },
+            false => Source { address, ..self.head.source() },
+        }
     }
 
     pub fn catch_up_source(&self) -> Option<Source> {

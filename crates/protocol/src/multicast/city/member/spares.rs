@@ -8,6 +8,7 @@ use larkspur_types::Time;
 use super::{Member, Spare};
 use crate::contact::Source;
 use crate::multicast::city::parents::Parents;
+use crate::timing::SUSPECT_AFTER;
 use crate::wire::{STANDBYS, StreamMask, Subscription};
 
 impl Member {
@@ -43,12 +44,15 @@ impl Member {
         }
     }
 
-    fn is_failing(&self, now: Time, parent: SocketAddr, parents: &Parents) -> bool {
+    fn is_failing(&self, now: Time, parent: SocketAddr, parents: &mut Parents) -> bool {
+        // A full queue drops most asks, so a late answer can be long in coming.
+        let doubts_head = self.health.doubts_head() || self.head.is_overdue(now, 2 * SUSPECT_AFTER);
         let is_doubted = match parent == self.head.address {
-            true => {
-                self.health.doubts_head() || self.view.as_ref().is_some_and(|view| view.parents.is_empty())
+            true => doubts_head || self.view.as_ref().is_some_and(|view| view.parents.is_empty()),
+            false => {
+                (doubts_head && self.standbys().contains(&parent) && parents.probe(now, parent))
+                    || parents.is_late(parent)
             }
-            false => parents.is_late(parent),
         };
         is_doubted || parents.is_silent(now, parent)
     }
