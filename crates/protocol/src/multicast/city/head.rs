@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::event::HeadCause;
 use crate::multicast::overlay::Overlay;
 use crate::position::Progress;
-use crate::timing::{CITY_ROW_INTERVAL, HEAD_TRIED_FOR, MEMBER_SILENT_AFTER};
+use crate::timing::{CITY_ROW_INTERVAL, HEAD_TRIED_FOR};
 use crate::wire::{
     Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, STANDBYS,
     StreamMask,
@@ -81,16 +81,11 @@ impl Head {
         self.rank.term = self.rank.term.max(1);
         // Where every member is a standby, the one peer that it asks may well be at fault too.
         let nearest = self.overlay.neighbours().first().filter(|_| self.roster.members().len() <= STANDBYS);
-        let mut parents = self.roster.parents(place);
-        // The root may reach other cities although this head cannot.
-        if self.overlay.silent_for(now) > MEMBER_SILENT_AFTER {
-            parents.retain(|parent| self.roster.members().binary_search(parent).is_ok());
-        }
         let standbys = self.roster.standbys();
         Some(Placement::View(Box::new(CityView {
             far_parents: self.far_parents(if standbys.contains(&from) { ask.digest.len() as u8 } else { 0 }),
             term: self.rank.term,
-            parents,
+            parents: self.roster.parents(place),
             slack: self.overlay.streams_with_slack(),
             catch_up_source: self.roster.catch_up_source(place),
             gossip_peer: self.roster.gossip_peer(place, rng),

@@ -135,11 +135,7 @@ impl Member {
         let mut suspicion = self.suspicion.as_mut().filter(|_| is_probed);
         suspicion.iter_mut().for_each(|suspicion| suspicion.hear(now, from));
         let named = match placement? {
-            Placement::View(mut view) if is_from_head => {
-                // A head that is cut off tries ever worse routes.
-                if let Some(last) = self.view.take().filter(|_| view.parents.is_empty()) {
-                    (view.far_parents, view.neighbours) = (last.far_parents, last.neighbours);
-                }
+            Placement::View(view) if is_from_head => {
                 self.head.answered(now, asked);
                 (self.suspicion, self.hands_over) = (None, false);
                 return Some(self.view.insert(view));

@@ -15,12 +15,13 @@ impl Member {
     /// Wants the parent, and one spare after another while all before it are failing: the view's spare, the head
     /// and the standbys. At its own place in that line, or at the end, it turns to other cities.
     pub fn want_parents(&mut self, now: Time, is_sparse: bool, own: SocketAddr, parents: &mut Parents) {
-        let Some(view) = &self.view else { return };
-        // A head that hears no other city names no parent for the root.
-        let parent = *view.parents.first().unwrap_or(&self.head.address);
+        let Some((view, &parent)) = self.view.as_ref().and_then(|view| Some((view, view.parents.first()?)))
+        else {
+            return;
+        };
         let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
         parents.want(now, parent, all, false);
-        let mut line = ArrayVec::<SocketAddr, { STANDBYS + 4 }>::from_iter([parent]);
+        let mut line = ArrayVec::<SocketAddr, { STANDBYS + 4 }>::new();
         for &next in view.parents.iter().chain([&self.head.address]).chain(&view.standbys).chain([&own]) {
             if !line.contains(&next) {
                 line.push(next);
@@ -48,7 +49,7 @@ impl Member {
         // A full queue drops most asks, so a late answer can be long in coming.
         let doubts_head = self.health.doubts_head() || self.head.is_overdue(now, 2 * SUSPECT_AFTER);
         let is_doubted = match parent == self.head.address {
-            true => doubts_head || self.view.as_ref().is_some_and(|view| view.parents.is_empty()),
+            true => doubts_head,
             false => {
                 (doubts_head && self.standbys().contains(&parent) && parents.probe(now, parent))
                     || parents.is_late(parent)
