@@ -84,4 +84,3 @@ listening after its cache has stopped. I did not build it.
 ## Left
 
 - A head is still every member's grantor, so its cost grows with its city, by about 12 asks a second for each member. It does not grow with the fleet.
-- If the head and the root die together, the city waits for the takeover, since only the root knows the head's parents.

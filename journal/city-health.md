@@ -32,33 +32,7 @@ Simulated on the measured world, one run each:
 
 The last row counts the jittery servers themselves, which `fast` does not excuse. Finding a slow head takes over half a second, which is more than 5% of a 10 s run.
 
-## A slow head is found too late
-
-With seed 2033, 4,000 servers and 10 s, 53 healthy servers miss in `slow-servers`. They are in Pune, whose head is one of the slow ones. Its floor is 105 ms and its p95 is 159.
-Vancouver, Columbus and Vienna have long tails too, but lower floors. `--watch pune --every-ms 100` shows this:
-
-| Seconds | In Pune |
-|---|---|
-| 0.25 | The head's queue is full, and the root suspects it |
-| 0.4 to 0.6 | The head still pushes the little that it gets, so the root takes no spares. The city receives half of the stream |
-| 0.6 to 0.7 | The root subscribes to other cities, and the city begins to recover |
-| 0.9 to 1.0 | The head hands over |
-
-So about 0.6 s of purges are late, and the p95 of a 10 s run allows 0.5 s. While pushes come, only blame brings in spares, and by the code two things delay blame.
-
-- It takes 13 missed asks, and after 10 in a row a member goes back to one ask in 100 ms.
-- An answer that comes after the next ask counts as lost, not as late. A full queue holds 50 ms, so a slow head's answers weigh a third of what was meant.
-
-Two shortcuts were tried on that seed, one run each. Neither is kept.
-
-| The root takes spares although pushes come | Servers that miss | Pune: p95, p99.9, ms | Verdict |
-|---|---|---|---|
-| Only on blame, as today | 53 | 159, 989 | |
-| After 160 ms without an answer | 1 | 123, 517 | It breaks the tested rule that 200 ms of lost answers bring in no spares |
-| After 220 ms | 35 | 159, 813 | Too little gain to tell from chance |
-
-**Proposed, and not built.** Tell a queue from loss by lateness, not by a shorter wait. `Health` should remember the head's recent asks, as it does a witness's, and count a late answer
-to any of them as late. A few of those, while the witness is prompt, should bring in spares at once. Handing over should keep its longer measure, since a head that stalls for a moment answers late too.
+Spares no longer wait for blame: see [going-round-a-slow-head.md](going-round-a-slow-head.md).
 
 ## Planned stops
 
@@ -86,7 +60,21 @@ On 32 real processes, with 10% loss and 500 purges a second, a quarter of the ed
 | ade1563 | 9,139, 9,805 | 375 |
 | b4ac961 | 461, 494 | 155 |
 
-`rolling-restart` on 1,000 simulated servers has a p99.9 of 135 ms in its worst 10 s, as `burst` does on 4,000, and receipts take 845 ms at p99.9. Intakes are not restarted in it.
+`rolling-restart` on 1,000 simulated servers has a p99.9 of 135 ms in its worst 10 s, as `burst` does on 4,000, and receipts take 845 ms at p99.9. 
+
+### Intakes too
+
+With edges alone, `rolling-restart` on 400 servers at the full rate met every goal: p99.9 was 134 ms in the worst 10 s, and receipts took 725 ms at p99.9. Stopping each intake in turn as well showed two things.
+All rows are simulated on the measured world with seed 1, and give p99.9 in ms.
+
+| | Servers; purges a second | Worst 10 s | From the first send | Receipts |
+|---|---|---|---|---|
+| At first | 400; 40,000 | 328 | 2,086 | 1,258 |
+| A stopping intake answers its requests first | 150; 10,000 | 310 | 279 | 1,242 |
+| And a starting one takes none until it is ready | 150; 10,000 | 138 | 193 | 685 |
+
+The first was the simulator's fault: its intakes took requests until they stopped, whereas the daemon closes its port and drains. The second was the product's. A starting intake held requests for about 300 ms,
+although another could have taken them at once. It now answers 503. Opening its port late would do the same, but `/readyz` is on that port. A publisher that knows one intake loses little, since that one was down a moment before.
 
 ## Left
 
