@@ -15,6 +15,10 @@ const MAX_BURST_PURGES: u32 = 20_000;
 const WINDOW: Duration = Duration::from_millis(100);
 /// The intake as a whole may run ahead of its allowance by this much. It becomes a queue in the push.
 const TOTAL_BURST: Duration = Duration::from_millis(50);
+/// Up to this rate it may run as far ahead as one publisher may. That is little for the push, and a sender that
+/// keeps to the promised rate can still stall and catch up.
+const MODEST_PER_S: u32 = 50_000;
+const MODEST_BURST: Duration = Duration::from_millis(1000 * MAX_BURST_PURGES as u64 / MODEST_PER_S as u64);
 /// A publisher this far ahead of its rate is heavy. Only those are refused while the whole allowance is overdrawn.
 const HEAVY_LEAD: Duration = Duration::from_millis(100);
 
@@ -51,6 +55,7 @@ impl Account {
 pub struct Rates {
     capacity_per_s: u32,
     total: TokenBucket,
+    modest: TokenBucket,
     longest_delay: Duration,
     fair_share_per_s: u32,
     window_began: Time,
@@ -67,6 +72,7 @@ impl Rates {
         Self {
             capacity_per_s,
             total: TokenBucket::new(capacity_per_s.into(), TOTAL_BURST),
+            modest: TokenBucket::new(capacity_per_s.min(MODEST_PER_S).into(), MODEST_BURST),
             longest_delay,
             fair_share_per_s: capacity_per_s,
             window_began: Time::ZERO,
@@ -79,6 +85,7 @@ impl Rates {
     pub fn set_capacity(&mut self, capacity_per_s: u32) {
         self.capacity_per_s = capacity_per_s;
         self.total.set_rate(capacity_per_s.into(), TOTAL_BURST);
+        self.modest.set_rate(capacity_per_s.min(MODEST_PER_S).into(), MODEST_BURST);
     }
 
     pub fn fair_share_per_s(&self) -> u32 {
@@ -102,7 +109,9 @@ impl Rates {
             Duration::from_secs(1).min(Duration::from_secs(MAX_BURST_PURGES.into()) / limit_per_s.max(1));
         account.bucket.set_rate(purges_per_s.into(), burst);
         let delay = account.delay(now);
-        let must_give_way = !self.total.is_ready(now) && !account.bucket.is_unused(now + HEAVY_LEAD);
+        let is_modest = self.modest.is_ready(now);
+        let must_give_way =
+            !is_modest && !self.total.is_ready(now) && !account.bucket.is_unused(now + HEAVY_LEAD);
         account.slowed_in_window |= must_give_way || !delay.is_zero();
         if must_give_way || delay > self.longest_delay {
             let delay = delay.max(self.total.ready_at() - now);
@@ -110,6 +119,8 @@ impl Rates {
         }
         account.bucket.spend(now, purges);
         self.total.spend(now, purges);
+        // A flood leaves no debt here to outlast it.
+        self.modest.spend(now, if is_modest { purges } else { 0 });
         account.purges_in_window += purges as u64;
         self.purges_in_window += purges as u64;
         account.requests_in_window += u32::from(purges > 0);
@@ -203,10 +214,20 @@ mod tests {
     fn while_the_allowance_is_overdrawn_only_heavy_publishers_are_refused() {
         let mut rates = rates();
         let mut admits = |ms, publisher, purges| rates.charge(at_ms(ms), publisher, 50_000, purges).admitted;
-        assert!(admits(0, "heavy", 10_000) && admits(0, "heavy", 10_000));
+        assert!(admits(0, "heavy", 10_000) && admits(0, "heavy", 10_001));
         assert!(!admits(0, "heavy", 1));
         assert!(admits(0, "light", 100) && admits(0, "light", 100));
         assert!(admits(51, "heavy", 1));
+    }
+
+    #[test]
+    fn bunches_within_the_promised_rate_pass_at_the_least_allowance() {
+        let mut rates = rates();
+        rates.set_capacity(50_000);
+        // 40,000 a second, from a sender that stalls for 0.4 s at a time.
+        for ms in (0..20_000).step_by(400) {
+            assert!((0..16).all(|_| rates.charge(at_ms(ms), "site", 50_000, 1_000).admitted), "at {ms} ms");
+        }
     }
 
     #[test]
