@@ -225,4 +225,47 @@ mod tests {
         let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 91_000_000, payload: Payload(&[]) };
         assert_eq!(streams.accept(now, frame, Lateness::new(late)).unwrap().late, late);
     }
+
+    const NOW: Time = Time::from_nanos(500_000_000_000);
+    const CLOCK_US: u64 = 90_000_000;
+
+    fn following_a_clock() -> Streams {
+        let mut streams = Streams::new(&Stored::empty(1), NOW);
+        streams.observe_clocks(NOW, [ClockReading { epoch: 1, micros: CLOCK_US }.into()].into_iter());
+        streams
+    }
+
+    /// Returns whether the frame was taken.
+    fn offer(streams: &mut Streams, number: u64, age: Duration) -> bool {
+        let (position, stamp_us) = (Position::new(1, number), CLOCK_US - age.as_micros() as u64);
+        let frame = Frame { stream: 0, position, skipped: 0, stamp_us, payload: Payload(&[]) };
+        streams.accept(NOW, frame, Lateness::default()).is_some()
+    }
+
+    #[test]
+    fn only_fresh_frames_and_the_newest_chunk_are_kept_for_repair() {
+        const NEWEST: u64 = 1_000;
+        let (fresh, stale) = (FRAME_FRESH_FOR / 2, FRAME_FRESH_FOR);
+        for (behind, age, is_kept) in [
+            (CHUNK_FRAMES, fresh, true),
+            (CHUNK_FRAMES - 1, 2 * stale, true),
+            (CHUNK_FRAMES, stale, false),
+            (CHUNK_FRAMES + 1, 2 * stale, false),
+        ] {
+            let mut streams = following_a_clock();
+            assert!(offer(&mut streams, NEWEST, Duration::ZERO) && offer(&mut streams, NEWEST - behind, age));
+            let (history, position) = (&streams.get(0).history, Position::new(1, NEWEST - behind));
+            assert_eq!(history.get(position).is_some(), is_kept, "{behind} behind, {age:?} old");
+            // Peers must not ask for a frame that was let go.
+            assert_eq!(history.floor() >= position, !is_kept);
+        }
+    }
+
+    #[test]
+    fn at_the_limit_on_holes_only_frames_that_leave_another_gap_at_the_end_are_ignored() {
+        let (mut streams, last) = (following_a_clock(), 2 * MAX_HOLES as u64);
+        assert!((2..=last).step_by(2).all(|number| offer(&mut streams, number, Duration::ZERO)));
+        let mut takes = |number| offer(&mut streams, number, Duration::ZERO);
+        assert_eq!([last + 2, last + 1, 3, 3, last + 3].map(&mut takes), [false, true, true, false, true]);
+    }
 }
