@@ -22,7 +22,9 @@ const UNDERSTOOD_HEADER: &str = "larkspur-understood";
 pub const BEARER_HEADER: &str = "Authorization: Bearer TOKEN";
 
 pub fn json_reply(status: StatusCode, body: &impl Serialize) -> Reply {
-    let mut bytes = serde_json::to_vec(body).expect("replies have only strings as keys");
+    // Room for the reply to a purge of a few keys.
+    let mut bytes = Vec::with_capacity(320);
+    serde_json::to_writer(&mut bytes, body).expect("replies have only strings as keys");
     bytes.push(b'\n');
     let mut reply = Response::new(Full::from(bytes));
     *reply.status_mut() = status;

@@ -1,6 +1,11 @@
 //! What a connection is doing, what that costs, and when its client has taken too long.
 
-use std::sync::Arc;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,6 +37,8 @@ pub(super) struct Activity {
     pub limits: Limits,
     pub capacity: Arc<Capacity>,
     pub state: Mutex<State>,
+    is_woken: AtomicBool,
+    task: OnceLock<Waker>,
 }
 
 #[derive(Default)]
@@ -57,7 +64,8 @@ impl Activity {
     pub fn new(limits: Limits, capacity: Arc<Capacity>, is_tls: bool) -> Arc<Self> {
         let charged_bytes = CONNECTION_BYTES + if is_tls { TLS_BYTES } else { 0 };
         capacity.open(charged_bytes);
-        Arc::new(Self { limits, capacity, state: Mutex::new(State { charged_bytes, ..State::default() }) })
+        let state = Mutex::new(State { charged_bytes, ..State::default() });
+        Arc::new(Self { limits, capacity, state, is_woken: false.into(), task: OnceLock::new() })
     }
 
     pub fn begin_http2(&self) {
@@ -89,6 +97,22 @@ impl Activity {
         state.is_wide = self.capacity.charge(bytes, need);
         state.charged_bytes += if state.is_wide { bytes } else { 0 };
         state.is_wide
+    }
+
+    /// Polls `alarm` only when it is due, and not at every turn of the connection, which finds its memory cold.
+    /// It must stay in one task.
+    pub fn only_when_woken<F: Future>(
+        self: &Arc<Self>,
+        mut alarm: Pin<&mut F>,
+    ) -> impl Future<Output = F::Output> + Unpin {
+        self.is_woken.store(true, SeqCst);
+        poll_fn(move |cx| {
+            if !self.is_woken.swap(false, SeqCst) {
+                return Poll::Pending;
+            }
+            self.task.get_or_init(|| cx.waker().clone());
+            alarm.as_mut().poll(&mut Context::from_waker(&Waker::from(Arc::clone(self))))
+        })
     }
 
     /// Returns once the client has kept the connection waiting for too long.
@@ -124,6 +148,13 @@ impl Activity {
                 return;
             }
         }
+    }
+}
+
+impl Wake for Activity {
+    fn wake(self: Arc<Self>) {
+        self.is_woken.store(true, SeqCst);
+        self.task.get().inspect(|task| task.wake_by_ref());
     }
 }
 

@@ -6,9 +6,8 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::future::{Either, ready};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::FutureExt;
+use futures_util::future::{Either, ready, select};
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_LENGTH, RETRY_AFTER};
 use hyper::server::conn::{http1, http2};
@@ -93,31 +92,25 @@ impl Session {
         C: Future<Output = hyper::Result<()>>,
     {
         let (mut connection, mut is_stopping) = (pin!(connection), false);
-        // The set polls its one member only when that is due, and not at every turn of the connection.
-        let mut alarm = FuturesUnordered::new();
         loop {
-            alarm.push(self.alarm(is_stopping));
-            tokio::select! {
-                            biased;
-                            // Any other error is the client's doing, and hyper has answered those that it could.
-                            ended = connection.as_mut() => {
-                                return match ended {
-            Err(error) if error.is_user() => Ending::CutShort,
-            _ if is_stopping => Ending::Idle,
-            _ => Ending::Closed,
-            };
-                            }
-                            Some(has_overstayed) = alarm.next() => if has_overstayed {
+            let alarm = pin!(self.alarm(is_stopping));
+            match select(connection.as_mut(), self.activity.only_when_woken(alarm)).await {
+                Either::Left((Err(error), _)) if error.is_user() => return Ending::CutShort,
+                // Any other error is the client's doing, and hyper has answered those that it could.
+                Either::Left(_) if is_stopping => return Ending::Idle,
+                Either::Left(_) => return Ending::Closed,
+                Either::Right((false, _)) => {}
+                Either::Right((true, _)) => {
                     let mut state = self.activity.state.lock();
-                                if state.requests > 0 || state.is_blocked {
-                                    return Ending::CutShort;
-                                }
-                                // HTTP/2 can first say which requests it has seen, so that the client repeats the others.
-                                if !self.is_http2 || std::mem::replace(&mut state.is_leaving, true) {
-                                    return Ending::Idle;
-                                }
-                            }
-                        }
+                    if state.requests > 0 || state.is_blocked {
+                        return Ending::CutShort;
+                    }
+                    // HTTP/2 can first say which requests it has seen, so that the client repeats the others.
+                    if !self.is_http2 || std::mem::replace(&mut state.is_leaving, true) {
+                        return Ending::Idle;
+                    }
+                }
+            }
             if !std::mem::replace(&mut is_stopping, true) {
                 stop(connection.as_mut());
             }
