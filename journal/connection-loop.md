@@ -36,4 +36,5 @@ them alike. That also empties the processor's caches, which magnifies the differ
 | The same, polling timers only when they are due | 35.0 | 39.3 |
 
 The intake is still a tenth dearer than it was. The commit before this loop was already 2 to 6% dearer, and the rest is cache misses on the
-loop's state. A hand-written waker in place of `FuturesUnordered`, with a short cut for replies of one chunk, gained nothing and was dropped.
+loop's state. A hand-written waker in place of `FuturesUnordered`, with a short cut for replies of one chunk, gained nothing that whole runs could show, and was dropped.
+A profile later put the set at 0.7 µs a request, so f0cc504 has such a waker after all. [An intake's threads](intake-threads.md) has the result.

@@ -59,7 +59,11 @@ rows wait up to 0.5 s. In two runs each, that took the thread's share for batche
 
 **The thread's share understates the cost, and the goal of 5% is missed.** Against `79a3157`, which keeps no text, a purge takes 14% more processor time
 singly and 28% more in batches ([performance.md](../docs/performance.md#parts)). Comparing one profile of each puts about 5 points of the batches' cost in the thread, 6 in the
-reply's `understood`, and 5 in copying the text. A shorter list in replies, and keys that share their common start, are untried.
+reply's `understood`, and 5 in copying the text.
+
+Since e53c941 records reach the thread as flat bytes, so it frees no other thread's memory, and a reply lists 2 KiB of keys. [An intake's threads](intake-threads.md) has the rest. In seven
+alternating pairs on quiet machines, against a build that keeps no text and lists none, a purge costs 5% more singly (from 11% less to 14% more) and 9% more in batches (0 to 23%).
+About 2.5 and 5 points of those are on the history's own thread. **Batches still miss the goal**: each key's text is copied three times and compressed. Keys that share their common start are untried.
 
 ## Checked on real processes
 
@@ -78,7 +82,7 @@ Seven intakes and 14 edges on one busy machine, with the built-in world's delays
 - Eviction first freed the excess in pages from the rows' own bytes. When the cap fell steeply, the pages' overhead alone exceeded what
   was to be left, and every publisher lost everything. It now cuts in proportion.
 - Recording where the handler gets its ID would miss a sender that hangs up, since hyper then drops the handler. That is just who an
-  operator looks for, so the protocol thread records.
+  operator looks for, so a task that outlives the handlers records.
 - `GET /v1/purges` with no parameters first listed everything. A redirect turns a purge into exactly that request, and 200 would have passed for success.
 
 ## `explain`

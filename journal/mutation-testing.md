@@ -74,8 +74,9 @@ These still survive:
 | Comparing clocks on a reordered answer | The comparison finds nothing, so the guard is redundant. |
 | The slack in `avoid_forgotten_epoch` | Nodes no longer extrapolate readings, so none can pass the intake's own. |
 | Holding the receipt timer after a restart with no table | It only delays a receipt, by 0.4 s at most. |
-| 10 in `Streams::accept` | One is the limit on holes. The others choose which frames are kept for repair. **Untested.** |
 | 11 deleted fields in the push, routes, probes and catch-up | The tool ignores name filters for these. They affect speed. **Untested.** |
+
+Ten more were in `Streams::accept`: the limit on holes, and which frames are kept for repair. Its unit tests now fail for each of 12 such changes, made by hand.
 
 One script stopped testing its rule within an hour: after an unrelated change, pulls made earlier in the script
 fetched the frames that it was waiting for. Only switching the rule off again showed it.

@@ -49,6 +49,27 @@ I had blamed decoding the stamp for Varnish's cost, and that was wrong. No one t
 stamp from the object, 1.1% thread-local state that is cold because Varnish has hundreds of threads, and about 5% is Varnish itself running more VCL, and
 logging and sending more headers. Huge pages for the shared file and a shorter stamp were not tried. [performance.md](../docs/performance.md#varnish-and-nginx) has the result.
 
+### What Varnish's 13% is made of
+
+Ten rounds of 3 s on a quiet machine, with a million pages. Each share is against Varnish alone in the same round, as the median and the range.
+
+| Varnish with | Share of its own hits |
+|---|---|
+| The two reply headers, set in VCL, and no module | 96% (80 to 105) |
+| No module, while the agent on its cores takes 40,000 purges a second | 95% (78 to 105) |
+| The module, and no purges | 85.5% (73 to 97) |
+| The module and the purges, before f6d8a9a | 86.2% (75 to 98) |
+| **The module and the purges** | 86.9% (80 to 101) |
+
+The parts do not add up, so these medians are good to about 4 points. Still, the cost is there without any purge. A profile on a busy machine gave, in percent of a hit: 1.2 for the index's slots,
+0.9 for thread-local state, 0.8 for the rest of the module, 1.3 for Varnish's logging and handling of three more headers, and 2.8 for the agent, which is half that on four full cores.
+
+The thread-local state was `arc-swap`'s, by which a hit found the gate's file: three cache misses in a row. A lock for each core replaced it. The rest was weighed and left:
+
+- A bit for each slot that has never been purged or reused would spare most reads of the index in this benchmark, and none in a cache that has run for weeks.
+- Huge pages for a file in `/run` need a mount option or a setting of the kernel's, which are the operator's.
+- Removing the stamp without Varnish's own call would save logging it twice, but `varnishlog` would then show it as sent.
+
 ## The index
 
 Caches do not report evictions, and their workers can be killed or frozen anywhere. So nothing is counted or locked.
