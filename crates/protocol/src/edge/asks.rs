@@ -32,7 +32,7 @@ impl Edge {
                 // Former heads that held leases from each other in a circle would all wait for one another.
                 let is_draining = self.leaves_by != Time::NEVER && self.node.leases.has_holders();
                 [
-                    self.city.assigned_grantor(now).filter(|_| !is_draining),
+                    self.city.assigned_grantor().filter(|_| !is_draining),
                     spare.filter(|_| self.node.leases.own().is_valid(now)),
                 ]
             }

@@ -101,7 +101,7 @@ impl Membership {
     }
 
     /// Only a member has one.
-    pub fn assigned_grantor(&self, _now: Time) -> Option<SocketAddr> {
+    pub fn assigned_grantor(&self) -> Option<SocketAddr> {
         self.member().map(Member::grantor)
     }
 
