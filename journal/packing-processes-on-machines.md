@@ -46,6 +46,6 @@ None brings the tail near the floor, and two default runs differ by more than th
 
 ## What stands
 
-Cities that fit within 1.7 times a machine's share stay whole; larger ones are cut into even pieces over the remaining
-machines. The first edge of each city starts before the others, so it becomes head where room was left for it. The report's
+Cities that fit within 1.7 times a machine's share stay whole; larger ones give their heads the emptiest
+machines, and the rest of their edges are laid end to end over the room that is left. The first edge of each city starts before the others, so it becomes head where room was left for it. The report's
 warning looks at timer lateness as well as at how busy the cores were, since lateness shows the trouble first.
