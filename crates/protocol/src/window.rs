@@ -166,6 +166,23 @@ mod tests {
     }
 
     #[test]
+    fn it_collapses_when_most_is_lost_and_the_rest_queues_but_less_far_in_a_city() {
+        let collapsed = |least_ms: u32, queueing_ms: u32| {
+            let mut window = Window::new(Time::ZERO, Duration::from_millis(10));
+            for wait_ms in [0, queueing_ms] {
+                let round_trip = Duration::from_millis((least_ms + wait_ms).into());
+                window.measure(Time::ZERO, Sample { round_trip, way_back_us: wait_ms * 1000 }, 0);
+            }
+            (0..INITIAL_PIECES).for_each(|_| window.count_piece(true));
+            window.pieces()
+        };
+        assert_eq!(
+            [collapsed(10, 0), collapsed(10, 30), collapsed(1, 30)],
+            [INITIAL_PIECES, MIN_PIECES, MIN_PIECES_IN_A_CITY]
+        );
+    }
+
+    #[test]
     fn only_a_lasting_queue_on_the_way_back_shrinks_it() {
         assert!(after(|_| (0, 30)) < INITIAL_PIECES / 4);
         assert_eq!(after(|_| (30, 0)), 22 * MAX_PIECES_PER_MS);

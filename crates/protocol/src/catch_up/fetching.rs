@@ -94,7 +94,8 @@ impl Fetching {
     ) -> Option<Vec<u8>> {
         let upstream = self.upstream.as_mut()?;
         let full_mbit_s = cx.tuning().catch_up_root_mbit_s;
-        let is_strained = upstream.strain.notice_piece(now, &piece, bytes.len(), full_mbit_s);
+        let is_in_city = self.source.is_some_and(|(_, is_in_city)| is_in_city);
+        let is_strained = upstream.strain.notice_piece(now, (&piece, bytes.len()), is_in_city, full_mbit_s);
         self.is_slow |= is_strained && has_readers;
         upstream.handle_piece(now, (piece, bytes), cx, network)
     }

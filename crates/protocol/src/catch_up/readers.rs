@@ -104,9 +104,9 @@ impl Readers {
     }
 
     /// The latest is turned away, since a change of source stalls everyone behind a reader.
-    pub fn is_one_too_many(&self, now: Time, address: SocketAddr, cache: &ChunkCache) -> bool {
+    pub fn is_one_too_many(&self, now: Time, address: SocketAddr) -> bool {
         // The link may carry less than its setting says.
-        let is_full = self.streams(now).all(|it| it.sender.is_queueing() && it.credit_lag(cache).is_none());
+        let is_full = self.streams(now).all(|it| it.sender.is_queueing() && it.sender.is_backlogged);
         let most = if is_full { LEAST_STREAMS } else { self.most_streams };
         let own = self.streams(now).find(|reader| reader.address == address);
         own.is_some_and(|own| self.streams(now).filter(|other| other.rank < own.rank).count() >= most)
@@ -220,18 +220,26 @@ mod tests {
     use super::*;
     use crate::config::{City, Config};
 
+    fn lane(readers: &mut Readers, port: u16, sieve: Option<u64>) -> Option<u8> {
+        let (address, city) = (([192, 0, 2, 1], port).into(), City { name: "north".into(), location: None });
+        let (intakes, seeds, tuning) = Default::default();
+        let mut cx = Context::new(Config { address, city, intakes, seeds, incarnation: 1, tuning });
+        let wants = ChunkWants { spans: Vec::new(), hops: 0, sieve, round_trip_ms: 1, is_in_city: true };
+        readers.hear(Time::ZERO, address, &wants, &mut cx).unwrap().lane()
+    }
+
+    #[test]
+    fn the_push_slows_catch_up_but_cannot_stop_it() {
+        let (mut readers, now) = (Readers::new(false, &Tuning::default()), Time::ZERO + WANTS_INTERVAL);
+        lane(&mut readers, 1, None);
+        (0..1000).for_each(|_| readers.make_way(now, 100_000));
+        assert!(!readers.total.is_ready(now) && readers.total.is_ready(now + CHUNK_BURST * 2));
+    }
+
     #[test]
     fn a_reader_whose_sieve_finds_no_lane_takes_whole_chunks_until_one_is_free() {
-        let address = |port| SocketAddr::from(([192, 0, 2, 1], port));
-        let (city, tuning) = (City { name: "north".into(), location: None }, Tuning::default());
-        let mut readers = Readers::new(false, &tuning);
-        let (intakes, seeds) = Default::default();
-        let mut cx =
-            Context::new(Config { address: address(0), city, intakes, seeds, incarnation: 1, tuning });
-        let mut lane = |port, sieve| {
-            let wants = ChunkWants { spans: Vec::new(), hops: 0, sieve, round_trip_ms: 1, is_in_city: true };
-            readers.hear(Time::ZERO, address(port), &wants, &mut cx).unwrap().lane()
-        };
+        let mut readers = Readers::new(false, &Tuning::default());
+        let mut lane = |port, sieve| lane(&mut readers, port, sieve);
         assert!((0..FilterBank::LANES).all(|number| lane(number.into(), Some(1)) == Some(number)));
         assert_eq!([lane(99, Some(1)), lane(3, None), lane(99, Some(1))], [None, None, Some(3)]);
     }

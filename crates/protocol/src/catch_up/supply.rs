@@ -119,7 +119,7 @@ impl Supply {
     }
 
     pub fn is_one_too_many(&self, now: Time, address: SocketAddr) -> bool {
-        self.readers.is_one_too_many(now, address, &self.cache)
+        self.readers.is_one_too_many(now, address)
     }
 
     /// Adds what readers with credit want to this node's own gaps, and says how many caches that has passed through.

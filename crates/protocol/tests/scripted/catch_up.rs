@@ -140,28 +140,6 @@ fn a_relay_that_gets_nothing_for_itself_takes_the_last_resort_on_time() {
 }
 
 #[test]
-fn a_slow_relay_is_replaced_and_delays_only_itself() {
-    let mut net = Net::starting(3, thin());
-    let mut city = net.add_city::<3>("north");
-    miss_a_minute(&mut net, &city);
-    net.run_until(secs(2), |net| city.iter().all(|&edge| net.status(edge).catching_up));
-    city.sort_by_key(|&edge| !net.is_head(edge));
-    let [_, relay, leaf] = city;
-    // It takes in about 2 Mbit/s of chunks.
-    let mut free_at = Duration::ZERO;
-    net.filter(move |packet| match packet.to == relay && packet.kind() == kind::CHUNK_PIECE {
-        true if free_at > packet.sent + ms(50) => Fate::Drop,
-        true => {
-            free_at = free_at.max(packet.sent) + ms(5);
-            Fate::Delay(free_at - packet.sent)
-        }
-        false => Fate::Deliver,
-    });
-    net.run_until(secs(8), |net| net.is_serving(leaf));
-    assert!(!net.is_serving(relay));
-}
-
-#[test]
 fn the_last_minute_comes_before_what_is_older() {
     let (mut net, edges) = far_cities(1, thin());
     miss_a_minute(&mut net, &edges);
@@ -212,9 +190,21 @@ fn frames_that_the_nearest_logs_have_dropped_come_from_one_that_reaches_further_
         (0..short_logs).for_each(|intake| net[intake].host.disk.marks.discarded[0] = dropped);
         net.run_with_purges(secs(1), 0, ms(20));
         net.heal();
-        net.run_until(secs(5), |net| net.is_serving(edges[0]));
+        net.run_until(secs(2), |net| net.is_serving(edges[0]));
         assert_eq!(net[edges[0]].host.last_resorts(), []);
     }
+}
+
+#[test]
+fn an_intake_that_hears_no_other_calls_nothing_gone() {
+    let (mut net, edges) = far_cities(1, Tuning { catch_up_root_mbit_s: 4, ..thin() });
+    miss_a_minute(&mut net, &edges);
+    net[0].host.disk.marks.discarded[0] = Position::new(1, 300);
+    net.submit(0, 1);
+    net.run(secs(2));
+    net.drop_if(|packet| packet.to == 0 && matches!(packet.kind(), kind::REPORT | kind::FORWARD));
+    net.run_until(secs(15), |net| net.is_serving(edges[0]));
+    assert_eq!(net[edges[0]].host.last_resorts(), []);
 }
 
 #[test]
@@ -228,4 +218,31 @@ fn a_racing_clock_does_not_shorten_the_wait_for_the_last_resort() {
     net.acknowledged_purge(0);
     let took = net.run_until(secs(28), |net| !net[edge].host.last_resorts().is_empty());
     assert!(took > secs(24), "{took:?}");
+}
+
+#[test]
+fn a_late_reader_does_not_delay_its_source() {
+    let [alone, followed] = [false, true].map(last_part_of_a_catch_up);
+    assert!(followed < alone + ms(300), "{followed:?} against {alone:?}");
+}
+
+fn last_part_of_a_catch_up(has_late_reader: bool) -> Duration {
+    let (mut net, edges) = far_cities(2, Tuning { catch_up_root_mbit_s: 40, ..Tuning::default() });
+    let [relay, late] = edges[..] else { unreachable!() };
+    (0..3).for_each(|intake| net.set_delay(late, intake, ms(200)));
+    net.checks_promises = false;
+    net.isolate(&edges);
+    // 27 MB take about six seconds, and the cache holds under half.
+    for _ in 0..12_000 {
+        net.submit(0, 280);
+        net.run(ms(4));
+    }
+    net.heal();
+    net.drop_if(move |packet| packet.from == late && packet.kind() == kind::CHUNK_WANTS);
+    net.run(ms(5000));
+    assert!(!net.is_serving(relay), "the script has missed its aim");
+    if has_late_reader {
+        net.heal();
+    }
+    net.run_until(secs(9), |net| net.is_serving(relay))
 }

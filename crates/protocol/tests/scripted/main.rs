@@ -22,5 +22,6 @@ mod receipts;
 mod repair;
 mod routes;
 mod sifting;
+mod slow_relays;
 mod starts;
 mod table;

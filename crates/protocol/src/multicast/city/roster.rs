@@ -179,10 +179,13 @@ impl Roster {
             if step % CATCH_UP_LINE == 0 { step / CATCH_UP_LINE } else { step }.checked_sub(1)
         };
         let feeders = std::iter::successors(feeder(&((run + runs - first) % runs)), feeder);
-        let mut feeders = feeders.map(|step| (first + step) % runs).take(CATCH_UP_RELAYS_TRIED);
-        // The line goes round a run in which a relay has been slow, since the cause may be its rack.
-        let is_sound = |&run: &usize| self.catch_up_relays(run).all(|it| !it.report.is_slow_relay);
-        match (self.catch_up_relay(run), feeders.clone().find(is_sound).or(feeders.next())) {
+        let feeders = feeders.map(|step| Some((first + step) % runs));
+        // The line goes round a run in which a relay has been slow, since the cause may be its rack. The head is at
+        // its start, but takes on only one more reader.
+        let is_sound = |run| self.catch_up_relays(run).all(|it| !it.report.is_slow_relay);
+        let mut feeders = feeders.chain([None]).take(CATCH_UP_RELAYS_TRIED);
+        let sound = feeders.clone().find(|feeder| is_sound(feeder.unwrap_or(run)));
+        match (self.catch_up_relay(run), sound.or(feeders.next()).flatten()) {
             (relay, _) if relay != member => relay,
             (_, Some(feeder)) => self.catch_up_relay(feeder),
             (_, None) => self.head,
@@ -261,16 +264,18 @@ mod tests {
     #[test]
     fn catch_up_goes_round_slow_relays() {
         let address = |number: usize| SocketAddr::from(([192, 0, 2, number as u8], 1));
-        let (mut roster, members) = (Roster::new(address(0), 8), 3 * CATCH_UP_RUN + 2);
-        let [first, slow, third, short] = [0, 1, 2, 3].map(|run| 1 + run * CATCH_UP_RUN);
-        for number in 1..=members {
-            let report =
-                MemberReport { is_slow_relay: number == slow || number >= short, ..Default::default() };
-            roster.hear(Time::ZERO, address(number), report, None);
-        }
-        let sources = [slow, slow + 1, third, short]
-            .map(|number| roster.catch_up_source(roster.places[&address(number)]));
-        assert_eq!(sources, [slow + 1, first, first, 0].map(address));
+        let [first, second, third, short] = [0, 1, 2, 3].map(|run| 1 + run * CATCH_UP_RUN);
+        let sources = |slow: &[usize], readers: [usize; 3]| {
+            let mut roster = Roster::new(address(0), 8);
+            for number in 1..=short {
+                let report = MemberReport { is_slow_relay: slow.contains(&number), ..Default::default() };
+                roster.hear(Time::ZERO, address(number), report, None);
+            }
+            readers.map(|number| roster.catch_up_source(roster.places[&address(number)]))
+        };
+        assert_eq!(sources(&[second], [second, second + 1, third]), [second + 1, first, first].map(address));
+        assert_eq!(sources(&[first, second], [second + 1, third, short]), [first + 1, 0, third].map(address));
+        assert_eq!(sources(&[short], [first, third, short]), [0, second, 0].map(address));
     }
 
     #[test]

@@ -1,0 +1,58 @@
+//! A city reads a long gap through a member that can take in only about 2 Mbit/s of it.
+
+use std::time::Duration;
+
+use larkspur_types::{HeldKeys, KeyFilter, Time};
+
+use crate::catch_up::{links_during, miss_a_minute, thin};
+use crate::network::{Fate, Net, NodeId, kind, ms, secs};
+
+/// A city that has just begun to catch up: its head, and then its members in the order of their addresses.
+fn returning_city<const EDGES: usize>(held_keys: Option<HeldKeys>) -> (Net, [NodeId; EDGES]) {
+    let mut net = Net::starting(3, thin());
+    let mut city = net.add_city("north");
+    city.iter().for_each(|&edge| net[edge].host.held_keys = held_keys.clone());
+    miss_a_minute(&mut net, &city);
+    net.run_until(secs(2), |net| city.iter().all(|&edge| net.status(edge).catching_up));
+    city.sort_by_key(|&edge| !net.is_head(edge));
+    (net, city)
+}
+
+fn slow_down(net: &mut Net, relay: NodeId, queue: Duration) {
+    let mut free_at = Duration::ZERO;
+    net.filter(move |packet| match packet.to == relay && packet.kind() == kind::CHUNK_PIECE {
+        true if free_at > packet.sent + ms(50) => Fate::Drop,
+        true => {
+            free_at = free_at.max(packet.sent) + ms(5);
+            Fate::Delay(queue.min(free_at - packet.sent))
+        }
+        false => Fate::Deliver,
+    });
+}
+
+#[test]
+fn a_slow_relay_is_replaced_and_delays_only_itself() {
+    for queue in [secs(1), ms(1)] {
+        let (mut net, [_, relay, leaf]) = returning_city(None);
+        slow_down(&mut net, relay, queue);
+        net.run_until(secs(8), |net| net.is_serving(leaf));
+        assert!(!net.is_serving(relay));
+    }
+}
+
+#[test]
+fn it_is_then_sifted_for_although_its_source_has_no_room_for_its_sieve() {
+    let filter = KeyFilter::sized_for(0).unwrap();
+    let (mut net, city) = returning_city::<19>(Some(HeldKeys { filter, complete_before: Time::NEVER }));
+    net.run(ms(1200));
+    // The second relay in the line has sent the less of the two.
+    let sent = |&edge: &NodeId| net.status(edge).counters.catch_up_bytes_sent;
+    let mut relays = [city[1], city[10]];
+    relays.sort_by_key(sent);
+    let [relay, source] = relays;
+    assert!(links_during(&mut net, ms(200)).contains(&(source, relay)), "the script has missed its aim");
+    slow_down(&mut net, relay, secs(1));
+    net.run(ms(2500));
+    assert!(!links_during(&mut net, ms(200)).contains(&(source, relay)));
+    net.run_until(secs(3), |net| net.is_serving(relay));
+}
