@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use larkspur_gate::{Gate, Stamp, Verdict};
-use larkspur_types::{Fingerprint, Purge, Time};
+use larkspur_types::{FilterBank, Fingerprint, Purge, Time};
 
 const OBJECTS: u64 = 1_000_000;
 const PURGES: usize = 8_000_000;
@@ -34,26 +34,22 @@ fn apply(gate: &Gate, name: &str, kind: u64, issued_by: Time) {
     println!("{name}: {:.1} million purges/s, {:.1} MiB remembered", rate / 1e6, kept as f64 / 1048576.0);
 }
 
-/// A relay's work in a long catch-up: it sifts each chunk for ten edges like this one in turn.
+/// A relay's work in a long catch-up: it looks for each purge in the sieves of eight edges like this one.
 fn sift(gate: &Gate) {
     let started = Instant::now();
     let filter = gate.held_keys(at(5_500), Time::ZERO).unwrap().filter;
     println!("filter of the keys: {} KiB in {:?}", filter.as_bytes().len() >> 10, started.elapsed());
-    let (filters, mut room, mut passed) = (vec![filter; 10], [[0; Purge::BYTES]; FRAME_PURGES], 0);
-    let purges: Vec<_> =
-        (0..PURGES as u64).flat_map(|number| Purge::new(key(7, number), false).to_bytes()).collect();
+    let (mut bank, mut lanes, mut passed) = (FilterBank::default(), [0; FRAME_PURGES], 0);
+    (0..FilterBank::LANES).for_each(|lane| bank.set(lane, &filter));
+    let keys: Vec<_> = (0..PURGES as u64).map(|number| key(7, number)).collect();
     let started = Instant::now();
-    for chunk in purges.chunks(256 * size_of_val(&room)) {
-        for (filter, frame) in filters
-            .iter()
-            .flat_map(|it| chunk.chunks(FRAME_PURGES * Purge::BYTES).map(move |frame| (it, frame)))
-        {
-            passed += filter.sift(frame, &mut room).len();
-        }
+    for frame in keys.chunks(FRAME_PURGES) {
+        lanes.iter_mut().zip(frame).for_each(|(lanes, &key)| *lanes = bank.lanes_with(key));
+        passed += black_box(&lanes).iter().filter(|&&lanes| lanes & 1 == 1).count();
     }
-    let rate = (filters.len() * PURGES) as f64 / started.elapsed().as_secs_f64();
-    let percent = 100.0 * passed as f64 / (filters.len() * purges.len()) as f64;
-    println!("sifting, none cached: {:.0} million purges/s, {percent:.1}% pass", rate / 1e6);
+    let (rate, percent) =
+        (PURGES as f64 / started.elapsed().as_secs_f64(), 100.0 * passed as f64 / PURGES as f64);
+    println!("sifting for eight, none cached: {:.0} million purges/s, {percent:.1}% pass", rate / 1e6);
 }
 
 fn main() {
