@@ -77,12 +77,7 @@ Gone: offers, piece requests with their refusals, lingering chunks, the cache's 
 New: sieves, acknowledged pieces, busy sources, the test for a slow node, and waiting for the fastest reader. So the 11 mechanisms are about 9.
 But the constants in `catch_up/`, `window.rs`, the wire's chunks, the filter and catch-up's timing rose from 44 to 48, and the code is longer.
 
-## Left
-
-- A head with a slow processor delays its own city. Only its readers in other cities leave it.
-- Relays are bound by sifting. Shorter runs, or one table for all of a relay's sieves, might help. Neither was tried.
-- No test fails without the limit on hops, the queue for sieves' memory, shunning one's own reader, or waiting for the fastest reader.
-- The fleet of 4,000 has run neither simulated nor real with this design.
+What came next is in [one-look-for-eight.md](one-look-for-eight.md).
 
 ## Short gaps are not sifted
 

@@ -41,6 +41,6 @@ Next I blamed edges that read chunks before any digest. A trace of every accepte
 
 | Seed | What happens | A way to mend it |
 |---|---|---|
-| 606247 | One intake's full disk drops its log's oldest frames. It tells its readers that they are gone, and they empty their caches, although other logs may reach back. | Say so only of what every log in touch has dropped, and send readers elsewhere for the rest. |
-| 701437 | An edge's clock races 24 times too fast under loss, so the 25 s before the last resort pass in one. | Count that wait on a grantor's clock as well. |
 | 606688 | A date 188 ms early, and no stale read. It needs two slewed clocks, the edge's and a relay's, and a silent intake, by my reading. That is beyond the assumptions. | None is known that is also sparing. |
+
+606247 and 701437 have since been [mended](one-look-for-eight.md#needless-last-resorts).
