@@ -62,5 +62,5 @@ Older receipts read the file. One that another intake issued still takes a call 
 
 ## Not taken
 
-Whole-program optimisation (`lto = "fat"` with one unit of code) made no clear difference to a request. It took 3 to 8% off heads and intakes in `bench lossy --servers 160`, in each of three pairs,
+Whole-program optimisation (`lto = "fat"` with one unit of code) made no clear difference to a request. It took 3 to 7% off heads and intakes in `bench lossy --servers 160`, in each of three pairs,
 and made the build four times as long.

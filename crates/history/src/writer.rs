@@ -22,9 +22,9 @@ use crate::row::{Cursor, Gap, Range, Row, Rows, owner};
 use crate::store::{FILE_NAME, Store};
 
 /// The longest that a record waits to be written. The first after a pause does not wait.
-/// A commit and its copy cost as much as a dozen requests do.
+/// Each commit is copied too, and both cost far more than the records in them.
 const WRITE_INTERVAL: Duration = Duration::from_millis(100);
-/// Nor do so many bytes, which are then still in the processor's cache.
+/// So many bytes of records are written at once, while they are still in the processor's cache.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(20);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);

@@ -37,6 +37,8 @@ use crate::{Limits, Settings, answerer};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
+/// An HTTP thread's runtime and listener, and one connection that it may accept just as another takes the last place.
+const THREAD_DESCRIPTORS: usize = 6;
 /// Inside the data folder.
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
@@ -93,7 +95,8 @@ impl Daemon {
             tracing::warn!("--trust-disks is on: if a disk is old or empty, acknowledged purges may be lost");
         }
 
-        let limits = Limits { connections: affordable(settings.limits.connections), ..settings.limits };
+        let connections = affordable(settings.limits.connections, listeners.len());
+        let limits = Limits { connections, ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
         let confirmation = Arc::<Confirmation>::default();
         let recorder = start_recorder(settings, intake_config.index, &node)?;
@@ -249,9 +252,10 @@ fn open_table(storage: impl Storage + 'static, settings: &Settings) -> Result<(T
 }
 
 /// If clients could use up the descriptors, the log would fail to open its next segment, and voting would end.
-fn affordable(wanted: usize) -> usize {
+fn affordable(wanted: usize, threads: usize) -> usize {
     let open_files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let connections = wanted.min(open_files - RESERVED_DESCRIPTORS.min(open_files / 2));
+    let spare = open_files.saturating_sub(threads * THREAD_DESCRIPTORS);
+    let connections = wanted.min(spare - RESERVED_DESCRIPTORS.min(spare / 2)).max(1);
     if connections < wanted {
         tracing::info!(connections, open_files, "the limit on open files lowers `limits.connections`");
     }
