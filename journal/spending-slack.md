@@ -55,3 +55,9 @@ With the direct push and the city's other changes, 10 s of seed 2033 gave 10.1 /
 
 Only about half of the repeats fitted their datagram, since a frame of one purge spent 14 bytes on its position and stamp. They now count from the stream's last frame in the message, which takes 6.
 Bytes for each purge fell from 58 to 47, and repairs from 4 a second to 1. A tail-loss probe also used to leave just before the next push would have repeated the lost frames. It now waits half as long again.
+
+## On real processes
+
+`bench lossy --servers 160` on a quiet 32-core machine, three runs in turn with 0.1.0, at bc66139. The p95 was 3.9 to 4.0 over the floor against 5.2 to 5.5, and the worst server's 140.1 against 143.3 or more.
+The nodes took 7.6 to 7.8 cores against 17.7 to 18.0, so **a third is still missed**. Heads wake 1,280 times a second where they woke 1,120, because frames are sealed more often. The intakes' saving made up for that.
+A profile found no function over 1.2%, so only fewer wake-ups would help, and those cost the far cities their margin.
