@@ -15,6 +15,8 @@ pub(crate) const ASK_IN_TURN: Cadence = Cadence { interval: secs(3600), ..ASK_CA
 pub(crate) const ALERT_FOR: Duration = secs(2);
 /// No route or lease is taken from a peer that has not been heard for this long.
 pub(crate) const PEER_STALE_AFTER: Duration = secs(3);
+/// A parent that has stopped pushing is passed over once three asks in a row are overdue.
+pub(crate) const PARENT_SUSPECT_AFTER: Duration = ms(90);
 /// A node stays subscribed to a parent that it has dropped, so that the change leaves no gap.
 pub(crate) const PARENT_LINGERS_FOR: Duration = ms(400);
 /// As a split begins, cities try each other's stale routes in turn. None of those lasts this long.

@@ -211,6 +211,16 @@ fn the_death_of_a_transit_city_delays_nothing() {
 }
 
 #[test]
+fn a_busy_parent_that_falls_silent_is_replaced_before_it_is_known_to_be_lost() {
+    let mut world = World::new(1, 0);
+    let World { hub, bypass, .. } = world;
+    world.burst(ms(500));
+    world.net.crash(hub);
+    let took = world.burst_until(|world| world.fed_by(bypass) == 5);
+    assert!(took < ms(300), "{took:?}");
+}
+
+#[test]
 fn sparse_traffic_survives_the_loss_of_both_usual_parents() {
     let mut world = World::new(2, 150);
     let World { hub, bypass, .. } = world;

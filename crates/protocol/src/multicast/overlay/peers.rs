@@ -10,7 +10,9 @@ use super::routes::toll_us;
 use crate::config::Config;
 use crate::contact::Contact;
 use crate::position::{MAX_INTAKES, PerIntake};
-use crate::timing::{PARENT_LINGERS_FOR, PEER_STALE_AFTER, TICK, TREE_OUTLASTS_SPLIT_FOR};
+use crate::timing::{
+    PARENT_LINGERS_FOR, PARENT_SUSPECT_AFTER, PEER_STALE_AFTER, TICK, TREE_OUTLASTS_SPLIT_FOR,
+};
 use crate::wire::{NEIGHBOURS, Neighbours, Profile, StreamMask, Subscription};
 
 /// Further addresses are ignored until some are forgotten.
@@ -43,6 +45,12 @@ impl Peer {
 
     pub fn live_profile(&self, now: Time) -> Option<&Profile> {
         if now - self.heard < PEER_STALE_AFTER { self.known_profile(now) } else { None }
+    }
+
+    /// Its pushes have just stopped, and its answers too. It may not be lost, but another parent costs little.
+    pub fn is_suspect(&self, now: Time) -> bool {
+        (PARENT_SUSPECT_AFTER..PEER_STALE_AFTER).contains(&(now - self.pushed))
+            && self.contact.is_overdue(now, PARENT_SUSPECT_AFTER)
     }
 
     /// One that has never answered may hear this node all the same.

@@ -13,8 +13,6 @@ pub(super) const MAX_PARENTS: usize = 4;
 pub(super) const HOP_US: u32 = 1000;
 /// A rival must be this much better than a present parent, or noise would keep swapping them.
 const HYSTERESIS_US: u32 = 700;
-/// A further parent may be this much slower if it shares no transit city with the first.
-const DISJOINT_US: u32 = 8000;
 /// Added to the cost of a route through an intake, whose link is needed for its own stream.
 pub(super) const INTAKE_TRANSIT_US: u32 = 5000;
 /// The parent that the stream's intake advises may be this much slower than another. So a plan that is out of
@@ -71,25 +69,20 @@ impl Choice {
             })
             .collect();
         let mut choice = Self::default();
-        let mut first: Option<&Route> = None;
         while choice.parents.len() < parents.min(MAX_PARENTS) {
             let advised = advised.get(choice.parents.len());
-            let advice_us = if first.is_none() { ADVICE_US } else { 3 * ADVICE_US };
-            let score = |&(candidate, route, cost_us): &(&Candidate, &Route, u32)| {
-                let present =
-                    if first.is_none() { self.parents.get(..1).unwrap_or(&[]) } else { &self.parents };
-                let overlaps =
-                    first.is_some_and(|first| first.transit.iter().any(|tag| route.transit.contains(tag)));
+            let is_first = choice.parents.is_empty();
+            let advice_us = if is_first { ADVICE_US } else { 3 * ADVICE_US };
+            let present = if is_first { self.parents.get(..1).unwrap_or(&[]) } else { &self.parents };
+            let score = |&(candidate, _, cost_us): &(&Candidate, &Route, u32)| {
                 u64::from(cost_us)
                     + u64::from(HYSTERESIS_US) * u64::from(!present.contains(&candidate.address))
                     + u64::from(advice_us) * u64::from(advised != Some(&candidate.profile.site()))
-                    + u64::from(DISJOINT_US) * u64::from(overlaps)
             };
             let Some((best, route, cost_us)) = offers.iter().copied().min_by_key(score) else { break };
-            if first.is_none() {
-                first = Some(route);
+            if is_first {
                 let mut own = Route { cost_us, ..route.clone() };
-                // A stream's own city is on every route, so naming it would make them all overlap.
+                // A stream's own city is on every route, so there is no need to name it.
                 if best.profile.intake() != Some(stream) || best.profile.city != city {
                     own.transit.push(city.tag());
                 }
@@ -144,17 +137,6 @@ mod tests {
             .iter()
             .map(SocketAddr::port)
             .collect()
-    }
-
-    #[test]
-    fn the_second_parent_avoids_the_first_ones_transit() {
-        let heads = [
-            (head("a", 50, &[]), 10),
-            (head("b", 55, &["a"]), 6),
-            (head("c", 40, &[]), 25),
-            (head("d", 0, &[]), 99),
-        ];
-        assert_eq!(parents(&heads), [0, 2]);
     }
 
     #[test]

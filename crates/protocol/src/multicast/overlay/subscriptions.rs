@@ -56,7 +56,7 @@ impl Overlay {
         // Acknowledgements wait for every frame to reach the intakes, so they shed neither parents nor copies.
         let is_thin = self.health.is_thin() && self.own_stream.is_none();
         let usual_parents = usize::from(cx.tuning().parents.max(1));
-        if self.next_choice <= now || now < self.alert_until || self.is_disturbed(now) {
+        if self.next_choice <= now || now < self.alert_until || self.is_disturbed(now, is_sparse) {
             self.next_choice = now + HOUSEKEEPING_INTERVAL;
             self.peers.review(now);
             if let Some(direct) = &mut self.direct {
@@ -64,7 +64,8 @@ impl Overlay {
                 let takers = self.peers.all.values().filter(|peer| has_room && peer.takes_direct_push());
                 direct.address_to(takers.map(|peer| peer.contact.address), cx.tuning());
             }
-            let choices = self.choose(now, if is_thin { 1 } else { usual_parents + usize::from(is_sparse) });
+            let parents = if is_thin { 1 } else { usual_parents + usize::from(is_sparse) };
+            let choices = self.choose(now, parents, is_sparse);
             self.announce(now, &choices, cx);
             self.choices = choices;
         }
@@ -84,13 +85,20 @@ impl Overlay {
         }
     }
 
-    fn is_disturbed(&self, now: Time) -> bool {
-        let mut firsts = self.choices.iter().filter_map(|choice| choice.parents.first());
-        self.link.1 != self.health.shedding() || firsts.any(|&parent| self.reach(now, parent).is_none())
+    /// When traffic is sparse, silence says little, and a spare parent covers the first.
+    fn may_feed(&self, now: Time, address: SocketAddr, is_sparse: bool) -> bool {
+        let peer = self.peers.all.get(&address);
+        peer.is_some_and(|it| it.live_profile(now).is_some() && (is_sparse || !it.is_suspect(now)))
     }
 
-    fn choose(&self, now: Time, parents: usize) -> PerIntake<Choice> {
+    fn is_disturbed(&self, now: Time, is_sparse: bool) -> bool {
+        let mut firsts = self.choices.iter().filter_map(|choice| choice.parents.first());
+        self.link.1 != self.health.shedding() || firsts.any(|&parent| !self.may_feed(now, parent, is_sparse))
+    }
+
+    fn choose(&self, now: Time, parents: usize, is_sparse: bool) -> PerIntake<Choice> {
         let candidates: Vec<_> = (self.peers.live(now))
+            .filter(|(contact, _)| self.may_feed(now, contact.address, is_sparse))
             .map(|(contact, profile)| Candidate {
                 address: contact.address,
                 profile,
@@ -132,7 +140,7 @@ impl Overlay {
 
     /// Why `former` is no longer a stream's first parent.
     fn route_cause(&self, now: Time, stream: u8, former: Option<SocketAddr>) -> RouteCause {
-        match former.map(|former| self.reach(now, former)) {
+        match former.map(|former| self.reach(now, former).filter(|_| self.may_feed(now, former, false))) {
             None => RouteCause::Found,
             Some(None) => RouteCause::ParentGone,
             Some(Some((_, profile))) if usable_route(profile, stream, self.city).is_none() => {
