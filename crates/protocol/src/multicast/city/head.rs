@@ -35,7 +35,7 @@ impl Head {
         acquaintances: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
         let mut overlay = Overlay::new(now, config, None);
-        overlay.inherit_neighbours(now, neighbours, &config.tuning);
+        overlay.inherit_neighbours(now, neighbours);
         acquaintances.into_iter().for_each(|address| overlay.learn(now, address));
         Self {
             rank: Rank { term, incarnation: config.incarnation },

@@ -15,13 +15,10 @@ use crate::timing::{ALERT_FOR, HOUSEKEEPING_INTERVAL};
 use crate::wire::{Neighbours, OverlayRole, Profile, Route, StreamMask, Subscription};
 
 impl Overlay {
-    /// Subscribes to every stream at the nearest neighbours until there are routes, which saves a new head a round trip.
-    pub fn inherit_neighbours(&mut self, now: Time, neighbours: &Neighbours, tuning: &Tuning) {
+    /// A new head starts from the neighbours of the last.
+    pub fn inherit_neighbours(&mut self, now: Time, neighbours: &Neighbours) {
         neighbours.iter().for_each(|&address| self.learn(now, address));
         self.peers.neighbours.clone_from(neighbours);
-        for &address in neighbours.iter().take(tuning.parents.into()) {
-            self.peers.all.entry(address).and_modify(|peer| peer.chosen.fill(Some(now)));
-        }
     }
 
     pub fn parents(&self, stream: u8) -> &[SocketAddr] {
@@ -170,31 +167,5 @@ impl Overlay {
                 peer.tell(now);
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::config::{City, Config};
-    use crate::timing::PARENT_LINGERS_FOR;
-
-    #[test]
-    fn a_new_head_subscribes_to_its_nearest_neighbours_before_any_has_answered() {
-        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
-        let config = Config {
-            address: address(0),
-            city: City { name: "here".into(), location: None },
-            intakes: vec![address(9)],
-            seeds: Vec::new(),
-            incarnation: 0,
-            tuning: Tuning::default(),
-        };
-        let mut overlay = Overlay::new(Time::ZERO, &config, None);
-        overlay.inherit_neighbours(Time::ZERO, &(1..=3).map(address).collect(), &config.tuning);
-        overlay.turns(Time::ZERO, &config.tuning, None);
-        assert_eq!(overlay.all_parents(), [address(1), address(2)]);
-        overlay.turns(Time::ZERO + PARENT_LINGERS_FOR, &config.tuning, None);
-        assert_eq!(overlay.all_parents(), []);
     }
 }
