@@ -59,7 +59,7 @@ fn time_to_catch_up_under_heavy_loss(seed: u64) -> Duration {
     let mut random = fastrand::Rng::with_seed(seed);
     let is_catch_up = |packet: &Packet| (kind::CHUNK_WANTS..=kind::CHUNK_GONE).contains(&packet.kind());
     net.drop_if(move |packet| (is_catch_up(packet) || packet.kind() == kind::REPAIR) && random.u8(..5) > 0);
-    let took = net.run_until(3 * secs(6), |net| net.is_serving(edges[0]));
+    let took = net.run_until(secs(9), |net| net.is_serving(edges[0]));
     assert_eq!(net[edges[0]].host.last_resorts(), []);
     took
 }

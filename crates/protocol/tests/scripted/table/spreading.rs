@@ -70,6 +70,7 @@ fn copies_from_the_busiest_of_a_new_city(seed: u64) -> f64 {
     let sent = |node| net.status(node).counters.table_bytes_sent as f64 / large.len() as f64;
     let most = edges.iter().map(|&edge| sent(edge)).fold(0.0, f64::max);
     println!("{:?}; the busiest edge sent {most:.1} copies", net.now() - began);
+    assert!(most < 11.0, "{most}");
     assert!(
         edges.iter().all(|&edge| net.table(edge).public == large && net.table(edge).snapshots_installed == 1)
     );
