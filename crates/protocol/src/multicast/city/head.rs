@@ -80,7 +80,9 @@ impl Head {
         // It outranks a joiner that has made itself head for want of an answer.
         self.rank.term = self.rank.term.max(1);
         // Where every member is a standby, the one peer that it asks may well be at fault too.
-        let nearest = self.overlay.neighbours().first().filter(|_| self.roster.members().len() <= STANDBYS);
+        // So may any one city.
+        let is_small = self.roster.members().len() <= STANDBYS;
+        let witness = is_small.then(|| rng.choice(self.overlay.neighbours().iter().take(2))).flatten();
         let standbys = self.roster.standbys();
         Some(Placement::View(Box::new(CityView {
             far_parents: self.far_parents(if standbys.contains(&from) { ask.digest.len() as u8 } else { 0 }),
@@ -89,7 +91,7 @@ impl Head {
             slack: self.overlay.streams_with_slack(),
             catch_up_source: self.roster.catch_up_source(place),
             gossip_peer: self.roster.gossip_peer(place, rng),
-            far_witness: nearest
+            far_witness: witness
                 .and_then(|&it| self.overlay.source(now, it))
                 .map(|it| (it.address, it.round_trip)),
             standbys,

@@ -200,3 +200,16 @@ fn no_role_changes_when_the_whole_city_is_jittery() {
     let before = first_parents(&net);
     net.run_while(secs(30), |net| net.is_head(head) && first_parents(net) == before);
 }
+
+#[test]
+fn a_small_city_goes_round_a_slow_head_although_the_nearest_citys_is_slow_too() {
+    let (mut net, [head, root]) = deep_city();
+    let [near] = net.add_city("near");
+    (0..3).for_each(|intake| net.set_delay(near, intake, FAR));
+    net.run(secs(3));
+    net.filter(move |packet| match packet.to == head || (packet.from, packet.to) == (root, near) {
+        true => Fate::Delay(ms(50)),
+        false => Fate::Deliver,
+    });
+    net.run_until(secs(1), |net| net.status(root).parents.len() > 1);
+}
