@@ -64,8 +64,8 @@ fn judge(evidence: &Evidence, in_split: bool) -> Verdict {
 /// After an absence in which a revocation can have settled without it, an intake needs a round trip to a majority
 /// to know that a token is good. It may refuse meanwhile, since holding the purge would break `fast`.
 fn may_not_know_the_token(plan: &Plan, attempt: &Attempt) -> bool {
-    // The others' clocks may be a tenth fast, and its own a tenth slow.
-    const LONGEST_TRUST_US: Micros = BOUND_US * 9 / 11;
+    // Its own clock may be a tenth slow.
+    const LONGEST_TRUST_US: Micros = BOUND_US * 9 / 10;
     let home = plan.world.intakes()[attempt.intake];
     let arrived_us = attempt.sent_us + ms_to_us(plan.world.one_way_ms(attempt.city, home));
     let round_trip_us = ms_to_us(plan.world.majority_round_trip_ms(attempt.intake));

@@ -534,7 +534,7 @@ fn the_majoritys_side_of_a_split_acknowledges_within_a_second() {
 
 #[test]
 fn an_intake_may_refuse_for_one_round_trip_after_an_absence_that_can_hide_a_revocation() {
-    for (away_s, sent_s, violations) in [(9, 20.09, 0), (9, 20.12, 1), (8, 20.09, 1)] {
+    for (away_s, sent_s, violations) in [(10, 20.09, 0), (10, 20.12, 1), (9, 20.09, 1)] {
         let pause =
             format!("fault='pause', where='frankfurt-intake', at_ms={}000, for_ms={away_s}000", 20 - away_s);
         let mut story = Story::new(&[&pause]);
