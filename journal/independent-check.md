@@ -311,7 +311,7 @@ The promises were listed afresh from the goals, the README and the guarantees, a
 | The majority's side of a split acknowledges within 1 s | `accepts-in-split`, in both checkers. It is a check of its own, so `accepts` stays comparable with its goal. | Missed in 3 of 920 `chaos` seeds |
 | An intake without a majority says 503 | `refuses`, in both. Only the outside one sees a request that is held as the split begins, since the lab's publishers give up after 2 s. | The slowest real 503 took 2.33 s |
 | Serving through six other cities | A simulated chain of seven. The outside check's world has too few cities. | Passed. A chain in Europe missed `fast`. |
-| A receipt within the default bound | `receipt-time`, in both | Missed in 23 of 920 seeds. A grantor whose clock is slewed 8% slow takes 10.5 s, and one seed took 19.4 s. |
+| A receipt within the default bound | `receipt-time`, in both | Missed in 20 of 920 seeds. A grantor whose clock was slewed 8% slow took 10.5 s, and one seed took 19.4 s. c391af1 then shortened the lease. |
 | Commands given at once are in force within 1 s | `in-force`, from outside | 0 of 1,078 late |
 
 No sweep judges that a graceful stop delays no receipt, or the history. Only the outside check does. During any split, the lab's `in-force` still counts from the acknowledgement.
@@ -344,12 +344,12 @@ The variants were judged on the same 500 runs:
 | Variant | Seeds that miss | Verdict |
 |---|---|---|
 | The old rule | 40 | |
-| The flood, with faults striking only at the sender | 43 | Lost. The three new misses were purges on a link as its fault began. The lab's links let those through, but real ones do not. |
+| A flood that is resent as soon as any fault ends, with faults striking only at the sender | 43 | Changed in two ways. A fault strikes what is on a link as it begins: the lab's links let that through, but real ones do not. And a purge that a cut catches need not be resent at the heal, since one that arrives in the cut is excused too (5e23664). |
 | Also no excuse for an intake that is recovering, leaving or short of a majority | 49 | Taken. It can send, or refuse. A starting intake was holding purges for up to 500 ms. |
 | Also none for slow disks; for fast clocks | 44; 44 | Taken |
 | Also no jitter at all in a path's delay | 50 | Not taken. Enough copies would beat the lab's independent jitter, so half of it is an excuse that physics alone does not give. But a path whose typical datagram is too slow is too slow in the goals' words. |
 
-The guess that many misses were the checker's was wrong: the flood excused none of the 40.
+The guess that many misses were the checker's was wrong: that first flood excused none of the 40.
 
 ### Arguments
 
@@ -358,7 +358,8 @@ The guess that many misses were the checker's was wrong: the flood excused none 
 | A child's hit may leave a fetch at a silent shield | Accepted for `detail=after-error`, if the copy served is another fetch's (573bade) |
 | A real machine's stalls belong in the doubt | Refused. The copy was fetched 4.9 s after its purge, and timers were 0.3 s late. The edge was a shield, so a child had probably fetched the body and the checker had dated it by a later 304 (06271f5). The record was not kept, so that is inferred. |
 | A relay's clock can be the second error while the intake is down | Accepted, since the guarantees name it. Only its gain counts, and only in the outage (05f330b). This can excuse a stale read. |
-| After a long absence an intake needs a round trip to know that a token is good | Refused for `fast`, whose excuses are paths and links. Accepted for `accepts`: it may refuse for that one round trip (994f911). |
+| After a long absence an intake needs a round trip to know that a token is good | Refused for `fast`, whose excuses are paths and links. Accepted for `accepts`: it may refuse for that one round trip (994f911). The absence must exceed 9 s, which the bound allows, and not the product's shorter lease. |
+| A floor just under 150 ms leaves out a healthy link's jitter, sending and processing | Half of that jitter is accepted (3dc3989). The rest is not the path's. |
 | Recovery may take 60 s with every intake present, if one had drawn an era | Refused. There is nobody to wait for. |
 | 429 for a publisher under 40,000 a second whose requests come in bunches | Not excused |
 
@@ -370,6 +371,25 @@ The guess that many misses were the checker's was wrong: the flood excused none 
 ### What the sweeps found
 
 Two seeds broke a safety check, under the old checker too. In 400 a purge that reached a frozen intake was dated 793 ms early. In 1416 one relay's stopped clock, while the only intake was down, left a stale copy for good.
+Both were mended. Seeds 1500 to 2699 then failed no safety check, though they ran before the second fix.
+
+### Others' changes to tests
+
+Every changed or deleted assertion from 50bd974 to 70b7e74 was read. Tests that were only added were not.
+
+| Change | Verdict |
+|---|---|
+| 8987b0e, 5cad97d | **Weaker.** A limit on one draw of loss now binds the mean of three or four, and no draw has a limit near it. Two and three of twelve draws had missed. |
+| 4e88460 | **Weaker:** a sieve may pass 3.3% of other keys, not 2%. The catch-up tree's assertions changed with its shape. A look costs the simulator 22 ns, not 10, but now serves eight sieves. |
+| 876eefe, 0709b7f | **Weaker.** Two tests left with their rules, and nothing replaces them: the root feeds its city while the head hears no other, and it turns to other cities within 220 ms of a head's death in a lull. |
+| 0709b7f | A lossy head now loses 35%, not 40%, and must still hand over. That is harder to tell apart, but no reason is given. |
+| a0425f5 | A head needs no spare for four lost answers, where it was 200 ms of them. That follows its rule, and the other side is now tested too. |
+| 027f664 | It changes a measure: real transit counts toward the emulated delay. That is documented, and comparisons with 0.1.0 need `--add-transit`. The clock test's limit went from 2 µs to the stated error, on harder input. |
+| 16b04ed | Stricter: intakes restart too. It also makes the simulator's starting intake refuse at once, as d105b2c did for the real one. A refused purge is timed from the intake that acknowledges it. |
+| de30752 | As strict. The scripted tests of routes and repair turn the direct push off, which would hide their subject. |
+| a440824 | Two tests were staged anew with the same assertions, and one left with its rule. Four were added. |
+| 758a2de, af48c8b, c391af1, c45d819, d0c8ffc, 59cc0c9, 3c5f57d | Exact figures changed with their rules, or a test left with its feature. |
+| c756c16, e53c941, b6126f3, 7cfbfc3 | Moved, or fitted to a new interface. As strict. |
 
 ### The run from outside
 
