@@ -1,7 +1,7 @@
 # What chaos showed of the intakes
 
 **Problem.** Of the seeds 700000..705000 at b68847e, 13 missed `accepts`, 19 `receipt-time`, 14 `in-force` and 11 `not-hiding`. I listed the faults beside each miss, and replayed about a dozen with `--watch`.
-Every mend below has a scripted or unit test that fails without it, unless it says otherwise. All figures are simulated.
+Each mend has a scripted or unit test, except the needless bid, which only seeds show. All figures are simulated.
 
 ## Dates that were too early
 
@@ -24,17 +24,27 @@ It takes two erring clocks, so the guarantees leave it out.
 | Check | Seeds | Cause | Mend |
 |---|---|---|---|
 | `not-hiding` | 702757, 701067 | A head changed grantor every 50 ms, as intakes hovered at the age at which they lag. Each return to the first released the others, which voids the grants on their way. It had none for 8 s. | It releases only once the chosen grantor has answered. |
-| `not-hiding`, `in-force` | 703780, 700664 | The link between two intakes was cut, and the overlay takes a second to give up on one. | Messages to an intake that is 150 ms overdue go through a random other city too. |
+| `not-hiding` | 703780 | The link between two intakes was cut, and the overlay takes a second to give up on one. | Messages to an intake that is 150 ms overdue go through a random other city too. |
 | `accepts`, `in-force` | 701397, 702057, 701696 | The first report after a heal shows a round trip as long as the split. If the request for the table was lost, it was repeated after 1.3 s. | The newest report sets the timeout. That also removed a constant. |
 | `in-force` | 700037, 700548 and most others | A leader that had finished a rival's change bid again before its own. | It does not: three round trips, in place of four. |
 | `receipt-time` | 266 | A wait needs a second clock, and began again when its only witness died. | Two peers can witness it in turn. |
-| `receipt-time` | 700507, 703939, 704523 and others | A change of terms was not yet done when the intakes restarted, so its 10 s began again. | Heads' clocks ran on meanwhile. A version that two nodes have had for a whole lease is done. |
+| `receipt-time` | 700507, 704523 and others | A change of terms was not yet done when the intakes restarted, so its 10 s began again. | Heads' clocks ran on meanwhile. A version that two nodes have had for a whole lease is done. |
 | `receipt-time` | 74, 102, 245, 701623 | Under the default bound the wait was 9.6 s. That left too little for a far witness, and nothing for a slewed clock. | The default lease follows the same formula as the others: 7.13 s, from 7.85. An edge rides out 0.7 s less of an outage. |
+| `no-over-purge` | 700816 | Old readings share one interval, with the greatest of their offsets. One was from a pause of 18 s, so refused frames that turned up a minute later were dated that late. | Intervals stay apart where the offset fell. |
 | `fast` | 700564, 700577 | After a short split, requests were held for a round trip. | They are pushed once a majority is heard, which takes half of that. |
+
+Of the seeds above, these still missed at a4832cb. Other changes had landed too, some to the checks, and a seed that passes may only have moved. No new sweep of 5,000 was run.
+
+| Check | At b68847e | The same seeds, after |
+|---|---|---|
+| `accepts` | 13 | 6 |
+| `receipt-time` | 19 | 7 |
+| `in-force` | 14 | 4 |
+| `not-hiding` | 11 | 4 |
 
 ## Wrong guesses
 
-- I first sent the detour through the stream's other parents. They are near, and in both seeds were behind the same cut.
+- I first sent the detour through the stream's other parents. They are near, and in 703780 were behind the same cut.
 - With only reports on the detour, 700664 got worse: the intake heard of each version and could fetch none.
 - Pushing at the first report left requests unanswered for 2 s when the heal was only one way (703974). Without a majority they are now refused after 500 ms.
 - I meant to push every request at once, since an early purge is harmless. But votes are prefixes, so the refused frames of a split would have to be copied before anything was acknowledged.
@@ -51,5 +61,7 @@ So either it trusts the clock, or a network whose edges are all down never ends 
 |---|---|---|
 | `accepts` | 700096, 700816, 701197, 702987 | Under 90% loss an intake goes on taking purges that it cannot save. At the heal, up to 17 s of them must be copied before the next is acknowledged. |
 | `accepts` | 700767 | The drawer of an era was stopped before it had opened it. All intakes were then present, and still waited 20 s to draw the next. |
-| `not-hiding` | 701057, 703109, 700676 | Under a bound of 2 s, the grantor and the spare fail together, or the grantor's clock stops. |
-| `in-force` | 703459, 704873 | Two changes at once between two intakes that are 250 ms apart. |
+| `not-hiding` | 701057, 703109 | Under a bound of 2 s, the grantor and the spare fail together, or there is no spare. |
+| `in-force` | 704865, 704873 | Several changes at once between two far intakes. |
+| `receipt-time` | 704217, 703600 | Every intake restarts during a change of terms, and the network has one head. |
+| `receipt-time` | 700108, 702036, 702657, 703939, 703974 | Not replayed. |

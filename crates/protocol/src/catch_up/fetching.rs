@@ -22,7 +22,7 @@ pub(super) struct Fetching {
     /// Sources that have said that they are busy, since this node began to ask.
     busy: Vec<SocketAddr>,
     is_slow: bool,
-    traced: Option<(SocketAddr,bool)>,
+    traced: Option<(SocketAddr, bool)>,
     next_ask: Option<Time>,
 }
 
@@ -125,7 +125,14 @@ impl Fetching {
             // Between cities nearly every node has readers, or soon will.
             let sieve = sieve.filter(|_| is_in_city);
             let upstream = self.upstream.get_or_insert_with(|| Upstream::new(now, source));
-            if self.traced.replace((source.address,self.is_slow)) != Some((source.address,self.is_slow)) { cx.events.emit(now, crate::Event::EdgeJoined{edge: if self.is_slow {cx.address()} else {source.address}}); }
+            if self.traced.replace((source.address, self.is_slow)) != Some((source.address, self.is_slow)) {
+                cx.events.emit(
+                    now,
+                    crate::Event::EdgeJoined {
+                        edge: if self.is_slow { cx.address() } else { source.address },
+                    },
+                );
+            }
             upstream.ask(now, wants, (sieve, is_in_city), cx, network);
             now + WANTS_INTERVAL
         });

@@ -199,11 +199,18 @@ impl StreamClock {
         Cutoff { newest, before_us: before_us.unwrap_or(u64::MAX) }
     }
 
-    /// Frames whose readings were heard before `time` share one interval from now on. They keep an offset,
-    /// because a refused purge can turn up long after a confirmation.
+    /// Frames whose readings were heard before `time` share an interval from now on. They keep an offset, because
+    /// a refused purge can turn up long after a confirmation. So they do not take on a much greater, earlier one.
     pub fn forget_before(&mut self, time: Time) {
-        while self.intervals.get(2).is_some_and(|third| third.heard < time) {
-            self.merge_into(1);
+        let mut index = 1;
+        while let Some(next) = self.intervals.get(index + 1).filter(|next| next.heard < time) {
+            if self.intervals[index].offset_us.saturating_sub(next.offset_us)
+                > DATING_MARGIN.as_micros() as i64
+            {
+                index += 1;
+            } else {
+                self.merge_into(index);
+            }
         }
     }
 }
@@ -318,6 +325,19 @@ mod tests {
         assert_eq!(
             clock.date(at(509 * SECOND_US), stamp(100 * SECOND_US)),
             at(500 * SECOND_US) + DATING_MARGIN
+        );
+    }
+
+    #[test]
+    fn nor_that_of_an_earlier_one() {
+        let mut clock = listening();
+        // This node wakes from a pause of 18 s to an old reading.
+        clock.observe(at(518 * SECOND_US), stamp(100 * SECOND_US + 1).into());
+        (19..40).for_each(|s| clock.observe(at((500 + s) * SECOND_US), stamp((100 + s) * SECOND_US).into()));
+        clock.forget_before(at(539 * SECOND_US));
+        assert_eq!(
+            clock.date(at(540 * SECOND_US), stamp(125 * SECOND_US)),
+            at(525 * SECOND_US) + DATING_MARGIN
         );
     }
 
