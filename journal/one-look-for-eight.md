@@ -42,9 +42,12 @@ With 10% and 5% of 247 edges held to 120 and 70 Mbit/s, the last took 14.1 s. A 
 In these runs the members blamed each slow head and replaced it, so that has no rule here.
 
 On real machines c756c16 took Lisbon from 8.0 to 4.4 s, and Madrid from 12.3 to 5.2. But all of Frankfurt took 13 s, behind a first run whose machine lost a third of its time to the hypervisor.
-The line could go round any run except the first. It now goes round that too, and in a city a reader counts as slow without a standing queue.
+The line could go round any run except the first. It now goes round that too.
 
-A late reader's wants also went ahead of its source's own, since the history is served first. They now wait until the source is done, or stuck.
+**Three further rules failed** (dae72e0). In a city a reader counted as slow without a standing queue. A late reader's wants waited until its source was done.
+A source whose readers all queued fed only two. Each had a scripted test, but on sound real machines the dense split took 28.6 s, members sent twice the bytes, and 29 servers missed `fast`.
+I believe that stalls of 50 to 200 ms, which the simulator lacks, made healthy relays pass for slow. That build had other changes too, so the cause is not proved.
+All three are gone, and what remains has not run on real machines since c756c16.
 
 ## Needless last resorts
 
@@ -61,5 +64,6 @@ A late reader's wants also went ahead of its source's own, since the history is 
 - 703742 still loses a cache. On 1 Mbit/s the push and repairs keep the link full, and few chunks get through. Resending the oldest bundle first did not help, and nor did spacing a small window over the round trip.
   An unconfirmed edge could give up the push until it has caught up.
 - Slow relays in one line are found one after another, in about half a second each.
+- A late reader still delays its source, since the history is served first.
 - An edge still makes its sieve in one turn of the protocol's thread.
-- The queue for sieves and waiting for the fastest reader are gone, but there are as many constants as before.
+- The queue for sieves, waiting for the fastest reader and feeding fewer when all lag are gone, but there are as many constants as before.

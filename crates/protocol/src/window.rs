@@ -72,10 +72,6 @@ impl Window {
         self.round_trip
     }
 
-    pub fn queueing(&self) -> Duration {
-        self.queueing
-    }
-
     /// A link that is far too thin shows in this at once, and in delay only by degrees.
     pub fn count_piece(&mut self, is_lost: bool) {
         *(if is_lost { &mut self.lost } else { &mut self.delivered }) += 1;

@@ -7,9 +7,7 @@ use crate::event::Event;
 use crate::position::{Position, Positions};
 use crate::span::Span;
 use crate::streams::{LONG_GAP_FRAMES, Streams};
-use crate::timing::{
-    GAP_NEEDS_CATCH_UP_AFTER, GOAL_KEPT_FOR, LAST_RESORT_AFTER, LAST_RESORT_AT_LATEST, SOURCE_SILENT_AFTER,
-};
+use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, GOAL_KEPT_FOR, LAST_RESORT_AFTER, LAST_RESORT_AT_LATEST};
 use crate::wire::Nonce;
 
 /// A node that is reading this fast may well finish, and its cache is worth a late finish.
@@ -30,7 +28,6 @@ pub(crate) struct Backlog {
     gain: ClockGain,
     /// Of chunks, since catching up began.
     bytes_read: u64,
-    last_chunk: Time,
 }
 
 impl Backlog {
@@ -77,12 +74,8 @@ impl Backlog {
         self.gain.hear(now, clock);
     }
 
-    pub fn notice_chunk(&mut self, now: Time, bytes: usize) {
-        (self.bytes_read, self.last_chunk) = (self.bytes_read + bytes as u64, now);
-    }
-
-    pub fn is_shrinking(&self, now: Time) -> bool {
-        now - self.last_chunk < SOURCE_SILENT_AFTER
+    pub fn notice_chunk(&mut self, bytes: usize) {
+        self.bytes_read += bytes as u64;
     }
 
     /// Whether it has got nowhere for too long, or is still far behind. Always being a little behind is neither.

@@ -22,7 +22,6 @@ pub(super) struct Fetching {
     /// Sources that have said that they are busy, since this node began to ask.
     busy: Vec<SocketAddr>,
     is_slow: bool,
-    traced: Option<(SocketAddr, bool)>,
     next_ask: Option<Time>,
 }
 
@@ -95,8 +94,7 @@ impl Fetching {
     ) -> Option<Vec<u8>> {
         let upstream = self.upstream.as_mut()?;
         let full_mbit_s = cx.tuning().catch_up_root_mbit_s;
-        let is_in_city = self.source.is_some_and(|(_, is_in_city)| is_in_city);
-        let is_strained = upstream.strain.notice_piece(now, (&piece, bytes.len()), is_in_city, full_mbit_s);
+        let is_strained = upstream.strain.notice_piece(now, &piece, bytes.len(), full_mbit_s);
         self.is_slow |= is_strained && has_readers;
         upstream.handle_piece(now, (piece, bytes), cx, network)
     }
@@ -125,14 +123,6 @@ impl Fetching {
             // Between cities nearly every node has readers, or soon will.
             let sieve = sieve.filter(|_| is_in_city);
             let upstream = self.upstream.get_or_insert_with(|| Upstream::new(now, source));
-            if self.traced.replace((source.address, self.is_slow)) != Some((source.address, self.is_slow)) {
-                cx.events.emit(
-                    now,
-                    crate::Event::EdgeJoined {
-                        edge: if self.is_slow { cx.address() } else { source.address },
-                    },
-                );
-            }
             upstream.ask(now, wants, (sieve, is_in_city), cx, network);
             now + WANTS_INTERVAL
         });

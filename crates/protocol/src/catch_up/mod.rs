@@ -212,7 +212,7 @@ impl CatchUp {
             Body::ChunkPiece(piece) if self.fetching.upstream(from).is_some() => {
                 let bundle =
                     self.fetching.handle_piece(now, (piece, tail), self.supply.has_readers(), cx, network)?;
-                return self.handle_bundle(now, bundle, streams, cx);
+                return self.handle_bundle(bundle, streams, cx);
             }
             Body::ChunkPiece(piece) => {
                 _ = self.supply.handle_sieve_piece(now, (from, piece, tail), cx, network)
@@ -233,13 +233,7 @@ impl CatchUp {
         None
     }
 
-    fn handle_bundle(
-        &mut self,
-        now: Time,
-        bundle: Vec<u8>,
-        streams: &Streams,
-        cx: &mut Context,
-    ) -> Option<Received> {
+    fn handle_bundle(&mut self, bundle: Vec<u8>, streams: &Streams, cx: &mut Context) -> Option<Received> {
         let (header, rest) = postcard::take_from_bytes(&bundle).ok()?;
         let header_bytes = bundle.len() - rest.len();
         let sifted_from_bytes = match header {
@@ -256,7 +250,7 @@ impl CatchUp {
         if streams.get(chunk.stream).held.contains(chunk.span) {
             return None;
         }
-        self.backlog.notice_chunk(now, sifted_from_bytes.map_or(chunk.bytes(), |bytes| bytes as usize));
+        self.backlog.notice_chunk(sifted_from_bytes.map_or(chunk.bytes(), |bytes| bytes as usize));
         if sifted_from_bytes.is_some() {
             return Some(Received::Sifted(chunk));
         }
@@ -280,10 +274,7 @@ impl CatchUp {
         network: &mut impl Network,
     ) -> Time {
         if self.fetching.is_due(now) {
-            let gaps = self.backlog.gaps(streams);
-            // What a slow or late reader has missed waits until this node is done or stuck, or it would delay all.
-            let is_served = !gaps.is_empty() && self.backlog.is_shrinking(now);
-            let wants = if is_served { (gaps, 0) } else { self.supply.add_wants(gaps) };
+            let wants = self.supply.add_wants(self.backlog.gaps(streams));
             // A node with readers needs whole chunks for them.
             let sieve = self.sieve.iter().flatten().find(|_| !self.supply.has_readers());
             self.fetching.ask(now, wants, sieve, cx, network);

@@ -105,11 +105,10 @@ impl Readers {
 
     /// The latest is turned away, since a change of source stalls everyone behind a reader.
     pub fn is_one_too_many(&self, now: Time, address: SocketAddr) -> bool {
-        // The link may carry less than its setting says.
-        let is_full = self.streams(now).all(|it| it.sender.is_queueing() && it.sender.is_backlogged);
-        let most = if is_full { LEAST_STREAMS } else { self.most_streams };
         let own = self.streams(now).find(|reader| reader.address == address);
-        own.is_some_and(|own| self.streams(now).filter(|other| other.rank < own.rank).count() >= most)
+        own.is_some_and(|own| {
+            self.streams(now).filter(|other| other.rank < own.rank).count() >= self.most_streams
+        })
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -6,8 +6,8 @@ use crate::timing::{STRAIN_JUDGED_OVER, TARGET_QUEUEING};
 use crate::window::{QueueGauge, stamp_us};
 use crate::wire::ChunkPiece;
 
-/// Tells whether this node's own link or processor holds its reading back: its source has plenty waiting, and yet
-/// pieces come slowly. Between cities a young window can explain that, so there they must stand in a queue too.
+/// Tells whether this node's own link or processor holds its reading back: its source has plenty waiting, and pieces
+/// nearly always stand in a queue, and yet they come slowly.
 #[derive(Default)]
 pub(super) struct Strain {
     gauge: QueueGauge,
@@ -18,19 +18,11 @@ pub(super) struct Strain {
 }
 
 impl Strain {
-    /// Returns true at the end of each period in which it fell well short of `full_mbit_s` in that way.
-    pub fn notice_piece(
-        &mut self,
-        now: Time,
-        (piece, bytes): (&ChunkPiece, usize),
-        is_in_city: bool,
-        full_mbit_s: u32,
-    ) -> bool {
+    /// Returns true at the end of each period in which it fell well short of `full_mbit_s` for that reason.
+    pub fn notice_piece(&mut self, now: Time, piece: &ChunkPiece, bytes: usize, full_mbit_s: u32) -> bool {
         let queueing = self.gauge.queueing(stamp_us(now).wrapping_sub(piece.sent_us as u32));
         let gap = now - std::mem::replace(&mut self.last_piece, now);
-        if piece.is_backlogged && is_in_city {
-            self.queued_for += gap;
-        } else if piece.is_backlogged && queueing > TARGET_QUEUEING / 3 {
+        if piece.is_backlogged && queueing > TARGET_QUEUEING / 3 {
             self.queued_for += gap.min(queueing);
         }
         self.bytes += bytes as u64;

@@ -219,30 +219,3 @@ fn a_racing_clock_does_not_shorten_the_wait_for_the_last_resort() {
     let took = net.run_until(secs(28), |net| !net[edge].host.last_resorts().is_empty());
     assert!(took > secs(24), "{took:?}");
 }
-
-#[test]
-fn a_late_reader_does_not_delay_its_source() {
-    let [alone, followed] = [false, true].map(last_part_of_a_catch_up);
-    assert!(followed < alone + ms(300), "{followed:?} against {alone:?}");
-}
-
-fn last_part_of_a_catch_up(has_late_reader: bool) -> Duration {
-    let (mut net, edges) = far_cities(2, Tuning { catch_up_root_mbit_s: 40, ..Tuning::default() });
-    let [relay, late] = edges[..] else { unreachable!() };
-    (0..3).for_each(|intake| net.set_delay(late, intake, ms(200)));
-    net.checks_promises = false;
-    net.isolate(&edges);
-    // 27 MB take about six seconds, and the cache holds under half.
-    for _ in 0..12_000 {
-        net.submit(0, 280);
-        net.run(ms(4));
-    }
-    net.heal();
-    net.drop_if(move |packet| packet.from == late && packet.kind() == kind::CHUNK_WANTS);
-    net.run(ms(5000));
-    assert!(!net.is_serving(relay), "the script has missed its aim");
-    if has_late_reader {
-        net.heal();
-    }
-    net.run_until(secs(9), |net| net.is_serving(relay))
-}

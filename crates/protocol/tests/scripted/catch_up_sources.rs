@@ -1,11 +1,9 @@
 //! Whom a far city reads a long gap from, and when it changes its mind.
 
-use std::time::Duration;
-
 use larkspur_protocol::Tuning;
 
 use crate::catch_up::{far_cities, links_during, miss_a_minute, thin};
-use crate::network::{Fate, Net, NodeId, kind, ms, secs};
+use crate::network::{Net, NodeId, kind, ms, secs};
 
 #[test]
 fn a_source_that_is_flowing_is_kept_although_another_now_seems_nearer() {
@@ -110,25 +108,6 @@ fn a_want_that_no_log_can_meet_ends_with_its_reader() {
     net.crash(edges[0]);
     net.run(secs(5));
     assert!(!is_passed_on(&mut net));
-}
-
-#[test]
-fn a_source_whose_link_carries_less_than_its_setting_feeds_fewer() {
-    let (mut net, edges) =
-        star(3, Tuning { catch_up_mbit_s: 64, catch_up_root_mbit_s: 16, ..Tuning::default() });
-    let (source, mut free_at) = (edges[0], Duration::ZERO);
-    // It sends about 12 Mbit/s of chunks.
-    net.filter(move |packet| match packet.from == source && packet.kind() == kind::CHUNK_PIECE {
-        true if free_at > packet.sent + ms(50) => Fate::Drop,
-        true => {
-            free_at = free_at.max(packet.sent) + Duration::from_micros(800);
-            Fate::Delay(free_at - packet.sent)
-        }
-        false => Fate::Deliver,
-    });
-    net.run(ms(2500));
-    let links = links_during(&mut net, ms(300));
-    assert_eq!(links.iter().filter(|&&(from, _)| from == source).count(), 2, "{links:?}");
 }
 
 #[test]

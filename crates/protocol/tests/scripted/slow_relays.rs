@@ -18,13 +18,13 @@ fn returning_city<const EDGES: usize>(held_keys: Option<HeldKeys>) -> (Net, [Nod
     (net, city)
 }
 
-fn slow_down(net: &mut Net, relay: NodeId, queue: Duration) {
+fn slow_down(net: &mut Net, relay: NodeId) {
     let mut free_at = Duration::ZERO;
     net.filter(move |packet| match packet.to == relay && packet.kind() == kind::CHUNK_PIECE {
         true if free_at > packet.sent + ms(50) => Fate::Drop,
         true => {
             free_at = free_at.max(packet.sent) + ms(5);
-            Fate::Delay(queue.min(free_at - packet.sent))
+            Fate::Delay(free_at - packet.sent)
         }
         false => Fate::Deliver,
     });
@@ -32,12 +32,10 @@ fn slow_down(net: &mut Net, relay: NodeId, queue: Duration) {
 
 #[test]
 fn a_slow_relay_is_replaced_and_delays_only_itself() {
-    for queue in [secs(1), ms(1)] {
-        let (mut net, [_, relay, leaf]) = returning_city(None);
-        slow_down(&mut net, relay, queue);
-        net.run_until(secs(8), |net| net.is_serving(leaf));
-        assert!(!net.is_serving(relay));
-    }
+    let (mut net, [_, relay, leaf]) = returning_city(None);
+    slow_down(&mut net, relay);
+    net.run_until(secs(8), |net| net.is_serving(leaf));
+    assert!(!net.is_serving(relay));
 }
 
 #[test]
@@ -51,7 +49,7 @@ fn it_is_then_sifted_for_although_its_source_has_no_room_for_its_sieve() {
     relays.sort_by_key(sent);
     let [relay, source] = relays;
     assert!(links_during(&mut net, ms(200)).contains(&(source, relay)), "the script has missed its aim");
-    slow_down(&mut net, relay, secs(1));
+    slow_down(&mut net, relay);
     net.run(ms(2500));
     assert!(!links_during(&mut net, ms(200)).contains(&(source, relay)));
     net.run_until(secs(3), |net| net.is_serving(relay));

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::contact::Source;
 use crate::datagram::Network;
-use crate::timing::{ACK_DELAY, PROBE_AFTER, TARGET_QUEUEING};
+use crate::timing::{ACK_DELAY, PROBE_AFTER};
 use crate::window::{Sample, Window};
 use crate::wire::{Body, CHUNK_PIECE_BYTES, ChunkAck, ChunkPiece, Outbox};
 
@@ -64,10 +64,6 @@ impl<B: AsRef<[u8]>> Sender<B> {
 
     pub fn unfinished(&self) -> impl Iterator<Item = &B> {
         self.bundles.values().map(|unfinished| &unfinished.bundle)
-    }
-
-    pub fn is_queueing(&self) -> bool {
-        self.window.queueing() > TARGET_QUEUEING / 3
     }
 
     pub fn unfinished_bytes(&self) -> usize {
