@@ -112,3 +112,26 @@ Neither mend shows in the totals: 4 of 1,000 seeds missed before, and 11 of 5,00
 
 A lone intake's full disk also costs cut-off edges their caches, and so misses `catch-up` (600071, 604389, 604684).
 The misses of `in-force` and `receipt-time` in this sweep were not studied.
+
+## What is left of `fast`
+
+**The goal of ten in 5,000 is missed by far.** Of the fresh seeds 710000..711000, 44 miss, which is about 220 in 5,000. Before, 65 of 700000..701000 did, under a check that excused a little more in some places and less in others.
+The build had the [direct push](direct-push.md), the [mended repair](repair-after-a-split.md) and the [intakes' mends](intakes-in-chaos.md), and ran with `--settle 3`. No safety check failed, though `never-lost` needs a longer run.
+
+A script sorted the seeds as above, now knowing each slow purge's floor and when it was sealed. I read each listing. Only the kinds with an older seed in brackets were traced, on that seed.
+
+| Kind | Seeds | Such as | Why it remains |
+|---|---|---|---|
+| A link or processor under 20 Mbit/s, mostly 1 to 5 | 18 | 710153, 710480 | The check allows twice the purges' own bytes. Headers, gossip and leases need more, and a full queue adds 50 ms. Nearly all of these miss without the direct push too. |
+| The intake held the request for 0.2 to 0.5 s | 8 | 710645, 710834 | It pushes only once it hears a majority. The purge then travels at the floor. |
+| Intakes have just woken from a freeze | 2 | 710227 (700588) | New purges wait behind all the requests that had queued. |
+| The floor is 120 to 149 ms | 5 | 710068, 710215, 710616 | Jitter, or one repair, is too much. 710807 judges only 20 purges, and 710158 also follows a freeze. |
+| A delay of 250 to 900 ms | 4 | 710591, 710511, 710402, 710551 | Two have floors of up to 999 and 989 ms, though the second took 3 s. One follows a heal, and one has jitter of 155 ms. |
+| A split has just ended | 2 | 710128, 710935 (701093) | In the traced seed, the city's edges were joining afresh when frames reached it. |
+| A path's MTU has just fallen | 1 | 710742 (700410) | A large frame is lost until the path has been probed. |
+| The direct link was cut, and the way round takes 139 ms | 1 | 710777 | A new parent takes a round trip to ask, and only 107 purges were judged. |
+| Most of the fleet froze at once | 1 | 710934 | Not traced. |
+| Every intake's clock races | 1 | 710685 | Not traced. |
+| A p99.9 of 1,001.6 ms, with no purge recorded as over 1 s | 1 | 710357 | Not explained. |
+
+Two limits showed outside chaos. A route names at most six cities, so a city at the end of a longer chain gets its purges by gossip, at about 260 ms. And a step of delay under 250 ms that comes with loss is taken for a choke.
