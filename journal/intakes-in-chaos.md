@@ -33,7 +33,7 @@ It takes two erring clocks, so the guarantees leave it out.
 | `no-over-purge` | 700816 | Old readings share one interval, with the greatest of their offsets. One was from a pause of 18 s, so refused frames that turned up a minute later were dated that late. | Intervals stay apart where the offset fell. |
 | `fast` | 700564, 700577 | After a short split, requests were held for a round trip. | They are pushed once a majority is heard, which takes half of that. |
 
-Of the seeds above, these still missed at a4832cb. Other changes had landed too, some to the checks, and a seed that passes may only have moved. No new sweep of 5,000 was run.
+Of the sweep's failing seeds, these still missed at a4832cb. Other changes had landed too, some to the checks, and a seed that passes may only have moved. No new sweep of 5,000 was run.
 
 | Check | At b68847e | The same seeds, after |
 |---|---|---|
@@ -41,6 +41,9 @@ Of the seeds above, these still missed at a4832cb. Other changes had landed too,
 | `receipt-time` | 19 | 7 |
 | `in-force` | 14 | 4 |
 | `not-hiding` | 11 | 4 |
+
+The fresh seeds 710000..710400 were safe on that build. One each missed `accepts`, `accepts-in-split` and `in-force`, none `receipt-time`, and 11 `fast`.
+710310 missed `not-hiding` and `catch-up`: edges refetched long after the faults, which is not explained.
 
 ## Wrong guesses
 
