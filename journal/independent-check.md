@@ -371,15 +371,15 @@ The guess that many misses were the checker's was wrong: that first flood excuse
 ### What the sweeps found
 
 Two seeds broke a safety check, under the old checker too. In 400 a purge that reached a frozen intake was dated 793 ms early. In 1416 one relay's stopped clock, while the only intake was down, left a stale copy for good.
-Both were mended. Seeds 1500 to 2699 then failed no safety check, though they ran before the second fix.
+Both were mended. Seeds 1500 to 2699 then failed no safety check, though they ran before the second fix. At 70b7e74, seeds 3000 to 3299 missed only `fast`, in 17.
 
 ### Others' changes to tests
 
-Every changed or deleted assertion from 50bd974 to 70b7e74 was read. Tests that were only added were not.
+Every changed or deleted assertion from 50bd974 to 036df0e was read. Tests that were only added were not.
 
 | Change | Verdict |
 |---|---|
-| 8987b0e, 5cad97d | **Weaker.** A limit on one draw of loss now binds the mean of three or four, and no draw has a limit near it. Two and three of twelve draws had missed. |
+| 8987b0e, 5cad97d | **A little weaker.** A limit on one draw of loss now binds the mean of three or four. Two and three of twelve draws had missed it. Since 089a966 each draw has a limit too: 9 s for 6, and 11 copies for 10. |
 | 4e88460 | **Weaker:** a sieve may pass 3.3% of other keys, not 2%. The catch-up tree's assertions changed with its shape. A look costs the simulator 22 ns, not 10, but now serves eight sieves. |
 | 876eefe, 0709b7f | **Weaker.** Two tests left with their rules, and nothing replaces them: the root feeds its city while the head hears no other, and it turns to other cities within 220 ms of a head's death in a lull. |
 | 0709b7f | A lossy head now loses 35%, not 40%, and must still hand over. That is harder to tell apart, but no reason is given. |
@@ -389,6 +389,8 @@ Every changed or deleted assertion from 50bd974 to 70b7e74 was read. Tests that 
 | de30752 | As strict. The scripted tests of routes and repair turn the direct push off, which would hide their subject. |
 | a440824 | Two tests were staged anew with the same assertions, and one left with its rule. Four were added. |
 | 758a2de, af48c8b, c391af1, c45d819, d0c8ffc, 59cc0c9, 3c5f57d | Exact figures changed with their rules, or a test left with its feature. |
+| 73e4b72, 625b39a | Two unit tests were deleted: a second parent avoids the first one's transit, and a new head subscribes early. The second left with its rule. The first has no replacement in that commit. |
+| dae72e0 | One limit fell from 5 s to 2, one test moved, and one changed with its rule. |
 | c756c16, e53c941, b6126f3, 7cfbfc3 | Moved, or fitted to a new interface. As strict. |
 
 ### The run from outside
@@ -402,3 +404,11 @@ Every changed or deleted assertion from 50bd974 to 70b7e74 was read. Tests that 
 | `refuses`, 3 of 818 | The check's fault: waits for a receipt whose intake was killed later (c71b440) |
 
 `bounded-cost` passed this time, also in the lane that loses segments.
+
+The same again, on 70b7e74 with seed 13421 at a load of 96 to 198, failed no safety check on 602,466 reads. It did not pass either.
+
+| Late | Cause |
+|---|---|
+| `open-loop`, 11,583 of 19,899 | The busy machine |
+| `accepts` 10 of 2,960, and `accepts-in-split` 245 of 4,935 | All but six were in the lane with the flood, where 81 of 4,000 requests got 429 and 168 took over 1 s. Five of the six fell beside stalls of over 1.2 s. |
+| `fast-95-percent`, at São Paulo: 7 of its 129 punctual reads, where 6 may be | Not traced |
