@@ -389,7 +389,7 @@ Every changed or deleted assertion from 50bd974 to 036df0e was read. Tests that 
 | de30752 | As strict. The scripted tests of routes and repair turn the direct push off, which would hide their subject. |
 | a440824 | Two tests were staged anew with the same assertions, and one left with its rule. Four were added. |
 | 758a2de, af48c8b, c391af1, c45d819, d0c8ffc, 59cc0c9, 3c5f57d | Exact figures changed with their rules, or a test left with its feature. |
-| 73e4b72, 625b39a | Two unit tests were deleted: a second parent avoids the first one's transit, and a new head subscribes early. The second left with its rule. The first has no replacement in that commit. |
+| 73e4b72, 625b39a | Two unit tests were deleted: a second parent avoids the first one's transit, and a new head subscribes early. Both left with their rules. |
 | dae72e0 | One limit fell from 5 s to 2, one test moved, and one changed with its rule. |
 | c756c16, e53c941, b6126f3, 7cfbfc3 | Moved, or fitted to a new interface. As strict. |
 
