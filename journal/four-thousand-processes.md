@@ -126,10 +126,6 @@ On the real machines that helped little. With hops of about 1 ms, where the worl
 The emulator adds a link's whole delay to the real time between machines. [It now takes that time off](real-transit.md).
 
 **Catch-up held.** In 0.1.0, 23 servers emptied their caches and the rest took 25 s. Now the first were done after 4 s, most by 12 s and the last at 16.5 s. Europe's machines peaked at 75 to 94%, and no longer at 99%.
-<<<<<<< ours
-I suspect the tunnels, which carry a few hundred Mbit/s where a head plans on 850, but did not show it. Lisbon's 3.8 s tail did not appear in four simulated splits at a low rate, but [a likely cause](repair-after-a-split.md) did in a burst.
-=======
-I suspected the tunnels, which carry a few hundred Mbit/s where a head plans on 850, but [that was wrong](real-transit.md#catch-up-is-not-short-of-bandwidth). Lisbon's 3.8 s tail did not appear in four simulated splits at a low rate.
->>>>>>> theirs
+I suspected the tunnels, which carry a few hundred Mbit/s where a head plans on 850, but [that was wrong](real-transit.md#catch-up-is-not-short-of-bandwidth). Lisbon's 3.8 s tail did not appear in four simulated splits at a low rate, but [a likely cause](repair-after-a-split.md) did in a burst.
 
 **The highest rate** lies between 40,000 and 150,000 a second on this rig. With 1,000 servers at 300,000, p95 was 11.6 over the floor, 85 servers missed, and 84% of purges were acknowledged. The intake's machine runs the load generator and a tunnel too.
