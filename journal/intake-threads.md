@@ -31,7 +31,16 @@ listener and runtime, as an edge's has (b6126f3). The protocol thread hands each
 So the cost is level with 0.1.0's, within this noise: the median of the seven pairs on 1,000 connections is 1.00, from 0.84 to 1.14. The rate there is still a tenth lower,
 because cores stand idle. With 8,000 connections they do not, so the likely cause is that a thread whose connections all wait for a commit cannot take another's work.
 
-The price is that one connection can use only one core, and a few connections may share one.
+The price is that one connection can use only one core, and a few connections may share one. Other publishers also wait longer behind a single flood than in 0.1.0, though none is
+refused. This is their p50 / p99 in ms with `--cases flood --seconds 3`, as medians of three alternating runs. Work stealing was not run here, so it is not known how much of this the threads cause.
+
+| Flood | 0.1.0 | 6ed7cf4 |
+|---|---|---|
+| None | 2.2 / 4.2 | 3.5 / 5.7 |
+| One publisher's single purges | 3.1 / 15 | 5.6 / 35 |
+| The same on 12,000 connections | 3.1 / 16 | 5.4 / 40 |
+| Five publishers' | 12.9 / 31 | 10.0 / 35 |
+| Ten publishers' batches | 3.5 / 22 | 4.0 / 28 |
 
 ## What the history did at normal load
 
