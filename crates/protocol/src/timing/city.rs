@@ -17,8 +17,10 @@ pub(crate) const DEAD_AFTER: Duration = ms(160);
 /// A head takes a member out of the tree, and a member that hears neither head nor standby joins afresh.
 pub(crate) const MEMBER_SILENT_AFTER: Duration = ms(400);
 /// A head that hears no other city for this long lets a standby try, in case the fault is its own. A successor that
-/// its members blame gets as long, since the load may be too much for any of them.
+/// its members blame gets as long.
 pub(crate) const HEAD_TRIED_FOR: Duration = secs(4);
+/// When two heads in a row are blamed, the load is probably too much for any, and each change adds to it.
+pub(crate) const BLAMED_HEADS_SUCCESSOR_KEPT_FOR: Duration = secs(60);
 /// An answer from inside the city that takes longer counts against the health of both ends.
 pub(crate) const PROMPT_ANSWER: Duration = ms(10);
 /// A node that is stopping waits no longer for others to do without it.

@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::event::HeadCause;
 use crate::multicast::overlay::Overlay;
 use crate::position::Progress;
-use crate::timing::{CITY_ROW_INTERVAL, HEAD_TRIED_FOR};
+use crate::timing::{BLAMED_HEADS_SUCCESSOR_KEPT_FOR, CITY_ROW_INTERVAL, HEAD_TRIED_FOR};
 use crate::wire::{
     Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, STANDBYS,
     StreamMask,
@@ -52,7 +52,8 @@ impl Head {
         let city = others.chain([was.head()]);
         let mut head = Self::new(now, config, was.term().saturating_add(1), neighbours, city.clone());
         city.for_each(|address| head.roster.miss(address, now));
-        head.kept_until = now + HEAD_TRIED_FOR;
+        head.kept_until =
+            now + if was.blames_head() { BLAMED_HEADS_SUCCESSOR_KEPT_FOR } else { HEAD_TRIED_FOR };
         head
     }
 

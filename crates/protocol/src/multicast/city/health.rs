@@ -19,6 +19,8 @@ const GAIN: f32 = 1.0 / 32.0;
 const LOST: f32 = 1.0;
 /// Chance loses many answers and delays few, so a late one is stronger evidence.
 const LATE: f32 = 3.0;
+/// With a greater share of late witnesses, the load is the whole city's, or this member's own.
+const MOST_LATE_WITNESSES: f32 = 0.08;
 
 /// A node that misses more is unfit, if its peers miss `usual`. Late answers make more noise than lost ones, so
 /// the margin grows with them.
@@ -41,6 +43,8 @@ pub(super) struct Health {
     misses: f32,
     /// How many of those a witness did not miss.
     head_blame: f32,
+    /// How many asks had a witness in the city that answered late.
+    late_witnesses: f32,
     /// Is reported on top of the misses, and fades as they do.
     handicap: f32,
     /// The head's answers have all been late, from the ask that was sent at this time on.
@@ -61,7 +65,7 @@ impl Health {
     }
 
     pub fn blames_head(&self) -> bool {
-        Score::new(self.misses) > most_misses(Score::new(self.own_misses()))
+        !self.is_congested() && Score::new(self.misses) > most_misses(Score::new(self.own_misses()))
     }
 
     /// Enough to take a spare, though not to depose the head. One late answer will do, since loss delays none.
@@ -73,14 +77,19 @@ impl Health {
         self.misses - self.head_blame
     }
 
-    /// Whether the head's answers are late, and no witness has shown that the queue is at the other end.
+    /// Another head would be no faster then, and a spare would only add to the load.
+    fn is_congested(&self) -> bool {
+        self.late_witnesses > MOST_LATE_WITNESSES
+    }
+
+    /// Whether that may be so. A late head is no evidence until a witness has been prompt.
     pub fn is_overloaded(&self) -> bool {
-        self.late_since > self.witnessed
+        self.is_congested() || self.late_since > self.witnessed
     }
 
     /// A member that hears everyone badly is slower to call anyone dead, as in Lifeguard.
     pub fn stretch(&self, wait: Duration) -> Duration {
-        wait.mul_f32(1.0 + 2.0 * self.own_misses().powi(2))
+        wait.mul_f32(1.0 + 2.0 * self.own_misses().max(f32::from(self.is_congested())).powi(2))
     }
 
     pub fn needs_witness(&self) -> bool {
@@ -92,6 +101,7 @@ impl Health {
         if let Some(Trial { cost, has_witness, .. }) = self.trial.replace(next) {
             self.misses += GAIN * (cost - self.misses);
             self.handicap -= GAIN * self.handicap;
+            self.late_witnesses -= GAIN * self.late_witnesses;
             // A witness counts as lost until it answers.
             self.head_blame += GAIN * (if has_witness { cost - LOST } else { 0.0 } - self.head_blame);
         }
@@ -110,6 +120,9 @@ impl Health {
         } else if let Some(index) = self.witnesses.iter().position(|it| (it.0, it.1) == (from, asked)) {
             let (.., late_at) = self.witnesses.swap_remove(index);
             self.head_blame += GAIN * (LOST - cost(late_at));
+            // A witness in another city says nothing of this one's load.
+            let is_near = late_at == asked + PROMPT_ANSWER;
+            self.late_witnesses += GAIN * f32::from(is_near && now > late_at);
             self.witnessed = (now <= late_at).then_some(asked);
         }
     }

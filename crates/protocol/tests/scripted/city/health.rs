@@ -213,3 +213,36 @@ fn a_small_city_goes_round_a_slow_head_although_the_nearest_citys_is_slow_too() 
     });
     net.run_until(secs(1), |net| net.status(root).parents.len() > 1);
 }
+
+#[test]
+fn a_city_whose_machines_all_stall_now_and_then_keeps_its_head_and_takes_few_spares() {
+    let (mut net, city @ [head, ..]) = deep_city::<10>();
+    let mut random = fastrand::Rng::with_seed(1);
+    // The head is the busiest.
+    net.filter(move |packet| match random.f32() < if packet.to == head { 0.6 } else { 0.15 } {
+        true if city.contains(&packet.to) => Fate::Delay(ms(random.u64(20..60))),
+        _ => Fate::Deliver,
+    });
+    net.run_with_purges(secs(5), 0, ms(4));
+    let spares = |_| {
+        net.run_with_purges(ms(100), 0, ms(4));
+        city[1..].iter().map(|&edge| net.status(edge).parents.len() - 1).sum::<usize>()
+    };
+    let spares: usize = (0..100).map(spares).sum();
+    assert_eq!(head_changes(&net, &city), 0);
+    assert!(spares < 100, "{spares}");
+}
+
+#[test]
+fn a_load_that_slows_whoever_is_head_moves_the_role_only_once() {
+    let (mut net, city) = deep_city::<6>();
+    for _ in 0..100 {
+        let heads = city.map(|edge| net.is_head(edge).then_some(edge));
+        net.heal();
+        net.filter(
+            move |packet| if heads.contains(&Some(packet.to)) { Fate::Delay(ms(30)) } else { Fate::Deliver },
+        );
+        net.run(ms(200));
+    }
+    assert_eq!(head_changes(&net, &city), 2, "one steps down, and one takes over");
+}

@@ -67,6 +67,10 @@ impl Member {
         MemberReport { hands_over: self.hands_over, misses, blames_head, ..report }
     }
 
+    pub fn blames_head(&self) -> bool {
+        self.health.blames_head()
+    }
+
     pub fn term(&self) -> u32 {
         self.view.as_ref().map_or(0, |view| view.term)
     }
