@@ -60,18 +60,19 @@ On 32 real processes, with 10% loss and 500 purges a second, a quarter of the ed
 | ade1563 | 9,139, 9,805 | 375 |
 | b4ac961 | 461, 494 | 155 |
 
-`rolling-restart` on 1,000 simulated servers has a p99.9 of 135 ms in its worst 10 s, as `burst` does on 4,000, and receipts take 845 ms at p99.9. 
+`rolling-restart` on 1,000 simulated servers has a p99.9 of 135 ms in its worst 10 s, as `burst` does on 4,000, and receipts take 845 ms at p99.9.
 
 ### Intakes too
 
 With edges alone, `rolling-restart` on 400 servers at the full rate met every goal: p99.9 was 134 ms in the worst 10 s, and receipts took 725 ms at p99.9. Stopping each intake in turn as well showed two things.
-All rows are simulated on the measured world with seed 1, and give p99.9 in ms.
+All rows are simulated on the measured world with seed 1 unless they say otherwise, and give p99.9 in ms.
 
 | | Servers; purges a second | Worst 10 s | From the first send | Receipts |
 |---|---|---|---|---|
 | At first | 400; 40,000 | 328 | 2,086 | 1,258 |
 | A stopping intake answers its requests first | 150; 10,000 | 310 | 279 | 1,242 |
 | And a starting one takes none until it is ready | 150; 10,000 | 138 | 193 | 685 |
+| The same as built, with seed 7 | 400; 40,000 | 135 | 192 | 738 |
 
 The first was the simulator's fault: its intakes took requests until they stopped, whereas the daemon closes its port and drains. The second was the product's. A starting intake held requests for about 300 ms,
 although another could have taken them at once. It now answers 503. Opening its port late would do the same, but `/readyz` is on that port. A publisher that knows one intake loses little, since that one was down a moment before.

@@ -25,7 +25,7 @@ Each row adds to those that were kept above it. The faults are in Pune.
 
 **Lateness tells a queue from loss.** Loss delays no answer, so one late one is evidence enough for a step that only costs traffic. Handing over keeps its long average, since a head that stalls once answers late too.
 
-**The nearest city matters as much as the detection.** Pune's first parent is 218 ms away and back, and New Delhi has the same frames about 30 ms away. Near cities alone were no worse on average,
+**The nearest city matters as much as the detection.** Pune's first parent is 220 ms away and back, and New Delhi has the same frames 29 ms away and back. Near cities alone were no worse on average,
 but they may be fed through this one, and their worst p99.9 was 1.9 s against 1.0.
 
 **Wrong guesses.** I expected the long tails to come from repair's backoff, and restarted its timers. The slow head's own digests then drew the pulls. I also took late answers for prompt evidence, but a full queue drops three asks in four,
@@ -44,6 +44,19 @@ Sixty random runs of 14 s on 48 servers had three to twelve faults each: kills a
 | An edge starts in a split | It joined up to 400 ms after the heal. It now asks every 100 ms. |
 | The head alone is cut off from other cities | Its city waits 4 s for it to step down. Sending the root to other cities (0709b7f) made that 0.7 s, but the root then also pulled beside the head after every ordinary split. It was removed (876eefe). |
 
+## When everyone is slow
+
+The simulator's threads never stall, and that hid the price of haste. On saturated real machines answers took 50 to 200 ms now and then. Frankfurt's head changed again and again in a catch-up, and on a busy test machine
+every city changed its head every 4 s. Two scripts show both halves.
+
+| Script | Before | After |
+|---|---|---|
+| 15% of all datagrams are 20 to 60 ms late, and 60% of the head's | 2.3 spares for each member | Under 0.12, and the head stays |
+| Whoever is head is 30 ms late, for 20 s | Five hand-overs | One |
+
+One prompt witness proves little where lateness comes and goes. So a member also keeps the share of its asks whose witness was late. Over 8% it takes no spare, blames no head, and waits three times as long to call one dead.
+A busy head can be later than idle witnesses whoever it is, so the successor of a blamed head stays for a minute. If it is slow by its own fault, spares cover it meanwhile. Neither has been confirmed on real processes.
+
 ## Rules switched off
 
 Each was switched off against the scripted tests, and most against the random runs or the aimed faults too.
@@ -53,18 +66,18 @@ Each was switched off against the scripted tests, and most against the random ru
 | A suspect head counts as failing in a lull | Nothing changed | Deleted |
 | An unfit member is nobody's spare | Nothing changed | Deleted |
 | A rival head is left out of the neighbours | Nothing changed | Deleted |
-| A member is overloaded once its average of misses is high | Nothing changed | Replaced by the late witness |
+| A member is overloaded once its average of misses is high | The random runs did not change | Replaced by late witnesses. Real machines then showed why an average is needed |
 | The margin grows with the median | Roles flap in a jittery city | Kept, with a new test |
 | A witness is always asked once misses are many | A head at 35% loss stays | Kept, with a stricter test |
 | Small cities have a far witness | A fifth more is late | Kept |
-| Eleven others | A scripted test fails for each | Kept |
+| Thirteen others | A scripted test fails for each | Kept |
 
-The line of spares and the late answers are new, so a city has no fewer rules than before. It has one constant fewer.
+The line of spares and the late answers are new, so a city has more rules than before, and one more constant.
 
 ## Left
 
-- In a city of two, the root goes without spares while its witness is a slow head too. Drawing the witness from two cities mended one of the two such runs in 30, and in the other one server still misses.
+- With the head of Pune or Sydney slow as well as 3% of servers, no server misses in 28 of 30 runs of 10 s, and one misses in each of the others. Two earlier builds also missed in two runs, on partly other seeds. Two causes were seen.
+  In a city of two, the root goes without spares while its witness is a slow head too, which drawing it from two cities only made rarer. And a slow standby can take a healthy head for dead, and lead for 4 s.
 - Any failure of a head costs its city 60 to 80 ms and a round trip to the nearest city. Where a server is connected for only a few seconds, that is over 5% of its purges (chaos 700386, 700675).
 - A slow head that adds under 20 ms stays, although the floor may leave less (700346).
 - A head whose clock races loses its own lease, and its members lose theirs (2341).
-- On machines that stall for 20 ms, spares come and go, and add to the load. This has not been measured on real processes.

@@ -168,7 +168,7 @@ pub(crate) struct CityView {
     pub catch_up_source: SocketAddr,
     /// Drawn afresh for each answer.
     pub gossip_peer: SocketAddr,
-    /// In a city with too few members to compare the head with: the nearest other city, and the head's round
+    /// In a city with too few members to compare the head with: a near city, and the head's round
     /// trip to it.
     pub far_witness: Option<(SocketAddr, Duration)>,
     /// The line of succession.
