@@ -99,7 +99,7 @@ member that was still serving.
 |---|---|---|
 | How old is my confirmation? | As old as my last ask that the grantor answered before its own confirmation began. No age travels | Confirmations look older by one more round trip and ask interval for each hop, and the first from a new grantor takes that long |
 | Has that lease run out? | Only when my clock and a peer's both say so | The wait ends about a round trip later, and starts again if the only such peer dies |
-| What if both clocks are slewed? | A lease lasts 7.85 s, and others wait 9.6 s. That covers a holder 10% slow and a waiter 10% fast | An edge that is cut off starts to revalidate 2 s sooner |
+| What if both clocks are slewed? | A lease lasts 7.85 s, and others wait 9.6 s. That covers a holder 10% slow and a waiter 10% fast. [They became 7.13 and 8.7 s](intakes-in-chaos.md#mended) | An edge that is cut off starts to revalidate 2 s sooner |
 
 One history of (ask, reading) pairs for each peer answers the first two questions, and also shows when two clocks disagree.
 
@@ -117,4 +117,4 @@ Receipts did not suffer: their p95 in `lossy` on 400 servers was 634 ms before a
 
 ## What cannot be helped
 
-An edge whose own clocks all stop, and which hears nobody, cannot know that time has passed. The shorter lease absorbs a freeze of 1.7 s, which is more than a live migration takes.
+An edge whose own clocks all stop, and which hears nobody, cannot know that time has passed. The shorter lease absorbs a freeze of 1.7 s (1.5 s with the lease of 7.13 s), which is more than a live migration takes.

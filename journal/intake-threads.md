@@ -20,7 +20,7 @@ listener and runtime, as an edge's has (b6126f3). The protocol thread hands each
 
 | | µs a request | Requests a second | Cores used, of 4 |
 |---|---|---|---|
-| Work stealing, with today's history | 34.3, 34.8, 37.9 | 98,000 to 106,000 | 3.7 |
+| Work stealing, with the history as changed below | 34.3, 34.8, 37.9 | 98,000 to 106,000 | 3.7 |
 | **A runtime for each thread** | 28.2, 31.3, 30.7 | 109,000 to 115,000 | 3.3 to 3.4 |
 | 0.1.0 | 25.4, 27.5, 31.7 | 121,000 to 151,000 | 3.7 to 3.9 |
 | On another machine, with f0cc504's cheaper alarm | 32.8, 30.6, 29.2, 34.6 | 99,000 to 114,000 | 3.3 to 3.6 |

@@ -77,7 +77,7 @@ I had blamed the tunnels for 16.5 s. `benchmarks/catch-up/dense.toml` on 276 Eur
 | 50bd974, a million keys in each cache | 8.1 | 8.2 | 12.3 | 10.7 | 18 |
 | The same, a thousand keys | 4.6 | 6.2 | 10.6 | 7.0 | 2.9 |
 | c756c16, a million keys, on worse machines | 4.4 | 8.1 | 5.4 | 17.3 | 10 |
-| Later that day, with a trial of going round a slow first relay | 6.6 | 6.8 | 9.2 | 28.3 | 46 |
+| A later build, with a trial of going round a slow first relay | 6.6 | 6.8 | 9.2 | 28.3 | 46 |
 
 Machines sent up to 918 Mbit/s, and lost at most 0.2% in the first three runs. Heads were then done in about 5 s, and the rest of the time passed inside the cities. Full gates cost 2 to 4 s, in long turns of the protocol thread.
 Madrid in the second run and Frankfurt in the third had one slow machine, which held up the edges behind it. In the fourth Frankfurt's machines were sound, but its members sent twice the bytes, and its head changed again and again. I did not find why.

@@ -27,7 +27,7 @@ the ask. The framer likewise hands back sealed frames, which costs one more copy
   newest event and writes it late.
 - **One range set.** Catch-up's set is now a map of `SpanSet`s, and `rangemap` is gone. The other way round would have put a tree under
   every pushed frame, where the common case is one comparison with the prefix. That was not measured.
-- **Silence** had five meanings, now named in `timing.rs`: unheard, deaf, stalled, shown as down, and an index that is free. The intake's
+- **Silence** had five meanings, now named in `timing/`: unheard, deaf, stalled, shown as down, and an index that is free. The intake's
   log used a sixth, 2 s, to list the peers that it blamed after 1 s. It now uses the quorum's own.
 
 ## Showing that nothing changed
