@@ -6,7 +6,7 @@ use larkspur_history::{Recorder, Request};
 use larkspur_protocol::{PurgeId, Refusal};
 use tokio::sync::{mpsc, oneshot};
 
-/// So many requests' memory is still in the processor's cache when they are woken.
+/// Few enough that a request's memory is still in the processor's cache when it is woken.
 const BATCH: usize = 256;
 
 type Outcome = Result<PurgeId, Refusal>;
@@ -17,7 +17,7 @@ struct Waiter {
     reply: oneshot::Sender<(Outcome, Option<Request>)>,
 }
 
-/// One HTTP thread's. Admission bounds how many wait.
+/// Each HTTP thread has one. Admission bounds how many wait.
 pub struct Outcomes(mpsc::UnboundedSender<Settled>);
 
 /// Goes to the protocol thread with a submission.

@@ -52,7 +52,7 @@ pub struct Acknowledged {
     pub understood: Understood,
 }
 
-/// One HTTP thread's. All but `outcomes` is shared with the other threads.
+/// Each HTTP thread has one. All but `outcomes` is shared with the other threads.
 pub struct Service {
     pub limits: Limits,
     pub capacity: Arc<Capacity>,

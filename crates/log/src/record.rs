@@ -34,7 +34,8 @@ pub enum Record<'a> {
     HasCheckpoint,
     /// Only in the checkpoint file, with its serial number.
     Checkpoint(u64, Box<Checkpoint>),
-    /// No longer written. The bits are the indexes whose homes are in doubt, and the rest are at their configured ones.
+    /// An earlier form of `Era`, which is only read: the era, `has_strayed`, and a bit for each home in
+    /// doubt.
     EraWithoutHomes(Era, bool, u16),
     /// Follows each checkpoint, and each state after the first era.
     Era(EraMarks),

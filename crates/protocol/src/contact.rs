@@ -112,7 +112,8 @@ impl Contact {
         self.waiting_since.filter(|&since| since <= asked).map(|since| since < asked)
     }
 
-    /// Whether this ask was held up by something else than a queue. A node that wakes answers all its asks at once.
+    /// Whether this ask was held up by something other than a queue. A node that wakes answers all its asks
+    /// at once.
     pub fn was_stalled(&self, now: Time, asked: Time) -> bool {
         asked < self.stalled_until || self.is_beyond_any_queue(now - asked)
     }

@@ -87,7 +87,7 @@ impl Home {
         Self(hasher.finalize().max(2))
     }
 
-    /// The process that holds the index has spoken.
+    /// Takes a report from the process that holds the index. Only a recovered one settles where its home is.
     pub fn hear(&mut self, sender: Sender, is_recovered: bool) {
         let home = if sender.is_configured { Self::default() } else { Self::at(sender.address) };
         if is_recovered {

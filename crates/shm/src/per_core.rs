@@ -26,7 +26,7 @@ impl<T> Place<T> {
 }
 
 impl<T: Clone> PerCore<T> {
-    /// Drop it before any other call.
+    /// Drop the guard before any other call, which could otherwise deadlock with `replace`.
     pub fn read(&self) -> RwLockReadGuard<'_, T> {
         self.0[rustix::thread::sched_getcpu() % COPIES].read()
     }

@@ -301,7 +301,7 @@ impl Machine {
         self.start(env);
     }
 
-    /// The protocol, the gate and the log read no wall clock, so a `clock_step` has nothing to move.
+    /// Only the log reads a wall clock, and it is given true time, so a `clock_step` has nothing to move.
     fn follow_faults(&mut self, env: &mut Environment) {
         let actions = self.faults.iter().map(|&(_, action)| action);
         self.disk.set_health(actions.clone());

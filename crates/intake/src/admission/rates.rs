@@ -119,7 +119,7 @@ impl Rates {
         }
         account.bucket.spend(now, purges);
         self.total.spend(now, purges);
-        // A flood leaves no debt here to outlast it.
+        // An overdrawn bucket is charged no more, or a flood's debt would outlast the flood.
         self.modest.spend(now, if is_modest { purges } else { 0 });
         account.purges_in_window += purges as u64;
         self.purges_in_window += purges as u64;

@@ -61,7 +61,8 @@ impl Capacity {
         delays.resize(delays.len().max(cities.min(MAX_REPORTS)), Duration::ZERO);
         delays.sort_unstable();
         let estimate = f64::from(self.purges_per_s);
-        // Requests that come in a bunch queue for a moment, even at a rate that must be taken whole.
+        // A bunch of requests queues for a moment at any rate. That is no reason to cut a rate below the
+        // least.
         let median =
             delays.get(delays.len().saturating_sub(1) / 2).filter(|_| self.mean_rate > LEAST_CAPACITY);
         let estimate = match median.filter(|&&delay| delay > QUEUEING_TARGET) {

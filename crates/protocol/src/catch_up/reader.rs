@@ -25,7 +25,7 @@ const BACKLOG_BYTES: u64 = CREDIT_BYTES / 4;
 pub(super) enum Sifting {
     /// It takes whole chunks.
     Off,
-    /// With its lane in the bank of filters.
+    /// This and `On` hold the reader's lane in the source's bank of filters.
     Uploading(u8),
     On(u8, Label),
 }
@@ -34,7 +34,7 @@ pub(super) struct Reader {
     pub address: SocketAddr,
     pub heard: Time,
     pub hops: u8,
-    /// Readers in the city come first, and then those that came first.
+    /// Who keeps its place when there are too many: readers in this city, and then those that came first.
     pub rank: (bool, Time, SocketAddr),
     pub is_far_behind: bool,
     /// Less what is on its way.
@@ -118,7 +118,7 @@ impl Reader {
         self.cut_from_history(streams).or_else(|| self.advance(cache).cloned())
     }
 
-    /// Whether to sift a chunk for it now, while that costs little more.
+    /// Whether to sift this chunk for it too, in the same pass as for another reader.
     pub fn can_share(&self, chunk: &Chunk) -> bool {
         let has_room = self.sender.is_starved() || self.sender.unfinished_bytes() < BACKLOG_BYTES as usize;
         self.sieve().is_some() && has_room && self.wanted.overlaps(chunk.stream, chunk.span)

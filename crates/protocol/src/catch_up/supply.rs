@@ -30,7 +30,7 @@ pub(super) struct Supply {
     log_reads: Option<LogReads>,
     /// This node's own log has dropped the frames up to here.
     discarded: Positions,
-    /// So has every log.
+    /// Every log has dropped the frames up to here.
     gone: Positions,
 }
 

@@ -72,8 +72,9 @@ impl Grantors {
         self.former.retain(|former| former.kept_until > now && Some(former.address) != grantor);
     }
 
-    /// Releases the former grantors, if `release_all_but` the present one succeeds. That voids the grants that are
-    /// on their way, so an edge that changed grantor more often than a round trip would never get one.
+    /// Releases the former grantors, if `release_all_but` the present one succeeds. A release voids the
+    /// grants that are on their way, so it waits for the present one's first answer. Otherwise an edge that
+    /// changed grantor more than once in a round trip would never get a grant.
     pub fn release(&mut self, now: Time, release_all_but: impl FnOnce(SocketAddr) -> bool) {
         if self.unanswered_since.is_none()
             && self.former.iter().any(|former| former.released_at.is_none())

@@ -151,7 +151,7 @@ impl PeerClocks {
     /// too. So one clock that runs fast cannot end a wait early. `wait` is at most [`STALENESS_BOUND`].
     pub fn horizon(&self, now: Time, wait: Duration) -> Time {
         let by_any = |wait, until| self.peers.iter().filter_map(|peer| peer.witnesses(wait, until)).max();
-        // A peer that has not been heard for so long takes the wait over from one that was heard before it.
+        // If a peer's readings span less than the wait, another peer's from before them may show the rest.
         let witnessed = self.peers.iter().filter_map(|peer| {
             let (first, newest) = (peer.samples[0], peer.newest());
             let rest = || by_any(wait.saturating_sub(newest.reading - first.reading), first.asked);

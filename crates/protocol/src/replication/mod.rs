@@ -65,7 +65,8 @@ pub(crate) struct Replication {
     majority_heard: Option<Time>,
     /// After a split or a freeze it takes its majority for granted, until peers have had time to answer.
     silence_excused_until: Time,
-    /// Until it has first accepted purges, another intake will be quicker than a wait, if there is one.
+    /// Whether a request may wait for a majority. Until an intake has first been ready it refuses at once,
+    /// since another will be quicker, unless it is the only one.
     holds_requests: bool,
     is_disk_full: bool,
     announced_state: Option<IntakeState>,

@@ -127,7 +127,8 @@ impl StreamClock {
         (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
         let offset_us = before_us.max(self.offset_us);
         if reported_us > before_us && !agrees(reported_us, before_us) {
-            // Otherwise the reading cannot have waited for so long, and the stream's clock has truly lost the time.
+            // A reading can have waited in this node's queue only while the node heard nothing. A greater
+            // rise is time that the stream's clock has truly lost, and must never be undone.
             let may_have_waited =
                 reported_us.abs_diff(before_us) <= (silence + DATING_MARGIN).as_micros() as u64;
             (self.steady_us, self.rose) = (may_have_waited.then_some(before_us), now);

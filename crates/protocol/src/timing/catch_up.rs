@@ -20,7 +20,8 @@ pub(crate) const ACK_DELAY: Duration = ms(2);
 pub(crate) const PROBE_AFTER: Duration = ms(8);
 /// A source is kept until it has sent nothing for this long.
 pub(crate) const SOURCE_SILENT_AFTER: Duration = ms(500);
-/// That starts only after this, since the first source to be heard after a heal is seldom the nearest.
+/// Until this long it may be left for a nearer one, since the first to be heard after a heal is seldom the
+/// nearest.
 pub(crate) const SOURCE_KEPT_AFTER: Duration = secs(1);
 /// How long a node watches its own reading, before it may call itself too slow to feed others.
 pub(crate) const STRAIN_JUDGED_OVER: Duration = ms(400);

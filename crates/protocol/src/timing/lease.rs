@@ -38,7 +38,7 @@ pub(crate) const PEER_CLOCK_COMPARISON: Duration = secs(60);
 pub(crate) const PEER_CLOCK_WATCH: Duration = ms(200);
 pub(crate) const STOPPED_PEER_IGNORED_FOR: Duration = secs(10);
 
-// And a change of grantor, with as long again for the way down to the members.
+// The shortest lease outlasts a change of grantor, with as long again for the way down to the members.
 fits!(GRANTOR_LAGS_AFTER.saturating_mul(2), SPARE_GRANTOR_INTERVAL => lease_term(LEAST_STALENESS_BOUND));
 
 // ---- Receipts' counts ----

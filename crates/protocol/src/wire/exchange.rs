@@ -161,15 +161,15 @@ pub(crate) struct CityView {
     pub term: u32,
     /// The parent, and a spare.
     pub parents: ArrayVec<SocketAddr, 2>,
-    /// For the first standby, whose spare parents they are: the head's parents, and the streams that each gives.
+    /// For standbys, whose last spares they are: the head's parents, and the streams that each gives.
     pub far_parents: ArrayVec<(SocketAddr, StreamMask), FAR_PARENTS>,
     /// The streams that reach this city with time to spare.
     pub slack: StreamMask,
     pub catch_up_source: SocketAddr,
     /// Drawn afresh for each answer.
     pub gossip_peer: SocketAddr,
-    /// In a city with too few members to compare the head with: a near city, and the head's round
-    /// trip to it.
+    /// In a city with too few members to compare the head with: one of the two nearest cities, and the head's
+    /// round trip to it.
     pub far_witness: Option<(SocketAddr, Duration)>,
     /// The line of succession.
     pub standbys: ArrayVec<SocketAddr, STANDBYS>,

@@ -27,10 +27,10 @@ impl Lateness {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Entry<'a> {
     stream: u8,
-    /// Both count from the stream's last frame in the same message, or from zero.
+    /// The position and the stamp count from the stream's last frame in the same message, or from zero.
     position: i64,
     stamp_us: i64,
-    /// With the positions that it skips. Both are nearly always zero.
+    /// Its lateness, and how many positions it skips. `None` if both are zero, as they nearly always are.
     late: Option<(Lateness, u64)>,
     #[serde(borrow)]
     payload: Payload<'a>,

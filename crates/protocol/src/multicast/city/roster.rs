@@ -180,8 +180,8 @@ impl Roster {
         };
         let feeders = std::iter::successors(feeder(&((run + runs - first) % runs)), feeder);
         let feeders = feeders.map(|step| Some((first + step) % runs));
-        // The line goes round a run in which a relay has been slow, since the cause may be its rack. The head is at
-        // its start, but takes on only one more reader.
+        // The line goes round a run in which a relay has been slow, since the cause may be its rack. `None`
+        // is the head, which stands in for such runs only if this one is sound itself.
         let is_sound = |run| self.catch_up_relays(run).all(|it| !it.report.is_slow_relay);
         let mut feeders = feeders.chain([None]).take(CATCH_UP_RELAYS_TRIED);
         let sound = feeders.clone().find(|feeder| is_sound(feeder.unwrap_or(run)));

@@ -34,7 +34,7 @@ impl Membership {
         }
     }
 
-    /// Whether this edge may pull from a peer. Only a head, or a standby in its place, pulls from other cities.
+    /// Whether this edge may pull from a peer. A member pulls from another city only if that is its parent.
     pub fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<Source> {
         match &self.place {
             Place::Head(head) if is_far => head.overlay().source(now, address),
