@@ -31,7 +31,7 @@ but they may be fed through this one, and their worst p99.9 was 1.9 s against 1.
 **Wrong guesses.** I expected the long tails to come from repair's backoff, and restarted its timers. The slow head's own digests then drew the pulls. I also took late answers for prompt evidence, but a full queue drops three asks in four,
 so the first can be 300 ms in coming.
 
-On 4,000 servers and 10 s, no server now misses with seed 2033, nor on the built-in world with seed 4711. The worst p99.9 is 480 and 533 ms.
+On 4,000 servers and 10 s, no server now misses with seed 2033, nor on the built-in world with seed 4712. The worst p99.9 is 384 and 453 ms.
 
 ## Other faults of edges
 
