@@ -54,7 +54,7 @@ impl Found {
 fn read_slot(offset: u64, slot: &[u8]) -> Option<(u64, Checkpoint)> {
     let mut records = record::decode(SALT, offset, slot).map(|(_, record)| record);
     let Record::Checkpoint(serial, mut checkpoint) = records.next()? else { return None };
-    if let Some(era) = records.next().and_then(|record| record.era_marks()) {
+    if let Some(Record::Era(era)) = records.next() {
         checkpoint.era = era;
     }
     Some((serial, *checkpoint))

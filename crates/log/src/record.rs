@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{Era, EraMarks, Frame, FrameRef, Home, Marks, Positions};
+use larkspur_protocol::{EraMarks, Frame, FrameRef, Marks, Positions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -34,26 +34,10 @@ pub enum Record<'a> {
     HasCheckpoint,
     /// Only in the checkpoint file, with its serial number.
     Checkpoint(u64, Box<Checkpoint>),
-    /// An earlier form of `Era`, which is only read: the era, `has_strayed`, and a bit for each home in
-    /// doubt.
-    EraWithoutHomes(Era, bool, u16),
     /// Follows each checkpoint, and each state after the first era.
     Era(EraMarks),
     /// Precedes each state, as in [`Checkpoint::marks_written_ms`]. A commit can outlive a crash that its checkpoint does not.
     MarksWritten(u64),
-}
-
-impl Record<'_> {
-    pub fn era_marks(&self) -> Option<EraMarks> {
-        match *self {
-            Self::Era(marks) => Some(marks),
-            Self::EraWithoutHomes(era, has_strayed, doubted) => {
-                let home = |index| if doubted >> index & 1 == 1 { Home::IN_DOUBT } else { Home::default() };
-                Some(EraMarks { era, has_strayed, homes: std::array::from_fn(home) })
-            }
-            _ => None,
-        }
-    }
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.

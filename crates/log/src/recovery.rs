@@ -197,9 +197,7 @@ impl Recovered {
                     self.uptime = self.uptime.max(state.uptime);
                     self.stored.marks = Marks { era: self.stored.marks.era, ..state.marks };
                 }
-                Record::Era(_) | Record::EraWithoutHomes(..) => {
-                    self.stored.marks.era = record.era_marks().unwrap_or(self.stored.marks.era)
-                }
+                Record::Era(era) => self.stored.marks.era = era,
             }
         }
 
