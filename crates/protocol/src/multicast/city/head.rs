@@ -11,7 +11,9 @@ use crate::config::Config;
 use crate::event::HeadCause;
 use crate::multicast::overlay::Overlay;
 use crate::position::Progress;
-use crate::timing::{BLAMED_HEADS_SUCCESSOR_KEPT_FOR, CITY_ROW_INTERVAL, HEAD_TRIED_FOR};
+use crate::timing::{
+    BLAMED_HEADS_SUCCESSOR_KEPT_FOR, CITY_ROW_INTERVAL, HEAD_TRIED_FOR, MEMBER_SILENT_AFTER,
+};
 use crate::wire::{
     Ask, CityId, CityRow, CityView, FAR_PARENTS, Neighbours, OverlayRole, Placement, Profile, Rank, STANDBYS,
     StreamMask,
@@ -84,11 +86,16 @@ impl Head {
         // So may any one city.
         let is_small = self.roster.members().len() <= STANDBYS;
         let witness = is_small.then(|| rng.choice(self.overlay.neighbours().iter().take(2))).flatten();
+        let mut parents = self.roster.parents(place);
+        // The root may reach other cities although this head cannot.
+        if self.overlay.silent_for(now) > MEMBER_SILENT_AFTER {
+            parents.retain(|parent| self.roster.members().binary_search(parent).is_ok());
+        }
         let standbys = self.roster.standbys();
         Some(Placement::View(Box::new(CityView {
             far_parents: self.far_parents(if standbys.contains(&from) { ask.digest.len() as u8 } else { 0 }),
             term: self.rank.term,
-            parents: self.roster.parents(place),
+            parents,
             slack: self.overlay.streams_with_slack(),
             catch_up_source: self.roster.catch_up_source(place),
             gossip_peer: self.roster.gossip_peer(place, rng),

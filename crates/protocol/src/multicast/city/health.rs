@@ -35,11 +35,19 @@ struct Trial {
     has_witness: bool,
 }
 
+/// An ask to a witness that has yet to be answered.
+struct WitnessAsk {
+    address: SocketAddr,
+    asked: Time,
+    late_at: Time,
+    /// It is in another city, so it says nothing of this one's load.
+    is_far: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Health {
     trial: Option<Trial>,
-    /// The latest asks to witnesses that have yet to be answered, each with when that will be late.
-    witnesses: Vec<(SocketAddr, Time, Time)>,
+    witnesses: Vec<WitnessAsk>,
     misses: f32,
     /// How many of those a witness did not miss.
     head_blame: f32,
@@ -96,7 +104,7 @@ impl Health {
         self.misses > LEAST_MARGIN || self.trial.as_ref().is_some_and(|trial| trial.cost > 0.0)
     }
 
-    pub fn ask(&mut self, now: Time, witness: Option<Source>) {
+    pub fn ask(&mut self, now: Time, witness: Option<Source>, is_far: bool) {
         let next = Trial { asked: now, cost: LOST, has_witness: witness.is_some() };
         if let Some(Trial { cost, has_witness, .. }) = self.trial.replace(next) {
             self.misses += GAIN * (cost - self.misses);
@@ -105,9 +113,14 @@ impl Health {
             // A witness counts as lost until it answers.
             self.head_blame += GAIN * (if has_witness { cost - LOST } else { 0.0 } - self.head_blame);
         }
-        self.witnesses.retain(|&(_, asked, _)| now - asked < MEMBER_SILENT_AFTER);
+        self.witnesses.retain(|ask| now - ask.asked < MEMBER_SILENT_AFTER);
         if let Some(Source { address, round_trip }) = witness {
-            self.witnesses.push((address, now, now + round_trip + PROMPT_ANSWER));
+            self.witnesses.push(WitnessAsk {
+                address,
+                asked: now,
+                late_at: now + round_trip + PROMPT_ANSWER,
+                is_far,
+            });
         }
     }
 
@@ -117,12 +130,12 @@ impl Health {
             self.late_since = (now - asked > ANSWER_LATE_AFTER).then(|| self.late_since.unwrap_or(asked));
             let trial = self.trial.iter_mut().filter(|trial| trial.asked == asked);
             trial.for_each(|trial| trial.cost = cost(asked + PROMPT_ANSWER));
-        } else if let Some(index) = self.witnesses.iter().position(|it| (it.0, it.1) == (from, asked)) {
-            let (.., late_at) = self.witnesses.swap_remove(index);
+        } else if let Some(index) =
+            self.witnesses.iter().position(|it| (it.address, it.asked) == (from, asked))
+        {
+            let WitnessAsk { late_at, is_far, .. } = self.witnesses.swap_remove(index);
             self.head_blame += GAIN * (LOST - cost(late_at));
-            // A witness in another city says nothing of this one's load.
-            let is_near = late_at == asked + PROMPT_ANSWER;
-            self.late_witnesses += GAIN * f32::from(is_near && now > late_at);
+            self.late_witnesses += GAIN * f32::from(!is_far && now > late_at);
             self.witnessed = (now <= late_at).then_some(asked);
         }
     }

@@ -193,6 +193,15 @@ fn a_member_whose_head_and_standbys_all_die_is_fed_before_it_has_joined_again() 
 }
 
 #[test]
+fn the_root_feeds_the_city_while_its_head_hears_no_other() {
+    let (mut net, [head, root, member]) = deep_city();
+    (0..3).for_each(|intake| net.cut(head, intake));
+    net.run_with_purges(ms(800), 0, ms(4));
+    let took = slowest(&mut net, secs(3), &[root, member], |_, _| {});
+    assert!(net.is_head(head) && took < FAR + ms(40), "{took:?}");
+}
+
+#[test]
 fn a_root_whose_clock_stops_with_the_heads_is_passed_over() {
     for phase_ms in (0..100).step_by(20) {
         let (mut net, [head, root, next, _]) = deep_city();
@@ -211,5 +220,16 @@ fn an_edge_that_started_in_a_split_joins_soon_after_the_heal() {
         net.run(ms(1000 + phase_ms));
         net.heal();
         net.run_until(ms(150), |net| net.is_head(edge));
+    }
+}
+
+#[test]
+fn the_root_turns_to_other_cities_when_the_head_dies_in_a_lull() {
+    for phase_ms in (0..300).step_by(20) {
+        let (mut net, [head, root]) = deep_city();
+        net.run(ms(phase_ms));
+        net.crash(head);
+        net.run_until(ms(220), |net| net.status(root).parents.len() > 1);
+        assert!(!net.is_head(root));
     }
 }

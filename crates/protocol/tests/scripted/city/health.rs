@@ -48,10 +48,12 @@ fn a_grey_head_hands_over() {
 
 #[test]
 fn a_lossy_head_hands_over_although_its_whole_city_is_lossy_too() {
-    let (mut net, [head, ..]) = deep_city::<8>();
-    let mut random = fastrand::Rng::with_seed(1);
-    net.drop_if(move |packet| random.f32() < if packet.involves(head) { 0.35 } else { 0.1 });
-    net.run_until(secs(6), |net| !net.is_head(head));
+    for loss in [0.4, 0.35] {
+        let (mut net, [head, ..]) = deep_city::<8>();
+        let mut random = fastrand::Rng::with_seed(1);
+        net.drop_if(move |packet| random.f32() < if packet.involves(head) { loss } else { 0.1 });
+        net.run_until(secs(6), |net| !net.is_head(head));
+    }
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub(super) struct Member {
     suspicion: Option<Suspicion>,
     health: Health,
     spare: Option<Spare>,
+    /// When the latest unbroken run of answers from other cities began, and when the last of them came.
+    far_answers: (Time, Time),
     /// It was head, and its successor has yet to answer as one.
     hands_over: bool,
     next_gossip: Time,
@@ -49,6 +51,7 @@ impl Member {
             health: Health::default(),
             hands_over: false,
             spare: None,
+            far_answers: (Time::NEVER, Time::ZERO),
             next_gossip: Time::ZERO,
         }
     }
@@ -135,11 +138,19 @@ impl Member {
     ) -> Option<&CityView> {
         let is_from_head = from == self.head.address;
         self.health.hear(now, (from, asked), is_from_head);
+        if self.is_far(from) {
+            let (since, last) = self.far_answers;
+            self.far_answers = (if now - last > MEMBER_SILENT_AFTER { now } else { since.min(now) }, now);
+        }
         let is_probed = !is_from_head && self.standbys().contains(&from);
         let mut suspicion = self.suspicion.as_mut().filter(|_| is_probed);
         suspicion.iter_mut().for_each(|suspicion| suspicion.hear(now, from));
         let named = match placement? {
-            Placement::View(view) if is_from_head => {
+            Placement::View(mut view) if is_from_head => {
+                // A head that is cut off tries ever worse routes.
+                if let Some(last) = self.view.take().filter(|_| view.parents.is_empty()) {
+                    (view.far_parents, view.neighbours) = (last.far_parents, last.neighbours);
+                }
                 self.head.answered(now, asked);
                 (self.suspicion, self.hands_over) = (None, false);
                 return Some(self.view.insert(view));
@@ -187,7 +198,8 @@ impl Member {
             .map(|view| view.far_witness.filter(|_| !is_round).unwrap_or((view.gossip_peer, Duration::ZERO)));
         let peer = peer.filter(|&(address, _)| address != self.head.address);
         if asks_head {
-            self.health.ask(now, peer.map(|(address, round_trip)| Source { address, round_trip }));
+            let is_far = peer.is_some_and(|(address, _)| self.is_far(address));
+            self.health.ask(now, peer.map(|(address, round_trip)| Source { address, round_trip }), is_far);
         }
         let asked =
             asks_head.then_some(self.head.address).into_iter().chain(peer.map(|(address, _)| address));

@@ -8,20 +8,19 @@ use larkspur_types::Time;
 use super::{Member, Spare};
 use crate::contact::Source;
 use crate::multicast::city::parents::Parents;
-use crate::timing::SUSPECT_AFTER;
+use crate::timing::{MEMBER_SILENT_AFTER, SUSPECT_AFTER};
 use crate::wire::{STANDBYS, StreamMask, Subscription};
 
 impl Member {
     /// Wants the parent, and one spare after another while all before it are failing: the view's spare, the head
     /// and the standbys. At its own place in that line, or at the end, it turns to other cities.
     pub fn want_parents(&mut self, now: Time, is_sparse: bool, own: SocketAddr, parents: &mut Parents) {
-        let Some((view, &parent)) = self.view.as_ref().and_then(|view| Some((view, view.parents.first()?)))
-        else {
-            return;
-        };
+        let Some(view) = &self.view else { return };
+        // A head that hears no other city names no parent for the root.
+        let parent = *view.parents.first().unwrap_or(&self.head.address);
         let all = Subscription { streams: StreamMask::MAX, slack: view.slack, ..Subscription::default() };
         parents.want(now, parent, all, false);
-        let mut line = ArrayVec::<SocketAddr, { STANDBYS + 4 }>::new();
+        let mut line = ArrayVec::<SocketAddr, { STANDBYS + 4 }>::from_iter([parent]);
         for &next in view.parents.iter().chain([&self.head.address]).chain(&view.standbys).chain([&own]) {
             if !line.contains(&next) {
                 line.push(next);
@@ -46,16 +45,25 @@ impl Member {
     }
 
     fn is_failing(&self, now: Time, parent: SocketAddr, parents: &mut Parents) -> bool {
-        // A full queue drops most asks, so a late answer can be long in coming.
-        let doubts_head = self.health.doubts_head() || self.head.is_overdue(now, 2 * SUSPECT_AFTER);
+        // While pushes come, they say more than a few lost answers do. But a full queue pushes too, and drops most asks.
+        let patience = if parents.expects_push(now) { 2 * SUSPECT_AFTER } else { SUSPECT_AFTER };
+        let doubts_head = self.health.doubts_head() || self.head.is_overdue(now, patience);
         let is_doubted = match parent == self.head.address {
-            true => doubts_head,
+            true => doubts_head || self.is_head_alone_cut_off(now),
             false => {
                 (doubts_head && self.standbys().contains(&parent) && parents.probe(now, parent))
                     || parents.is_late(parent)
             }
         };
         is_doubted || parents.is_silent(now, parent)
+    }
+
+    /// After a split of the whole city the root may hear other cities first, so it must have heard them for a while.
+    fn is_head_alone_cut_off(&self, now: Time) -> bool {
+        let (since, last) = self.far_answers;
+        self.view.as_ref().is_some_and(|view| view.parents.is_empty())
+            && now - last <= MEMBER_SILENT_AFTER
+            && now - since > MEMBER_SILENT_AFTER
     }
 
     pub fn want_far_parents(&self, now: Time, parents: &mut Parents) {
