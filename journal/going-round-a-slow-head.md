@@ -42,7 +42,7 @@ Sixty random runs of 14 s on 48 servers had three to twelve faults each: kills a
 | The head and every standby die | The survivor waited 1.2 s to join again. Any member now goes down the line, and ends at the nearest city. Purges that took over 400 ms fell to a fifth. |
 | The clocks of the head and the root stop together (chaos 263) | The root answered probes for ever, and never took over. Members now ask such a standby for their lease, and so see its clock. |
 | An edge starts in a split | It joined up to 400 ms after the heal. It now asks every 100 ms. |
-| The head alone is cut off from other cities | Its city waits 4 s for it to step down. Sending the root to other cities (0709b7f) made that 0.7 s, but the root then also pulled beside the head after every ordinary split. It was removed (876eefe). |
+| The head alone is cut off from other cities | Its city waited 4 s for it to step down. Sending the root to other cities (0709b7f) made that 0.7 s, but the root then also pulled beside the head after every ordinary split. So it was removed (876eefe), and came back for a root that has itself heard other cities for 400 ms. That form has only a scripted test. |
 
 ## When everyone is slow
 
@@ -63,7 +63,7 @@ Each was switched off against the scripted tests, and most against the random ru
 
 | Rule | Without it | Verdict |
 |---|---|---|
-| A suspect head counts as failing in a lull | Nothing changed | Deleted |
+| A suspect head counts as failing in a lull | The random runs did not change, but the root acts 60 ms later | Kept, with a test at every phase |
 | An unfit member is nobody's spare | Nothing changed | Deleted |
 | A rival head is left out of the neighbours | Nothing changed | Deleted |
 | A member is overloaded once its average of misses is high | The random runs did not change | Replaced by late witnesses. Real machines then showed why an average is needed |
