@@ -97,7 +97,9 @@ impl CacheAudit {
             served_until_ns.min(now_ns).saturating_sub(entry.done_ns.saturating_add(ROUNDING_NS));
         let overrun = Duration::from_nanos(overrun_ns);
 
-        let misdating_us = || plan.schedule.misdating_us(server, frame.stream.into(), arrived_us);
+        let misdating_us = || {
+            plan.schedule.misdating_us(server, frame.stream.into(), arrived_us, timebase.harness_us(now_ns))
+        };
         let overrun_us = || {
             plan.schedule.lease_overrun_us(server, timebase.harness_us(served_until_ns.min(now_ns)), BOUND_US)
                 + plan

@@ -133,6 +133,20 @@ fn a_relays_clock_misdates_only_by_what_it_gains_while_the_intake_is_down_and_on
 }
 
 #[test]
+fn no_clocks_excuse_a_purge_that_was_applied_within_a_quarter_of_a_second() {
+    let kill = format!("fault='kill', where='{INTAKE}', at_ms=20500, for_ms=10000");
+    for (applied_s, violations) in [(20.1, 1), (20.24, 1), (20.26, 0)] {
+        let mut story = Story::new(&[&rate(FAR, 1_000_000, 18, 20), &rate(NEAR, SLEW, 21, 30), &kill]);
+        story.purge(INTAKE, 20.0);
+        story.apply(FAR, applied_s);
+        story.read(FAR, PAGE, 90.0, Hit, 19.8);
+        for check in ["never-lost", "no-going-back", "bounded-staleness"] {
+            assert_eq!(story.verdict(check).1, violations, "{check} {applied_s}");
+        }
+    }
+}
+
+#[test]
 fn only_a_late_purge_kills_more_and_only_for_its_own_two_clocks() {
     for (bent, server, fetched_s, violations) in [
         (FAR, FAR, 25.0, 0),

@@ -70,9 +70,10 @@ impl<'a> Evidence<'a> {
     /// Whether clocks can have made the server take the copy that it gave for newer than this purge.
     pub(super) fn may_be_misdated(&self, read: &Read, attempt: &Attempt) -> bool {
         let schedule = &self.plan.schedule;
+        let applied_us = self.applied_us(read, attempt).unwrap_or(Micros::MAX);
         read.reply.zip(attempt.saved()).is_some_and(|(reply, (_, arrived_us))| {
             schedule.own_time_us(read.server, reply.stamp_us..arrived_us)
-                < schedule.misdating_us(read.server, attempt.intake, arrived_us)
+                < schedule.misdating_us(read.server, attempt.intake, arrived_us, applied_us)
         })
     }
 

@@ -5,13 +5,15 @@ use std::ops::Range;
 use larkspur_world::{NodeFault, Rates};
 
 use super::{Schedule, ScheduledFault, Standing};
-use crate::{Micros, SECOND};
+use crate::{MILLISECOND, Micros, SECOND};
 
 /// The most that Linux lets NTP slew a clock. A clock that errs by more is called wild.
 const SLEW: f64 = 0.100_001;
 /// A server that is connected for this long after a purge's arrival gets it promptly. It also has a
 /// fresh reading of the intake's clock from this near to either end of an absence.
 const PROMPT_US: Micros = SECOND;
+/// A purge that is applied within this time of its arrival is promised to depend on no clock.
+const DATED_BY_CLOCKS_AFTER_US: Micros = 250 * MILLISECOND;
 /// An only intake trusts its own clock after 5 s on it without an answer. The last one can be a second old.
 const LONE_SILENCE_US: Micros = 4 * SECOND;
 
@@ -110,10 +112,17 @@ impl Schedule {
     }
 
     /// How much too early, on its own clock, a server can have dated a purge. It can only if the purge was
-    /// late, and its clock gained on the intake's before the purge and lost on it afterwards: neither end
-    /// of the gap then shows the error in between.
-    pub fn misdating_us(&self, server: usize, intake: usize, arrived_us: Micros) -> Micros {
-        let Some(gap) = self.gap(server, intake, arrived_us) else { return 0 };
+    /// applied late, and its clock gained on the intake's before the purge and lost on it afterwards: neither
+    /// end of the gap then shows the error in between.
+    pub fn misdating_us(
+        &self,
+        server: usize,
+        intake: usize,
+        arrived_us: Micros,
+        applied_us: Micros,
+    ) -> Micros {
+        let is_late = applied_us > arrived_us + DATED_BY_CLOCKS_AFTER_US;
+        let Some(gap) = self.gap(server, intake, arrived_us).filter(|_| is_late) else { return 0 };
         let (own, theirs) = (&self.rates[server], &self.rates[intake]);
         if !self.restarts_within(intake, &gap) {
             let gain_us = |span: Range<Micros>| own.elapsed(span.clone()) - theirs.elapsed(span);
