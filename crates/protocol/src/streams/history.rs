@@ -69,7 +69,31 @@ impl History {
 
     pub fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
         let first = self.frames.partition_point(|frame| frame.position <= span.after);
-        let end = self.frames.partition_point(|frame| frame.span().after < span.through);
-        self.frames.range(first..end.max(first))
+        // Only positions are in order. A frame that opens an epoch can reach back past others.
+        let beyond = self.frames.partition_point(|frame| frame.position < span.through).max(first);
+        let reaching = self.frames.range(beyond..).take_while(|frame| frame.span().after < span.through);
+        self.frames.range(first..beyond + reaching.count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_frame_that_writes_off_a_span_brings_none_of_those_between() {
+        let mut history = History::default();
+        for (position, skipped) in [(1, 0), (2, 0), (3, 0), (4, 0), (100, 98), (101, 0), (102, 0), (200, 97)]
+        {
+            let position = Position(position);
+            history.insert(Frame { stream: 0, position, skipped, stamp_us: 0, payload: [].into() });
+        }
+        let overlapping = |after, through| {
+            let frames = history.overlapping(Span { after: Position(after), through: Position(through) });
+            Vec::from_iter(frames.map(|frame| frame.position.0))
+        };
+        assert_eq!(overlapping(1, 2), [2]);
+        assert_eq!(overlapping(3, 7), [4, 100]);
+        assert_eq!(overlapping(101, 150), [102, 200]);
     }
 }
