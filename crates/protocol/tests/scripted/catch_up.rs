@@ -48,6 +48,7 @@ pub fn links_during(net: &mut Net, duration: Duration) -> BTreeSet<(NodeId, Node
 #[test]
 fn it_takes_seconds_although_four_datagrams_in_five_are_lost() {
     let times = [1, 2, 3].map(time_to_catch_up_under_heavy_loss);
+    assert!(times[0] <= secs(6), "{times:?}");
     assert!(times.iter().sum::<Duration>() <= 3 * secs(6), "{times:?}");
 }
 

@@ -137,7 +137,9 @@ impl<B: AsRef<[u8]>> Sender<B> {
         while let Some((_, is_overtaken)) = self.next_loss().filter(|&(due, _)| due <= now) {
             let pieces = std::iter::from_fn(|| self.in_flight.pop_first()).map(|(_, piece)| piece);
             if !is_overtaken {
-                self.probes.extend(pieces.take(PROBE_PIECES));
+                // The last few go several times, or under heavy loss each would take many round trips.
+                let oldest: Vec<_> = pieces.take(PROBE_PIECES).collect();
+                self.probes.extend(oldest.iter().cycle().take(PROBE_PIECES));
                 break;
             }
             self.lost.extend(pieces.take(1));
@@ -162,7 +164,9 @@ impl<B: AsRef<[u8]>> Sender<B> {
         let (&first, Unfinished { bundle, .. }) = self.bundles.range(..=piece).next_back()?;
         let sent_us = (now.as_nanos() / 1000).max(self.last_sent_us + 1);
         self.last_sent_us = sent_us;
-        self.unacked.insert(piece, sent_us);
+        if let Some(earlier_us) = self.unacked.insert(piece, sent_us) {
+            self.in_flight.remove(&earlier_us);
+        }
         self.in_flight.insert(sent_us, piece);
 
         let (bytes, index) = (bundle.as_ref(), (piece - first) as u16);
