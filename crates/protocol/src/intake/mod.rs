@@ -108,7 +108,7 @@ impl Intake {
                 forward(overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
             }
             Body::TableRequest(request) if request.wants_secrets => {
-                self.table.answer_intake(now, (from, &request), (&self.replication, overlay), node, host)
+                self.table.answer_intake(now, (from, &request), overlay, node, host)
             }
             Body::TablePiece(piece) => self.table.handle_piece(now, (from, &piece, tail), &mut node.table),
             Body::TableOffer => self.table.hear_offer(now, (from, tail), overlay),

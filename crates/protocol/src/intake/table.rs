@@ -129,19 +129,21 @@ impl TableDuties {
         self.wake();
     }
 
-    /// Secrets go only to the address of an intake, whatever a request says.
+    /// Secrets go only to the address of an intake, whatever a request says. They take no early detour, so a
+    /// head relays them only once the direct path is lost.
     pub fn answer_intake(
         &self,
         now: Time,
         (from, request): (SocketAddr, &TableRequest),
-        (replication, overlay): (&Replication, &Overlay),
+        overlay: &Overlay,
         node: &mut Node,
         network: &mut impl Network,
     ) {
         let Some(index) = overlay.other_intake_at(from) else { return };
         for (piece, bytes) in node.table.answer(now, (from, request), self.voter.proposal()) {
             node.cx.counters.table_bytes_sent += bytes.len() as u64;
-            replication.send(now, overlay, index, (&Body::TablePiece(piece), &bytes), &mut node.cx, network);
+            let message = (&Body::TablePiece(piece), &bytes[..]);
+            send_to_intake(now, overlay, index, message, &mut node.cx.outbox, network);
         }
     }
 
@@ -193,7 +195,7 @@ impl TableDuties {
             && let Some(index) = overlay.other_intake_at(to)
         {
             let body = Body::TableRequest(Box::new(request));
-            replication.send(now, overlay, index, (&body, &[]), &mut node.cx, host);
+            replication.send(now, overlay, index, &body, &mut node.cx, host);
         }
         due
     }

@@ -76,28 +76,29 @@ impl Replication {
             if self.is_overdue(now, index, overlay) {
                 self.reporter.notice_overdue(now, index);
             }
-            self.send(now, overlay, index, (&report, &[]), cx, network);
+            self.send(now, overlay, index, &report, cx, network);
             if let Some(stranger) = stranger {
                 cx.outbox.send(stranger, &report, network);
             }
         }
     }
 
-    /// Sends to another intake, and by a detour too if it has lately been overdue.
+    /// Sends to another intake, and by a detour too if it has lately been overdue. Any head may be the
+    /// detour, so this is not for secrets.
     pub fn send(
         &self,
         now: Time,
         overlay: &Overlay,
         index: u8,
-        (body, tail): (&Body, &[u8]),
+        body: &Body,
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        send_to_intake(now, overlay, index, (body, tail), &mut cx.outbox, network);
+        send_to_intake(now, overlay, index, (body, &[]), &mut cx.outbox, network);
         // Near cities are often behind the same cut, so each message tries another.
         let relays = self.reporter.needs_detour(now, index).then(|| overlay.list(now, &mut cx.rng));
         if let Some(relay) = relays.and_then(|relays| cx.rng.choice(relays)) {
-            let message = cx.outbox.encode(body, tail).to_vec();
+            let message = cx.outbox.encode(body, &[]).to_vec();
             cx.outbox.send_with_tail(
                 relay,
                 &Body::Forward { intake: index, hops_left: 0 },

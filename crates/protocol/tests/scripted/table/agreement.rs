@@ -334,3 +334,19 @@ fn duelling_proposers_agree_through_splits_crashes_and_lost_disks() {
         editors.check(&mut net);
     }
 }
+
+#[test]
+fn secrets_pass_through_a_head_only_when_the_direct_path_is_lost() {
+    for is_cut in [false, true] {
+        let mut net = Net::new(2);
+        let [head] = net.add_city("north");
+        net.run(secs(3));
+        net.drop_if(move |packet| !packet.involves(head) && (is_cut || packet.kind() == kind::REPORT));
+        net.run(ms(300));
+        let sent = net.record(|net| {
+            net.acknowledged_change(0, &[b's'; 5000]);
+        });
+        let has_secret = |bytes: &[u8]| bytes.windows(16).any(|run| run == [b'S'; 16]);
+        assert_eq!(sent.iter().any(|packet| packet.to == head && has_secret(&packet.bytes)), is_cut);
+    }
+}
