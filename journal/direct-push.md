@@ -49,3 +49,8 @@ In `peak-failure` cities replaced a dead parent after 0.53 to 0.95 s, which is t
 | A third parent when traffic is sparse | `sparse` has 1 ms more at p95, and 4 at p99.9 | Yes |
 | Neighbours are asked in every round after a change | `peak-failure`'s p99.9 is 8 to 15 ms more in each of three seeds | Yes |
 | All of these, the sticky parent, and choosing at once when a parent is lost | 9 of the 150 miss, and a quarter more purges are slow | The last two were kept, and not tried alone |
+
+## It is not a parent's push
+
+At first a receiver could not tell the two apart. So each direct batch put off the tail-loss probe of a dead parent, and a lull between batches made an intake suspect once an ask was lost.
+The receiver's subscriptions cannot tell them apart either, since an intake is often a parent too. The direct push now has a value of `next_ms` to itself, which costs no byte.

@@ -21,7 +21,10 @@ use crate::start::{Bookmark, Landmark, Start};
 use crate::status::{Counters, NodeStatus};
 use crate::table::TableContent;
 use crate::timing::{FROZEN_AFTER, LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
-use crate::wire::{Answer, Ask, Body, Digest, Message};
+use crate::wire::{Answer, Ask, Body, DIRECT_PUSH, Digest, Message};
+
+/// The first try at a repair that a member sends to neither of its parents.
+const TRY_PAST_PARENTS: u8 = 2;
 
 pub struct Edge {
     node: Node,
@@ -69,7 +72,9 @@ impl Edge {
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         let (node, city) = (&mut self.node, &mut self.city);
-        if let Body::Push { next_ms, .. } = body {
+        if let Body::Push { next_ms } = body
+            && next_ms != DIRECT_PUSH
+        {
             city.hear_promise(now, from, next_ms);
         }
         match body {

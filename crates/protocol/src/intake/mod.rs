@@ -24,7 +24,7 @@ use crate::replication::{Recovery, Replication};
 use crate::status::{IntakeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{GRANTOR_LAGS_AFTER, HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
-use crate::wire::{Ask, Body, Lateness, Message, OverlayRole, Profile, Report};
+use crate::wire::{Ask, Body, DIRECT_PUSH, Lateness, Message, OverlayRole, Profile, Report};
 use table::TableDuties;
 
 pub struct Intake {
@@ -75,7 +75,7 @@ impl Intake {
         let Some(Message { from, body, tail }) = self.node.decode(message) else { return };
         self.replication.meet_era(self.node.era());
         let (node, overlay) = (&mut self.node, &mut self.overlay);
-        if matches!(body, Body::Push { .. }) {
+        if matches!(body, Body::Push { next_ms } if next_ms != DIRECT_PUSH) {
             overlay.hear_push(now, from);
         }
         match body {

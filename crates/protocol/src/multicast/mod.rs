@@ -27,7 +27,7 @@ use crate::context::Context;
 use crate::datagram::Network;
 use crate::streams::{Arrival, Streams};
 use crate::timing::{FRAME_FRESH_FOR, HOUSEKEEPING_INTERVAL, PARENT_LINGERS_FOR};
-use crate::wire::{Ask, Body, Digest, Lateness, Pull};
+use crate::wire::{Ask, Body, DIRECT_PUSH, Digest, Lateness, Pull};
 use pace::Pace;
 use push::Push;
 use repair::Puller;
@@ -125,10 +125,14 @@ impl Multicast {
 
     /// A push has brought these new frames, and has said when the next is due.
     pub fn notice_push(&mut self, now: Time, new: &[Arrival], next_ms: u8, streams: &Streams) {
+        self.puller.hear_frames(now, new, streams);
+        if next_ms == DIRECT_PUSH {
+            return;
+        }
         // When traffic is sparse, a spare parent covers the first. Otherwise the push after a lost one repeats
         // its frames about as soon as a probe would fetch them, so only a longer silence is worth one.
         let next = (next_ms > 0 && !self.is_sparse).then(|| Duration::from_millis(next_ms.into()) * 3 / 2);
-        self.puller.hear_push(now, new, next, streams);
+        self.puller.hear_parent(now, new, next);
     }
 
     /// Takes an ask of this node's own. A head's first for a lean push shows that its link has just choked.

@@ -31,6 +31,8 @@ pub(super) struct Pace {
     /// How long the link may be idle before the newest frames go again.
     repeat_after: Duration,
     pub is_between_cities: bool,
+    /// It is the direct push, to which nobody has subscribed.
+    pub is_direct: bool,
     /// The subscriber's link is thin, so bytes count for more than time or loss.
     pub is_lean: bool,
     /// The subscriber relays to many.
@@ -63,6 +65,7 @@ impl Pace {
             spacing: Duration::from_micros(tuning.city_spacing_us / 2),
             repeat_after: Duration::from_micros(tuning.repeat_after_us),
             is_between_cities: false,
+            is_direct: false,
             is_lean: false,
             feeds_relay: false,
             sure_copies: 1,

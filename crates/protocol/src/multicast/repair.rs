@@ -81,15 +81,19 @@ impl Puller {
         round_trip * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
     }
 
-    /// Takes a push's new frames. Another push follows within `next`, if that is given.
-    pub fn hear_push(&mut self, now: Time, new: &[Arrival], next: Option<Duration>, streams: &Streams) {
+    /// Takes a push's new frames.
+    pub fn hear_frames(&mut self, now: Time, new: &[Arrival], streams: &Streams) {
         for arrival in new {
-            self.last_pushed[usize::from(arrival.frame.stream)] = now;
             if arrival.overtook.len() <= SHORT_GAP_FRAMES {
                 self.notice(now, arrival.frame.stream, arrival.overtook, None, streams);
             }
         }
         self.pushed_frames += new.len();
+    }
+
+    /// A parent has pushed these new frames. Another push follows within `next`, if that is given.
+    pub fn hear_parent(&mut self, now: Time, new: &[Arrival], next: Option<Duration>) {
+        new.iter().for_each(|arrival| self.last_pushed[usize::from(arrival.frame.stream)] = now);
         self.probes = 0;
         self.probe_due = next.map_or(Time::NEVER, |next| now + next + self.loss_delay());
     }

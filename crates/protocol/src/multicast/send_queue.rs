@@ -13,7 +13,7 @@ use super::pace::{Pace, Urgency};
 use crate::datagram::Network;
 use crate::frame::Frame;
 use crate::timing::PARITY_WAIT;
-use crate::wire::{Body, Lateness, Outbox, Parity, Slack};
+use crate::wire::{Body, DIRECT_PUSH, Lateness, Outbox, Parity, Slack};
 
 /// A frame this large is worth a datagram of its own, so it never waits.
 const LARGE_FRAME_BYTES: usize = 256;
@@ -156,7 +156,11 @@ impl SendQueue {
         if to.is_empty() {
             return 0;
         }
-        let next_ms = next.and_then(|next| next.as_micros().div_ceil(1000).try_into().ok()).unwrap_or(0);
+        let next_ms = match next.and_then(|next| next.as_micros().div_ceil(1000).try_into().ok()) {
+            _ if self.pace.is_direct => DIRECT_PUSH,
+            None | Some(DIRECT_PUSH) => 0,
+            Some(next_ms) => next_ms,
+        };
         let mut packer = outbox.pack(to, &Body::Push { next_ms }, network);
         if is_patient {
             packer.mark_patient();

@@ -18,11 +18,14 @@ use crate::position::{PerIntake, Position, Positions, Progress};
 use crate::span::Span;
 use crate::table::{Registers, TablePiece, TableRequest};
 
+/// As a push's `next_ms`, it marks the direct push, which says nothing of how a parent is doing.
+pub(crate) const DIRECT_PUSH: u8 = u8::MAX;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// Frames follow.
     Push {
-        /// Another push follows within this time, unless it is zero.
+        /// Another push follows within this time, unless it is zero or [`DIRECT_PUSH`].
         next_ms: u8,
     },
     /// Frames follow.

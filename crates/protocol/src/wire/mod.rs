@@ -24,7 +24,7 @@ pub(crate) use exchange::{
     Nonce, OverlayRole, Placement, Profile, Rank, Route, STANDBYS, StreamMask, Subscription, log_distance_us,
 };
 pub(crate) use frames::{Lateness, chunk_frames, pushed_frames};
-pub(crate) use message::{Body, CityRow, EraStanding, Message, Pull, Report};
+pub(crate) use message::{Body, CityRow, DIRECT_PUSH, EraStanding, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site, Slack};

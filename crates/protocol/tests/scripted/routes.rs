@@ -273,3 +273,30 @@ fn a_heads_gossip_does_not_grow_with_the_number_of_cities() {
     let (few, many) = (asks(15), asks(60));
     assert!(many <= few * 11 / 10, "{few} and {many} asks");
 }
+
+#[test]
+fn the_direct_push_does_not_put_off_the_probe_of_a_silent_parent() {
+    let World { mut net, hub, far, .. } =
+        World::tuned(Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
+    net.run_with_purges(secs(1), 0, ms(2));
+    net.drop_if(|packet| matches!(packet.kind(), kind::ASK | kind::ANSWER));
+    net.crash(hub);
+    let sent = net.record(|net| drop(net.run_with_purges(ms(80), 0, ms(2))));
+    assert!(far.iter().all(|&head| sent.iter().any(|it| it.from == head && it.kind() == kind::PULL)));
+}
+
+#[test]
+fn a_lull_in_the_direct_push_does_not_make_an_intake_suspect() {
+    let mut net = Net::starting(1, Tuning { parents: 1, sparse_frames_per_s: 0, ..Tuning::default() });
+    let [hub, head] = ["hub", "far"].map(|city| net.add_edge(city));
+    net.set_delay(0, head, ms(60));
+    net.run(secs(10));
+    net.submit(0, 1);
+    let is_ask = move |packet: &Packet| (packet.from, packet.to, packet.kind()) == (head, 0, kind::ASK);
+    net.drop_if(is_ask);
+    while !net.record(|net| net.run(ms(10))).iter().any(is_ask) {}
+    net.run(ms(250));
+    assert_eq!(net.status(head).parents, [address(hub)]);
+    net.crash(hub);
+    net.run_until(ms(300), |net| net.status(head).parents.contains(&address(0)));
+}

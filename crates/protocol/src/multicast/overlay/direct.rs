@@ -67,11 +67,13 @@ fn budget(tuning: &Tuning) -> TokenBucket {
 /// Each frame goes once, and again if the next datagram has room or none follows.
 fn pace(tuning: &Tuning, sites: usize) -> Pace {
     let wide_spacing_us = DIRECT_SPACING_FOR_A_SITE.as_micros() as u64 * sites as u64;
-    Pace::between_cities(&Tuning {
+    let mut pace = Pace::between_cities(&Tuning {
         wide_spacing_us,
         wide_sure_copies: 1,
         copies: 2,
         tail_copies: 2,
         ..*tuning
-    })
+    });
+    pace.is_direct = true;
+    pace
 }
