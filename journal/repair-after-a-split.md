@@ -18,3 +18,22 @@ Those orders filled its window and brought nothing, so its backoff stayed at the
 | The same as the chosen rule, and asked only of its holder | 606, 474, 432 |
 
 The last is within the noise of the chosen one, and is one rule more. In these runs of 5 s after the heal, most European servers still miss the p95: the first 0.3 s of purges wait for a subscription, and catch-up fills their links.
+
+## Two tests that the change tipped over
+
+The new rule moved which datagrams two scripted tests lose, and both then missed their limits. Their limits were eased at first. That was wrong: each had shown a real weakness, and both limits are back.
+
+**A catch-up at 80% loss** ended with a few pieces that each got one try in a round trip. A probe is now always eight datagrams, and repeats the last pieces to fill them.
+
+| 20 draws, limit 6 s | The test's draw | Least | Most |
+|---|---|---|---|
+| Each piece once in a probe | 6.1 | 3.9 | 6.6 |
+| **A full probe** | 5.2 | 3.6 | 5.2 |
+
+**A new city of 16 that reads a table of 4 MiB** queued at its busiest edge, since a member hears digests only from its head and its parents.
+
+| 20 draws, limit 10 copies from the busiest edge | The test's draw | Most | Seconds until all serve |
+|---|---|---|---|
+| Only nodes that have offered the table are asked | 10.03 | 10.03 | 1.8 to 2.2 |
+| The same, and a source takes two readers, not three | 8.89 | 8.90 | 2.0 to 3.1 |
+| **A member that gets no reply tries another member** | 6.67 | 6.70 | 1.4 to 1.9 |

@@ -176,6 +176,12 @@ impl Edge {
     fn read_offers(&mut self, now: Time, (digest, table): (&Digest, u64), source: Option<Source>) {
         if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
             self.node.table.follow(now, source, table);
+            // A member hears few digests, and would otherwise queue at the head while its neighbours hold the table.
+            if let Some(peer) =
+                self.city.repair_source(now, 0, TRY_PAST_PARENTS).filter(|_| !self.city.is_head())
+            {
+                self.node.table.suggest(peer, table);
+            }
         }
         self.node.read_digest(now, digest, source.filter(|_| self.started.is_some()));
     }

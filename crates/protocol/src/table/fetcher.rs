@@ -80,6 +80,11 @@ impl Fetcher {
         }
     }
 
+    /// Names a node that may hold `version`, to turn to if none other is known to.
+    pub fn suggest(&mut self, source: Source, version: u64) {
+        self.spare.get_or_insert(Lead { source, version });
+    }
+
     /// Stops asking those who are known to hold no more than `version`.
     pub fn reached(&mut self, version: u64) {
         self.session.take_if(|session| session.lead.version <= version);

@@ -78,6 +78,11 @@ impl Replica {
         self.fetcher.follow(now, source, version);
     }
 
+    /// Names a node that may hold `version`, in case the one that is followed has no room.
+    pub fn suggest(&mut self, source: Source, version: u64) {
+        self.fetcher.suggest(source, version);
+    }
+
     /// Takes in the chosen entries that the piece completes. A proposal is returned instead.
     pub fn handle_piece(
         &mut self,

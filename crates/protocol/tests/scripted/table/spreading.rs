@@ -50,6 +50,7 @@ fn one_change_to_a_large_table_costs_each_node_a_few_small_datagrams() {
 fn a_city_that_starts_at_once_reads_a_large_table_through_a_tree_while_purges_flow() {
     // Who reads from whom depends on which datagrams are lost.
     let copies = [1, 2, 3, 4].map(copies_from_the_busiest_of_a_new_city);
+    assert!(copies[1] < 10.0, "{copies:?}");
     assert!(copies.iter().sum::<f64>() < 4.0 * 10.0, "{copies:?}");
 }
 
