@@ -412,3 +412,34 @@ The same again, on 70b7e74 with seed 13421 at a load of 96 to 198, failed no saf
 | `open-loop`, 11,583 of 19,899 | The busy machine |
 | `accepts` 10 of 2,960, and `accepts-in-split` 245 of 4,935 | All but six were in the lane with the flood, where 81 of 4,000 requests got 429 and 168 took over 1 s. Five of the six fell beside stalls of over 1.2 s. |
 | `fast-95-percent`, at São Paulo: 7 of its 129 punctual reads, where 6 may be | Not traced |
+
+## A second review of those changes
+
+By reading, and by a reviewer that wrote neither the product nor the checks. It covers the changes to both checkers and to existing tests from 50bd974 to 767b537, against the goals and the guarantees.
+Only 05f330b widens an excuse for a stale read.
+
+| Change | Was the old check wrong? | What the new one can hide | As strict would be |
+|---|---|---|---|
+| 05f330b, a relay's gain | By the guarantees, yes. The goals except no clock, and 0984e2a wrote that assumption after a seed had failed. Seed 606688 leaves a stale copy, and is not mended. | **A stale read.** A racing edge, a later outage of the intake and any third fast clock excused a purge applied in 100 ms. 555e24d ended that. A full disk still counts as "down", and any node as "between", even a dead one, since the span includes the heal. | Count only halted intakes and running relays. Give the excused reads beside any count of safe seeds. |
+| 06271f5, a shield's body | Yes, but the failure behind it was inferred. 036df0e then mended a real over-purge with a like symptom. | A shield drops a body that it fetched 20 s after the purge, if any child of any shield read that version in time. | Only that shield's children |
+| 994f911, 6655ba6, tokens after an absence | **No.** Holding the request for that round trip meets `accepts` and `revocation`, and so few purges fit within `fast`. The guarantees gained the exception afterwards (e25a355). | One round trip of 503s after each absence of over 9 s | The old check |
+| c71b440, a wait whose intake died | Yes | An intake that is cut off holds a waiting request for 14 s in silence, and is then killed. That doctored record passes. | No excuse if it was cut off for all of the first 3 s |
+| 7fa5fa3, 1f5d430, `refuses` | Yes: no time was promised then | Any heal anywhere, even of a city with no intake, turns it off for 5 s. | Excuse only if the intakes on its side in that span add up to a majority |
+| b5f76aa, 5e23664, the flood | Yes, both ways. It is stricter on the whole. | A purge that is sent 10 ms before a cut of 500 ms may take over 1 s, though the lab's links deliver what is on them. | Follow the links that the run had |
+| 3dc3989, healthy jitter | No: the fastest datagram has none | The 150 ms at a city whose floor is within 0.2 ms of it | The old floor |
+| 573bade, 7daef8d | Yes | Nothing found. The other checks still judge that hit, and an era only empties caches. | |
+| 5cad97d, 8987b0e, 089a966 | **No.** They raised the limits of fault tests. | Nothing now. 767b537 and 9d7b394 mended the product, and the first seeds have their first limits again. | |
+| 0709b7f, 876eefe | **No.** They changed a workload and deleted two fault tests. | Nothing now. 6c06a30 restored all three. | |
+| a0425f5, 4e88460 | They follow new rules | A spare that is taken needlessly, and 3.3% of other keys through a sieve. Neither is promised. | |
+| 28b8f8f | Its tests left with their rules | A late reader that delays its source, a source that overrates its link, and a slow relay with no queue | |
+
+The other changes to the checkers are stricter. Since `fast` and `accepts` changed both ways, their counts in `chaos` cannot be compared with 0.1.0's.
+
+`tests/promises/run --full` does not judge these promises from clients' records:
+
+- A sync before the acknowledgement, since a kill is no power cut. Nor full disks, failed syncs, retention or duplicated datagrams.
+- `bounded-cost`, which trusts the edges' `/status`, and loss in one region not slowing another.
+- The doubt of `no-over-purge`, which is a flat 2 s there. The guarantees give the time on the wire, and half a second more if late.
+- That a starting intake refuses at once, a receipt's time when it is polled or after a change of origin, and `in-force` beside a far intake or an edit of the file.
+- That edges see the same versions of the table, and routes through six cities.
+- Varnish, nginx and shields, which `scripts/test caches` runs, and every figure for speed or scale.
