@@ -42,6 +42,18 @@ I expected seven loops to share as TCP flows do. But a flood spills from intake 
 - **Intakes can share by the rates that they see.** With the last interval's rates, all seven filled the same lull, and took 680,000 a second under a limit of 600,000. Each rate now falls slowly.
 - **A frame behind a gap is queueing.** Repairing half a second of lost frames then halved the allowance twice, and so did a region's return from a split. A gap now counts only after 2.5 s, and a head that is catching up reports nothing.
 
+## When catch-up caused the queue
+
+A test with 100,000 purges a second began to fail `accepts` 1.5 s after a heal. I first blamed the returning heads, whose gaps read as severe queues, but they fall silent within 300 ms.
+A trace of the reports showed most other cities 20 to 35 ms late instead, while the intake was sending 840 Mbit/s. Its budget counts its own push, but not what its city's head sends on the same link.
+
+| `catch_up_mbit_s`, and the root's | Seeds of five that refuse purges | Their catch-up, s | A dense split of 276 servers, two seeds |
+|---|---|---|---|
+| 850, 280 | 1 | 10.4 to 13.2 | 4.7 and 5.2 s |
+| **780, 260** | 0 | 9.3 to 11.3 | 4.8 and 5.1 s |
+
+The lower budget costs nothing measurable. It is a margin and no cure: catch-up does not hear the reports, so on a thinner link the publishers still give way first.
+
 ## The first second
 
 Two cures for the overshoot were tried on 100 servers, one run each. Neither was kept.

@@ -98,8 +98,8 @@ impl Default for Tuning {
             repair_grace_us: 3000,
             gossip_ms: 100,
             repair_mbit_s: 100,
-            catch_up_mbit_s: 850,
-            catch_up_root_mbit_s: 280,
+            catch_up_mbit_s: 780,
+            catch_up_root_mbit_s: 260,
         }
     }
 }
