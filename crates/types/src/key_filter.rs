@@ -96,11 +96,11 @@ impl FilterBank {
         }
     }
 
-    /// A bit for each lane whose filter may contain the key.
+    /// A bit for each lane whose filter may contain the key. A bank that has no filter yet passes every key.
     #[inline]
     pub fn lanes_with(&self, key: Fingerprint) -> u8 {
         let (row, bits) = place(key, self.0.len());
-        self.0.get(row).map_or(0, |Row(row)| bits.iter().fold(u8::MAX, |lanes, &bit| lanes & row[bit]))
+        self.0.get(row).map_or(u8::MAX, |Row(row)| bits.iter().fold(u8::MAX, |lanes, &bit| lanes & row[bit]))
     }
 }
 
@@ -135,6 +135,7 @@ mod tests {
     #[test]
     fn a_bank_answers_as_its_filters_do_whatever_their_sizes_and_order() {
         let (mut bank, mut filters) = (FilterBank::default(), std::collections::BTreeMap::new());
+        assert_eq!(bank.lanes_with(key(0)), u8::MAX);
         for (lane, keys) in [(3, 100), (0, 5000), (7, 1), (3, 700), (5, 20_000), (0, 0)] {
             let mut filter = KeyFilter::sized_for(keys as usize).unwrap();
             (keys..2 * keys).for_each(|number| filter.insert(key(number)));

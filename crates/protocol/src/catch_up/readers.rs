@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use larkspur_types::{FilterBank, Time, TokenBucket};
+use larkspur_types::{FilterBank, KeyFilter, Time, TokenBucket};
 
 use super::cache::ChunkCache;
 use super::chunk::Chunk;
@@ -20,6 +20,8 @@ use crate::wire::{ChunkKey, ChunkWants};
 const MAX_READERS: usize = 256;
 /// With fewer the tree would be a chain.
 const LEAST_STREAMS: usize = 2;
+/// No further sieve may begin to arrive while those that are incomplete take more.
+const OPEN_SIEVES_BYTES: usize = 2 * KeyFilter::MAX_BYTES;
 /// Pieces for one reader go out in runs, which the host can send as one train.
 const RUN_PIECES: usize = 8;
 
@@ -56,8 +58,17 @@ impl Readers {
 
     pub fn bytes(&self) -> usize {
         let chunks = self.all.iter().flat_map(|reader| reader.sender.unfinished());
-        let uploads = self.all.iter().map(|reader| reader.receiver.bytes());
-        chunks.map(Chunk::shared_bytes).chain(uploads).sum::<usize>() + self.filters.bytes()
+        chunks.map(Chunk::shared_bytes).sum::<usize>() + self.open_sieves_bytes() + self.filters.bytes()
+    }
+
+    fn open_sieves_bytes(&self) -> usize {
+        self.all.iter().map(|reader| reader.receiver.bytes()).sum()
+    }
+
+    /// The reader, if a piece of its sieve can be taken now. Otherwise it sends that again.
+    pub fn uploader(&mut self, address: SocketAddr) -> Option<&mut Reader> {
+        let has_room = self.open_sieves_bytes() <= OPEN_SIEVES_BYTES;
+        self.wake(address).filter(|it| it.lane().is_some() && (has_room || it.receiver.bytes() > 0))
     }
 
     /// For a change that may let it send.

@@ -146,7 +146,7 @@ impl Supply {
         cx: &mut Context,
         network: &mut impl Network,
     ) -> Option<()> {
-        let reader = self.readers.wake(from).filter(|it| !matches!(it.sifting, Sifting::Off))?;
+        let reader = self.readers.uploader(from)?;
         let bundle = reader.receiver.handle_piece(now, piece, bytes);
         reader.receiver.acknowledge(now, from, &mut cx.outbox, network);
         self.readers.install(from, Sieve::received(&bundle?)?)

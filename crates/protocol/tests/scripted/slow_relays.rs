@@ -1,4 +1,4 @@
-//! A city reads a long gap through a member that can take in only about 2 Mbit/s of it.
+//! A city reads a long gap through a member that is short of speed or of room.
 
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ fn returning_city<const EDGES: usize>(held_keys: Option<HeldKeys>) -> (Net, [Nod
     (net, city)
 }
 
+/// It takes in about 2 Mbit/s of chunks.
 fn slow_down(net: &mut Net, relay: NodeId) {
     let mut free_at = Duration::ZERO;
     net.filter(move |packet| match packet.to == relay && packet.kind() == kind::CHUNK_PIECE {
@@ -53,4 +54,17 @@ fn it_is_then_sifted_for_although_its_source_has_no_room_for_its_sieve() {
     net.run(ms(2500));
     assert!(!links_during(&mut net, ms(200)).contains(&(source, relay)));
     net.run_until(secs(3), |net| net.is_serving(relay));
+}
+
+#[test]
+fn a_relay_takes_in_only_a_few_large_sieves_at_once() {
+    let filter = KeyFilter::sized_for(2_000_000).unwrap();
+    let (mut net, city) = returning_city::<10>(Some(HeldKeys { filter, complete_before: Time::NEVER }));
+    let mut most_bytes = 0;
+    net.run_until(secs(8), |net| {
+        most_bytes = most_bytes.max(net.status(city[1]).state_bytes);
+        city.iter().all(|&edge| net.is_serving(edge))
+    });
+    // The bank takes 16 MiB, its own sieve 2, and those on their way 6.
+    assert!((18 << 20..25 << 20).contains(&most_bytes), "{most_bytes}");
 }
