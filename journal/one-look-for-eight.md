@@ -15,7 +15,8 @@ Nanoseconds of a relay's processor for each purge, with a million keys in each s
 | The same, eight chunks at a time, so that a filter stays in the processor's cache | 10 | 73 to 87 |
 | **All sieves bit-sliced, with a cache line for each word** | 8 | **21 to 29** |
 
-Slicing needs filters whose sizes divide each other, so a filter now has a power of two of words, and 8 to 16 bits a key. A million keys pass 3.2% of other purges, where they passed 1.9%.
+Slicing needs filters whose sizes divide each other, so a filter now has a power of two of words, and 8 to 16 bits a key. A million keys pass 3.2% of other purges, where they passed 1.9%, and the filter's test was loosened to match.
+That is the worst size: a false match costs 8 bytes and nothing else, and twice the filter would cost more to send than it saves on a backlog under five million purges.
 Sixteen lanes would halve the number of relays. But the same memory would then allow only 1.25 MiB a sieve, and a cache of four million keys would be sent over twice as much.
 The simulator charged 10 ns for a look in one sieve. It now charges 22 for any look, and for each key that goes into a sieve.
 
@@ -35,6 +36,7 @@ A change of source stalls everyone behind a reader, and what they miss must come
 A circle of three can still form, and costs about a second.
 
 With all 1,200 of Europe's servers and seven others, c756c16 took 4.7 s (one seed, the backlog gathered in 31 s).
+The five-minute `long-split` on all 4,000 took 6.3 s, with every check passed. I did not trace the difference.
 
 ## Slow members
 
@@ -47,7 +49,16 @@ The line could go round any run except the first. It now goes round that too.
 **Three further rules failed** (dae72e0). In a city a reader counted as slow without a standing queue. A late reader's wants waited until its source was done.
 A source whose readers all queued fed only two. Each had a scripted test, but on sound real machines the dense split took 28.6 s, members sent twice the bytes, and 29 servers missed `fast`.
 I believe that stalls of 50 to 200 ms, which the simulator lacks, made healthy relays pass for slow. That build had other changes too, so the cause is not proved.
-All three are gone, and what remains has not run on real machines since c756c16.
+All three are gone. Without them, on two fresh sets of 34 machines, one run each, and with no server missing `fast`:
+
+| Rules | First set | Second set |
+|---|---|---|
+| **As they stand** | 9.1 s | 12.5 s |
+| A window of at least 256 pieces in a city | 9.6 s | |
+| Slow only after two periods | | 12.8 s |
+
+The regression was not reproduced in a test, and I do not know which of the three caused it. The run of 12.5 s lost its time when Frankfurt changed its head twice, which moved every run.
+In both runs of the rules as they stand, slow runs tried their four relays in turn, half a second each, and gained nothing if they shared a machine.
 
 ## Needless last resorts
 
@@ -65,5 +76,6 @@ All three are gone, and what remains has not run on real machines since c756c16.
   An unconfirmed edge could give up the push until it has caught up.
 - Slow relays in one line are found one after another, in about half a second each.
 - A late reader still delays its source, since the history is served first.
+- A change of head moves the runs of its city, and the sieves are sent again.
 - An edge still makes its sieve in one turn of the protocol's thread.
-- The queue for sieves, waiting for the fastest reader and feeding fewer when all lag are gone, but there are as many constants as before.
+- The queue for sieves, waiting for the fastest reader and feeding fewer when all lag are gone, but there are no fewer constants.
