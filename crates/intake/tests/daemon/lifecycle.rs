@@ -1,4 +1,5 @@
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use clap::{Args, FromArgMatches};
 use larkspur_client::purge;
@@ -17,6 +18,17 @@ fn an_intake_without_its_peers_refuses_and_says_why() {
     assert_eq!(refusal.headers["retry-after"], "1");
     intake.admin("/readyz").expect(503, "too few intakes");
     intake.admin("/healthz").expect(200, "");
+}
+
+#[test]
+fn a_starting_intake_does_not_hold_a_request_that_another_could_take() {
+    let intake = Fixture::launch(Settings::default(), 3, false);
+    // A held request takes 500 ms at least, so one quicker refusal is proof, however busy the machine is.
+    eventually("a refusal comes at once", || {
+        let sent = Instant::now();
+        intake.purge(0, json!({"all": true})).expect(503, "recovering");
+        sent.elapsed() < Duration::from_millis(400)
+    });
 }
 
 #[test]
