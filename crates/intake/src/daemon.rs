@@ -47,8 +47,6 @@ const BASELINE_FILE: &str = "last-file";
 
 /// Runs an intake until SIGINT or SIGTERM.
 pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<()> {
-    // They make an intake half as large again, and no faster. A kernel that refuses costs only that memory.
-    _ = rustix::thread::disable_transparent_huge_pages(true);
     let folder = Folder::lock(&config.role.data)?;
     let table_path = config.role.data.join(TABLE_FOLDER);
     let table_folder = Folder::lock(&table_path)?;
