@@ -32,7 +32,7 @@ So the cost is level with 0.1.0's, within this noise: the median of the seven pa
 because cores stand idle. With 8,000 connections they do not, so the likely cause is that a thread whose connections all wait for a commit cannot take another's work.
 
 The price is that one connection can use only one core, and a few connections may share one. Other publishers also wait longer behind a single flood than in 0.1.0, though none is
-refused. This is their p50 / p99 in ms with `--cases flood --seconds 3`, as medians of three alternating runs. Work stealing was not run here, so it is not known how much of this the threads cause.
+refused. This is their p50 / p99 in ms with `--cases flood --seconds 3`, as medians of three alternating runs.
 
 | Flood | 0.1.0 | 6ed7cf4 |
 |---|---|---|
@@ -41,6 +41,49 @@ refused. This is their p50 / p99 in ms with `--cases flood --seconds 3`, as medi
 | The same on 12,000 connections | 3.1 / 16 | 5.4 / 40 |
 | Five publishers' | 12.9 / 31 | 10.0 / 35 |
 | Ten publishers' batches | 3.5 / 22 | 4.0 / 28 |
+
+## Why others wait longer behind a flood
+
+I suspected the threads, and was wrong: work stealing gives the same figures. Each suspect got a switch in one build, which was not kept. These are the others' p50 / p99 in ms
+on a quiet machine, as medians of three or four alternating runs of 3 s. The flood is one publisher's single purges on 4,000 connections.
+
+| | No flood | From the flood's start | From its second second |
+|---|---|---|---|
+| 0.1.0 | 2.3 / 4.3 | 3.0 / 13 | 3.0 / 5.6 |
+| Unchanged | 3.1 / 5.4 | 4.8 / 38 | 4.5 / 9.8 |
+| Work stealing | | 4.7 / 34 | |
+| Nothing recorded in the history | | 4.9 / 32 | 4.7 / 8.9 |
+| No datagram waits for the beat | 3.0 / 5.1 | 4.6 / 30 | |
+| No sync of the log's checkpoint | 3.2 / 6.0 | 4.7 / 30 | |
+| Neither that sync nor that wait | | | 3.7 / 10 |
+| The same, with no huge pages, and other threads' wake-ups first | 2.5 / 4.6 | 4.0 / 39 | |
+| A turnstile for each thread, lapping through its queue of outcomes | | 4.6 / 39 | |
+| The accept loop yields after every four connections | | 5.1 / 23 | |
+
+The middle column's p99 is noisy: 19 to 57 in ten runs unchanged, and 8 to 89 in 0.1.0's ten. So no switch is shown to move it.
+
+- **Most of the p99 arises in the flood's first second,** when it opens its connections and spends its burst of 20,000. Why that is worse than in 0.1.0 is not known. Four accept loops
+  in place of one are a likely part, since the turnstile governs nothing before a request has been parsed.
+- **The second sync and the beat together make half of the p50's rise under a flood,** and probably most of it with none. Removing either alone gains little. Both stay: one
+  [detects lost files](log-format.md), and the other [saves wake-ups](wake-ups.md). The other half is not explained.
+- By the code, commits are not spaced on loopback, and one flood meets its own limit of 50,000 a second long before the total. Neither was switched.
+
+## Memory
+
+With three intakes and 67,000 one-purge requests a second for 70 s, an intake began at 77 MiB. From the tenth second it swung between 212 and 318, with no trend. 0.1.0 went from 32 to 100 in 40 s.
+
+Huge pages are 35 MiB of that at rest, and about 70 under load. The rest was read from the code, not from a profile. The history holds up to 64 MiB of records until it files them, in
+vectors that grow by doubling, which fits the swing. It also has 15 MiB of recent requests, 16 MiB of SQLite's cache, and up to 64 MiB for a slow disk. Filing sooner would write
+a row for each publisher more often.
+
+Turning huge pages off (f3bc8dd) was measured with `--cases single crowd batch --seconds 4`, as medians of three alternating runs:
+
+| | `single`: µs, MiB | `crowd` | `batch` |
+|---|---|---|---|
+| **With huge pages** | 31.4, 221 | 35.1, 372 | 0.69, 312 |
+| Without | 34.0, 151 | 37.6, 259 | 0.75, 218 |
+
+Four earlier pairs of `single` had been level. A possible 8% of the processor is worth more than 100 MiB on each of seven machines, so they stay.
 
 ## What the history did at normal load
 
