@@ -114,4 +114,4 @@ Simulated on 4,000 servers at d857276, seed 2029, over the floor:
 - A head still wakes 1,120 times a second and takes nearly half of the time. Beats are 250 of those. The rest are urgent frames, asks, and the emulator's timer for each send inside a city.
 - Half of an intake's time is outside its protocol thread, mostly in HTTP threads that wake for each request.
 - A one-purge request costs 28% more than in 0.1.0. The profile is flat, with no function over 3% of the HTTP threads, and nothing was done about it.
-- Link-time optimisation of the whole program gave 7.4 cores against 8.2 in one run each, which may be noise, and makes the build several times longer. It was not taken.
+- Link-time optimisation of the whole program gave 7.4 cores against 8.2 in one run each, which might have been noise. [Three pairs of runs](intake-threads.md) then gave 5%, so release builds now use it, and take four times as long.
