@@ -286,20 +286,6 @@ Every named promise has a check. No check was found for these parts of them:
 
 These rest on single tests, and no sweep judges them: `receipt-time` under the default bound, and from outside, `in-force` for commands that overlap.
 
-## The last run
-
-`--full --released`, once, on a debug build of 70b69ec with seed 19208. The load average was 59 to 264 on 32 cores, and the harness stalled for up to 1.6 s.
-No safety check failed on 820,657 reads, the three upgrades included. 95 results were excused to a node's own clock. Four liveness checks failed, so the run as a whole did not pass.
-
-| Check | Result |
-|---|---|
-| `bounded-cost` | **Late, 85 of 15,143 samples: a fault of the product.** After segments were deleted from all seven logs, 10 of the 15 restarted edges took the last resort 3 to 4 s after starting. Only the three cut-off edges may. 3a47eab mended the same symptom, so that mend is incomplete or was undone. `no-over-purge` saw no copy lost. It is not mended, and its cause was not traced. |
-| `open-loop` | **Late:** 7,463 of 20,015 stories were skipped, so the load was 37% thinner than planned. |
-| `accepts` | **Late:** 21 of 4,187. Thirteen were in the lane with the flood, whose publisher got 429s, and eight in the lane with bad clocks. The examples of those took up to 1.4 s. |
-| `receipt-time` | **Late:** 2 of 246 under a bound of 2 s. One took 3.002 s where 3 are allowed, and one 5.9 s, sent 4 s after every intake had restarted. |
-| `fast` | Passed: 12 of 10,000 were late at 150 ms and none at 1 s. But 3,946 and 5,051 got more time, by a slower floor or a late read. |
-| The rest | Passed. Catch-up took at most 1.6 s, and a bare majority served within 22 s. `copies-kept` had only 20 reads, since this run has no agents. |
-
 ## Narrowing the excuses, and auditing `fast`
 
 The promises were listed afresh from the goals, the README and the guarantees, and compared with both checkers. The protocol's source was not read to decide what is right.
@@ -415,7 +401,7 @@ The same again, on 70b7e74 with seed 13421 at a load of 96 to 198, failed no saf
 
 ## A second review of those changes
 
-By reading, and by a reviewer that wrote neither the product nor the checks. It covers the changes to both checkers and to existing tests from 50bd974 to 767b537, against the goals and the guarantees.
+By reading, and by a reviewer that wrote neither the product nor the checks. It covers the changes to both checkers and to existing tests from 50bd974 to a05933e, against the goals and the guarantees.
 Only 05f330b widens an excuse for a stale read.
 
 | Change | Was the old check wrong? | What the new one can hide | As strict would be |
@@ -443,3 +429,26 @@ The other changes to the checkers are stricter. Since `fast` and `accepts` chang
 - That a starting intake refuses at once, a receipt's time when it is polled or after a change of origin, and `in-force` beside a far intake or an edit of the file.
 - That edges see the same versions of the table, and routes through six cities.
 - Varnish, nginx and shields, which `scripts/test caches` runs, and every figure for speed or scale.
+
+## The last run
+
+`--full --released`, once, on a release build of a05933e with seed 25290. The load average was 6 to 35 on 32 cores. The harness stalled for 0.2 s at most, and skipped 287 of 19,210 stories.
+All 21 safety checks passed on 1,131,008 reads and 35,068 purge requests, the three upgrades included. 179 results were excused to a node's own clock.
+Of the other 15 checks **`in-force` failed, so the run as a whole did not pass.** It was late on 39 of 1,744 reads, which belong to 3 of 111 commands. None is mended.
+
+| Command | Saved after, by the nodes' logs | Beside it | Whose fault |
+|---|---|---|---|
+| At Tokyo | 1.05 s | No fault of links or intakes. Nine other commands began in that second, and two of their versions were chosen without it. | The product's: commands given at once did not share a version. The margin is small enough for the machine to have tipped it. |
+| At Washington, and at Chicago | 1.02 and 1.33 s | A one-way split muted Frankfurt and London just after Frankfurt had saved a version. The harness did not stall. | The product's. Probably they left the muted leader its turn of 400 to 800 ms, which the logs do not show. |
+
+The check is right. Those intakes had a majority throughout, and none is over 200 ms from another.
+
+| Check | Result |
+|---|---|
+| `fast` | 7 of 14,314 were late at 150 ms, and none of 14,284 at 1 s. 303 and 517 got more time, by a slower floor or a late read. |
+| `accepts`, `accepts-in-split` | None of 5,297 and 6,027 missed |
+| `refuses` | The slowest of 2,006 took 2.03 s. The excuse of c71b440 hid no silence of a cut-off intake. |
+| `receipt-time` | None of 1,678 missed. The slowest took 9.64 s. |
+| `not-hiding`, `catch-up` | None of 80,104 missed. Catch-up took at most 3.4 s, and a bare majority served within 22 s. |
+| `bounded-cost` | At most 20.5 MiB, and no needless last resort. At 70b69ec, ten new edges had taken one after segments were lost from every log. |
+| `copies-kept` | Only 20 reads, since this run has no agents |
