@@ -129,3 +129,28 @@ The emulator adds a link's whole delay to the real time between machines. [It no
 I suspected the tunnels, which carry a few hundred Mbit/s where a head plans on 850, but [that was wrong](real-transit.md#catch-up-is-not-short-of-bandwidth). Lisbon's 3.8 s tail did not appear in four simulated splits at a low rate, but [a likely cause](repair-after-a-split.md) did in a burst.
 
 **The highest rate** lies between 40,000 and 150,000 a second on this rig. With 1,000 servers at 300,000, p95 was 11.6 over the floor, 85 servers missed, and 84% of purges were acknowledged. The intake's machine runs the load generator and a tunnel too.
+
+## With transit absorbed
+
+192 four-core machines at a05933e, one run each. [performance.md](../docs/performance.md#real-processes-4000-servers) has the table. A first `burst` on all of them, to find the starved ones, had a p95 of 130.5 and 72 misses.
+Leaving out the worst 24 did not help it, since stolen time moves between machines within minutes.
+
+**The push.** In `lossy` 21 servers missed where 178 had. Part of that is [the rig's](real-transit.md), and part [the far cities' new margin](spending-slack.md): no run separates them.
+Santiago was the only city whose p95 was over 148. Its 36 edges shared one machine, which lost 30% of its time to the hypervisor. `burst` was worse than before, with 72 misses against 16.
+Santiago and Querétaro, 66 servers on two machines that were 78 and 85% busy, had a p95 of 262 and 216. Their edges fell into catch-up again and again, which costs a starved machine more still.
+
+**Catch-up was slower than before: 28 s against 16.5.** The dense split of 276 edges had taken 9 to 12.5 s, and the simulator 6.3 at full size, so neither predicts it. The run's report was lost, all but its summary.
+These figures are from the other machines' logs, which cover 1,085 of Europe's nodes.
+
+| Caught up after | Who |
+|---|---|
+| 5.5 and 5.7 s | The two intakes |
+| Under 10 s | 22 nodes in all |
+| 10 to 14 s | Most of Prague, Zurich, Marseille, Paris and Vienna |
+| 16 to 19 s | Most of Amsterdam and Frankfurt |
+| 21.8 to 22.6 s | London, Madrid, and a dozen smaller cities |
+| 27 s | The edges on and behind one machine in Stockholm, which lost 42% of its time |
+
+Machines were 32 to 83% busy in the first 10 s, and those that ended at 22 s were no busier than the rest. Half of Europe ending within one second means that it waited for the same chunks.
+My guess is the carousel: a reader that falls out of its source's cache waits for another lap of the log, and everyone behind it waits too. Ends came in waves, 3 to 5 s apart, and an intake reads the backlog in about 3.
+That is not shown. Threads on these machines often woke 20 to 80 ms late at p99, which the simulator's never do, so the next step is to give it such stalls and see whether the waves appear.
