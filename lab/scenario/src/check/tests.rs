@@ -155,6 +155,35 @@ fn a_bystander_must_be_kept() {
 }
 
 #[test]
+fn an_emptied_disk_counts_as_full_only_if_the_others_have_been_full_when_it_copies() {
+    let fault = |kind, city, at_s: u32| {
+        format!("fault='{kind}', where='{city}-intake', at_ms={}, for_ms=1000", 1000 * at_s)
+    };
+    let split = "fault='partition', sides=[['eu'], ['rest']], at_ms=40000, for_ms=10000";
+    for (chicago, tokyo, violations) in [
+        (("disk_full", 44), ("wipe", 46), 0),
+        (("disk_full", 44), ("replace", 46), 0),
+        (("disk_full", 44), ("kill", 46), 1),
+        (("disk_full", 48), ("wipe", 46), 1),
+        (("disk_full", 44), ("wipe", 85), 1),
+        (("wipe", 44), ("wipe", 46), 1),
+    ] {
+        let faults = [
+            split,
+            &fault("disk_full", "washington", 42),
+            &fault(chicago.0, "chicago", chicago.1),
+            &fault(tokyo.0, "tokyo", tokyo.1),
+        ];
+        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+        let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &faults);
+        story.fetch(FAR, BYSTANDER, 39.0);
+        story.fetch(FAR, BYSTANDER, 90.0);
+        story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
+        assert_eq!(story.verdict("no-over-purge").1, violations, "{chicago:?} {tokyo:?}");
+    }
+}
+
+#[test]
 fn a_last_resort_needs_every_disk_full_or_a_thin_link_while_the_server_is_behind() {
     let full = |count, at_ms| {
         format!("fault='disk_full', where='all', role='intake', count={count}, at_ms={at_ms}, for_ms=1000")

@@ -289,9 +289,17 @@ impl Schedule {
     }
 
     /// Whether every intake's disk is full at some time in this span, and so may drop what was saved in it.
+    /// An emptied disk counts too, if no other log need be whole by the time that its intake starts to copy.
     pub(crate) fn fills_every_disk(&self, span: &Range<Micros>) -> bool {
-        let fills = |it: &ScheduledFault| it.fills_disk() && it.overlaps(span.start, span.end);
-        (0..self.isolation.len()).all(|intake| self.outages(intake).any(fills))
+        let empties = |it: &ScheduledFault| matches!(it.action(), Some(NodeFault::Wipe | NodeFault::Replace));
+        let emptyings = self.faults.iter().filter(|it| empties(it) && span.contains(&it.end_us));
+        emptyings.map(|it| it.end_us).chain([span.end]).any(|at_us| {
+            let fills = |it: &ScheduledFault| it.fills_disk() && it.overlaps(span.start, at_us);
+            let is_empty = |it: &ScheduledFault| empties(it) && (it.start_us..=it.end_us).contains(&at_us);
+            let intakes = || 0..self.isolation.len();
+            intakes().any(|intake| self.outages(intake).any(fills))
+                && intakes().all(|intake| self.outages(intake).any(|it| fills(it) || is_empty(it)))
+        })
     }
 
     /// How much later than the truth a server may date a purge that it applies within this span.
