@@ -49,9 +49,19 @@ pub(crate) struct StreamClock {
     rose: Time,
     /// When any reading was last heard, new or not.
     observed: Time,
+    /// Until the next fresh reading.
+    hearsay: Option<Hearsay>,
     intervals: VecDeque<Interval>,
     /// On a restarted intake, until the stream's next epoch.
     restart: Option<Restart>,
+}
+
+/// An old reading that raised the offset. A relay whose clock lost time understates an age, and so overstates that.
+struct Hearsay {
+    heard: Time,
+    /// The newest reading before it, and the greatest offset that rests on that one.
+    after: ClockReading,
+    before_us: i64,
 }
 
 /// Two views of where a stream's clock has got to, each as an offset to the local clock.
@@ -81,6 +91,7 @@ impl StreamClock {
             steady_us: None,
             rose: now,
             observed: now,
+            hearsay: None,
             intervals,
             restart,
         }
@@ -124,6 +135,7 @@ impl StreamClock {
         // A silent intake's last reading is old, and the offset that it shows is too great by its age. But
         // that age was measured by other nodes' clocks, so it may keep the offset from rising and no more.
         let first_hand_us = offset_us(now, time.reading.micros);
+        let before_us = before_us.min(self.review_hearsay(now, time, before_us));
         (self.newest, self.heard, self.offset_us) = (time, now, before_us.clamp(reported_us, first_hand_us));
         let offset_us = before_us.max(self.offset_us);
         if reported_us > before_us && !agrees(reported_us, before_us) {
@@ -144,6 +156,25 @@ impl StreamClock {
             MAX_INTERVALS.. => self.merge_into(1),
             _ => {}
         }
+    }
+
+    /// When a gap ends, an old reading can outrun a fresh one by a moment. Frames are then dated as if it had been
+    /// lost on the way. Returns the most that the offset before this new reading can have been.
+    fn review_hearsay(&mut self, now: Time, time: StreamTime, before_us: i64) -> i64 {
+        self.hearsay.take_if(|hearsay| now - hearsay.heard > DATING_MARGIN);
+        if Duration::from_millis(time.age_ms) > DATING_MARGIN {
+            if offset_us(now, time.estimate_us()) > before_us {
+                let before_us = self.intervals.back().map_or(before_us, |last| last.offset_us.max(before_us));
+                self.hearsay.get_or_insert(Hearsay { heard: now, after: self.newest.reading, before_us });
+            }
+            return UNKNOWN_OFFSET_US;
+        }
+        let Some(hearsay) = self.hearsay.take() else { return UNKNOWN_OFFSET_US };
+        let most_us = hearsay.before_us.max(offset_us(now, time.reading.micros));
+        // An interval that was opened earlier has other readings in it.
+        let since = self.intervals.iter_mut().rev().take_while(|it| it.opened >= hearsay.heard);
+        since.filter(|it| it.through > hearsay.after).for_each(|it| it.offset_us = it.offset_us.min(most_us));
+        most_us
     }
 
     /// Takes a stamp from a log, and keeps the estimate. A [`Lateness`] is rounded, and would lower it each time.
@@ -296,6 +327,21 @@ mod tests {
             clock.observe(heal, StreamTime { reading, age_ms });
         }
         assert!(clock.date(heal, stamp(101 * SECOND_US)) >= at(503 * SECOND_US));
+    }
+
+    #[test]
+    fn an_understated_age_gives_way_only_to_a_fresh_reading_that_follows_at_once() {
+        for (wait_ms, age_ms, lost_s, date_s) in
+            [(30, 0, 0, 550), (250, 0, 0, 550), (251, 0, 0, 554), (30, 251, 0, 554), (30, 0, 2, 552)]
+        {
+            let (mut clock, heal_us) = (listening(), 800 * SECOND_US);
+            // The relay's clock stopped for 4 of the 290 s for which it held this reading.
+            clock.observe(at(heal_us), StreamTime { reading: stamp(110 * SECOND_US), age_ms: 286_000 });
+            let (now, reading) = (heal_us + 1000 * wait_ms, (400 - lost_s) * SECOND_US + 1000 * wait_ms);
+            clock.observe(at(now), StreamTime { reading: stamp(reading), age_ms });
+            let date = clock.date(at(now), stamp(150 * SECOND_US));
+            assert_eq!(date, at(date_s * SECOND_US) + DATING_MARGIN, "{wait_ms} {age_ms} {lost_s}");
+        }
     }
 
     #[test]
