@@ -16,6 +16,7 @@ A seed that passes on a later build has only moved. So where I doubted a cause, 
 | 500660, 600379 | An agent's cache emptied | Its bookmark held frames that had died with a cut-off intake, so the network never reached it. | It waits only for its landmark. |
 | 603178 | Needless refetches | An intake lowered a stream's clock by a rounding error for each frame that it read from a log: 14 s in all. | It takes one exact age for each chunk. |
 | 602737 | Service stayed down | An intake with a full disk drew an era that it could not open. | It leaves that to the others. |
+| 721238 | Two needless refetches | A relay's clock stopped for 4 s, so at the heal it understated its last reading's age by 3.5 s. That reading beat a fresh one by 30 ms, and its offset dated the whole gap. | A fresh reading within 250 ms overrules an old one. That is as safe as if the old one had been lost. |
 
 For the bookmark I weighed two other mends. Keeping the whole bookmark a confirmation behind would repeat half a second of purges at every restart.
 Forgiving a shortfall in a minority of streams would let a reborn network with one busy intake pass for the old one.
@@ -31,6 +32,7 @@ Next I blamed edges that read chunks before any digest. A trace of every accepte
 | 603323, dates 565 | An intake that is handing over still counts towards that wait. |
 | 606005 | An intake whose clock has stopped helps nobody to recover. |
 | 600071 | Once every disk has been full, no log need reach back. |
+| 721389 | Four of five disks had been full, and the fifth was then wiped, so it could copy only what the others had kept. No log reached back. The seed still misses `catch-up`, as 600071 does. |
 | Dates 1539, 1982, 2227 | A lone racing intake that hears no head can end a receipt early, as the guarantees say. My first excuse covered every lone racing intake, and its own test caught that. |
 | Dates 1885 | A relay with a stopped clock passes old frames on as fresh. Without that clock, 0 of 16 runs failed in place of 6. |
 | 600887 | An edge that starts while an intake is silent dates that stream late, until it hears a newer reading. Believing the hearsay would let one wrong clock leave a stale copy. |
@@ -42,5 +44,9 @@ Next I blamed edges that read chunks before any digest. A trace of every accepte
 | Seed | What happens | A way to mend it |
 |---|---|---|
 | 606688 | A date 188 ms early, and no stale read. It needs two slewed clocks, the edge's and a relay's, and a silent intake, by my reading. That is beyond the assumptions. | None is known that is also sparing. |
+| 724058 | Four needless refetches, of copies fetched 2 to 3.5 s after their purges, and no stale read. An intake's packets were delayed by 4.7 s just as a split of 41 s began. So the last readings before the gap raised the offset by 4.7 s, and that dated the whole gap. **This breaks `no-over-purge`**, whose doubt covers the purge's own time on the wire and not an earlier reading's. | Not from what the edge hears. A clock that stops for 4.7 s and races by as much in the gap looks the same, and undoing the rise would then leave stale copies. Readings would have to carry proof from nodes that stayed in touch, or be timed by round trips. |
+
+The mend for 721238 is partial: an understated age still costs refetches if no fresh reading follows within 250 ms. The checker does not excuse that.
+Seeds 721238, 721389 and 724058 were explained by a trace of every jump in an offset, and of each fault's victims. The two that looked alike had different causes.
 
 606247 and 701437 have since been [mended](one-look-for-eight.md#needless-last-resorts).
