@@ -83,3 +83,8 @@ What came next is in [one-look-for-eight.md](one-look-for-eight.md).
 
 Making a sieve gives up the fetches that are on their way through a shield. After a split of 9 s at 1,000 purges a second, that cost a bystander's copy in two of four real runs, to save less than 100 KB.
 So an edge now sifts only a gap of over 3,072 frames. After a long split those fetches are still made again.
+
+## A new epoch looked like a vast gap
+
+A stricter outside checker caught two Varnish edges refetching a page after a split of 9 s, in which every intake had restarted. They had made sieves, which costs an agent its fetches in flight.
+The gap was measured by subtracting positions, and a new epoch begins 2^40 further on. Only the goal's own epoch is now counted, until the edge has read 3,072 frames' worth and is still behind.

@@ -3,6 +3,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use super::ranges::Ranges;
+use crate::datagram::MAX_DATAGRAM_BYTES;
 use crate::event::Event;
 use crate::position::{Position, Positions};
 use crate::span::Span;
@@ -23,8 +24,10 @@ pub(crate) struct Backlog {
     /// The oldest goal that has not been reached.
     unreached: Option<(Positions, Time)>,
     catching_up_since: Option<Time>,
-    /// In any one stream.
+    /// In any one stream. A gap that spans a change of epoch counts as vast.
     longest_gap: u64,
+    /// The same, but only what lies in the goal's epoch, since an earlier one may have ended anywhere.
+    longest_known_gap: u64,
     gain: ClockGain,
     /// Of chunks, since catching up began.
     bytes_read: u64,
@@ -67,7 +70,8 @@ impl Backlog {
     }
 
     pub fn is_worth_sifting(&self) -> bool {
-        self.longest_gap > LEAST_SIFTED_FRAMES
+        let has_read_as_much = self.bytes_read > LEAST_SIFTED_FRAMES * MAX_DATAGRAM_BYTES as u64;
+        LEAST_SIFTED_FRAMES < if has_read_as_much { self.longest_gap } else { self.longest_known_gap }
     }
 
     pub fn hear_clock(&mut self, now: Time, clock: Nonce) {
@@ -111,14 +115,16 @@ impl Backlog {
         }
         self.goal.take_if(|(_, heard)| now - *heard > GOAL_KEPT_FOR);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
-            (self.unreached, self.catching_up_since, self.longest_gap) = (None, None, 0);
+            (self.unreached, self.catching_up_since) = (None, None);
+            (self.longest_gap, self.longest_known_gap) = (0, 0);
             return;
         };
         self.unreached.take_if(|(unreached, _)| streams.covers(unreached));
         let (unreached, since) = self.unreached.get_or_insert_with(|| (goal.clone(), now));
         unreached.lower_to(goal);
-        let gaps = streams.iter().zip(goal.iter()).map(|((_, stream), &goal)| stream.behind(goal));
-        self.longest_gap = gaps.max().unwrap_or(0);
+        let gaps = || streams.iter().zip(goal.iter()).map(|((_, stream), &goal)| (stream.behind(goal), goal));
+        self.longest_gap = gaps().map(|(gap, _)| gap).max().unwrap_or(0);
+        self.longest_known_gap = gaps().map(|(gap, goal)| gap.min(goal.sequence())).max().unwrap_or(0);
         let behind = self.longest_gap > LONG_GAP_FRAMES || now - *since > GAP_NEEDS_CATCH_UP_AFTER;
         self.catching_up_since = behind.then(|| self.catching_up_since.unwrap_or(now));
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use larkspur_protocol::MAX_FRAME_PURGES;
 use larkspur_types::{Fingerprint, HeldKeys, KeyFilter, Purge, Time};
 
 use crate::network::{Net, NodeId, Packet, Told, kind, ms, secs};
@@ -174,4 +175,32 @@ fn a_gap_no_larger_than_a_sieve_is_read_whole() {
     net.heal();
     net.run_until(secs(10), |net| city.iter().all(|&edge| net.is_serving(edge)));
     assert!(city.iter().all(|&edge| net.status(edge).counters.purges_sifted == 0));
+}
+
+/// How many purges the city sifts, if the intake restarts before the heal. Its positions then leap to a new epoch.
+fn sifted_after_a_restart(full_frames: u64) -> u64 {
+    let (mut net, city, _) = split_missing(500);
+    let count = 10 * MAX_FRAME_PURGES as u64;
+    for ticket in 500..500 + full_frames / 10 {
+        let purges: Vec<_> = (ticket * count..(ticket + 1) * count).map(purge).collect();
+        net.with_intake(0, |intake, now, host| intake.submit(now, ticket, &purges, host));
+        net.run(ms(20));
+    }
+    net.run(secs(1));
+    net.restart(0);
+    net.run(secs(2));
+    city.iter().for_each(|&edge| hold(&mut net, edge, one_in_a_hundred(0), Time::NEVER));
+    net.heal();
+    net.run_until(secs(10), |net| city.iter().all(|&edge| net.is_serving(edge)));
+    city.iter().map(|&edge| net.status(edge).counters.purges_sifted).sum()
+}
+
+#[test]
+fn a_new_epoch_does_not_make_a_short_gap_worth_sifting() {
+    assert_eq!(sifted_after_a_restart(0), 0);
+}
+
+#[test]
+fn a_long_gap_in_an_earlier_epoch_is_sifted_once_reading_has_shown_it() {
+    assert!(sifted_after_a_restart(15_000) > 0);
 }
