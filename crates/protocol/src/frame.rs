@@ -8,6 +8,8 @@ use crate::span::Span;
 
 /// An intake seals a frame at this many purges, so that it fits one datagram.
 pub const MAX_FRAME_PURGES: usize = 140;
+/// About what a frame takes on the wire beside its purges.
+pub(crate) const FRAME_HEADER_BYTES: usize = 16;
 /// Logs may hold frames this large, which travel in fragments.
 pub const MAX_STORED_FRAME_PURGES: usize = 160;
 

@@ -16,6 +16,11 @@ impl TokenBucket {
         Self { per_s, burst, paid_at: Time::ZERO }
     }
 
+    /// One whose tokens are bytes.
+    pub fn with_mbit_s(mbit_s: u32, burst: Duration) -> Self {
+        Self::new(u64::from(mbit_s) * 125_000, burst)
+    }
+
     /// What has been spent stays charged at the old rate.
     pub fn set_rate(&mut self, per_s: u64, burst: Duration) {
         (self.per_s, self.burst) = (per_s, burst);

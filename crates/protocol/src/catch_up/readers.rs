@@ -41,12 +41,11 @@ impl Readers {
         let (total_mbit_s, root_mbit_s) = (tuning.catch_up_mbit_s, tuning.catch_up_root_mbit_s);
         // An intake sends more slowly than the nodes behind it can, so that few need a second turn of the carousel.
         let share_mbit_s = if has_log { root_mbit_s } else { total_mbit_s };
-        let budget = |mbit_s, burst| TokenBucket::new(u64::from(mbit_s) * 125_000, burst);
         Self {
             all: VecDeque::new(),
             filters: FilterBank::default(),
-            total: budget(total_mbit_s, CHUNK_BURST),
-            share: budget(share_mbit_s, CHUNK_BURST_PER_READER),
+            total: TokenBucket::with_mbit_s(total_mbit_s, CHUNK_BURST),
+            share: TokenBucket::with_mbit_s(share_mbit_s, CHUNK_BURST_PER_READER),
             most_streams: (total_mbit_s / root_mbit_s.max(1)).max(LEAST_STREAMS as u32) as usize,
             due: Time::NEVER,
         }

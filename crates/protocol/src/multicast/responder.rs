@@ -17,7 +17,7 @@ pub(super) struct Responder {
 
 impl Responder {
     pub fn new(tuning: &Tuning) -> Self {
-        Self { budget: TokenBucket::new(u64::from(tuning.repair_mbit_s) * 125_000, REPAIR_BURST) }
+        Self { budget: TokenBucket::with_mbit_s(tuning.repair_mbit_s, REPAIR_BURST) }
     }
 
     /// What is over budget is dropped, and the asker tries elsewhere. The newest go first, as they can still be on time.

@@ -1,13 +1,11 @@
 use std::collections::VecDeque;
 
-use crate::frame::Frame;
+use crate::frame::{FRAME_HEADER_BYTES, Frame};
 use crate::position::Position;
 use crate::span::Span;
 
 /// What a kept frame costs beyond its purges: its slot, with room to grow, and its allocation.
 const FRAME_OVERHEAD_BYTES: usize = 96;
-/// About what it costs beyond them on the wire.
-const FRAME_HEADER_BYTES: usize = 16;
 
 /// One stream's recent frames, in order, with holes where frames are missing.
 #[derive(Default)]

@@ -10,14 +10,11 @@ use larkspur_types::{Time, TokenBucket};
 use crate::config::Tuning;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::frame::Frame;
+use crate::frame::{FRAME_HEADER_BYTES, Frame};
 use crate::multicast::pace::{Pace, Urgency};
 use crate::multicast::send_queue::SendQueue;
 use crate::timing::{DIRECT_BURST, DIRECT_PAUSE, DIRECT_SPACING_FOR_A_SITE};
 use crate::wire::Lateness;
-
-/// About what a frame takes on the wire beside its purges.
-const FRAME_HEADER_BYTES: usize = 16;
 
 pub(super) struct DirectPush {
     to: Vec<SocketAddr>,
@@ -61,7 +58,7 @@ impl DirectPush {
 }
 
 fn budget(tuning: &Tuning) -> TokenBucket {
-    TokenBucket::new(u64::from(tuning.direct_mbit_s) * 125_000, DIRECT_BURST)
+    TokenBucket::with_mbit_s(tuning.direct_mbit_s, DIRECT_BURST)
 }
 
 /// Each frame goes once, and again if the next datagram has room or none follows.
