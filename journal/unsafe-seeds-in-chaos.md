@@ -50,3 +50,12 @@ The mend for 721238 is partial: an understated age still costs refetches if no f
 Seeds 721238, 721389 and 724058 were explained by a trace of every jump in an offset, and of each fault's victims. The two that looked alike had different causes.
 
 606247 and 701437 have since been [mended](one-look-for-eight.md#needless-last-resorts).
+
+## Found at 91b835a, and not yet studied
+
+All three fail in the same way at 5ca372e, so the mends since did not cause them.
+
+| Seed | What a client saw | What was beside it |
+|---|---|---|
+| 732748 | **A stale copy for good,** on a cut-off edge in Tokyo. The audit also found 159 dates that were too early | Asia was cut off from 6.5 to 26 s. Six intakes' clocks ran 8.3% fast from 11.7 to 25 s, and Washington's was slowed for 3 s of that. The purge was Frankfurt's, at 9.1 s |
+| 730041, 730318 | Bystanders were fetched again | Not replayed |
