@@ -12,6 +12,7 @@ import record
 import restart_checks
 import safety
 import table_checks
+import trust_checks
 from history import Finding, History
 
 Check = Callable[[History], Finding]
@@ -24,6 +25,8 @@ SAFETY: dict[str, list[Check]] = {
     "upgrade": [safety.upgrade_keeps_purges],
     "kept": [restart_checks.copies_kept],
     "history_after_wipe": [restart_checks.history_lists_all],
+    "revoked": [trust_checks.revoked_edge_has_no_hits],
+    "misused_edge_keys": [trust_checks.edge_keys_give_no_power],
 }
 # Their limits are long enough for a busy machine.
 RECOVERY: dict[str, list[Check]] = {
@@ -36,6 +39,7 @@ LIVENESS: dict[str, list[Check]] = {
     "lossy": [liveness.only_the_heavy_are_slowed],
     "heads_leave": [restart_checks.leaving_delays_no_receipt],
     "table": [*table_checks.LIVENESS],
+    "revoked": [trust_checks.revoking_costs_no_hit, trust_checks.revoking_takes_the_bound],
 }
 
 
@@ -59,7 +63,7 @@ def report(findings: dict[Check, dict[str, Finding]], failure: str, shown: int) 
             check.__name__.replace("_", "-"),
             f"{excused} excused by an erring clock" * bool(excused),
         )
-        print(f"{name:23} {verdict:8} {violations:5} of {examined:<7} {excuses}")
+        print(f"{name:25} {verdict:8} {violations:5} of {examined:<7} {excuses}")
         for lane, finding in by_lane.items():
             if finding.violations or (finding.note and finding.examined):
                 print(f"    {lane}: {len(finding.violations)} of {finding.examined}. {finding.note}")

@@ -27,6 +27,7 @@ class Clients:
         continents = [node["continent"] for node in self.nodes if node["role"] == "intake"]
         self.weights = [PUBLISHERS_BY_CONTINENT.get(each, 4) / continents.count(each) for each in continents]
         self.heads: set[str] = set()
+        self.excluded: set[str] = set()  # Nodes that are not expected to be ready.
         self.starved = False
         self.tasks: set[asyncio.Task[Any]] = set()
         self.crashes: list[BaseException] = []
@@ -152,8 +153,9 @@ class Clients:
             await asyncio.sleep(0.03 if age_s < 1 else 0.3)
 
     async def unready(self) -> list[str]:
-        replies = await asyncio.gather(*(admin.ask("/readyz", timeout_s=5) for admin in self.admin.values()))
-        return [name for name, reply in zip(self.admin, replies, strict=True) if reply.status != 200]
+        names = [name for name in self.intakes + self.edges if name not in self.excluded]
+        replies = await asyncio.gather(*(self.admin[name].ask("/readyz", timeout_s=5) for name in names))
+        return [name for name, reply in zip(names, replies, strict=True) if reply.status != 200]
 
     async def catching_up(self) -> list[str]:
         """The edges that say so. It serves to aim faults, and no check uses it."""

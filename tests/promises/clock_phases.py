@@ -1,4 +1,4 @@
-"""Bad clocks. Within one split the errors go one way, and only one clock at a time is wildly fast, as the guarantees require."""
+"""Bad clocks. Only one clock at a time is wildly fast, as the guarantees require."""
 
 import asyncio
 from collections.abc import Awaitable
@@ -86,6 +86,37 @@ class ClockPhases(Phases):
             self.bend(stopped, STOPPED_PPM, 4, self.random.uniform(0, 10)),
             self.freeze(frozen, 3),
         )
+
+    async def wrong_clocks_on_both_sides(self) -> None:
+        """Edges' and intakes' clocks err in one split, in both senses, so that neither can measure the other's."""
+        turning, racing, frozen_edge, *_ = self.remote_edges()
+        stopped, frozen, restarted, *slewed = self.some_intakes(5)
+        workload, moment = self.workload, lambda: self.random.uniform(0, 10)
+
+        async def turn(node: str, sense: int) -> None:
+            await self.bend(node, sense * CHRONY_PPM, 7)
+            await self.bend(node, -sense * CHRONY_PPM, 7)
+
+        async def freeze_later(node: str) -> None:
+            await asyncio.sleep(moment())
+            await self.freeze(node, self.random.uniform(1, 3))
+
+        async def restart_with_another_date() -> None:
+            hour_ms = self.random.choice([-3_600_000, 3_600_000])
+            step = self.clients.spawn(self.faults.apply("clock_step", 14, where=restarted, ms=hour_ms))
+            await asyncio.sleep(moment())
+            await asyncio.gather(self.faults.on_intakes("kill", [restarted], 1), step)
+
+        with workload.also(workload.leave_unread, 6), workload.also(workload.read_again_and_again, 1):
+            await self.in_remote_split(
+                turn(turning, self.random.choice([-1, 1])),
+                self.bend(racing, self.random.choice([500_000, RACING_PPM]), 3, moment()),
+                freeze_later(frozen_edge),
+                *map(turn, slewed, (1, -1)),
+                self.bend(stopped, STOPPED_PPM, 4, moment()),
+                freeze_later(frozen),
+                restart_with_another_date(),
+            )
 
     async def slew_after_outage(self) -> None:
         """Every intake restarts during a split, and chrony then slews them, as it does after a boot."""

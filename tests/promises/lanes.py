@@ -1,11 +1,11 @@
 """Which phases a run has. Each lane is a cluster of its own, and the lanes run side by side."""
 
-from clock_phases import ClockPhases
 from data_phases import DataPhases
 from restart_phases import RestartPhases
+from trust_phases import TrustPhases
 
 
-class Script(ClockPhases, DataPhases, RestartPhases):
+class Script(TrustPhases, DataPhases, RestartPhases):
     """Every phase, by its name."""
 
 
@@ -34,6 +34,7 @@ QUICK = {
         "edge_starts_in_split",
     ],
     "segments": ["segments_lost_on_three", "segments_lost_everywhere", "mixed", "bare_majority"],
+    "trust": ["revoked_under_load", "revoked_in_split", "misused_edge_keys", "wrong_clocks_on_both_sides"],
 }
 FULL = QUICK | {
     "links": [
@@ -49,6 +50,7 @@ FULL = QUICK | {
         "heads_leave",
     ],
     "long": ["long_split", "filling_catch_up", "bare_majority_on_bad_disks", "lose_every_disk"],
+    "wipe": ["wiped_in_split"],
 }
 # It loses the table too, so it comes last, in a lane that leaves the table alone.
 LAST = "lose_every_disk"

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 
 from history import STALENESS_BOUND_S, Finding, Floors, History
-from record import Phase, Purge, Status, Turn
+from record import Phase, Purge, Read, Status, Turn
 
 CATCH_UP_S = 30
 # The manual's 500 ms for a majority to return and 2 s for the save, and half a second for the way.
@@ -186,9 +186,13 @@ def recovers_unaided(history: History) -> Finding:
 
 
 def not_hiding(history: History) -> Finding:
+    return bystanders_are_hits(history, history.reads)
+
+
+def bystanders_are_hits(history: History, reads: list[Read]) -> Finding:
     finding = Finding()
     away = {edge: recoveries(history, edge) for edge in history.reach.edges}
-    for read in history.reads:
+    for read in reads:
         if not history.pages[read.url].bystander:
             continue
         if any(

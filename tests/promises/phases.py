@@ -138,9 +138,9 @@ class Phases:
         cities = [self.faults.city_of[edge] for edge in self.clients.edges]
         shared = sorted({city for city in cities if cities.count(city) > 1})
         for city in self.random.sample(shared, len(shared)):
-            timing = self.clients.spawn(self.workload.repeat(self.workload.time_a_purge, 15))
-            await self.faults.apply("kill", self.random.uniform(0.01, 0.1), where=city, role="edge", count=1)
-            timing.cancel()
+            with self.workload.also(self.workload.time_a_purge, 15):
+                down_s = self.random.uniform(0.01, 0.1)
+                await self.faults.apply("kill", down_s, where=city, role="edge", count=1)
             await asyncio.sleep(1.5)
 
     async def mixed(self) -> None:

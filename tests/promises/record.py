@@ -111,11 +111,13 @@ class Receipt:
 
 @dataclass
 class Command:
-    """One run of `larkspur publisher` or `larkspur token` that changes the table."""
+    """One run of a command that changes the table."""
 
     number: int
     intake: str
-    kind: str  # With its subject: move and a host, grant or revoke and a token's ID, add, rate or bound and a publisher.
+    # With its subject: move and a host, grant or revoke and a token's ID, add, rate or bound and a publisher,
+    # or bar and edges' names.
+    kind: str
     subject: str
     value: str
     sent: float
@@ -140,6 +142,16 @@ class TokenUse:
     start: float
     end: float
     status: int
+
+
+@dataclass
+class Misuse:
+    """An operator's command that was given with one of an edge's keys, and then with the intakes' secrets."""
+
+    words: str
+    key: str
+    taken: bool
+    works_for_operators: bool
 
 
 @dataclass
@@ -244,7 +256,7 @@ class Phase:
     unready: list[str]
 
 
-Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Listing | Visit | Recall | Search
+Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Misuse | Listing | Visit | Recall | Search
 Event = Run | Page | Change | Traffic | Fault | Status | Stall | Turn | Phase
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 

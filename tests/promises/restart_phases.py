@@ -42,9 +42,8 @@ class RestartPhases(Phases):
         async def wait_for_a_receipt() -> None:
             await self.clients.attempt(self.clients.any_intake(), MAIN, {"tags": ["none"]}, wait=True)
 
-        waits = self.clients.spawn(self.workload.repeat(wait_for_a_receipt, 10))
-        await asyncio.gather(*(self.faults.apply("leave", 6, where=head) for head in self.some_heads(4)))
-        waits.cancel()
+        with self.workload.also(wait_for_a_receipt, 10):
+            await asyncio.gather(*(self.faults.apply("leave", 6, where=head) for head in self.some_heads(4)))
 
     async def edge_starts_in_split(self) -> None:
         """It hears its own continent, so it keeps what it fetches before the heal."""
@@ -64,11 +63,9 @@ class RestartPhases(Phases):
         flood = self.clients.spawn(self.workload.flood(intake, BULK, 40_000, 22))
         split = self.clients.spawn(self.split(["eu"], ["rest"], seconds=18))
         await asyncio.sleep(15)
-        stories = [self.workload.overtake_a_fetch, self.workload.leave_unread]
-        filling = [self.clients.spawn(self.workload.repeat(story, 6)) for story in stories]
-        await asyncio.gather(split, flood)
-        for task in filling:
-            task.cancel()
+        workload = self.workload
+        with workload.also(workload.overtake_a_fetch, 6), workload.also(workload.leave_unread, 6):
+            await asyncio.gather(split, flood)
         await asyncio.sleep(10)
 
     @property

@@ -163,28 +163,32 @@ def no_over_purge(history: History) -> Finding:
             continue
         # A child dates its copy by its own request, which a silent shield can keep waiting.
         own_start = held.start if history.shields_of[read.edge] and not held.hit else math.inf
-        excused = (
-            read.hit
-            or moved
-            or any(
-                purge.sent <= read.end
-                and min(own_start, (fetch if purge.soft else body_fetch).asked)
-                <= issued_by(history, purge, read)
+        dates = (
+            []
+            if read.hit
+            else [
+                (purge, min(own_start, (fetch if purge.soft else body_fetch).asked))
                 for purge in reversed(purges)
-            )
+                if purge.sent <= read.end
+            ]
         )
+        excused = read.hit or moved or any(at <= issued_by(history, purge, read) for purge, at in dates)
         if not excused and "fwd=stale" in read.cache_status:
             # A copy that was fetched while a purge was kept away keeps its body, and may be checked once.
-            late = (
-                it
-                for it in purges
-                if it.sent <= read.end and was_kept_away(history, it, read.edge, fetch.asked)
-            )
+            late = (purge for purge, _ in dates if was_kept_away(history, purge, read.edge, fetch.asked))
             unused = {(read.edge, held.body_fetch, purge.number) for purge in late} - checks
             checks.update(sorted(unused)[:1])
             excused = bool(unused)
+        if not excused and any(
+            at <= issued_by(history, purge, read) + clock_doubt_s(history, purge, read) for purge, at in dates
+        ):
+            finding.excused += 1
+            continue
         finding.judge(excused, "no purge explains this fetch", read, f"which replaced {fetch}", *purges[-2:])
-    finding.note = f"{outlived} hits on a purged page that was fetched while the edge was unconfirmed"
+    finding.note = (
+        f"{outlived} hits on a purged page that was fetched while the edge was unconfirmed, "
+        f"and {len(checks)} copies checked once"
+    )
     return finding
 
 
@@ -267,10 +271,6 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
     # While the machine kept the harness waiting, it may have kept a node from its receive queue.
     stalls = (each for each in history.all(Stall) if each.at <= ended + TRANSIT_S)
     doubt_s += sum(each.late_s for each in stalls if each.at + each.late_s >= purge.sent)
-    if gap := history.clocks.gap(purge, read.edge):
-        # A hit past the bound shows that the edge has the purge, and has dated it.
-        dated = min(read.end, history.first_hit(read.edge, max(gap[1], purge.end + STALENESS_BOUND_S)))
-        doubt_s += 2 * sum(history.clocks.error_s(node, gap[0], dated) for node in (read.edge, purge.intake))
     outage_s, restarted = 0.0, set()
     for fault in history.faults:
         if fault.earliest <= read.end and fault.latest >= purge.sent:
@@ -292,6 +292,15 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
         if left <= purge.end and purge.sent <= back:
             latest = max(latest, history.first_hit(read.edge, back + TRANSIT_S + CATCH_UP_DOUBT_S))
     return latest
+
+
+def clock_doubt_s(history: History, purge: Purge, read: Read) -> float:
+    """What erring clocks add to the doubt of a purge that was kept away."""
+    if not (gap := history.clocks.gap(purge, read.edge)):
+        return 0
+    # A hit past the bound shows that the edge has the purge, and has dated it.
+    dated = min(read.end, history.first_hit(read.edge, max(gap[1], purge.end + STALENESS_BOUND_S)))
+    return 2 * sum(history.clocks.error_s(node, gap[0], dated) for node in (read.edge, purge.intake))
 
 
 def longest_queued_s(history: History, purge: Purge, edge: str, thin_link: Fault) -> float:

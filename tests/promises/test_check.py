@@ -11,6 +11,7 @@ import liveness
 import restart_checks
 import safety
 import table_checks
+import trust_checks
 from history import History
 from record import (
     NO_REPLY,
@@ -20,6 +21,7 @@ from record import (
     Fault,
     Fetch,
     Listing,
+    Misuse,
     Page,
     Phase,
     Purge,
@@ -48,7 +50,9 @@ DONE = {"done": True, "servers": {"pending": 0}}
 
 
 class Story:
-    """Two pages are purged at 10 s, and an intake dies. City c is cut off from 40 s to 60 s. From 70 s the table changes."""
+    """Two pages are purged at 10 s, and an intake dies. City c is cut off from 40 s to 60 s. From 70 s the table changes.
+    The far edge is revoked at 300 s.
+    """
 
     def __init__(self) -> None:
         self.named: dict[str, Any] = {
@@ -85,6 +89,8 @@ class Story:
             "past a leave": Purge(111, "a", "site", {}, 121, 121.5, 200, waited=True),
             "its receipt": Receipt(111, "a", 121.5, 200, DONE),
             "in the era": Purge(112, "a", "site", {}, 225, 225.1, 200),
+            "bar": Command(115, "a", "bar", "far", "", 300, 309, 0, True),
+            "misuse": Misuse("token list", "edge_key", False, True),
         }
         self.events: list[Event] = [
             Run(0, 0, NODES, one_way_s=ONE_WAY_S),
@@ -94,6 +100,7 @@ class Story:
             Fault("partition", 40, 40, 60, 60, sides=[["c"], ["a", "b"]]),
             Fault("leave", 120, 120, 125, 125, ["near"], kept=["near"]),
             Fault("era", 199, 200, 200, 222, ["a", "b", "near", "far"]),
+            Fault("revoked", 300, 309, 320, 322, ["far"]),
         ]
         self.held: dict[tuple[str, str], Fetch] = {}
         for edge in ("near", "far"):
@@ -116,6 +123,10 @@ class Story:
         self.read("kept", "near", LOGO, 140, "hit", "sleeper")
         for edge in ("near", "far"):
             self.read(f"{edge} in the era", edge, LOGO, 225, "hit")
+        self.read("old key", "near", LOGO, 290, "hit")
+        self.read("new key", "near", LOGO, 305, "hit")
+        self.read("barred", "far", LOGO, 309.1, "fwd=stale; detail=unconfirmed; stored")
+        self.read("enrolled again", "far", LOGO, 323, "hit")
 
     def read(self, name: str, edge: str, url: str, at: float, outcome: str, purpose: str = "") -> None:
         number = len(self.events) + len(self.named)
@@ -164,6 +175,11 @@ class Story:
     def with_fault(self, kind: str, start: float, end: float, **fields: Any) -> "Story":
         self.events.append(Fault(kind, start, start, end, end, **fields))
         return self
+
+    def with_two_wrong_clocks(self) -> "Story":
+        self.with_fault("partition", 5, 14, sides=[["c"], ["a", "b"]])
+        self.with_fault("clock_rate", 6, 9, nodes=["far"], ppm=30e6)
+        return self.with_fault("clock_rate", 6, 12, nodes=["a"], ppm=-1e6)
 
     def history(self) -> History:
         return History([*self.events, *self.named.values()])
@@ -237,6 +253,25 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     ),
     (liveness.only_the_heavy_are_slowed, Story().doctor("held back", end=100.15)),
     (liveness.only_the_heavy_are_slowed, Story().doctor("light", status=429)),
+    (trust_checks.revoked_edge_has_no_hits, Story().serve_first_copy("barred")),
+    (trust_checks.revoked_edge_has_no_hits, Story().doctor("enrolled again", start=319, end=319.1)),
+    (trust_checks.edge_keys_give_no_power, Story().doctor("misuse", taken=True)),
+    (trust_checks.revoking_costs_no_hit, Story().doctor("new key", cache_status="x; detail=unconfirmed")),
+    (trust_checks.revoking_takes_the_bound, Story().doctor("bar", end=311.1)),
+    (trust_checks.revoking_takes_the_bound, Story().doctor("bar", exit_status=1)),
+    # A revocation excuses no old page while it takes hold, not even at that edge.
+    (safety.receipt, Story().serve_first_copy("after receipt").with_fault("revoked", 5, 20, nodes=["far"])),
+    # Nor do two wrong clocks in one split, once the edge is back.
+    (safety.never_lost, Story().serve_first_copy("sweep").with_two_wrong_clocks()),
+    (safety.no_going_back, Story().serve_first_copy("newer copy").with_two_wrong_clocks()),
+    # Nor does a disk that is wiped in a split bring a token back.
+    (
+        table_checks.revocation,
+        Story()
+        .doctor("revoked", start=100, end=100.1, status=200)
+        .with_fault("partition", 75, 110, sides=[["a"], ["b", "c"]])
+        .with_fault("wipe", 76, 77, nodes=["b"]),
+    ),
 ]
 CHECKS = [
     each

@@ -1,8 +1,9 @@
 """The load. Most pages are purged only once, because a second purge would hide the loss of the first."""
 
 import asyncio
+import contextlib
 import itertools
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from clients import Clients
@@ -72,6 +73,13 @@ class Workload:
         self.storytellers += [
             self.clients.spawn(self.repeat(story, per_s * self.pace)) for story, per_s in stories
         ]
+
+    @contextlib.contextmanager
+    def also(self, story: Story, per_s: float) -> Iterator[None]:
+        """Adds a story for a while."""
+        teller = self.clients.spawn(self.repeat(story, per_s))
+        yield
+        teller.cancel()
 
     async def finish(self) -> None:
         for task in self.storytellers:
@@ -170,6 +178,14 @@ class Workload:
         self.unswept.append((purge.end, urls[0]))
         await self.clients.sleep_until(purge.end + 8)
         await self.read_everywhere(urls, "unchanged")
+
+    async def read_again_and_again(self) -> None:
+        """A cut-off edge fetches the new version before the purge arrives, and may then check it only once."""
+        urls, request = await self.warm_pages()
+        purge, _ = await self.change_and_purge(urls, request)
+        for after_s in range(8, 22, 2):
+            await self.clients.sleep_until(purge.end + after_s)
+            await self.read_everywhere(urls, "again", 40)
 
     async def leave_unread(self) -> None:
         """Only the sweep reads it: a read on an unconfirmed edge would replace the old copy, and hide a loss."""
