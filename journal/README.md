@@ -12,8 +12,9 @@ An entry's decision still stands unless the last column says otherwise.
 | [saving-and-epochs](saving-and-epochs.md) | Save on a majority, and give an epoch no agreed end. | |
 | [log-format](log-format.md) | Append plainly, and keep a checkpoint that shows what a disk has lost. | |
 | [full-disk](full-disk.md) | Put the discard mark in the checkpoint, so that a full log can make room. | |
-| [missing-intakes](missing-intakes.md) | Let any majority recover by founding an era, at the cost of every cache. | |
+| [missing-intakes](missing-intakes.md) | Let any majority recover by founding an era, at the cost of every cache. | Partly by [sound-disks](sound-disks.md) |
 | [claims-and-homes](claims-and-homes.md) | Decide when a second machine for an index may claim it, or help to found an era. | |
+| [sound-disks](sound-disks.md) | Let no empty or provably old disk found an era, since nothing stands in for a lost revocation. | |
 | [remembering-intakes](remembering-intakes.md) | Keep moved intakes' addresses on disk, where nothing safe rests on them. | |
 
 ## Leases, receipts and clocks

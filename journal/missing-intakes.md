@@ -1,5 +1,7 @@
 # Recovering while intakes are missing
 
+Partly replaced by [Only sound disks found an era](sound-disks.md).
+
 ## The problem
 
 A starting intake cannot tell that its disk is old, so it needed a majority of recovered peers, or all of them. If four of seven crashed and one stayed down,

@@ -24,7 +24,7 @@ fn the_rest_go_on_and_say_that_it_cost_a_refetch() {
     eventually("the page is a hit", || read() == ("old".into(), true));
 
     change("unpurged");
-    for (kind, city, for_ms) in [("kill", "washington", 600_000), ("wipe", "london", 2000)] {
+    for (kind, city, for_ms) in [("kill", "washington", 600_000), ("kill", "london", 2000)] {
         let fault = json!({"fault": kind, "where": city, "role": "intake", "for_ms": for_ms});
         testbed.fault(&fault.to_string()).unwrap();
     }

@@ -12,9 +12,9 @@ const FILE_NAME: &str = "checkpoint";
 /// system may lose the whole block that it was writing.
 const BLOCK_BYTES: usize = 4096;
 pub const FILE_BYTES: usize = 2 * BLOCK_BYTES;
-const SLOT_BYTES: usize = 512;
-/// Release 0.2.0 kept its second slot right after the first.
-const SLOT_OFFSETS: [usize; 3] = [0, SLOT_BYTES, BLOCK_BYTES];
+const SLOT_BYTES: usize = 1024;
+/// Release 0.2.0 had slots of half the size, and kept the second right after the first.
+const SLOT_OFFSETS: [usize; 3] = [0, SLOT_BYTES / 2, BLOCK_BYTES];
 
 /// The file holds nothing that a publisher wrote, so it needs no secret.
 const SALT: u64 = 0;
@@ -70,8 +70,12 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<Slot> {
     let mut records =
         record::decode(SALT, offset as u64, &file[offset..][..SLOT_BYTES]).map(|(_, record)| record);
     let Record::Checkpoint(serial, mut checkpoint) = records.next()? else { return None };
-    if let Some(Record::Era(era)) = records.next() {
-        checkpoint.era = era;
+    for record in records {
+        match record {
+            Record::Era(era) => checkpoint.era = era,
+            Record::Mileages(mileages) => checkpoint.mileages = *mileages,
+            _ => break,
+        }
     }
     Some(Slot { block: offset / BLOCK_BYTES, serial, checkpoint: *checkpoint })
 }
@@ -85,11 +89,12 @@ pub struct CheckpointFile {
 impl CheckpointFile {
     pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
         let mut encoder = Encoder::new(SALT, (self.next_block * BLOCK_BYTES) as u64);
-        let era = checkpoint.era;
+        let (era, mileages) = (checkpoint.era, checkpoint.mileages);
         encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
         encoder.push(&Record::Era(era));
+        encoder.push(&Record::Mileages(Box::new(mileages)));
         // This also wipes the slot of release 0.2.0, which must not stand in for newer ones that are lost.
-        encoder.bytes.resize(2 * SLOT_BYTES, 0);
+        encoder.bytes.resize(SLOT_BYTES, 0);
         encoder.write_to(&*self.file)?;
         self.file.sync()?;
         (self.next_block, self.next_serial) = (1 - self.next_block, self.next_serial.wrapping_add(1));

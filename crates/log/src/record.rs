@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{EraMarks, Frame, FrameRef, Marks, Positions};
+use larkspur_protocol::{EraMarks, Frame, FrameRef, Marks, Mileages, Positions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -38,6 +38,8 @@ pub enum Record<'a> {
     Era(EraMarks),
     /// Precedes each state, and says when its clocks were read, in milliseconds since 1970.
     MarksWritten(u64),
+    /// Only in the checkpoint file, after the era.
+    Mileages(Box<Mileages>),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.
@@ -69,9 +71,11 @@ pub struct Checkpoint {
     pub discarded: Positions,
     /// Release 0.2.0 kept a time here.
     pub retired: Option<u64>,
-    /// Stored in the next record. Earlier releases wrote none.
+    /// These are stored in the next records. Earlier releases wrote none.
     #[serde(skip)]
     pub era: EraMarks,
+    #[serde(skip)]
+    pub mileages: Mileages,
 }
 
 /// Records on their way to one place in a segment.

@@ -122,6 +122,7 @@ impl Recovered {
         }
         self.stored.once_held = checkpoint.once_held.clone();
         self.stored.marks.discarded.raise_to(&checkpoint.discarded);
+        self.stored.marks.mileages = checkpoint.mileages;
         self.raise_own_epoch(checkpoint.epoch, options);
         if checkpoint.era.era.number() >= self.stored.marks.era.era.number() {
             self.stored.marks.era = checkpoint.era;
@@ -182,7 +183,7 @@ impl Recovered {
                 Record::Torn => tail.holes.clear(),
                 Record::HasCheckpoint => self.expects_checkpoint = true,
                 Record::MarksWritten(written_ms) => self.next_marks_written_ms = Some(written_ms),
-                Record::Checkpoint(..) => {}
+                Record::Checkpoint(..) | Record::Mileages(_) => {}
                 Record::Frame(frame) => {
                     // Otherwise the log is of a larger network, and its next state says so.
                     if let Some(held) = self.stored.held.get_mut(usize::from(frame.stream)) {

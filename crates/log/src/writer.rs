@@ -374,6 +374,7 @@ impl Log {
             discarded,
             retired: None,
             era: self.state.marks.era,
+            mileages: self.state.marks.mileages,
         })
     }
 

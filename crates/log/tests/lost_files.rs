@@ -193,6 +193,20 @@ fn nor_does_the_loss_of_either_of_its_disk_blocks() {
 }
 
 #[test]
+fn the_mileages_last_as_long_as_the_checkpoint() {
+    let mut written = marks(1);
+    written.mileages.counts = [Position(u64::MAX); _];
+    let disk = MemoryDisk::default();
+    open(&disk, small())
+        .0
+        .commit(at(0), &Batch { frames: Vec::new(), marks: Some(written.clone()) })
+        .unwrap();
+    assert_eq!(open(&disk, small()).1.marks.mileages, written.mileages);
+    disk.remove(CHECKPOINT).unwrap();
+    assert_eq!(open(&disk, small()).1.marks.mileages, Default::default());
+}
+
+#[test]
 fn the_era_outlives_either_the_checkpoint_or_every_segment() {
     let era = EraMarks { era: Era::new(3, 77), has_strayed: true, homes: [Home::IN_DOUBT; _] };
     for loses_checkpoint in [true, false] {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::era::{Era, Home};
 use crate::frame::Frame;
 use crate::position::{MAX_INTAKES, PerIntake, Positions};
+use crate::replication::Mileages;
 use crate::span::{Span, SpanSet};
 
 /// The newest epoch that an intake is known to have claimed. It doubles as that intake's crash count.
@@ -43,9 +44,11 @@ pub struct Marks {
     pub clocks: PerIntake<ClockReading>,
     /// Frames up to here are past retention. They count as held, and a reader is told that they are gone.
     pub discarded: Positions,
-    /// Format 1 of the log has no place for these here, so they have a record of their own.
+    /// Format 1 of the log has no place for these here, so each has a record of its own.
     #[serde(skip)]
     pub era: EraMarks,
+    #[serde(skip)]
+    pub mileages: Mileages,
 }
 
 impl Marks {
@@ -55,6 +58,7 @@ impl Marks {
             clocks: (0..intakes).map(|_| ClockReading::default()).collect(),
             discarded: Positions::zero(intakes),
             era: EraMarks::default(),
+            mileages: Mileages::default(),
         }
     }
 }

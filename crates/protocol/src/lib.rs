@@ -58,6 +58,7 @@ pub use lease::Terms;
 #[cfg(feature = "liar")]
 pub use liar::Liar;
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
+pub use replication::Mileages;
 pub use span::{Span, SpanSet};
 pub use start::Bookmark;
 pub use status::{

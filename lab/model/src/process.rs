@@ -214,6 +214,7 @@ impl Process {
             from: self.machine,
             homes: std::array::from_fn(|seat| self.memory.marks.homes[seat]),
             standing: EraStanding {
+                is_outdated: false,
                 has_strayed: self.memory.marks.has_strayed,
                 is_receiver_founder: self.founders[to] == Some(self.memory.fences[to]),
             },

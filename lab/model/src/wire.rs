@@ -34,4 +34,5 @@ pub struct Report {
 pub struct EraStanding {
     pub has_strayed: bool,
     pub is_receiver_founder: bool,
+    pub is_outdated: bool,
 }

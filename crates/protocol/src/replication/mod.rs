@@ -7,6 +7,7 @@ mod backfill;
 mod claimer;
 mod era_timer;
 mod framer;
+mod mileage;
 mod pending;
 mod quorum;
 mod recovery_guard;
@@ -18,12 +19,13 @@ use std::time::Duration;
 
 use larkspur_types::{Purge, Time};
 
+pub use mileage::Mileages;
 pub(crate) use quorum::{Quorum, Recovery};
 
 use crate::catch_up::CatchUp;
 use crate::config::IntakeConfig;
 use crate::context::Context;
-use crate::disk::{Batch, Stored};
+use crate::disk::{Batch, Marks, Stored};
 use crate::era::Era;
 use crate::event::{Event, Events};
 use crate::frame::Frame;
@@ -50,6 +52,7 @@ pub(crate) struct Replication {
     index: u8,
     quorum: Quorum,
     claimer: Claimer,
+    mileages: Mileages,
     writer: Writer,
     reporter: Reporter,
     /// Present while this process holds a recovered epoch.
@@ -78,9 +81,14 @@ impl Replication {
     pub fn new(now: Time, own: IntakeConfig, incarnation: u64, stored: Stored, table: Registers) -> Self {
         let (marks, intakes) = ((stored.marks.fences.clone(), stored.era_marks()), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
+        let mut mileages = stored.marks.mileages;
+        mileages.check_table(own.index, table.committed.version);
+        let mut quorum = Quorum::new(own.index, incarnation, own.trust_disks, marks, (synced, table));
+        quorum.set_outdated(mileages.is_outdated(own.index));
         Self {
             index: own.index,
-            quorum: Quorum::new(own.index, incarnation, own.trust_disks, marks, (synced, table)),
+            quorum,
+            mileages,
             claimer: Claimer::new(intakes),
             guard: RecoveryGuard::new(now, own.index, &stored),
             era_timer: EraTimer::default(),
@@ -218,6 +226,7 @@ impl Replication {
         let may_open = phase == Phase::Recovering && self.guard.allows_opening(now, &self.quorum);
         let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
         if recovery.is_some() {
+            self.mileages.count_write(self.index, self.quorum.epoch());
             self.framer =
                 Some(Framer::open(now, (self.index, streams.get(self.index)), self.quorum.epoch(), cx));
         }
@@ -251,8 +260,18 @@ impl Replication {
     pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
         let clocks = streams.iter().map(|(_, stream)| stream.clock.estimate(now)).collect();
         let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
-        let batch =
-            self.writer.next_batch(now, (self.quorum.fences(), self.quorum.era_marks()), clocks, given_up)?;
+        let marks = Marks {
+            fences: self.quorum.fences().clone(),
+            clocks,
+            discarded: given_up.clone(),
+            era: self.quorum.era_marks(),
+            mileages: self.mileages,
+        };
+        let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);
+        let batch = self.writer.next_batch(now, marks, is_urgent)?;
+        if batch.marks.is_some() && self.is_recovered() {
+            self.mileages.count_write(self.index, self.quorum.epoch());
+        }
         for ((stream, &through), _) in
             (0..).zip(given_up.iter()).zip(discarded.iter()).filter(|((_, new), old)| new > old)
         {
@@ -275,6 +294,7 @@ impl Replication {
     }
 
     pub fn handle_table_synced(&mut self, registers: Registers) {
+        self.mileages.check_table(self.index, registers.committed.version);
         self.quorum.handle_table_synced(registers);
         self.reporter.hurry();
     }

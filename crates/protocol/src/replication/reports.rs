@@ -23,6 +23,13 @@ impl Replication {
         let sender =
             Sender { address: from, is_configured: config.intakes[usize::from(report.index)] == from };
         let is_newest = self.quorum.hear(now, report, sender);
+        if is_newest && report.recovered {
+            self.mileages.note(report.index, report.mileage);
+        }
+        if is_newest && !self.is_recovered() {
+            self.mileages.check(self.index, report.receivers_mileage);
+        }
+        self.quorum.set_outdated(self.mileages.is_outdated(self.index));
         if !is_newest && !self.quorum.holds_index(report) {
             self.reporter.notice_stranger(report.index, from);
         }
@@ -59,6 +66,8 @@ impl Replication {
                 echo,
                 has_majority: self.quorum.can_recover(now, index),
                 standing,
+                mileage: self.writer.mileages().of(self.index),
+                receivers_mileage: self.mileages.of(index),
                 homes: self.quorum.era_marks().homes.into_iter().take(streams.count()).collect(),
                 holder: theirs
                     .filter(|report| self.quorum.answers_within(now, report, INTAKE_UNHEARD_AFTER))

@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::disk::{Batch, ClockReading, EraMarks, Fence, Marks, Stored};
+use super::Mileages;
+use crate::disk::{Batch, EraMarks, Fence, Marks, Stored};
 use crate::frame::Frame;
 use crate::position::{PerIntake, Position, Positions};
 use crate::span::{Span, SpanSet};
@@ -26,6 +27,7 @@ pub(super) struct Writer {
     marks: Marks,
     marks_written: Time,
     synced: Vec<SpanSet>,
+    synced_mileages: Mileages,
 }
 
 impl Writer {
@@ -36,6 +38,7 @@ impl Writer {
             writing: None,
             spacing: Duration::ZERO,
             next_commit: now,
+            synced_mileages: stored.marks.mileages,
             marks: stored.marks,
             marks_written: now,
             synced: stored.held,
@@ -59,24 +62,18 @@ impl Writer {
         if self.writing.is_none() && !self.unwritten.is_empty() { self.next_commit } else { Time::NEVER }
     }
 
-    pub fn next_batch(
-        &mut self,
-        now: Time,
-        (fences, era): (&[Fence], EraMarks),
-        clocks: PerIntake<ClockReading>,
-        discarded: &Positions,
-    ) -> Option<Batch> {
+    /// The marks go with it if they `are_urgent`, hold a new vote or fence, or have not been written for a while.
+    pub fn next_batch(&mut self, now: Time, mut marks: Marks, are_urgent: bool) -> Option<Batch> {
         if self.writing.is_some() || now < self.next_commit {
             return None;
         }
-        let changed = (fences, era) != (&self.marks.fences[..], self.marks.era)
-            || !self.marks.discarded.covers(discarded);
-        let marks = (changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
-            (self.marks.fences, self.marks.clocks, self.marks_written) =
-                (fences.iter().copied().collect(), clocks, now);
-            self.marks.era = era;
-            self.marks.discarded.raise_to(discarded);
-            self.marks.discarded.iter_mut().for_each(|through| *through = era.era.floor().max(*through));
+        let changed = (&marks.fences, marks.era) != (&self.marks.fences, self.marks.era)
+            || !self.marks.discarded.covers(&marks.discarded);
+        let marks = (are_urgent || changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
+            let floor = marks.era.era.floor();
+            marks.discarded.raise_to(&self.marks.discarded);
+            marks.discarded.iter_mut().for_each(|through| *through = floor.max(*through));
+            (self.marks, self.marks_written) = (marks, now);
             self.marks.clone()
         });
         if marks.is_none() && self.unwritten.is_empty() {
@@ -93,11 +90,17 @@ impl Writer {
         for (stream, span) in self.writing.take().unwrap_or_default() {
             self.synced[usize::from(stream)].insert(span);
         }
+        self.synced_mileages = self.marks.mileages;
         self.marks.discarded.raise_to(discarded);
         for (synced, &through) in self.synced.iter_mut().zip(self.marks.discarded.iter()) {
             synced.insert(Span { after: Position(0), through });
         }
         ((self.marks.fences.clone(), self.marks.era), self.synced.iter().map(SpanSet::prefix).collect())
+    }
+
+    /// As synced.
+    pub fn mileages(&self) -> &Mileages {
+        &self.synced_mileages
     }
 
     pub fn discarded(&self) -> &Positions {
@@ -125,8 +128,7 @@ mod tests {
                 payload: [].into(),
             });
             let is_due = writer.due() <= now;
-            let batch =
-                writer.next_batch(now, (&marks.fences, marks.era), marks.clocks.clone(), &marks.discarded);
+            let batch = writer.next_batch(now, marks.clone(), false);
             assert_eq!(batch.is_some(), is_due);
             batch.map(|_| writer.handle_synced(&marks.discarded)).is_some()
         });

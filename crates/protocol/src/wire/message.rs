@@ -15,7 +15,7 @@ use super::vouch::StreamTime;
 use crate::bulk::{Fetch, Piece};
 use crate::disk::Fence;
 use crate::era::{Era, Home};
-use crate::position::{PerIntake, Positions, Progress};
+use crate::position::{PerIntake, Position, Positions, Progress};
 use crate::seats::Seat;
 use crate::signed_era::EraProofs;
 use crate::span::Span;
@@ -109,6 +109,9 @@ pub(crate) struct Report {
     /// Whether the sender is recovered, and in touch with a majority that is and has synced the receiver's claim.
     pub has_majority: bool,
     pub standing: EraStanding,
+    /// From the sender's [`Mileages`](crate::Mileages): its own as synced, and the receiver's.
+    pub mileage: Position,
+    pub receivers_mileage: Position,
     /// From the sender's [`EraMarks`](crate::EraMarks).
     pub homes: PerIntake<Home>,
     /// The address of the process that holds the receiver's index, if that is in touch.
@@ -137,6 +140,8 @@ pub(crate) struct EraStanding {
     pub has_strayed: bool,
     /// Whether the sender drew the era, and counted the receiver's present claim when it opened it.
     pub is_receiver_founder: bool,
+    /// Whether the sender's disk is empty, or known to be an old copy.
+    pub is_outdated: bool,
 }
 
 pub(crate) struct Message<'a> {

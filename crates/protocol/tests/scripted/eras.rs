@@ -18,8 +18,7 @@ fn lose<T>(net: &mut Net, unaware: &[NodeId], is_wiped: bool, act: impl FnOnce(&
     net.run(ms(100));
     net.heal();
     for (intake, disk) in disks.into_iter().enumerate() {
-        net[intake].host.disk = disk;
-        net.restart(intake);
+        restore_unnoticed(net, intake, disk);
     }
     result
 }
@@ -32,9 +31,15 @@ fn await_service(net: &mut Net, intakes: &[NodeId], edge: NodeId) {
     net.run_until(secs(15), |net| accepts(net) && net.is_serving(edge));
 }
 
-fn wipe(net: &mut Net, intake: NodeId) {
-    net[intake].host.disk = Disk::empty(net[intake].host.disk.marks.fences.len());
+/// Restarts an intake on a disk whose age no peer can show. Eras must keep purges safe even then.
+fn restore_unnoticed(net: &mut Net, intake: NodeId, mut disk: Disk) {
+    disk.marks.mileages.counts = net[intake].host.disk.marks.mileages.counts;
+    net[intake].host.disk = disk;
     net.restart(intake);
+}
+
+fn wipe(net: &mut Net, intake: NodeId) {
+    restore_unnoticed(net, intake, Disk::empty(net[intake].host.disk.marks.fences.len()));
 }
 
 #[test]
@@ -242,6 +247,30 @@ fn a_purge_that_only_the_missing_intake_holds_still_removes_its_copy() {
         assert!(!net.lacks(edge, purge));
         net.restart(4);
         net.settle();
+    }
+}
+
+#[test]
+fn a_disk_that_is_empty_or_known_to_be_old_makes_up_no_majority() {
+    let harms: [fn(&mut Disk, Disk); 3] =
+        [|disk, _| *disk = Disk::empty(3), |disk, backup| *disk = backup, |disk, _| disk.table.clear()];
+    for harm in harms {
+        let mut net = Net::new(3);
+        let backup = net[2].host.disk.clone();
+        net.run(secs(2));
+        net.crash(1);
+        net.acknowledged_change(0, b"a");
+        net.run(ms(100));
+        net.isolate(&[0]);
+        harm(&mut net[2].host.disk, backup);
+        // The second time, its disk is no longer empty.
+        for _ in 0..2 {
+            [1, 2].into_iter().for_each(|intake| net.restart(intake));
+            net.run_while(secs(25), |net| (1..3).all(|it| net.state(it) == IntakeState::AwaitingPeers));
+        }
+        net.heal();
+        net.settle();
+        net.run_until(secs(1), |net| net.all_have(1));
     }
 }
 

@@ -107,7 +107,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let rates = rates(nodes, faults);
     let mut waits: Vec<_> = (0..intakes).map(|intake| Wait::new(intake, &rates[intake], faults)).collect();
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
-    let mut is_stranger = vec![false; intakes];
+    let mut is_outdated = vec![false; intakes];
     let mut changes: BTreeSet<Micros> = faults
         .iter()
         .flat_map(|fault| {
@@ -155,16 +155,17 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         }
         let recovered: Vec<bool> =
             recovery.iter().map(|state| matches!(*state, Recovery::DoneAt(at) if at <= now)).collect();
-        // A replacement has another address than the configured one, and founds no era until it has once recovered.
+        // An intake whose disk may have lost a change to the table founds no era until it has once recovered.
         for intake in 0..intakes {
-            let replaces = |fault: &ScheduledFault| {
-                fault.action() == Some(NodeFault::Replace)
+            let harms = |fault: &ScheduledFault| {
+                use NodeFault::{Corrupt, Replace, Rollback, Wipe};
+                matches!(fault.action(), Some(Replace | Wipe | Rollback | Corrupt))
                     && fault.start_us == now
                     && fault.victims.contains(&intake)
             };
-            is_stranger[intake] = faults.iter().any(replaces) || is_stranger[intake] && !recovered[intake];
+            is_outdated[intake] = faults.iter().any(harms) || is_outdated[intake] && !recovered[intake];
         }
-        let is_at_home = |intake: usize| !is_stranger[intake];
+        let is_sound = |intake: usize| !is_outdated[intake];
         let has_majority = |side| count(side, &|intake| recovered[intake]) >= majority;
         for intake in (0..intakes).filter(|&intake| !recovered[intake]) {
             let side = sides[intake];
@@ -175,7 +176,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 _ if has_majority(side) || count(side, &|_| true) == intakes => {
                     Recovery::DoneAt(now + RECOVERY_US)
                 }
-                _ if !is_at_home(intake) || count(side, &is_at_home) < majority => Recovery::Waiting,
+                _ if !is_sound(intake) || count(side, &is_sound) < majority => Recovery::Waiting,
                 state @ Recovery::FoundingBy(_) => state,
                 _ => Recovery::FoundingBy(now + ERA_US),
             };

@@ -51,12 +51,14 @@ fn a_restarted_intake_counts_once_it_has_been_able_to_recover() {
 }
 
 #[test]
-fn a_bare_majority_has_half_a_minute_to_recover_unless_it_needs_a_new_replacement() {
+fn a_bare_majority_has_half_a_minute_to_recover_unless_it_needs_a_bad_disk() {
     let stop =
         |kind, city, for_s| format!("fault='{kind}', where='{city}-intake', at_ms=10000, for_ms={for_s}000");
     let away = stop("kill", "frankfurt", 60);
-    assert_eq!(absences(&[&away, &stop("wipe", "chicago", 1)], "washington-0"), [(10.0, 41.0)]);
-    assert_eq!(absences(&[&away, &stop("replace", "chicago", 1)], "washington-0"), [(10.0, 73.0)]);
+    assert_eq!(absences(&[&away, &stop("kill", "chicago", 1)], "washington-0"), [(10.0, 41.0)]);
+    for kind in ["wipe", "rollback", "replace"] {
+        assert_eq!(absences(&[&away, &stop(kind, "chicago", 1)], "washington-0"), [(10.0, 73.0)]);
+    }
     let earlier = "fault='replace', where='chicago-intake', at_ms=1000, for_ms=1000";
     assert_eq!(absences(&[earlier, &away, &stop("kill", "chicago", 1)], "washington-0"), [(10.0, 41.0)]);
 }

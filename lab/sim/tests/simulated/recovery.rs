@@ -140,26 +140,20 @@ fn damage_in_different_places_on_every_disk_loses_nothing() {
 }
 
 #[test]
-fn six_of_seven_go_on_without_the_last_copy_of_some_purges() {
+fn six_of_seven_wait_for_the_last_copy_of_some_purges() {
     let (voters, wiped) = (&OTHER_FOUR, &OTHER_FOUR[1..]);
     let trial = Trial::lasting(50).cut_off(2.0..5.5, voters);
     let run = trial.intakes("kill", 5.0..40.0, &voters[..1]).intakes("wipe", 5.0..6.0, wiped).run();
-    run.is_safe()
-        .refuses(9.0..24.0, &THREE)
-        .acknowledges(31.0..50.0, &THREE)
-        .acknowledges(46.0..50.0, &["all"]);
-    assert!(run.report.last_resorts >= 32, "{}", run.report);
+    run.is_safe().refuses(9.0..37.0, &THREE).acknowledges(46.0..50.0, &["all"]);
+    assert_eq!(run.report.last_resorts, 0, "{}", run.report);
 }
 
 #[test]
-fn four_of_seven_serve_again_with_three_of_their_disks_empty_or_old() {
-    for kind in ["wipe", "rollback"] {
-        let trial = Trial::lasting(75).lossy(0.0..75.0).cut_off(1.0..35.0, &["oc"]);
-        let trial = trial.intakes("kill", 5.0..70.0, &THREE).intakes(kind, 5.0..7.0, &OTHER_THREE);
-        let run = trial.run();
-        run.is_safe().passes(&["accepts", "not-hiding", "catch-up"]).acknowledges(32.0..70.0, &OTHER_FOUR);
-        assert_eq!(run.hits(40.0..75.0, &["all"]).report.last_resorts, 32);
-    }
+fn four_of_seven_serve_again_once_three_of_them_have_restarted() {
+    let trial = Trial::lasting(75).lossy(0.0..75.0).cut_off(1.0..35.0, &["oc"]);
+    let run = trial.intakes("kill", 5.0..70.0, &THREE).intakes("kill", 5.0..7.0, &OTHER_THREE).run();
+    run.is_safe().passes(&["accepts", "not-hiding", "catch-up"]).acknowledges(32.0..70.0, &OTHER_FOUR);
+    assert_eq!(run.hits(40.0..75.0, &["all"]).report.last_resorts, 32);
 }
 
 #[test]

@@ -26,6 +26,20 @@ fn a_revoked_token_works_at_no_intake_that_missed_it_or_has_an_old_disk() {
 }
 
 #[test]
+fn a_revocation_outlasts_a_bad_disk_while_its_other_holder_is_cut_off_with_every_edge() {
+    for kind in ["wipe", "rollback", "replace"] {
+        let intakes = ["washington", "oslo", "dakar"].map(String::from).into();
+        let trial = Trial::lasting(60).args(|args| (args.servers, args.intakes) = (Some(1), intakes));
+        let trial = trial.intakes("kill", 4.0..17.0, &["oslo"]).change("revoke_token", 6.0, "publisher = 0");
+        let trial = trial.cut_off(15.0..50.0, &["oslo", "dakar"]).intakes(kind, 16.0..17.0, &["dakar"]);
+        trial
+            .change("move_host", 40.0, "publisher = 1, from = 'oslo'")
+            .run()
+            .passes(&["table", "revocation"]);
+    }
+}
+
+#[test]
 fn changes_made_at_once_survive_a_power_cut_to_every_intake() {
     let revoke =
         |trial: Trial, city| trial.change("revoke_token", 2.0, &format!("publisher = 0, from = '{city}'"));

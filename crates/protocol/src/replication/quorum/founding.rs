@@ -11,6 +11,8 @@ use crate::wire::EraStanding;
 pub(super) struct Founding {
     marks: EraMarks,
     synced_homes: [Home; MAX_INTAKES],
+    /// Whether its disk is empty, or known to be an old copy.
+    pub is_outdated: bool,
     /// Whether this process drew the era's name, and has yet to open it.
     has_drawn: bool,
     /// The claims whose answers it counted when it did.
@@ -19,7 +21,7 @@ pub(super) struct Founding {
 
 impl Founding {
     pub fn new(marks: EraMarks) -> Self {
-        Self { marks, synced_homes: marks.homes, has_drawn: false, founders: [None; _] }
+        Self { marks, synced_homes: marks.homes, is_outdated: false, has_drawn: false, founders: [None; _] }
     }
 
     pub fn marks(&self) -> EraMarks {
@@ -85,6 +87,7 @@ impl Founding {
         EraStanding {
             has_strayed: self.marks.has_strayed,
             is_receiver_founder: self.founders[index] == Some(claim),
+            is_outdated: self.is_outdated,
         }
     }
 }

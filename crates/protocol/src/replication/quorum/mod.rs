@@ -193,8 +193,19 @@ impl Quorum {
             && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
     }
 
+    pub fn set_outdated(&mut self, is_outdated: bool) {
+        self.founding.is_outdated = is_outdated;
+    }
+
+    /// An era stands in for lost purges, but not for a lost change to the table. Only a majority of sound disks is
+    /// sure to hold every one.
     fn may_found_with(&self, index: usize) -> bool {
-        self.founding.may_found(self.own) && self.founding.may_found(index)
+        let is_sound =
+            self.peers[index].latest.as_ref().is_some_and(|(report, _)| !report.standing.is_outdated);
+        is_sound
+            && !self.founding.is_outdated
+            && self.founding.may_found(self.own)
+            && self.founding.may_found(index)
     }
 
     /// `name` is random, and not zero.

@@ -1,0 +1,55 @@
+//! Finds out that an intake's disk is empty or an old copy, as a garage finds out that an odometer was wound back.
+//!
+//! A recovered intake counts its writes, and its peers note the count. A disk that shows less than a peer has noted is
+//! *outdated*: its count falls to zero, like an empty one's, and stays there until the intake has recovered.
+
+use serde::{Deserialize, Serialize};
+
+use crate::position::{MAX_INTAKES, Position};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mileages {
+    /// For each intake: the epoch in which it was last heard recovered, and its writes in that epoch.
+    pub counts: [Position; MAX_INTAKES],
+    /// The version that the table's own store had synced. That file can be lost or damaged alone.
+    table: u64,
+}
+
+impl Mileages {
+    pub(super) fn of(&self, index: u8) -> Position {
+        self.counts[usize::from(index)]
+    }
+
+    pub(super) fn is_outdated(&self, own: u8) -> bool {
+        self.of(own) == Position(0)
+    }
+
+    /// Takes the count of a peer that is recovered.
+    pub(super) fn note(&mut self, peer: u8, count: Position) {
+        self.counts[usize::from(peer)] = count;
+    }
+
+    /// Takes what a peer has `noted` of this intake, which has yet to recover.
+    pub(super) fn check(&mut self, own: u8, noted: Position) {
+        if self.of(own) < noted {
+            self.note(own, Position(0));
+        }
+    }
+
+    /// Takes the version that the table's store holds.
+    pub(super) fn check_table(&mut self, own: u8, version: u64) {
+        if version < std::mem::replace(&mut self.table, version) {
+            self.note(own, Position(0));
+        }
+    }
+
+    /// An intake that is recovered in `epoch` has written these.
+    pub(super) fn count_write(&mut self, own: u8, epoch: u32) {
+        self.note(own, self.of(own).next().max(Position::new(epoch, 0)));
+    }
+
+    /// Whether the difference from what was `written` should not wait for the next periodic write.
+    pub(super) fn is_urgent(&self, written: &Self, own: u8) -> bool {
+        self.of(own).epoch() != written.of(own).epoch() || self.table != written.table
+    }
+}
