@@ -26,8 +26,8 @@ impl<L> DelayLine<L> {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.held.len()
+    pub fn last_deadline(&self) -> Time {
+        self.held.last_key_value().map_or(Time::NEVER, |(&(due, _), _)| due)
     }
 
     pub fn deadline(&self) -> Time {

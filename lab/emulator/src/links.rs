@@ -38,10 +38,9 @@ const LONGEST_BACKDATING_NS: u64 = 1_000_000;
 const TRAIN_TIME: Duration = Duration::from_micros(9);
 const SEGMENT_TIME: Duration = Duration::from_micros(1);
 
-/// A network card spaces a long run of datagrams without the processor. Waking for every few would charge a node for
-/// work that it does not do when deployed, so such a run may leave this much late, and together.
-const LONG_RUN: usize = 32;
-const LONG_RUN_WAIT: Duration = Duration::from_micros(500);
+/// A network card spaces a run of datagrams without the processor. Waking for every few would charge a node for work
+/// that it does not do when deployed, and break its trains up. So a run leaves with its last, up to this much late.
+const RUN_WAIT: Duration = Duration::from_micros(500);
 
 enum Stage {
     BeforeCityQueue,
@@ -204,8 +203,8 @@ impl Transport for EmulatedLinks {
 
     fn deadline(&self, is_resting: bool) -> Time {
         let patient = if is_resting { Time::NEVER } else { self.patient.deadline() };
-        let gathering = if self.outgoing.len() > LONG_RUN { LONG_RUN_WAIT } else { Duration::ZERO };
-        (self.outgoing.deadline() + gathering).min(self.prompt.deadline()).min(patient)
+        let run_ends = self.outgoing.last_deadline().min(self.outgoing.deadline() + RUN_WAIT);
+        run_ends.min(self.prompt.deadline()).min(patient)
     }
 
     fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch) {

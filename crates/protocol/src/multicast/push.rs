@@ -193,6 +193,7 @@ impl Push {
                     let audience = Audience {
                         addresses: &group.addresses,
                         has_beat: group.is_in_overlay,
+                        is_far: group.is_far,
                         copies,
                         repeats,
                     };

@@ -44,6 +44,8 @@ pub(super) struct Audience<'a> {
     pub addresses: &'a [SocketAddr],
     /// They are feeders or intakes, which hear so much that they read what can wait only on their beat.
     pub has_beat: bool,
+    /// They are in other cities, where bytes are too dear for padding.
+    pub is_far: bool,
     /// How many successive datagrams carry a small frame.
     pub copies: u8,
     /// How often the last frames before a lull go again.
@@ -132,6 +134,9 @@ impl SendQueue {
                 break;
             }
         }
+        if !to.is_far {
+            packer.form_train();
+        }
         let mut bytes = packer.finish();
         for OpenParity { parity, payloads, .. } in self.close_parities(now) {
             let message = outbox.encode_as(is_patient, &Body::Parity(parity), &payloads);
@@ -185,7 +190,7 @@ mod tests {
     /// patient datagrams it is sent.
     fn datagrams(frames: u64, frame_bytes: usize, feed: Feed, has_beat: bool) -> [usize; 2] {
         let addresses = [([127, 0, 0, 1], 1).into()];
-        let audience = Audience { addresses: &addresses, has_beat, copies: 3, repeats: 3 };
+        let audience = Audience { addresses: &addresses, has_beat, is_far: true, copies: 3, repeats: 3 };
         let (mut queue, mut outbox, mut sent) =
             (SendQueue::new(), Outbox::new(addresses[0]), Sent(Vec::new()));
         for ms in 0..2000 {

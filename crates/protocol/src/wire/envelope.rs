@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::datagram::PATIENT_MARK;
 use crate::era::Era;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const _: () = assert!(PATIENT_MARK == VERSION | 0x80);
 
 #[derive(Debug, PartialEq, Eq)]

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::frame::{Frame, FrameRef, LINK_BYTES, Payload, is_payload_length};
 use crate::position::{MAX_INTAKES, Position};
 
+/// No stream has this number. Where a frame would begin, it ends the message.
+pub(super) const PADDING: u8 = u8::MAX;
+
 /// A frame in a push or a repair. Most hold one purge, so whole positions, stamps and links would outweigh that.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Entry<'a> {
@@ -95,7 +98,7 @@ fn read_all<'a, Raw: Deserialize<'a>, Item>(
     mut check: impl FnMut(Raw) -> Option<Item>,
 ) -> impl Iterator<Item = Option<Item>> {
     std::iter::from_fn(move || {
-        if bytes.is_empty() {
+        if matches!(bytes, [] | [PADDING, ..]) {
             return None;
         }
         let decoded = postcard::take_from_bytes(bytes).ok().and_then(|(raw, rest)| Some((check(raw)?, rest)));

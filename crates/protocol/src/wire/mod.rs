@@ -12,6 +12,7 @@ mod intakes_only;
 mod lease;
 mod message;
 mod outbox;
+mod packer;
 mod parity;
 mod plan;
 mod subscription;
