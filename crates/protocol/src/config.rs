@@ -46,8 +46,6 @@ pub struct IntakeConfig {
 pub struct Tuning {
     /// Without the push, gossip alone delivers everything, more slowly.
     pub push: bool,
-    /// How many feeders a city has, and so how many parents each of its edges. A head's value shapes its city.
-    pub ways: u8,
     /// How many edges one edge feeds. Fewer spreads the sending, and adds hops.
     pub fan_out: u8,
     /// How many cities feed each stream to a city. A second hides the loss of a whole city.
@@ -81,7 +79,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             push: true,
-            ways: 2,
             fan_out: 10,
             parents: 2,
             wide_fan_out: 6,

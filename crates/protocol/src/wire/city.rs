@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use super::subscription::{MAX_WAYS, Spacing, Way};
+use super::subscription::{Spacing, WAYS, Way};
 use crate::config::City;
 use crate::position::PerIntake;
 
@@ -57,7 +57,7 @@ pub(crate) enum Placement {
 pub(crate) struct CityView {
     pub term: u32,
     /// One for each way. A feeder's are the feeders, itself among them.
-    pub parents: ArrayVec<SocketAddr, MAX_WAYS>,
+    pub parents: ArrayVec<SocketAddr, WAYS>,
     /// The way that the member itself serves, if it has children.
     pub way: Way,
     /// What to ask of the parents, for each stream.

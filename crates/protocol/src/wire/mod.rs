@@ -36,5 +36,5 @@ pub(crate) use message::{Body, EraStanding, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site};
-pub(crate) use subscription::{Feed, MAX_WAYS, Spacing, Subscription, Way};
+pub(crate) use subscription::{Feed, Spacing, Subscription, WAYS, Way};
 pub(crate) use vouch::{Claim, Claims, StreamTime, StreamVouch, Vouch};

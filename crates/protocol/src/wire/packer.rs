@@ -173,7 +173,8 @@ mod tests {
         let [first, second, third, last] = Vec::from_iter(sent.iter().map(Vec::len))[..] else { panic!() };
         assert!(first == second && second == third && last < first);
         let tails = sent.iter().map(|message| Message::decode(message, 1).unwrap().0.tail);
-        let mut read = Vec::from_iter(tails.flat_map(|tail| pushed_frames(tail, 1)).map(|it| it.unwrap().frame.owned()));
+        let mut read =
+            Vec::from_iter(tails.flat_map(|tail| pushed_frames(tail, 1)).map(|it| it.unwrap().frame.owned()));
         read.sort_by_key(|frame| frame.position);
         assert_eq!(read, frames);
     }

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::position::{PerIntake, Position};
 
-/// The most ways through a city that [`Tuning::ways`](crate::Tuning::ways) can ask for.
-pub(crate) const MAX_WAYS: usize = 3;
+/// How many feeders a city has, and so how many parents each edge. A third way overloaded real machines: see
+/// journal/two-ways.md.
+pub(crate) const WAYS: usize = 2;
 
 /// One of the parallel ways by which frames travel. Each carries every frame, unless there is no room for that.
 /// Then they take turns.
@@ -22,12 +23,12 @@ impl Way {
     pub const ONLY: Self = Self { index: 0, of: 1 };
 
     pub fn new(index: usize, of: usize) -> Self {
-        debug_assert!(index < of && of <= MAX_WAYS);
+        debug_assert!(index < of && of <= WAYS);
         Self { index: index as u8, of: of as u8 }
     }
 
     pub fn is_sound(self) -> bool {
-        self.index < self.of && usize::from(self.of) <= MAX_WAYS
+        self.index < self.of && usize::from(self.of) <= WAYS
     }
 
     /// Whether it is this way's turn to carry the frame.

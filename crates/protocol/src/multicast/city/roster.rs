@@ -1,7 +1,7 @@
 //! A head's list of its city's edges, which is also the city's tree.
 //!
 //! Each vertex of the tree is a *team* of one edge for each way, and every edge of a team feeds all the team's
-//! children. The first team is the feeders. With two ways and a fan-out of four, the places are:
+//! children. The first team is the feeders. With a fan-out of four, the places are:
 //!
 //! ```text
 //!            [0 1]
@@ -22,7 +22,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::config::Tuning;
 use crate::timing::{LAG_ALLOWANCE, MEMBER_SILENT_AFTER, TICK};
-use crate::wire::{LINE, MAX_WAYS, MemberReport, Way};
+use crate::wire::{LINE, MemberReport, WAYS, Way};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
 const MAX_MEMBERS: usize = 8192;
@@ -36,7 +36,6 @@ struct Entry {
 }
 
 pub(super) struct Roster {
-    ways: usize,
     fan_out: usize,
     /// The head stays on the way that it served before it took over, since other cities rely on that.
     heads_way: usize,
@@ -51,10 +50,8 @@ pub(super) struct Roster {
 
 impl Roster {
     pub fn new(head: SocketAddr, machine: u64, tuning: &Tuning, heads_way: u8) -> Self {
-        let ways = usize::from(tuning.ways).clamp(1, MAX_WAYS);
         let mut roster = Self {
-            ways,
-            fan_out: usize::from(tuning.fan_out).max(2).next_multiple_of(ways),
+            fan_out: usize::from(tuning.fan_out).max(2).next_multiple_of(WAYS),
             heads_way: heads_way.into(),
             entries: Vec::new(),
             tree_len: 0,
@@ -131,7 +128,7 @@ impl Roster {
             let guests = Vec::from_iter(self.on_machine(machine, self.tree_len..self.entries.len()));
             // Sending within a machine takes no room on its link, so a team has twice as many guests as children.
             let teams = guests.len().div_ceil(2 * self.fan_out);
-            if self.hosts(machine).count() >= teams * self.ways {
+            if self.hosts(machine).count() >= teams * WAYS {
                 return;
             }
             self.swap(guests[0], self.tree_len);
@@ -141,7 +138,7 @@ impl Roster {
 
     /// The feeders have enough to do.
     fn hosts(&self, machine: u64) -> impl Iterator<Item = usize> {
-        self.on_machine(machine, self.ways..self.tree_len)
+        self.on_machine(machine, WAYS..self.tree_len)
     }
 
     fn on_machine(&self, machine: u64, places: Range<usize>) -> impl Iterator<Item = usize> {
@@ -168,7 +165,7 @@ impl Roster {
     /// Whether the edge now at `candidate` is unfit, and whether at `place` it would share a machine with its team.
     fn flaws(&self, candidate: usize, place: usize) -> (bool, bool) {
         let machine = self.entries[candidate].report.machine;
-        let mut mates = self.team(place / self.ways).filter(|&mate| mate != place);
+        let mut mates = self.team(place / WAYS).filter(|&mate| mate != place);
         (!self.is_fit(candidate), mates.any(|mate| self.entries[mate].report.machine == machine))
     }
 
@@ -178,36 +175,34 @@ impl Roster {
 
     /// The places of those who feed nobody in the tree.
     fn leaves(&self) -> Range<usize> {
-        let teams = self.tree_len.saturating_sub(self.ways).div_ceil(self.fan_out).max(1);
+        let teams = self.tree_len.saturating_sub(WAYS).div_ceil(self.fan_out).max(1);
         self.team(teams - 1).end..self.tree_len
     }
 
     fn team(&self, number: usize) -> Range<usize> {
-        number * self.ways..self.tree_len.min((number + 1) * self.ways)
+        number * WAYS..self.tree_len.min((number + 1) * WAYS)
     }
 
     /// The feeder to hand over to, if the head is unfit and that one could do better.
     pub fn better_head(&self) -> Option<SocketAddr> {
-        let place = (HEAD + 1..self.tree_len.min(self.ways.max(2)))
-            .min_by_key(|&place| self.entries[place].report.lag_ms)?;
+        let place = self.team(0).nth(1)?;
         let deputy = &self.entries[place];
         // One that is nearly unfit too would be kept for a minute.
         let is_better = self.is_fit(place) && deputy.report.lag_ms <= self.entries[HEAD].report.lag_ms / 2;
-        (!self.is_fit(HEAD) && is_better && (deputy.report.is_connected || self.ways == 1))
-            .then_some(deputy.address)
+        (!self.is_fit(HEAD) && is_better && deputy.report.is_connected).then_some(deputy.address)
     }
 
     pub fn is_fed_by_relays(&self, place: usize) -> bool {
-        place >= self.tree_len.min(self.ways + self.fan_out)
+        place >= self.tree_len.min(WAYS + self.fan_out)
     }
 
     /// In the order of their ways.
-    pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, MAX_WAYS> {
+    pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
         if let Some(hosts) = self.hosts_of(place) {
             return hosts;
         }
         let team =
-            self.team(if place < self.tree_len { place.saturating_sub(self.ways) / self.fan_out } else { 0 });
+            self.team(if place < self.tree_len { place.saturating_sub(WAYS) / self.fan_out } else { 0 });
         let mut parents = ArrayVec::from_iter(self.entries[team].iter().map(|entry| entry.address));
         let turn = self.heads_way % parents.len();
         parents.rotate_right(turn);
@@ -215,13 +210,13 @@ impl Roster {
     }
 
     /// It goes by addresses, so that changes of place in the tree move no guest.
-    fn hosts_of(&self, place: usize) -> Option<ArrayVec<SocketAddr, MAX_WAYS>> {
+    fn hosts_of(&self, place: usize) -> Option<ArrayVec<SocketAddr, WAYS>> {
         let guest = self.entries.get(place).filter(|_| place >= self.tree_len)?;
         let mut hosts =
             Vec::from_iter(self.hosts(guest.report.machine).map(|host| self.entries[host].address));
         hosts.sort_unstable();
-        let team = FxBuildHasher.hash_one(guest.address).checked_rem((hosts.len() / self.ways) as u64)?;
-        Some(hosts.chunks(self.ways).nth(team as usize)?.iter().copied().collect())
+        let team = FxBuildHasher.hash_one(guest.address).checked_rem((hosts.len() / WAYS) as u64)?;
+        Some(hosts.chunks(WAYS).nth(team as usize)?.iter().copied().collect())
     }
 
     pub fn way(&self, place: usize) -> Way {

@@ -8,7 +8,7 @@ use larkspur_types::Time;
 use super::builder::{Builder, FanOut};
 use super::tree::{Graph, ROOT, Tree};
 use crate::timing::{AIM, PEER_STALE_AFTER, PLAN_INTERVAL};
-use crate::wire::{Advice, Links, MAX_WAYS, Profile, Site};
+use crate::wire::{Advice, Links, Profile, Site, WAYS};
 
 /// Further sites get no advice, and choose by speed alone.
 const MAX_SITES: usize = 1024;
@@ -32,7 +32,7 @@ pub(super) struct Planner {
     graph: Graph,
     indexes: BTreeMap<Site, usize>,
     /// For each site, and each way through it.
-    heard: Vec<[Option<Word>; MAX_WAYS]>,
+    heard: Vec<[Option<Word>; WAYS]>,
     builder: Option<Builder>,
     tree: Tree,
     /// What the tree was built for.
@@ -52,7 +52,7 @@ impl Planner {
         if self.graph.len() < MAX_SITES && !self.indexes.contains_key(&site) {
             self.indexes.insert(site, self.graph.len());
             self.graph.add(site);
-            self.heard.push([None; MAX_WAYS]);
+            self.heard.push([None; WAYS]);
         }
         self.indexes.get(&site).copied()
     }
