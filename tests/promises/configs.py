@@ -7,8 +7,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-SHIPPED_VCL = Path(__file__).resolve().parents[2] / "modules" / "varnish"
-
 
 def address(node: dict[str, Any], port: str = "http") -> str:
     return node[port].removeprefix("http://")
@@ -68,7 +66,7 @@ class Site:
 
     def varnish(self) -> list[str | Path]:
         vcl = f"""vcl 4.1;
-include "{SHIPPED_VCL}/larkspur.vcl";
+include "{self.modules}/larkspur.vcl";
 backend origin {{ .host = "{self.origin}"; }}
 sub vcl_init {{ larkspur.use_gate("{self.run}/gate"); }}
 """

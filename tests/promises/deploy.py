@@ -24,7 +24,7 @@ def describe(place: str, role: str, kind: str, udp: int, http: int) -> Node:
     city, continent, machine = place.split("=")
     ip = socket.gethostbyname(machine)
     return {
-        "name": f"{city}-{kind}",
+        "name": f"{city}-intake" if role == "intake" else f"{city}-{machine}-{kind}",
         "role": role,
         "city": city,
         "continent": continent,
@@ -39,15 +39,14 @@ def describe(place: str, role: str, kind: str, udp: int, http: int) -> Node:
 
 def fleet(args: argparse.Namespace) -> list[Node]:
     def edges(place: str) -> list[Node]:
-        nodes = [describe(place, "edge", kind, 7410 + 10 * i, 8080 + i) for i, kind in enumerate(CACHES)]
-        return [node | {"cache": None} for node in nodes] if args.released else nodes
+        return [describe(place, "edge", kind, 7410 + 10 * i, 8080 + i) for i, kind in enumerate(CACHES)]
 
     nodes = [describe(place, "intake", "intake", 7400, 7402) for place in args.intake]
     shields = edges(args.shield) if args.shield else []
     for turn, place in enumerate(args.children):
         for index, child in enumerate(edges(place)):
             # Three machines of children pair each kind of cache with each kind of shield.
-            child["shields"] = [] if args.released else [shields[(turn + index) % len(shields)]["name"]]
+            child["shields"] = [shields[(turn + index) % len(shields)]["name"]]
             nodes.append(child)
     return nodes + shields + [node for place in args.edges for node in edges(place)]
 
@@ -74,16 +73,23 @@ def start(args: argparse.Namespace, node: Node, nodes: list[Node]) -> None:
     site = configs.Site(node, nodes, args.origin, args.run / name, args.data / name, args.binary.parent)
     for folder in (site.run, site.data):
         folder.mkdir(parents=True, exist_ok=True)
-    if node["role"] == "intake" or args.released == "running":
+    if node["role"] == "intake":
         site.write_publishers(publishers(args.secrets))
-    else:
-        (site.run / "publishers.jsonl").unlink(missing_ok=True)
     role = "agent" if node["cache"] else node["role"]
     secrets = args.secrets
-    if role != "intake" and args.released != "running":
+    if role != "intake" and not args.released:
         secrets = site.run / "secrets.toml"
         secrets.unlink(missing_ok=True)
-        enrol = [args.binary, "node", "enrol", name, "--secrets", args.secrets, "--out", secrets]
+        enrol = [
+            args.binary,
+            "node",
+            "enrol",
+            name + args.suffix,
+            "--secrets",
+            args.secrets,
+            "--out",
+            secrets,
+        ]
         subprocess.run(enrol, check=True, stdout=subprocess.DEVNULL)
     launch(args, name, args.binary, role, "--config", site.larkspur(role, secrets))
     if node["cache"] and not args.agents:
@@ -111,14 +117,13 @@ def main() -> None:
     places.add_argument("--shield")
     parser.add_argument("--origin", required=True, metavar="HOST:PORT", help="where drive.py will listen")
     parser.add_argument("--secrets", type=Path, required=True, help="from larkspur init")
-    parser.add_argument(
-        "--released",
-        choices=["running", "upgraded"],
-        help="the fleet began as 0.1.0, so it has only built-in edges and no shields",
-    )
     here = parser.add_argument_group("this machine, with absolute paths")
     here.add_argument("--machine", metavar="HOST", required=True)
-    here.add_argument("--binary", type=Path, required=True, help="with the caches' modules beside it")
+    here.add_argument(
+        "--binary", type=Path, required=True, help="with the caches' modules and larkspur.vcl beside it"
+    )
+    here.add_argument("--released", action="store_true", help="it is 0.2.0, whose edges share the secrets")
+    here.add_argument("--suffix", default="", help="for the names under which edges are enrolled")
     here.add_argument("--data", type=Path, required=True, help="for logs of purges, checkpoints and copies")
     here.add_argument("--run", type=Path, required=True, help="on tmpfs, for configs and gates")
     here.add_argument("--logs", type=Path, required=True)
