@@ -35,6 +35,7 @@ QUICK = {
     ],
     "segments": ["segments_lost_on_three", "segments_lost_everywhere", "mixed", "bare_majority"],
     "trust": ["revoked_under_load", "revoked_in_split", "misused_edge_keys", "wrong_clocks_on_both_sides"],
+    "wipes": ["wiped_in_split", "bare_majority_on_bad_disks"],
 }
 FULL = QUICK | {
     "links": [
@@ -49,8 +50,7 @@ FULL = QUICK | {
         "edges_bounce",
         "heads_leave",
     ],
-    "long": ["long_split", "filling_catch_up", "bare_majority_on_bad_disks", "lose_every_disk"],
-    "wipe": ["wiped_in_split"],
+    "long": ["long_split", "filling_catch_up", "lose_every_disk"],
 }
 # It loses the table too, so it comes last, in a lane that leaves the table alone.
 LAST = "lose_every_disk"

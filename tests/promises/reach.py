@@ -10,7 +10,7 @@ from record import Fault, Run
 
 RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss", "era")
 # They leave a node running, but perhaps unable to keep up.
-HINDRANCES = ("pause", "full_disk", "thin_link", "revoked")
+HINDRANCES = ("pause", "full_disk", "thin_link", "revoked", "empty_disk")
 # The time that docs/lab.md gives a process to start, and an intake to recover.
 RESTART_S = 3
 # With that, a bare majority has 30 s to found an era, and edges have 30 more to catch up.
@@ -71,7 +71,11 @@ class Reach:
 
     def surely_cut_off(self, faults: list[Fault]) -> set[str]:
         # A node that is asked to leave goes on working for a while.
-        stopped = [fault for fault in faults if fault.kind in {*RESTARTS, "pause", "revoked"} - {"leave"}]
+        stopped = [
+            fault
+            for fault in faults
+            if fault.kind in {*RESTARTS, "pause", "revoked", "empty_disk"} - {"leave"}
+        ]
         absent = {node for fault in stopped for node in fault.nodes}
         return set(self.city_of) - self.with_majority(absent, self.cuts(faults))
 

@@ -4,7 +4,7 @@ import asyncio
 import json
 import signal
 
-from phases import Phases
+from phases import PAST_AN_ERA_S, Phases
 from reach import ERA_S, RESTART_S
 from record import Fault, Search
 from workload import BULK, MAIN
@@ -14,15 +14,13 @@ CHECKPOINTED_S = 10
 
 
 class RestartPhases(Phases):
-    async def bare_majority(self, *disks: str) -> None:
+    async def bare_majority(self) -> None:
         """Every intake stops, and only four return. The other three come back once the era has been judged."""
         intakes = self.some_intakes(len(self.clients.intakes))
         four, away = intakes[:4], intakes[4:]
         async with self.faults.signalled(signal.SIGKILL, away):
-            earliest, kinds = self.workload.now(), disks or ["kill"] * 4
-            await asyncio.gather(
-                *(self.faults.on_intakes(kind, [name], 0.5) for kind, name in zip(kinds, four, strict=True))
-            )
+            earliest = self.workload.now()
+            await self.faults.on_intakes("kill", four, 0.5)
             back = self.workload.now()
             while set(await self.clients.unready()) - set(away) and self.workload.now() < back + 61:
                 await asyncio.sleep(0.2)
@@ -33,7 +31,20 @@ class RestartPhases(Phases):
         await self.faults.on_intakes("kill", away, 0.1)
 
     async def bare_majority_on_bad_disks(self) -> None:
-        await self.bare_majority(*self.random.choices(["wipe", "rollback", "corrupt"], k=4))
+        """One of the four is empty, so they must wait for the other three. No copy is lost then."""
+        intakes = self.some_intakes(len(self.clients.intakes))
+        four, away = intakes[:4], intakes[4:]
+        kinds = ["wipe", *self.random.choices(["wipe", "rollback", "corrupt"], k=2), "kill"]
+        async with self.faults.signalled(signal.SIGKILL, away):
+            await asyncio.gather(
+                *(self.faults.on_intakes(kind, [name], 0.5) for kind, name in zip(kinds, four, strict=True))
+            )
+            start = self.workload.now()
+            await asyncio.sleep(PAST_AN_ERA_S)
+        end = self.workload.now()
+        await self.faults.on_intakes("kill", away, 0.1)
+        latest = self.workload.now() + RESTART_S
+        self.clients.recorder.add(Fault("empty_disk", start, start, end, latest, four[:1]))
 
     async def heads_leave(self) -> None:
         """Receipts are asked for while heads stop gracefully. First the leases of earlier faults run out."""

@@ -259,6 +259,8 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (trust_checks.revoking_costs_no_hit, Story().doctor("new key", cache_status="x; detail=unconfirmed")),
     (trust_checks.revoking_takes_the_bound, Story().doctor("bar", end=311.1)),
     (trust_checks.revoking_takes_the_bound, Story().doctor("bar", exit_status=1)),
+    # An empty disk does not make a majority.
+    (safety.cut_off_intake_refuses, Story().with_fault("empty_disk", 41, 50, nodes=["b"])),
     # A revocation excuses no old page while it takes hold, not even at that edge.
     (safety.receipt, Story().serve_first_copy("after receipt").with_fault("revoked", 5, 20, nodes=["far"])),
     # Nor do two wrong clocks in one split, once the edge is back.

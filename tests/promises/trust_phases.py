@@ -10,14 +10,12 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from clock_phases import ClockPhases
-from phases import CONTINENTS_WITHOUT_INTAKES
+from phases import CONTINENTS_WITHOUT_INTAKES, PAST_AN_ERA_S
 from record import Fault, Misuse
 from workload import BULK, MAIN
 
 # The manual's time for a node to take up a changed file, twice over.
 RELOAD_S = 2
-# Longer than any majority waits for the missing intakes.
-PAST_AN_ERA_S = 30
 
 
 class TrustPhases(ClockPhases):
@@ -143,15 +141,11 @@ class TrustPhases(ClockPhases):
                 await self.table.revoke(token, intake=wiped)
                 split = self.clients.spawn(self.split(cities, ["rest"], seconds=PAST_AN_ERA_S))
                 await asyncio.sleep(1)
-            began = self.workload.now()
             await asyncio.gather(
                 self.faults.on_intakes("wipe", [wiped], 0.5), self.faults.on_intakes("kill", behind, 0.5)
             )
             while not split.done():
                 await asyncio.gather(self.table.try_token(token), asyncio.sleep(1))
         await self.faults.restart_edges(cities, 0.3)
-        # The four may have gone on in a new era, at which every edge empties its cache.
-        emptied = Fault("lost_frames", began, began, began, self.workload.now(), self.clients.edges)
-        self.clients.recorder.add(emptied)
         await self.clients.settle()
         await self.table.try_token(token)
