@@ -331,17 +331,21 @@ class Nginx(AgentRestarts):
         self.assertEqual([self.hits(paths, host) for host in HOSTS], [len(paths), 0, 0])
 
     def test_a_network_that_has_begun_again_is_not_taken_for_the_old_one(self) -> None:
-        changed = self.pages("changed")
-        for number in range(20):
-            self.purge([str(number)])
-        time.sleep(0.2)
-        self.shut_down()
-        self.stop("intake", signal.SIGKILL)
-        shutil.rmtree(self.folder / "data")
-        self.start_intake()
-        self.change(changed)
-        self.boot()
-        self.assertEqual(self.stale(changed), [])
+        # Each purge takes a position, so the new network falls short of the bookmark, and then passes it.
+        for later_purges in 0, 40:
+            changed = self.pages(f"changed-{later_purges}")
+            for number in range(20):
+                self.purge([str(number)])
+            time.sleep(0.2)
+            self.shut_down()
+            self.stop("intake", signal.SIGKILL)
+            shutil.rmtree(self.folder / "data")
+            self.start_intake()
+            self.change(changed)
+            for number in range(later_purges):
+                self.purge([str(number)])
+            self.boot()
+            self.assertEqual(self.stale(changed), [])
 
 
 class NginxPastRetention(Site):

@@ -41,6 +41,7 @@ mod table;
 mod timing;
 mod trailer;
 mod wire;
+mod witness;
 
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
 pub use datagram::{MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_patient};

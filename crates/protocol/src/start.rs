@@ -5,15 +5,16 @@
 //! A peer may lie, so it must name the frames by their links, which show later whether they existed.
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
-//! hear that the network has come as far as its landmark. Intakes that have all lost their logs would use those
-//! positions again.
+//! hear that the network has come as far as its landmark. [`crate::witness`] then tells whether it is the same network.
 
 use larkspur_types::Time;
 
 use crate::era::Era;
 use crate::position::{MAX_INTAKES, Position, Positions};
+use crate::streams::Streams;
 use crate::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
 use crate::trailer::Tip;
+use crate::witness::Witness;
 
 /// How far a cache has applied every purge.
 #[derive(Clone, Debug)]
@@ -23,45 +24,72 @@ pub struct Bookmark {
     pub positions: Positions,
     /// The part of that which the intakes have had time to share. Later frames may have died with a cut-off intake.
     pub landmark: Positions,
+    /// Names a frame of the landmark.
+    pub witness: Option<Witness>,
 }
 
 impl Bookmark {
-    /// Between two emptyings of the cache, any mix of words from its bookmarks is a true bookmark.
+    /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
     pub fn words(&self) -> impl Iterator<Item = u64> {
         let positions = self.positions.iter().chain(self.landmark.iter());
-        [self.era.0].into_iter().chain(positions.map(|position| position.0))
+        let witness = self.witness.map_or(0, |witness| witness.0);
+        [self.era.0].into_iter().chain(positions.map(|position| position.0)).chain([witness])
     }
 
     pub fn from_words(words: &[u64]) -> Option<Self> {
-        let (&era, rest) = words.split_first().filter(|(_, rest)| rest.len() <= 2 * MAX_INTAKES)?;
+        let (&era, rest) = words.split_first().filter(|(_, rest)| rest.len() / 2 <= MAX_INTAKES)?;
+        // Release 0.2.0 wrote no witness.
+        let (rest, witness) = rest.split_at(rest.len() / 2 * 2);
+        let witness = witness.iter().find(|&&word| word != 0).copied().map(Witness);
         let halves = <[_; 2]>::from(rest.split_at(rest.len() / 2));
         let [positions, landmark] = halves.map(|half| half.iter().copied().map(Position).collect());
-        Some(Self { era: Era(era), positions, landmark })
+        Some(Self { era: Era(era), positions, landmark, witness })
     }
 }
 
-/// Finds the positions that an edge held before its newest confirmation began.
+/// What an edge held at one moment.
+#[derive(Clone)]
+pub(crate) struct Held {
+    pub positions: Positions,
+    pub witness: Option<Witness>,
+}
+
+impl Held {
+    pub fn of(streams: &Streams) -> Self {
+        Self { positions: streams.prefixes(), witness: Witness::of(streams) }
+    }
+}
+
+/// Finds what an edge held before its newest confirmation began.
 #[derive(Default)]
 pub(crate) struct Landmark {
-    pub passed: Option<Positions>,
-    next: Option<(Time, Positions)>,
+    pub passed: Option<Held>,
+    next: Option<(Time, Held)>,
+    was_confirmed: bool,
 }
 
 impl Landmark {
     pub fn of(bookmark: Option<&Bookmark>) -> Self {
-        Self { passed: bookmark.map(|bookmark| bookmark.landmark.clone()), next: None }
+        let passed = bookmark.map(|it| Held { positions: it.landmark.clone(), witness: it.witness });
+        Self { passed, next: None, was_confirmed: bookmark.is_some() }
     }
 
     /// Whether the cache has ever been confirmed, under this process or an earlier one.
     pub fn exists(&self) -> bool {
-        self.passed.is_some() || self.next.is_some()
+        self.was_confirmed
     }
 
-    pub fn confirm(&mut self, now: Time, as_of: Time, held: impl FnOnce() -> Positions) {
-        if let Some((_, positions)) = self.next.take_if(|(noted, _)| *noted < as_of) {
-            self.passed = Some(positions);
+    /// The edge is about to skip frames, which it could not read again.
+    pub fn forget(&mut self) {
+        (self.passed, self.next) = (None, None);
+    }
+
+    pub fn confirm(&mut self, now: Time, as_of: Time, streams: &Streams) {
+        self.was_confirmed = true;
+        if let Some((_, held)) = self.next.take_if(|(noted, _)| *noted < as_of) {
+            self.passed = Some(held);
         }
-        self.next.get_or_insert_with(|| (now, held()));
+        self.next.get_or_insert_with(|| (now, Held::of(streams)));
     }
 }
 

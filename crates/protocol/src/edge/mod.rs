@@ -27,6 +27,7 @@ use crate::status::{Counters, NodeStatus};
 use crate::table::{Parcel, TableContent, TablePiece};
 use crate::timing::{LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
 use crate::wire::{Answer, Ask, Body, Digest, Message};
+use crate::witness::Trial;
 use remarks::Remarks;
 
 pub struct Edge {
@@ -39,6 +40,7 @@ pub struct Edge {
     started: Option<Time>,
     start: Start,
     landmark: Landmark,
+    trial: Option<Trial>,
     /// The era that had opened when the cache was last emptied. In any other, it waits for a grant to start from.
     emptied_in: Era,
     next_tick: Time,
@@ -64,6 +66,7 @@ impl Edge {
             started: None,
             emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
             landmark: Landmark::of(bookmark.as_ref()),
+            trial: bookmark.as_ref().and_then(Trial::of),
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             next_poll: Time::NEVER,
@@ -128,9 +131,7 @@ impl Edge {
         if is_on_own_way {
             self.node.multicast.hurry(now);
         }
-        for arrival in self.node.take_arrivals() {
-            host.apply(arrival.frame.borrowed(), arrival.dates);
-        }
+        self.apply_arrivals(now, host);
         self.adopt_confirmation(now, host);
     }
 
@@ -205,7 +206,7 @@ impl Edge {
     fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
         if let Some(as_of) = self.node.adopt_confirmation() {
             self.start = Start::Settled;
-            self.landmark.confirm(now, as_of, || self.node.streams.prefixes());
+            self.landmark.confirm(now, as_of, &self.node.streams);
             host.confirm(as_of);
         }
     }

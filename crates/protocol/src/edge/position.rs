@@ -7,8 +7,9 @@ use crate::event::Event;
 use crate::host::{EdgeHost, Skip};
 use crate::position::Positions;
 use crate::span::SpanSet;
-use crate::start::{Bookmark, Landmark, Resumption, Start};
-use crate::wire::{Digest, OverlayRole, Profile};
+use crate::start::{Bookmark, Held, Landmark, Resumption, Start};
+use crate::wire::{Digest, OverlayRole, Profile, Vouch};
+use crate::witness::Finding;
 
 impl Edge {
     pub(super) fn review_bookmark(
@@ -19,12 +20,43 @@ impl Edge {
         host: &mut impl EdgeHost,
     ) {
         match self.start.review_bookmark(now, held, is_goal) {
-            Some(Resumption::From(bookmark)) => {
+            Some(Resumption::From(mut bookmark)) => {
+                if let Some(trial) = &self.trial {
+                    trial.hold_back(&mut bookmark);
+                }
                 self.node.streams.skip_to(&bookmark);
                 self.started = Some(now);
             }
             Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),
             None => {}
+        }
+    }
+
+    /// Applies the frames that have come, but for those that the cache has from an earlier process.
+    pub(super) fn apply_arrivals(&mut self, now: Time, host: &mut impl EdgeHost) {
+        for arrival in self.node.take_arrivals() {
+            let frame = arrival.frame.borrowed();
+            if self.trial.as_mut().is_none_or(|trial| trial.hear_frame(frame)) {
+                host.apply(frame, arrival.dates);
+            }
+        }
+        self.drop_refuted_bookmark(now, host);
+    }
+
+    /// Returns whether a lease that comes with this vouch must be passed over.
+    pub(super) fn try_bookmark(&mut self, now: Time, vouch: &Vouch, host: &mut impl EdgeHost) -> bool {
+        let is_in_doubt = self.trial.as_mut().is_some_and(|trial| trial.hear_vouch(now, vouch));
+        self.drop_refuted_bookmark(now, host);
+        is_in_doubt
+    }
+
+    /// Whatever the edge has skipped so far was sealed before this. A new era empties the cache anyway.
+    fn drop_refuted_bookmark(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if self.trial.as_ref().is_some_and(|trial| trial.finding == Finding::Refuted) && !self.awaits_era() {
+            self.take_last_resort(now, Skip::UnknownBookmark, host);
+            if self.start.is_resuming() {
+                self.start = Start::Unheard { since: now };
+            }
         }
     }
 
@@ -59,7 +91,7 @@ impl Edge {
 
     fn start_afresh(&mut self, now: Time, positions: &Positions, next: Start, host: &mut impl EdgeHost) {
         host.invalidate_all(Skip::FreshStart);
-        self.landmark = Landmark::default();
+        (self.landmark, self.trial) = (Landmark::default(), None);
         let floor = self.node.era().floor();
         if positions.iter().any(|&position| position > floor) {
             self.emptied_in = self.node.era();
@@ -111,6 +143,8 @@ impl Edge {
 
     pub(super) fn take_last_resort(&mut self, now: Time, cause: Skip, host: &mut impl EdgeHost) {
         host.invalidate_all(cause);
+        self.trial = None;
+        self.landmark.forget();
         self.node.cx.counters.last_resorts += 1;
         self.node.cx.events.emit(now, Event::LastResort { cause });
     }
@@ -127,8 +161,9 @@ impl Edge {
         let is_known = matches!(self.start, Start::Settled) && !self.awaits_era();
         is_known.then(|| {
             let positions = self.node.streams.prefixes();
-            let landmark = self.landmark.passed.as_ref().unwrap_or(&positions).clone();
-            Bookmark { era: self.emptied_in, positions, landmark }
+            let Held { positions: landmark, witness } =
+                self.landmark.passed.clone().unwrap_or_else(|| Held::of(&self.node.streams));
+            Bookmark { era: self.emptied_in, positions, landmark, witness }
         })
     }
 }

@@ -102,6 +102,26 @@ fn a_bookmark_that_the_network_has_never_reached_is_dropped() {
 }
 
 #[test]
+fn so_is_one_whose_positions_the_network_has_used_for_other_frames() {
+    for (before, after, is_restarted) in [(5, 5, false), (5, 50, false), (50, 200, false), (50, 10, true)] {
+        let mut other = Net::new(3);
+        let [edge] = other.add_city("north");
+        other.run_with_purges(ms(20 * before), 1, ms(20));
+        other.run(secs(1));
+        let mut net = Net::new(3);
+        net.add_city::<1>("north");
+        net.run_with_purges(ms(10 * after), 1, ms(10));
+        if is_restarted {
+            net.restart(1);
+            net.settle();
+        }
+        net.resume(edge, other[edge].edge().unwrap().bookmark());
+        net.run_until(secs(8), |net| net.is_serving(edge));
+        assert_eq!(net[edge].host.last_resorts(), [Skip::UnknownBookmark], "{before}, {after}");
+    }
+}
+
+#[test]
 fn a_bookmark_is_kept_although_its_last_frames_died_with_a_cut_off_intake() {
     let mut net = Net::new(3);
     let [edge] = net.add_city("north");

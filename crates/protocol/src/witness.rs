@@ -1,0 +1,102 @@
+//! Whether a bookmark is of this network's history at all.
+//!
+//! Intakes that have all lost their logs use the same positions again, so coming as far as a bookmark proves nothing.
+//! A frame's link does. A bookmark therefore names one frame of its landmark, and the edge reads that stream again
+//! from there, until an intake or the next frame shows which frame this network has in that place.
+
+use larkspur_types::Time;
+
+use crate::frame::FrameRef;
+use crate::position::{Position, Positions};
+use crate::start::Bookmark;
+use crate::streams::Streams;
+use crate::timing::BOOKMARK_DOUBTED_FOR;
+use crate::trailer::Link;
+use crate::wire::Vouch;
+
+/// A stream's number in the low byte, under the start of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witness(pub(crate) u64);
+
+impl Witness {
+    fn new(stream: u8, link: Link) -> Self {
+        Self(u64::from_le_bytes(*link.0.first_chunk().expect("a link is longer")) << 8 | u64::from(stream))
+    }
+
+    /// For the streams' present prefixes. Streams all begin again together, but two networks' opening frames can be alike.
+    pub(crate) fn of(streams: &Streams) -> Option<Self> {
+        let ends = streams.iter().filter_map(|(number, stream)| Some((number, stream.proof.end()?)));
+        ends.max_by_key(|(_, end)| end.position.sequence()).map(|(number, end)| Self::new(number, end.link))
+    }
+
+    fn stream(self) -> u8 {
+        self.0 as u8
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Finding {
+    Open,
+    BorneOut,
+    /// The cache must be emptied.
+    Refuted,
+}
+
+/// The test of a resumed edge's bookmark.
+pub(crate) struct Trial {
+    witness: Witness,
+    position: Position,
+    /// How far the cache has applied the witness's stream.
+    applied: Position,
+    first_short_goal: Option<Time>,
+    pub finding: Finding,
+}
+
+impl Trial {
+    pub fn of(bookmark: &Bookmark) -> Option<Self> {
+        let witness = bookmark.witness?;
+        let stream = usize::from(witness.stream());
+        let (position, applied) = (*bookmark.landmark.get(stream)?, *bookmark.positions.get(stream)?);
+        Some(Self { witness, position, applied, first_short_goal: None, finding: Finding::Open })
+    }
+
+    /// Lowers the positions to resume from, so that the frame after the witness is read.
+    pub fn hold_back(&self, positions: &mut Positions) {
+        let place = &mut positions[usize::from(self.witness.stream())];
+        *place = self.position.min(*place);
+    }
+
+    /// Returns whether the frame is new to the cache. Applying it again would cost the copies that were fetched since.
+    pub fn hear_frame(&mut self, frame: FrameRef<'_>) -> bool {
+        if frame.stream != self.witness.stream() {
+            return true;
+        }
+        let after = frame.span().after;
+        if self.finding == Finding::Open && after == self.position {
+            self.compare(frame.follows());
+        } else if self.finding == Finding::Open && after < self.position && self.position < frame.position {
+            self.finding = Finding::Refuted;
+        }
+        frame.position > self.applied
+    }
+
+    /// Returns whether a lease for these positions could take effect before there is a finding.
+    pub fn hear_vouch(&mut self, now: Time, vouch: &Vouch) -> bool {
+        let Some(vouch) = vouch.0.get(usize::from(self.witness.stream())) else { return false };
+        if self.finding != Finding::Open || vouch.position > self.position {
+            return false;
+        }
+        if vouch.position == self.position {
+            self.compare(vouch.link);
+        } else if now - *self.first_short_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {
+            self.finding = Finding::Refuted;
+        }
+        self.finding == Finding::Open
+    }
+
+    /// There is no link if the logs have discarded the frame, and then they are too old to have begun again.
+    fn compare(&mut self, link: Option<Link>) {
+        let agrees = link.is_none_or(|link| Witness::new(self.witness.stream(), link) == self.witness);
+        self.finding = if agrees { Finding::BorneOut } else { Finding::Refuted };
+    }
+}
