@@ -142,6 +142,10 @@ class Site(unittest.TestCase):
             raise
 
     def boot(self) -> None:
+        self.boot_without_cache()
+        self.start_cache()
+
+    def boot_without_cache(self) -> None:
         # Each boot's clock is far behind the last one's.
         self.uptime_s //= 2
         (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
@@ -149,6 +153,8 @@ class Site(unittest.TestCase):
         (self.folder / "run").mkdir()
         self.start_agent()
         self.await_agent()
+
+    def start_cache(self) -> None:
         if self.cache == "nginx":
             self.start_on_machine("cache", "nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf")
         else:
@@ -195,6 +201,10 @@ class Site(unittest.TestCase):
         headers, body = {"Authorization": f"Bearer {TOKEN}"}, json.dumps({"tags": list(tags)})
         eventually("the intake listens", lambda: is_listening(self.api))
         eventually("it is saved", lambda: send(self.api, "POST", "/v1/purges", headers, body).status == 200)
+
+    def receipt(self, timeout_s: int = 2) -> dict[str, Any]:
+        path, headers = f"/v1/purges?wait=applied&timeout_s={timeout_s}", {"Authorization": f"Bearer {TOKEN}"}
+        return dict(json.loads(send(self.api, "POST", path, headers, '{"all": true}').body))
 
     def change(self, paths: list[str]) -> None:
         for path in paths:
@@ -252,6 +262,40 @@ class AgentRestarts(Site):
         self.start_agent()
         self.await_agent()
         self.assertEqual((self.stale(changed), self.hits(kept)), ([], len(kept)))
+
+    def test_a_dead_cache_holds_up_no_receipt_and_one_without_the_module_every_one(self) -> None:
+        def await_servers(**wanted: int) -> None:
+            counts = {"applied": 0, "barred": 0, "pending": 0} | wanted
+            eventually(f"a receipt counts {wanted}", lambda: self.receipt()["servers"] == counts)
+            is_done = "pending" not in wanted
+            self.assertEqual(self.receipt(20 if is_done else 2)["done"], is_done)
+
+        config = self.folder / {"nginx": "nginx.conf", "varnish": "site.vcl"}[self.cache]
+        guarded = config.read_text()
+        await_servers(applied=1)
+        eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)
+        self.stop("cache", signal.SIGKILL)
+        await_servers(barred=1)
+        self.stop("agent", signal.SIGKILL)
+        self.boot_without_cache()
+        await_servers(barred=1)
+
+        config.write_text("\n".join(line for line in guarded.splitlines() if "larkspur" not in line))
+        self.start_cache()
+        await_servers(pending=1, unguarded=1)
+        self.assertIn(f"port {self.port}", self.details()["cache_fault"])
+        self.assertIn(b"receipts_held: in agent,", send(7401, "GET", "/readyz", {}).body)
+        # It serves on when its agent is silent, and when a new one knows nothing of it.
+        self.stop("agent", signal.SIGKILL)
+        self.assertFalse(self.receipt(12)["done"])
+        (self.folder / "checkpoint.listeners").unlink()
+        self.boot_without_cache()
+        await_servers(pending=1, unguarded=1)
+
+        self.stop("cache", signal.SIGKILL)
+        config.write_text(guarded)
+        self.start_cache()
+        await_servers(applied=1)
 
     def test_the_metrics_count_the_keys(self) -> None:
         self.pages("counted", 50)

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
 use crate::cache_keys::follow_keys;
+use crate::cache_watch::CacheWatch;
 use crate::checkpoints::Keeper;
 use crate::figures::Figures;
 use crate::shared::{Shared, digest};
@@ -73,6 +74,8 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     let writer = open_gate(config, &fingerprinter)?;
     writer.set_name(&agent.guard().name);
     let gate = Arc::new(Shared::new(writer, fingerprinter));
+    let lasting = config.role.checkpoint().unwrap_or(&config.role.gate);
+    CacheWatch::start(&gate, lasting.with_added_extension("listeners"))?;
     let keyed = Arc::clone(&gate);
     follow_keys(agent.node_keys(), move |keys| {
         let writer = keyed.writer.lock();

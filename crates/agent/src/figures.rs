@@ -6,13 +6,13 @@ use std::sync::Arc;
 use larkspur_protocol::Symptom;
 use larkspur_runtime::boot_time;
 use larkspur_service::Admin;
-use larkspur_shm::Attendance;
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
+use crate::cache_watch::CacheState;
 use crate::checkpoints::Saving;
 use crate::shared::Shared;
 
@@ -34,10 +34,10 @@ impl Figures {
     pub fn admin(self) -> Admin {
         let details = move || {
             let (usage, saving) = (self.gate.writer.lock().usage(), self.saving.lock().clone());
-            let cache_fault = match self.gate.writer.lock().attendance() {
-                Attendance::Guarded => None,
-                Attendance::Unguarded(reason) => Some(reason),
-                Attendance::Absent => Some(Symptom::CacheDown.meaning().into()),
+            let cache_fault = match self.gate.cache.lock().clone() {
+                CacheState::Guarded => None,
+                CacheState::Unguarded(reason) => Some(reason),
+                CacheState::Down => Some(Symptom::CacheDown.meaning().into()),
             };
             serde_json::json!({
                 "gate_slots": usage.slots,

@@ -22,11 +22,13 @@
 
 mod agent;
 mod cache_keys;
+mod cache_watch;
 mod checkpoints;
 mod daemon;
 mod figures;
 mod holdings;
 mod inquiries;
+mod listeners;
 mod machine;
 mod outline;
 mod publishers;

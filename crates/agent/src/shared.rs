@@ -7,11 +7,12 @@ use larkspur_protocol::{Bookmark, FrameRef, Symptom};
 use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
-use larkspur_shm::{Attendance, Writer};
+use larkspur_shm::Writer;
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
+use crate::cache_watch::CacheState;
 use crate::holdings::Holder;
 use crate::sink::Sink;
 
@@ -20,6 +21,7 @@ pub struct Shared {
     pub writer: Mutex<Writer>,
     /// Fires if a host does not fit.
     pub overflow: CancellationToken,
+    pub cache: Mutex<CacheState>,
     fingerprinter: Fingerprinter,
     /// The newest table, for as long as the gate's hosts are the last agent's. A new agent may pass through older
     /// versions than that one had, and following them would cost the copies of every host that has changed since.
@@ -38,7 +40,13 @@ fn parse(name: &str) -> Host {
 impl Shared {
     pub fn new(writer: Writer, fingerprinter: Fingerprinter) -> Self {
         let deferred = Some(Publishers::default()).into();
-        Self { writer: writer.into(), overflow: CancellationToken::new(), fingerprinter, deferred }
+        Self {
+            writer: writer.into(),
+            overflow: CancellationToken::new(),
+            cache: Mutex::default(),
+            fingerprinter,
+            deferred,
+        }
     }
 
     /// Kills the copies of each host that is not as the last agent left it.
@@ -111,10 +119,10 @@ impl Sink for Shared {
     }
 
     fn cache_symptom(&self) -> Option<Symptom> {
-        match self.writer.lock().attendance() {
-            Attendance::Guarded => None,
-            Attendance::Unguarded(_) => Some(Symptom::CacheUnguarded),
-            Attendance::Absent => Some(Symptom::CacheDown),
+        match *self.cache.lock() {
+            CacheState::Guarded => None,
+            CacheState::Unguarded(_) => Some(Symptom::CacheUnguarded),
+            CacheState::Down => Some(Symptom::CacheDown),
         }
     }
 

@@ -47,6 +47,8 @@ impl Credentials {
 #[derive(Clone, Debug)]
 pub struct EdgeKeys {
     pub id: EdgeId,
+    /// What the ID was made from, if anything.
+    pub name: String,
     /// Known to this edge and the intakes.
     pub key: MacKey,
     pub intakes: PublicKey,
@@ -101,7 +103,12 @@ impl IntakeKeys {
 
     /// The keys that the edge holds, whether or not it has been revoked.
     pub fn enrol(&self, id: EdgeId) -> EdgeKeys {
-        EdgeKeys { id, key: MacKey::new(&self.edge_secret(id)), intakes: self.public_key() }
+        EdgeKeys {
+            id,
+            name: String::new(),
+            key: MacKey::new(&self.edge_secret(id)),
+            intakes: self.public_key(),
+        }
     }
 
     /// The key of every node's datagrams while just these edges are revoked.

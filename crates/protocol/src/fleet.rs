@@ -32,12 +32,12 @@ impl Server {
     /// Whether what its gate has applied is what its readers get.
     fn obeys(&self) -> bool {
         let is_bypassed = [Symptom::CacheDown, Symptom::CacheUnguarded].map(|it| it.is_in(self.about.health));
-        self.about.is_confirmed && is_bypassed == [false; 2]
+        self.about.is_confirmed && is_bypassed == [false; 2] && !self.is_unguarded()
     }
 
-    /// No lease bars such a cache from serving old copies.
+    /// No lease bars such a cache from serving old copies, so neither does silence.
     fn is_unguarded(&self) -> bool {
-        Symptom::CacheUnguarded.is_in(self.about.health)
+        self.about.unguarded_as.is_some()
     }
 }
 
@@ -72,8 +72,10 @@ impl Fleet {
         }
         let city = self.cities.entry(about.city.name.clone()).or_default();
         city.heard = now;
-        let server =
-            Server { nonce: ask.nonce, heard: now, progress: ask.progress.clone(), about: about.clone() };
+        let mut about = about.clone();
+        // It stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
+        about.unguarded_as.take_if(|name| EdgeId::named(name) != ask.edge);
+        let server = Server { nonce: ask.nonce, heard: now, progress: ask.progress.clone(), about };
         city.is_sound &= server.obeys();
         city.servers.insert(ask.edge, server);
     }
@@ -90,7 +92,7 @@ impl Fleet {
         self.server(edge).map(|server| server.about.address)
     }
 
-    fn remove(&mut self, edge: EdgeId) {
+    pub fn remove(&mut self, edge: EdgeId) {
         let Some(name) = self.homes.remove(&edge) else { return };
         if let Some(city) = self.cities.get_mut(&name) {
             city.servers.remove(&edge);
@@ -129,7 +131,7 @@ impl Fleet {
             let has_said_so = id.is_within(&server.progress.positions) && server.progress.table >= version;
             server.obeys() && (has_said_so || is_done_for_all && server.is_live(now))
         };
-        let mut receipt = Receipt { done, applied: 0, barred: 0, pending: 0, lagging: Vec::new() };
+        let mut receipt = Receipt { done, ..Receipt::default() };
         for (name, city) in &self.cities {
             let servers = city.servers.len() as u32;
             let applied = match is_done_for_all && city.is_sound {
@@ -138,10 +140,11 @@ impl Fleet {
             };
             receipt.applied += applied;
             if applied < servers {
-                let is_pending = |server: &&Server| !done || server.is_unguarded() && server.is_live(now);
+                let is_pending = |server: &&Server| !done || server.is_unguarded();
                 let pending =
                     city.servers.values().filter(|it| !has_applied(it)).filter(is_pending).count() as u32;
                 receipt.pending += pending;
+                receipt.unguarded += city.servers.values().filter(|it| it.is_unguarded()).count() as u32;
                 receipt.barred += servers - applied - pending;
                 receipt.lagging.push(name.clone());
             }
@@ -174,13 +177,14 @@ impl City {
         };
         let losses = Vec::from_iter(live().filter_map(|server| server.about.loss_percent));
         let mut symptoms = BTreeMap::<_, Vec<_>>::new();
-        for server in live() {
+        for server in self.servers.values().filter(|it| it.is_live(self.heard) || it.is_unguarded()) {
             for symptom in Symptom::all_in(server.about.health) {
                 symptoms.entry(symptom).or_default().push(server.about.address);
             }
         }
         CityStatus {
             symptoms,
+            unguarded: self.servers.values().filter_map(|it| it.about.unguarded_as.clone()).collect(),
             has_heavy_loss: false,
             name: name.into(),
             location: live().find_map(|server| server.about.city.location),

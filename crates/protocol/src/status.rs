@@ -1,6 +1,6 @@
 //! What a node can tell about itself and the network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -174,17 +174,22 @@ pub struct CityStatus {
     /// The live servers that have each.
     #[serde(default)]
     pub symptoms: BTreeMap<Symptom, Vec<SocketAddr>>,
+    /// The enrolled names of the servers, live or not, whose unguarded caches keep every receipt from being done.
+    #[serde(default)]
+    pub unguarded: BTreeSet<String>,
     pub repaired_frames_per_s: u32,
     pub silent_ms: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// No server, present or future, can serve the old copy.
     pub done: bool,
     pub applied: u32,
     pub barred: u32,
     pub pending: u32,
+    /// Those of the pending whose caches ignore purges.
+    pub unguarded: u32,
     /// Cities with servers that have not reported it applied.
     pub lagging: Vec<String>,
 }

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Symptom {
-    /// No Varnish or nginx attends the gate. One that runs without the module looks the same.
+    /// Nothing listens where Varnish or nginx did.
     CacheDown = 1,
-    /// The cache says that it serves some readers without asking the gate.
+    /// The cache serves some readers without asking the gate, or may.
     CacheUnguarded = 2,
     /// Confirmations have lately come too seldom for some publisher's own bound.
     BoundMissed = 4,
@@ -36,7 +36,7 @@ impl Symptom {
 
     pub fn meaning(self) -> &'static str {
         match self {
-            Self::CacheDown => "the cache is down, or runs without the module",
+            Self::CacheDown => "the cache is down",
             Self::CacheUnguarded => "the cache does not consult the gate, so purges do not reach it",
             Self::BoundMissed => "a publisher's own bound is being missed, so its reads go to the origin",
         }

@@ -138,6 +138,7 @@ impl EdgeSecrets {
     pub fn keys(&self) -> EdgeKeys {
         EdgeKeys {
             id: EdgeId::named(&self.name),
+            name: self.name.clone(),
             key: MacKey::new(&self.edge_key.0),
             intakes: PublicKey(self.intakes_public_key.0),
         }

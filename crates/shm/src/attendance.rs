@@ -3,17 +3,19 @@
 //! Each process that does holds a shared lock on the gate's file. The kernel drops that the moment the process ends,
 //! and keeps it however long the process goes without CPU, so the answer needs no timeout and does not flicker.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
+use std::os::fd::BorrowedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
 
 use crate::note::Note;
+use crate::region::Region;
 
 /// A cache repeats its fault twenty times as often.
 const FAULT_LASTS: Duration = Duration::from_secs(1);
@@ -52,25 +54,67 @@ impl Fault {
     }
 }
 
+/// The inodes of the listening sockets that caches have named last. Some of a cache's are enough to find it by.
+#[repr(C)]
+pub struct Sockets {
+    count: AtomicU64,
+    inodes: [AtomicU64; 16],
+}
+
+impl Sockets {
+    /// Returns whether this process has any.
+    fn add_own(&self) -> bool {
+        let numbers = fs::read_dir("/proc/self/fd").into_iter().flatten();
+        let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        let mut has_any = false;
+        for inode in numbers.filter_map(inode_if_listening) {
+            self.inodes[self.count.fetch_add(1, Relaxed) as usize % self.inodes.len()].store(inode, Relaxed);
+            has_any = true;
+        }
+        has_any
+    }
+
+    pub fn inodes(&self) -> Vec<u64> {
+        self.inodes.iter().map(|inode| inode.load(Relaxed)).filter(|&inode| inode != 0).collect()
+    }
+}
+
+fn inode_if_listening(number: i32) -> Option<u64> {
+    // SAFETY: another thread may close it meanwhile, but these calls only look.
+    let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
+    rustix::net::sockopt::socket_acceptconn(descriptor).ok().filter(|&is_listening| is_listening)?;
+    Some(rustix::fs::fstat(descriptor).ok()?.st_ino)
+}
+
+struct Taken {
+    file: File,
+    has_named_sockets: bool,
+}
+
 /// A cache's handle on the file, while it holds the lock.
 #[derive(Default)]
-pub struct Seat(Mutex<Option<File>>);
+pub struct Seat(Mutex<Option<Taken>>);
 
 impl Seat {
-    fn file(&self) -> MutexGuard<'_, Option<File>> {
+    fn taken(&self) -> MutexGuard<'_, Option<Taken>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Locks `path`, if that is still the file with this inode.
-    pub fn take(&self, path: &Path, inode: u64) {
-        let is_it = |file: &File| file.metadata().is_ok_and(|file| file.ino() == inode);
-        let mut held = self.file();
-        if !held.as_ref().is_some_and(is_it) {
-            *held = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());
+    /// Locks `path`, if that is still the region's file.
+    pub fn take(&self, path: &Path, region: &Region) {
+        let is_it = |file: &File| file.metadata().is_ok_and(|file| file.ino() == region.inode);
+        let mut taken = self.taken();
+        if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
+            let file = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());
+            *taken = file.map(|file| Taken { file, has_named_sockets: false });
+        }
+        // Varnish loads its VCL before it listens.
+        if let Some(taken) = taken.as_mut().filter(|taken| !taken.has_named_sockets) {
+            taken.has_named_sockets = region.header().cache_sockets.add_own();
         }
     }
 
     pub fn leave(&self) {
-        *self.file() = None;
+        *self.taken() = None;
     }
 }

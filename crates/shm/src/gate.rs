@@ -85,7 +85,7 @@ impl Gate {
     /// new agent may make a new file. A child of a fork would share the lock, so call it only after any fork.
     pub fn attend(&self, fault: Option<&[u8]>) {
         let Some(region) = self.region(boot_time()).clone() else { return };
-        let Some(text) = fault else { return self.seat.take(&self.path, region.inode) };
+        let Some(text) = fault else { return self.seat.take(&self.path, &region) };
         region.header().fault.report(text);
         self.leave();
     }

@@ -17,7 +17,7 @@ use larkspur_types::{Fingerprint, Time};
 use memmap2::MmapRaw;
 use rustc_hash::FxBuildHasher;
 
-use crate::attendance::Fault;
+use crate::attendance::{Fault, Sockets};
 use crate::hosts::{HostEntry, Hosts};
 use crate::index::{Counts, Index, Slot, WAYS};
 use crate::ledger::{Bucket, Ledger};
@@ -72,6 +72,7 @@ pub struct Header {
     other_tier_keys: [SharedKey; 2],
     pub sender_key: SharedKey,
     pub edge_id: AtomicU64,
+    pub cache_sockets: Sockets,
 }
 
 impl Header {

@@ -227,6 +227,11 @@ impl Writer {
         self.region.header().fault.attendance(&self.file)
     }
 
+    /// The inodes of listening sockets whose caches attend, or did.
+    pub fn cache_sockets(&self) -> Vec<u64> {
+        self.region.header().cache_sockets.inodes()
+    }
+
     pub fn usage(&self) -> Usage {
         let index = self.region.index();
         Usage {

@@ -1,5 +1,6 @@
 //! Larkspur's own API, as `openapi.json` describes it.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use futures_util::future::join;
@@ -60,6 +61,8 @@ pub struct Servers {
     pub applied: u32,
     pub barred: u32,
     pub pending: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unguarded: Option<NonZeroU32>,
 }
 
 pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]) -> Result<Reply, Failure> {
@@ -78,11 +81,10 @@ pub async fn answer(service: &Service, head: &Head, body: &mut Body, path: &[u8]
             return Ok(json_reply(StatusCode::OK, &Saved { id: text, understood: Some(understood) }));
         }
         // The purge is saved, so even with no receipt the reply must give its ID.
-        let unknown = Receipt { done: false, applied: 0, barred: 0, pending: 0, lagging: Vec::new() };
         Ok(progress(
             text,
             Some(understood),
-            Box::pin(service.receipt(&publisher, id, wait)).await.unwrap_or(unknown),
+            Box::pin(service.receipt(&publisher, id, wait)).await.unwrap_or_default(),
             wait,
         ))
     } else if let Some(text) = path.strip_prefix(b"/v1/purges/") {
@@ -142,7 +144,8 @@ fn parse_wait(query: &[u8]) -> Result<Option<Duration>, Failure> {
 }
 
 fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: Option<Duration>) -> Reply {
-    let Receipt { done, applied, barred, pending, lagging } = receipt;
+    let Receipt { done, applied, barred, pending, unguarded, lagging } = receipt;
+    let servers = Servers { applied, barred, pending, unguarded: NonZeroU32::new(unguarded) };
     let gave_up = wait.is_some() && !done;
     let message = gave_up.then(|| {
         format!(
@@ -150,8 +153,5 @@ fn progress(id: String, understood: Option<Understood>, receipt: Receipt, wait: 
         )
     });
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
-    json_reply(
-        status,
-        &Progress { id, done, servers: Servers { applied, barred, pending }, lagging, understood, message },
-    )
+    json_reply(status, &Progress { id, done, servers, lagging, understood, message })
 }

@@ -88,6 +88,9 @@ impl Edge {
             loss_percent: self.city.overlay().map(Overlay::loss_percent),
             repaired_frames_per_s: ((repaired - before) as f64 / (now - since).as_secs_f64()) as u32,
             health: self.remarks.health,
+            unguarded_as: Symptom::CacheUnguarded
+                .is_in(self.remarks.health)
+                .then(|| self.keys().name.clone()),
         }
     }
 

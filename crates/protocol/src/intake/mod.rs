@@ -227,6 +227,7 @@ impl Intake {
 
     /// These edges are answered no more. Call it before [`Self::handle_table_installed`] for the version that says so.
     pub fn set_revoked(&mut self, edges: std::collections::BTreeSet<crate::EdgeId>) {
+        edges.iter().for_each(|&edge| self.fleet.remove(edge));
         self.node.cx.revoked = edges;
     }
 

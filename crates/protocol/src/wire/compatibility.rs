@@ -182,6 +182,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         loss_percent: Some(1.5),
         repaired_frames_per_s: 12,
         health: 3,
+        unguarded_as: Some("oslo-1".into()),
     };
     let ask = LeaseAsk {
         edge: EdgeId(5),

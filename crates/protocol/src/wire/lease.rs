@@ -61,6 +61,8 @@ pub(crate) struct About {
     pub repaired_frames_per_s: u32,
     /// A bit for each [`Symptom`](crate::Symptom) that it has.
     pub health: u16,
+    /// The name that it was enrolled under, if its cache is unguarded.
+    pub unguarded_as: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

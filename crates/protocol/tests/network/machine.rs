@@ -72,6 +72,13 @@ impl Machine {
     }
 
     /// Zero stops the clock.
+    pub fn edge_mut(&mut self) -> Option<&mut Edge> {
+        match &mut self.process {
+            Process::Edge(edge) => Some(edge),
+            _ => None,
+        }
+    }
+
     pub fn set_clock_rate(&mut self, rate: f64) {
         self.clock.set_rate(self.host.now, rate);
     }

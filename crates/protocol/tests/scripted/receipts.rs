@@ -1,10 +1,10 @@
 //! When a receipt may say `done`. The network fails any script in which it says so too early.
 
-use larkspur_protocol::IntakeState;
+use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeState, Symptom};
 use larkspur_types::STALENESS_BOUND;
 
 use crate::leases::with_deposed_head;
-use crate::network::{Net, NodeId, Ticket, address, kind, ms, secs};
+use crate::network::{Net, NodeId, Ticket, address, intake_keys, kind, ms, secs};
 
 /// Runs until the receipt is done, which must be only after `edge` has stopped serving its old copy.
 #[track_caller]
@@ -32,6 +32,30 @@ fn city_behind(net: &mut Net, relay: NodeId) -> [NodeId; 2] {
         net.settle();
         edge
     })
+}
+
+#[test]
+fn an_edge_stalls_receipts_only_under_the_name_that_revokes_it() {
+    for (name, stalls) in [("thief", true), ("another", false)] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        let id = EdgeId::named("thief");
+        net[edge].config.credentials =
+            Credentials::Edge(EdgeKeys { name: name.into(), ..intake_keys().enrol(id) });
+        net.restart(edge);
+        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+        net.run(secs(1));
+        net.crash(edge);
+        let purge = net.acknowledged_purge(0);
+        let purge = net.outcome(purge).unwrap().unwrap();
+        net.run(secs(15));
+        let is_done =
+            |net: &mut Net| net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None).done);
+        assert_eq!(is_done(&mut net), !stalls);
+        assert_eq!(net.intake_status(0).cities[0].unguarded.contains(name), stalls);
+        net.with_intake(0, |intake, _, _| intake.set_revoked([id].into()));
+        assert!(is_done(&mut net));
+    }
 }
 
 #[test]

@@ -23,7 +23,7 @@ const SYMPTOMS = {
     state: "cache down",
     tone: "bad",
     isOut: true,
-    effect: "Varnish or nginx is not running, or runs without the module and ignores purges",
+    effect: "Varnish or nginx is not running",
   },
   bound_missed: {
     state: "tight bound missed",
@@ -93,6 +93,9 @@ function* readerFindings(cities) {
       return `${capital(state)}: ${counted(addresses.length, "server")} in ${where} (${names(addresses)}). ${effect}.`;
     });
   }
+  yield* group(cities.filter((city) => city.unguarded.length > 0), "bad", (cities) =>
+    `No receipt is done because of ${names(cities.flatMap((city) => city.unguarded))}. ` +
+    "Mend the cache or stop its agent. If the server is gone or stolen, run larkspur node revoke with that name.");
   yield* group(asking, toneOf(asking), (cities, where) =>
     `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ${FROM_ORIGIN}.`);
   yield* group(down, toneOf(down), (cities, where) =>
@@ -156,7 +159,7 @@ export function edgeFindings(status) {
   const symptoms = status.edge.symptoms.map((name) => SYMPTOMS[name]);
   const readers = symptoms.map(({ state, tone, effect }) => ({ tone, text: `${capital(state)}. ${effect}.` }));
   if (status.edge.symptoms.includes("cache_unguarded")) {
-    readers.push({ tone: "bad", text: `The cache says: ${status.details.cache_fault}.` });
+    readers.push({ tone: "bad", text: `${capital(status.details.cache_fault ?? "it has just been mended")}.` });
   }
   if (status.trouble && !symptoms.some((symptom) => symptom.isOut)) {
     readers.push({ tone: "bad", text: `This edge is not serving from cache: ${status.trouble}. ${FROM_ORIGIN}.${catchingUp}` });

@@ -1,0 +1,68 @@
+//! The listening sockets of this network namespace, as the kernel lists them.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+
+const TCP_LISTENING: &str = "0A";
+const UNIX_LISTENING: &str = "00010000";
+
+pub struct Listener {
+    pub inode: u64,
+    /// As `port 6081`, or the path of a Unix socket.
+    pub place: String,
+}
+
+pub fn all() -> io::Result<Vec<Listener>> {
+    let mut found = tcp("/proc/net/tcp")?;
+    // A kernel without IPv6 lacks this one.
+    if fs::exists("/proc/net/tcp6")? {
+        found.extend(tcp("/proc/net/tcp6")?);
+    }
+    found.extend(String::from_utf8_lossy(&fs::read("/proc/net/unix")?).lines().filter_map(parse_unix));
+    Ok(found)
+}
+
+/// Listeners come first, and a busy cache has a million connections after them.
+fn tcp(table: &str) -> io::Result<Vec<Listener>> {
+    let lines = BufReader::new(File::open(table)?).lines().skip(1);
+    lines.map_while(|line| line.map(|line| parse_tcp(&line)).transpose()).collect()
+}
+
+fn parse_tcp(line: &str) -> Option<Listener> {
+    let [_, local, _, TCP_LISTENING, _, _, _, _, _, inode, ..] = Vec::from_iter(line.split_whitespace())[..]
+    else {
+        return None;
+    };
+    let port = u16::from_str_radix(local.rsplit(':').next()?, 16).ok()?;
+    Some(Listener { inode: inode.parse().ok()?, place: format!("port {port}") })
+}
+
+fn parse_unix(line: &str) -> Option<Listener> {
+    let [_, _, _, UNIX_LISTENING, _, _, inode, ref path @ ..] = Vec::from_iter(line.split_whitespace())[..]
+    else {
+        return None;
+    };
+    Some(Listener { inode: inode.parse().ok()?, place: path.join(" ") })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+    use std::os::unix::net::UnixListener;
+
+    use super::*;
+
+    #[test]
+    fn a_socket_is_listed_only_while_it_listens() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("a socket");
+        let sockets = (TcpListener::bind("127.0.0.1:0").unwrap(), UnixListener::bind(&path).unwrap());
+        let address = sockets.0.local_addr().unwrap();
+        let _connection = (TcpStream::connect(address).unwrap(), sockets.0.accept().unwrap());
+        let places = [format!("port {}", address.port()), path.display().to_string()];
+        let count = || all().unwrap().iter().filter(|listener| places.contains(&listener.place)).count();
+        assert_eq!(count(), 2);
+        drop(sockets);
+        assert_eq!(count(), 0);
+    }
+}
