@@ -4,30 +4,12 @@
 #include "names.h"
 #include "reader.h"
 
-static bool is_hidden(const ngx_http_upstream_t *u, const ngx_table_elt_t *line) {
-    return ngx_hash_find(&u->conf->hide_headers_hash, line->hash, line->lowcase_key, line->key.len);
-}
-
-/*
- * Readers of different spellings can share a file's slices, so a purge may have reached only some of them.
- * An operator hides a validator on which an origin's mirrors disagree, and that then tells nothing.
- */
-static bool belongs_with_first_slice(ngx_http_request_t *r, ngx_str_t etag, time_t last_modified) {
-    if (!is_clone(r) || r->background || !r->parent->upstream)
-        return true;
-    const ngx_http_upstream_t *u = r->parent->upstream;
-    const ngx_table_elt_t *first_etag = u->headers_in.etag, *first_date = u->headers_in.last_modified;
-    if (first_etag)
-        return is_same_text(etag, first_etag->value) || first_etag->value.len > NGX_HTTP_CACHE_ETAG_LEN ||
-               is_hidden(u, first_etag);
-    return !first_date || last_modified == u->headers_in.last_modified_time || is_hidden(u, first_date);
-}
-
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_cache_t *c = r->cache;
     reader->note = ngx_larkspur_read_note(c);
-    bool fits = belongs_with_first_slice(r, c->etag, c->last_modified);
-    reader->finding = larkspur_check(gate_of(r), &reader->request, fits ? reader->note.stamp : (larkspur_text){0});
+    reader->joint = ngx_larkspur_check_joint(r, (slice_t){true, reader->note.stamp, c->etag, c->last_modified});
+    larkspur_text stamp = reader->joint == LARKSPUR_JOINT_SOUND ? reader->note.stamp : (larkspur_text){0};
+    reader->finding = larkspur_check(gate_of(r), &reader->request, stamp);
     reader->is_judged = true;
 }
 
@@ -45,14 +27,6 @@ static ngx_int_t refuse_copy(ngx_http_request_t *r, reader_t *reader) {
     reader->log_level = r->connection->log->log_level;
     r->connection->log->log_level = 0;
     return waits ? NGX_DONE : NGX_HTTP_UPSTREAM_INVALID_HEADER;
-}
-
-/* The download cannot go on. Its first slice is the old one, so the next download must not begin with that. */
-static ngx_int_t abandon_download(ngx_http_request_t *r) {
-    ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: the file has changed since its first slice");
-    if (r->parent->cache)
-        ngx_larkspur_delete_copy(r->parent->cache);
-    return NGX_ERROR;
 }
 
 static ngx_int_t process_header(ngx_http_request_t *r);
@@ -76,6 +50,8 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     bool is_renewed = u->cache_status == NGX_HTTP_CACHE_REVALIDATED;
     if (r->cached && !is_renewed) {
         ngx_larkspur_judge(r, reader);
+        if (reader->joint == LARKSPUR_FIRST_IS_PURGED)
+            return ngx_larkspur_abandon_download(r);
         if (reader->finding.verdict != LARKSPUR_SERVE && !reader->finding.is_newer)
             return refuse_copy(r, reader);
     }
@@ -85,10 +61,11 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     if (r->cached)
         return is_renewed ? ngx_larkspur_renew(r, reader) : ngx_larkspur_apply_changes(r, reader);
     outcome = ngx_larkspur_take_reply(r, reader);
-    ngx_str_t etag = u->headers_in.etag ? u->headers_in.etag->value : (ngx_str_t){0};
+    slice_t slice = {.etag = u->headers_in.etag ? u->headers_in.etag->value : (ngx_str_t){0},
+                     .last_modified = u->headers_in.last_modified_time};
     if (outcome == NGX_OK && u->headers_in.status_n == NGX_HTTP_PARTIAL_CONTENT &&
-        !belongs_with_first_slice(r, etag, u->headers_in.last_modified_time))
-        return abandon_download(r);
+        ngx_larkspur_check_joint(r, slice) == LARKSPUR_FIRST_IS_PURGED)
+        return ngx_larkspur_abandon_download(r);
     return outcome;
 }
 

@@ -17,6 +17,7 @@ typedef struct {
     /* Of the copy that was found. */
     note_t note;
     larkspur_finding finding;
+    larkspur_joint joint;
     bool is_judged, is_refused;
     /* The connection's log level while it is muted, and otherwise 0. */
     ngx_uint_t log_level;
@@ -55,6 +56,20 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r);
 /* Reads the note of the copy that was found, and asks the gate. */
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader);
 void ngx_larkspur_unmute(ngx_http_request_t *r, reader_t *reader);
+
+/* slices.c */
+
+/* A copy that was found, or else a reply that has just come. */
+typedef struct {
+    bool is_stored;
+    larkspur_text stamp;
+    ngx_str_t etag;
+    time_t last_modified;
+} slice_t;
+
+/* Sound for any request but a later slice of a download. */
+larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next);
+ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r);
 
 /* lock.c */
 

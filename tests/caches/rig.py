@@ -22,6 +22,8 @@ PATIENCE_S = 60
 MOST_RESERVATIONS = 200
 LARKSPUR = Path(os.environ["LARKSPUR"])
 SMALL_WORLD = "--servers 6 --intakes london,frankfurt,paris"
+# As the value of a header that the origin would otherwise send.
+WITHHELD = "withheld"
 MODULES = Path(__file__).resolve().parents[2] / "modules"
 
 
@@ -57,8 +59,9 @@ class Origin(BaseHTTPRequestHandler):
             headers["Content-Range"] = f"bytes {first}-{min(last, len(body) - 1)}/{len(body)}"
             status, body = 206, body[first : last + 1]
         self.send_response(status)
-        for name, value in (headers if status < 500 else {}).items():
-            self.send_header(name, value)
+        for name, value in headers.items():
+            if status < 500 and value != WITHHELD:
+                self.send_header(name, value)
         if "Content-Type" not in headers:
             self.send_header("Content-Type", "text/html")
         self.send_header("Content-Length", str(len(body)))

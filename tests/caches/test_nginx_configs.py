@@ -19,7 +19,7 @@ from urllib.parse import urlsplit
 
 import sites
 from gateways import GATEWAYS, gateway
-from rig import PAGES, PATIENCE_S, Cluster, Page, eventually, free_port, send
+from rig import PAGES, PATIENCE_S, WITHHELD, Cluster, Page, eventually, free_port, send
 from sites import Site
 
 PLAIN = "location / { proxy_pass http://origin; }"
@@ -176,9 +176,54 @@ class Keys(ConfigTest):
         site.get("/late.bin?b")
         PAGES["/late.bin"].text = "abcdefghij"
         self.change("/late.bin", urls=["p0.example/late.bin?b"])
-        with self.assertRaisesRegex(Exception, "IncompleteRead|closed connection"):
-            site.get("/late.bin?c")
+        self.download_fails(site, "/late.bin?c")
         self.assertEqual(site.get("/late.bin?c").body, b"abcdefghij")
+
+    def download_fails(self, site: Site, path: str) -> None:
+        with self.assertRaisesRegex(Exception, "IncompleteRead|closed connection"):
+            site.get(path)
+
+    @needs_slice
+    def test_slices_with_no_sure_validator_are_not_joined_across_a_purge(self) -> None:
+        site = self.nginx(SLICED)
+        for kind, headers in ("none", {"ETag": WITHHELD}), ("coarse", etag_of_a_new_file()):
+            with self.subTest(kind, old="the first slice"):
+                page = PAGES[path := f"/{kind}/first"] = Page(text="0123456789", headers=headers)
+                site.get(f"{path}?a", Range="bytes=0-3")
+                site.get(f"{path}?b")
+                page.text = "abcdefghij"
+                self.change(path, urls=[f"p0.example{path}?b"])
+                self.download_fails(site, f"{path}?c")
+                self.assertEqual(site.get(f"{path}?c").body, b"abcdefghij")
+
+            with self.subTest(kind, old="the later slices"):
+                page = PAGES[path := f"/{kind}/later"] = Page(text="0123456789", headers=headers)
+                site.get(f"{path}?a")
+                page.text = "abcdefghij"
+                self.change(path, urls=[f"p0.example{path}?b"])
+                site.get(f"{path}?b", Range="bytes=0-3")
+                self.assertEqual([site.get(f"{path}?c").body for _ in range(2)], [b"abcdefghij"] * 2)
+                self.assertEqual(len(page.requests), 6)
+
+    @needs_slice
+    def test_a_purge_ends_a_download_unless_a_validator_shows_that_the_file_is_the_same(self) -> None:
+        site = self.nginx(SLICED)
+        for etag in WITHHELD, '"same"':
+            path = f"/midway/{len(etag)}"
+            page = PAGES[path] = Page(text="0123456789", headers={"ETag": etag})
+            site.get(path, Range="bytes=0-3")
+            page.hold = threading.Event()
+            with self.subTest(etag), ThreadPoolExecutor() as pool:
+                download = pool.submit(site.get, path)
+                eventually("the second slice is asked for", lambda it: len(it.requests) == 2, page)
+                page.text = "abcdefghij" if etag == WITHHELD else page.text
+                self.change(path)
+                page.hold.set()
+                if etag == WITHHELD:
+                    self.assertRaisesRegex(Exception, "IncompleteRead|closed connection", download.result)
+                else:
+                    self.assertEqual(download.result().body.decode(), page.text)
+                self.assertEqual(site.get(path).body.decode(), page.text)
 
     @needs_slice
     def test_slices_may_differ_in_an_etag_that_the_operator_hides(self) -> None:

@@ -99,6 +99,16 @@ uint64_t larkspur_now(void);
 /* Call it before every use of a copy. A missing or malformed stamp reads as purged. */
 larkspur_finding larkspur_check(const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
 
+typedef enum {
+    LARKSPUR_JOINT_SOUND = 0,
+    LARKSPUR_NEXT_IS_OLDER = 1,  /* Fetch the next slice again. */
+    LARKSPUR_FIRST_IS_PURGED = 2 /* End the download, and drop its first slice. */
+} larkspur_joint;
+
+/* For a cache that stores a file in slices. Give the stamps of a download's first slice and of its next, if that has one. */
+larkspur_joint larkspur_check_joint(const larkspur_gate *gate, const larkspur_request *request, larkspur_text first,
+                                    larkspur_text next, bool have_same_validator);
+
 /* Whether a reader's If-Modified-Since shows that it has this very copy, and not one that was rolled back. */
 bool larkspur_reader_has_date(larkspur_text since, larkspur_text last_modified, larkspur_text date);
 

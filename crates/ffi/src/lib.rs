@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use larkspur_gate::validators::{Usable, Validators};
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_shm::{Gate, HeaderLine, Renewal, Spelling, parse_date};
+use larkspur_shm::{Gate, HeaderLine, Joint, Renewal, Slices, Spelling, parse_date};
 use larkspur_types::Time;
 
 use crate::handles::{Fetch, Request, Text};
@@ -92,6 +92,20 @@ pub unsafe extern "C" fn larkspur_check(gate: &Gate, request: &Request, stamp: T
         is_confirmed: finding.is_confirmed,
         lacks_publisher: finding.lacks_publisher,
         began: finding.began.as_nanos(),
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_check_joint(
+    gate: &Gate,
+    request: &Request,
+    first: Text,
+    next: Text,
+    have_same_validator: bool,
+) -> Joint {
+    unsafe {
+        let slices = Slices { first: first.bytes(), next: next.bytes(), have_same_validator };
+        request.lend(|request| gate.check_joint(request, slices))
     }
 }
 

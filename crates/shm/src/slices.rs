@@ -1,0 +1,58 @@
+//! Joining a file's slices, which a cache stores as copies of their own, when no validator shows their versions.
+
+use larkspur_clock::boot_time;
+use larkspur_gate::validators::Trust;
+use larkspur_gate::{Doubt, Verdict};
+
+use crate::gate::Gate;
+use crate::request::Request;
+use crate::stamp::Stamp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C)]
+pub enum Joint {
+    Sound,
+    /// The next slice may be of an earlier version, and must be fetched again.
+    NextIsOlder,
+    /// A purge says that the file has changed since the first slice.
+    FirstIsPurged,
+}
+
+/// The stamps of a download's first slice and of its next, which has none if it is not stored yet.
+#[derive(Clone, Copy)]
+pub struct Slices<'a> {
+    pub first: &'a [u8],
+    pub next: &'a [u8],
+    pub have_same_validator: bool,
+}
+
+impl Gate {
+    pub fn check_joint(&self, request: &Request<'_>, slices: Slices<'_>) -> Joint {
+        // A reply that was stamped with no agent says nothing of purges.
+        let Some(first) = Stamp::parse(slices.first).filter(|first| first.epoch.is_some()) else {
+            return Joint::Sound;
+        };
+        if slices.have_same_validator && first.trust > Trust::None {
+            return Joint::Sound;
+        }
+        if is_purged(self.check(request, slices.first).verdict) {
+            return Joint::FirstIsPurged;
+        }
+        let now = boot_time();
+        let region = self.region(now);
+        let (Some(region), Some(next)) = (region.as_deref(), Stamp::parse(slices.next)) else {
+            return Joint::Sound;
+        };
+        if next.body_began < first.body_began {
+            return Joint::NextIsOlder;
+        }
+        // It is no older than the first, so whatever purged it came after that too, perhaps by another spelling.
+        let is_indexed =
+            next.epoch.is_some() && next.claims.iter().all(|&it| region.index().slot(it).is_some());
+        if is_indexed && is_purged(next.purges(region, now)) { Joint::FirstIsPurged } else { Joint::Sound }
+    }
+}
+
+fn is_purged(verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::Refetch | Verdict::Revalidate(Doubt::SoftPurged))
+}

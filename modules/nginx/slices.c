@@ -1,0 +1,42 @@
+/* Keeps a `slice` download to one version of its file. Each slice is a copy of its own, so a purge may reach only some. */
+
+#include "reader.h"
+
+/* The validator that a download's slices are compared by, if the first has any. */
+static const ngx_table_elt_t *validator_of(const ngx_http_upstream_t *u) {
+    const ngx_table_elt_t *etag = u->headers_in.etag;
+    /* A cache file has no room for a longer one. */
+    return etag && etag->value.len <= NGX_HTTP_CACHE_ETAG_LEN ? etag : u->headers_in.last_modified;
+}
+
+static bool is_hidden(const ngx_http_upstream_t *u, const ngx_table_elt_t *line) {
+    return ngx_hash_find(&u->conf->hide_headers_hash, line->hash, line->lowcase_key, line->key.len);
+}
+
+static larkspur_text stamp_of(const reader_t *reader) {
+    return reader->fetch && reader->fetch->stamp.length ? reader->fetch->stamp
+           : reader->is_refused                         ? (larkspur_text){0}
+                                                        : reader->note.stamp;
+}
+
+larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next) {
+    const reader_t *first = is_clone(r) && !r->background ? reader_of(r->parent) : NULL;
+    if (!first)
+        return LARKSPUR_JOINT_SOUND;
+    const ngx_http_upstream_t *u = first->upstream;
+    const ngx_table_elt_t *validator = validator_of(u);
+    bool is_same = validator && (validator == u->headers_in.etag ? is_same_text(next.etag, validator->value)
+                                                                 : next.last_modified == u->headers_in.last_modified_time);
+    /* An operator hides a validator on which an origin's mirrors disagree. Otherwise the origin's reply will decide. */
+    if (validator && !is_same && !is_hidden(u, validator))
+        return next.is_stored ? LARKSPUR_NEXT_IS_OLDER : LARKSPUR_FIRST_IS_PURGED;
+    return larkspur_check_joint(gate_of(r), &first->request, stamp_of(first), next.stamp, is_same);
+}
+
+ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r) {
+    ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: the file has changed since its first slice");
+    /* The next download must not begin with it. */
+    if (r->parent->cache)
+        ngx_larkspur_delete_copy(r->parent->cache);
+    return NGX_ERROR;
+}
