@@ -48,6 +48,15 @@ class ClockPhases(Phases):
             self.freeze(long, PAST_THE_BOUND_S), self.freeze(self.remote_edges()[0], PAST_THE_BOUND_S)
         )
 
+    async def frozen_and_put_right(self) -> None:
+        """An edge wakes in a split with most of its lease left, until a time daemon steps its wall clock."""
+
+        async def freeze_and_step(edge: str) -> None:
+            await self.freeze(edge, 10)
+            await self.faults.apply("clock_step", 4, where=edge, ms=10_000)
+
+        await self.in_remote_split(*map(freeze_and_step, self.remote_edges()[:2]))
+
     async def stopped_clocks(self) -> None:
         """Unlike paused nodes, these go on answering."""
         stopped, crawling = self.some_intakes(2)

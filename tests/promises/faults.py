@@ -16,7 +16,8 @@ from record import Fault
 
 # Nodes follow a change of link or clock faults within 50 ms on an idle machine. This leaves room for a busy one.
 LINK_FAULT_LAG_S = 0.5
-LINK_FAULTS = ("partition", "loss", "delay", "mtu")
+LINK_FAULTS = ("partition", "loss", "delay", "mtu", "bandwidth")
+CLOCK_FAULTS = ("clock_rate", "clock_step")
 STOPS = ("kill", "leave", "pause")
 
 
@@ -49,7 +50,7 @@ class Faults:
         failed, output, errors = await self.clients.execute(self.binary, "fault", *options, text)
         if failed:
             raise RuntimeError(f"larkspur fault refused {text}: {errors}")
-        returned, lag_s = self.recorder.now(), LINK_FAULT_LAG_S * (kind in (*LINK_FAULTS, "clock_rate"))
+        returned, lag_s = self.recorder.now(), LINK_FAULT_LAG_S * (kind in LINK_FAULTS + CLOCK_FAULTS)
         fault = Fault(kind, called, returned + lag_s, called + seconds, returned + seconds + lag_s)
         if kind == "partition":
             named = self.cities([selector for side in fields["sides"] for selector in side])
@@ -61,9 +62,10 @@ class Faults:
             fault.loss_percent = fields.get("percent", 0)
             fault.delay_s = (fields.get("ms", 0) + fields.get("jitter_ms", 0)) / 1000
             fault.latest += fault.delay_s
+            fault.kind = "thin_link" if kind == "bandwidth" else kind
         else:
             fault.nodes = [word for word in re.split(r"[\s,]+", output) if word in self.city_of]
-            fault.ppm = fields.get("ppm", 0)
+            fault.ppm, fault.step_s = fields.get("ppm", 0), fields.get("ms", 0) / 1000
         fault.kept = list(kept)
         self.recorder.add(fault)
         await self.clients.sleep_until(fault.latest)

@@ -35,11 +35,12 @@ QUICK = {
     ],
     "segments": ["segments_lost_on_three", "segments_lost_everywhere", "mixed", "bare_majority"],
     "trust": ["revoked_under_load", "revoked_in_split", "misused_edge_keys", "wrong_clocks_on_both_sides"],
-    "wipes": ["wiped_in_split", "bare_majority_on_bad_disks"],
+    "wipes": ["wiped_in_split", "bare_majority_on_bad_disks", "frozen_and_put_right"],
 }
 FULL = QUICK | {
     "links": [
         "lossy",
+        "stalling_heads",
         "lone_changes",
         "kill_heads",
         "pause_all_intakes",
@@ -50,7 +51,7 @@ FULL = QUICK | {
         "edges_bounce",
         "heads_leave",
     ],
-    "long": ["long_split", "filling_catch_up", "lose_every_disk"],
+    "long": ["long_split", "filling_catch_up", "thin_links", "lose_every_disk"],
 }
 # It loses the table too, so it comes last, in a lane that leaves the table alone.
 LAST = "lose_every_disk"

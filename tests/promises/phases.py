@@ -39,6 +39,18 @@ class Phases:
         greedy = self.workload.flood(self.clients.any_intake(), GREEDY, 100_000, 4)
         await asyncio.gather(self.lose(10, 12), greedy)
 
+    async def stalling_heads(self) -> None:
+        """A stall may delay only the server that has it."""
+        stalls = (self.faults.apply("stalls", 12, where=head, percent=30) for head in self.some_heads(4))
+        with self.workload.also(self.workload.time_a_purge, 4):
+            await asyncio.gather(self.lose(10, 12), *stalls)
+
+    async def thin_links(self) -> None:
+        """Europe's cities get only part of a burst. Their backlogs have holes, and they must keep their caches."""
+        intake = next(name for name in self.clients.intakes if name in self.faults.nodes_in(["na"]))
+        flood = self.workload.flood(intake, BULK, 40_000, 16)
+        await asyncio.gather(flood, self.faults.apply("bandwidth", 14, where="eu", mbit_s=1.5))
+
     async def pause_heads(self) -> None:
         members = [edge for edge in self.clients.edges if edge not in self.clients.heads]
         victims = self.some_heads(3) + members[-1:] + self.some_intakes(self.random.choice([1, 3]))

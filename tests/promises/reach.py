@@ -10,7 +10,7 @@ from record import Fault, Run
 
 RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss", "era")
 # They leave a node running, but perhaps unable to keep up.
-HINDRANCES = ("pause", "full_disk", "thin_link", "revoked", "empty_disk")
+HINDRANCES = ("pause", "stalls", "full_disk", "thin_link", "revoked", "empty_disk")
 # The time that docs/lab.md gives a process to start, and an intake to recover.
 RESTART_S = 3
 # With that, a bare majority has 30 s to found an era, and edges have 30 more to catch up.

@@ -217,6 +217,7 @@ class Fault:
     loss_percent: float = 0
     delay_s: float = 0
     ppm: float = 0
+    step_s: float = 0
     kept: list[str] = field(default_factory=list)  # The nodes whose copies must outlive it.
 
 

@@ -328,6 +328,18 @@ class CheckerTest(unittest.TestCase):
                 story.with_fault("clock_rate", start, start + seconds, nodes=["far"], ppm=-1e6)
                 self.assertEqual(len(each(story.history()).violations), violations)
 
+    def test_a_step_forward_after_the_freeze_ends_its_excuse(self) -> None:
+        for each, read, frozen in [
+            (safety.bounded_staleness, "sweep", 11),
+            (safety.unsure_never_serves, "cut off", 41),
+        ]:
+            for after_s, step_s, violations in [(7, 6, 1), (7, -6, 0), (7, 0.2, 0), (-1, 6, 0), (15, 6, 0)]:
+                with self.subTest(read=read, after_s=after_s, step_s=step_s):
+                    story, stepped = Story().serve_first_copy(read), frozen + after_s
+                    story.with_fault("clock_rate", frozen, frozen + 6, nodes=["far"], ppm=-1e6)
+                    story.with_fault("clock_step", stepped, stepped + 5, nodes=["far"], step_s=step_s)
+                    self.assertEqual(len(each(story.history()).violations), violations)
+
     def test_an_error_after_the_edge_is_back_adds_no_doubt(self) -> None:
         story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
         story.with_fault("clock_rate", 27, 29, nodes=["far"], ppm=30e6)
