@@ -62,11 +62,9 @@ pub struct Tuning {
     pub copies: u8,
     /// The time between gossip rounds.
     pub gossip_ms: u64,
-    /// The least time that an intake asks its edges to leave between reports of their progress. Less gives quicker
-    /// receipts, and costs every node: see journal/leases-from-end-to-end.md.
+    /// How long an edge's progress may take to reach its intake, with the wait for a round. Less gives quicker
+    /// receipts, and costs every node: see journal/leases-in-rounds.md.
     pub progress_ms: u16,
-    /// How many reports of progress a second an intake asks of its edges in all, at most.
-    pub progress_per_s: u32,
     /// What a node may send in repairs.
     pub repair_mbit_s: u32,
     /// What a node may fetch in catch-up, and what an edge may send, less what the push takes. Keep it below the link's rate.
@@ -87,8 +85,7 @@ impl Default for Tuning {
             city_spacing_us: 24_000,
             copies: 3,
             gossip_ms: 100,
-            progress_ms: 40,
-            progress_per_s: 40_000,
+            progress_ms: 100,
             repair_mbit_s: 100,
             catch_up_mbit_s: 850,
             catch_up_root_mbit_s: 500,

@@ -1,187 +1,228 @@
 //! Carries edges' asks to an intake in batches, and hands the grants back. No promise of safety rests on it.
 //!
 //! Every edge has a [`Courier`], which works for whoever sends it asks. Usually only feeders' are used.
+//!
+//! A receipt waits for the unluckiest of thousands of servers. Asking often enough to outlast its losses would cost
+//! them all, so a courier works in *rounds* and mends each loss where it happens. It polls its members together, polls
+//! again those that do not answer, and repeats to the intake what that has not answered.
 
+mod detour;
+mod members;
 mod schedule;
 mod ways;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use larkspur_types::{STALENESS_BOUND, Time};
-use rustc_hash::FxHashMap;
+use arrayvec::ArrayVec;
+use larkspur_types::Time;
 
-pub(crate) use schedule::{Carrier, Schedule};
+pub(crate) use detour::{intake_address, pass_down, pass_up};
+pub(crate) use schedule::Schedule;
 
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::event::Event;
 use crate::multicast::Overlay;
-use crate::timing::LEASE_HURRIED_FOR;
-use crate::wire::{
-    AskBatch, Body, Confirmation, GrantBatch, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
-};
+use crate::position::Positions;
+use crate::timing::{EXCHANGE_WAIT, LEASE_RENEWAL_INTERVAL, LEASE_RETRY, nearest_beat};
+use crate::wire::{AskBatch, Body, Consignment, GrantBatch, Handout, PackedAsks, Probe, SignedAsk, Trail};
+use members::Members;
 use ways::{Way, Ways};
 
 /// A goodbye gets no answer, so it is simply said several times. Losing every copy delays all receipts by a lease.
 /// At 10% loss, four copies would allow that in one of three restarts of 4,000 servers.
 pub(crate) const GOODBYES: usize = 8;
-/// Of asks that wait, and of askers. Further ones are dropped, and their edges turn elsewhere.
+/// A far intake's answer comes too late to wait for. At 10% loss, one ask in 10,000 loses so many datagrams.
+const MAX_SENDS: usize = 4;
+/// Of asks that wait, and of members. Further ones are dropped, and their edges turn elsewhere.
 const MAX_CARRIED: usize = 1 << 16;
 
+/// An ask that the intake has yet to answer.
+struct Parcel {
+    signed: SignedAsk,
+    /// An edge that asks unbidden repeats itself.
+    is_repeated: bool,
+    /// The numbers of the datagrams that have carried it.
+    datagrams: ArrayVec<u32, MAX_SENDS>,
+}
+
 pub(crate) struct Courier {
-    waiting: Vec<SignedAsk>,
-    /// By incarnation: where its grants go, and when it last asked for one.
-    askers: FxHashMap<u64, (SocketAddr, Time)>,
-    /// It probes the intakes only while someone uses it.
-    used_until: Time,
+    members: Members,
+    parcels: Vec<Parcel>,
     ways: Ways,
+    datagrams_sent: u32,
+    next_round: Time,
+    /// When it next sends asks, and repeats polls.
+    next_step: Time,
+    /// What this edge had applied as the last round began, and whether that was no more than the round before.
+    applied: Positions,
+    is_quiet: bool,
 }
 
 impl Courier {
     pub fn new(intakes: usize) -> Self {
         Self {
-            waiting: Vec::new(),
-            askers: FxHashMap::default(),
-            used_until: Time::ZERO,
+            members: Members::default(),
+            parcels: Vec::new(),
             ways: Ways::new(intakes),
+            datagrams_sent: 0,
+            next_round: Time::ZERO,
+            next_step: Time::NEVER,
+            applied: Positions::default(),
+            is_quiet: false,
         }
     }
 
     /// The ask leaves with the next batch.
-    pub fn take(&mut self, now: Time, from: SocketAddr, signed: SignedAsk) {
-        if signed.ask.wants != Wants::Nothing && self.askers.len() < MAX_CARRIED {
-            self.askers.insert(signed.ask.nonce.incarnation, (from, now));
-            self.used_until = now + LEASE_HURRIED_FOR;
+    pub fn take(&mut self, now: Time, from: SocketAddr, Consignment { signed, is_polled }: Consignment) {
+        self.members.hear(now, from, &signed, is_polled);
+        if self.parcels.len() < MAX_CARRIED {
+            let is_repeated = is_polled || signed.is_goodbye();
+            self.parcels.push(Parcel { signed, is_repeated, datagrams: ArrayVec::new() });
         }
-        if self.waiting.len() < MAX_CARRIED {
-            self.waiting.push(signed);
-        }
+        self.next_step = self.next_step.min(nearest_beat(now + EXCHANGE_WAIT));
     }
 
-    /// Sends the asks that wait, and the probes that are due. Call it at each tick.
-    pub fn send(
+    /// Chooses the intake, and sends the probes that are due.
+    pub fn tick(
         &mut self,
         now: Time,
         overlay: Option<&Overlay>,
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        let mut asks = std::mem::take(&mut self.waiting);
-        if now >= self.used_until {
+        // Only feeders have an overlay. Their couriers stay ready while nobody uses them.
+        if overlay.is_none() && self.members.is_empty() {
             return;
         }
         let before = self.ways.chosen().map(|way| way.intake);
-        let chosen = self.ways.review(now);
-        if let Some(way) = chosen.filter(|way| Some(way.intake) != before) {
+        if let Some(way) = self.ways.review(now).filter(|way| Some(way.intake) != before) {
             cx.events.emit(now, Event::IntakeChosen { index: way.intake });
         }
-        let mut send = |way: Way, probe, asks, copies, cx: &mut Context| {
-            let Some(to) = first_hop(now, way, overlay, cx) else { return };
-            let body =
-                Body::LeaseAsks(Box::new(AskBatch { intake: way.intake, trail: Trail::new(), probe, asks }));
-            let message = cx.outbox.encode(&body, &[]);
-            (0..copies).for_each(|_| network.send(&[to], message));
-        };
-        // Renewals tell of progress too. More than that only speeds up receipts, and gives way to the purges.
-        if chosen.is_some_and(|way| self.ways.is_crowded(now, way)) {
-            asks.retain(SignedAsk::needs_probe);
-        }
-        if let Some(way) = chosen.filter(|_| !asks.is_empty()) {
-            let probe = self.ways.probe(way, cx.nonce(now));
-            let copied = self.ways.copied(now);
-            let copies = if asks.iter().any(SignedAsk::is_goodbye) { GOODBYES } else { 1 };
-            // Those that need an answer share as few datagrams as they can, and the other datagrams get none.
-            asks.sort_by_key(|ask| !ask.needs_probe());
-            for (index, asks) in in_datagrams(asks, &()).into_iter().enumerate() {
-                if let Some(other) = copied {
-                    send(other, None, asks.clone(), 1, cx);
-                }
-                send(way, (index == 0 || asks[0].needs_probe()).then_some(probe), asks, copies, cx);
-            }
-        }
-        // Only feeders have an overlay.
-        for way in self.ways.due_for_probes(now, overlay.is_some()) {
-            send(way, Some(self.ways.probe(way, cx.nonce(now))), Vec::new(), 1, cx);
+        for way in self.ways.take_probes(now, overlay.is_some()) {
+            let probe = self.probe(now, way, cx);
+            send(now, way, Some(probe), PackedAsks::default(), overlay, cx, network);
         }
     }
 
-    /// Hands each grant to its asker, and returns those that are for this process.
-    pub fn hand_back(
+    /// After a lull, a purge need not wait for the next round.
+    pub fn notice_progress(&mut self, now: Time, applied: &Positions) {
+        if self.is_quiet && self.applied != *applied {
+            self.next_round = now;
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        if self.members.is_empty() { self.next_step } else { self.next_step.min(self.next_round) }
+    }
+
+    /// Begins a round or goes on with one, and returns the polls to send. This edge has `applied` so much.
+    pub fn step(
         &mut self,
         now: Time,
-        batch: GrantBatch,
+        applied: Positions,
+        overlay: Option<&Overlay>,
         cx: &mut Context,
         network: &mut impl Network,
-    ) -> Vec<(Confirmation, SignedGrant)> {
-        let mut own = Vec::new();
-        if cx.has_sent(now, batch.probe.nonce) {
-            self.ways.hear(now, &batch);
-        }
-        let Some((confirmation, grants)) = batch.grants else { return own };
-        for signed in grants {
-            let incarnation = signed.grant.answers.incarnation;
-            if incarnation == cx.incarnation() {
-                own.push((confirmation.clone(), signed));
-            } else if let Some(&(asker, _)) = self.askers.get(&incarnation) {
-                cx.outbox.send(asker, &Body::LeaseGrant(Box::new((confirmation.clone(), signed))), network);
+    ) -> Vec<(SocketAddr, Handout)> {
+        // Repeats and early rounds only speed up receipts, and give way to the purges.
+        let has_room = overlay.is_some() && !self.ways.is_crowded();
+        self.carry(now, has_room, overlay, cx, network);
+        let polls = if self.next_round <= now {
+            self.is_quiet = self.applied == applied;
+            let interval =
+                if has_room && !self.is_quiet { self.interval(cx) } else { LEASE_RENEWAL_INTERVAL };
+            (self.applied, self.next_round) = (applied, nearest_beat(now + interval));
+            self.members.begin_round(now)
+        } else {
+            self.members.poll_again()
+        };
+        let is_done = polls.is_empty() && self.parcels.is_empty();
+        self.next_step = if is_done { Time::NEVER } else { nearest_beat(now + EXCHANGE_WAIT) };
+        polls
+    }
+
+    /// Receipts wait longest for the cities that are far from any intake, so only those need frequent rounds.
+    fn interval(&self, cx: &Context) -> Duration {
+        let greatest_age = Duration::from_millis(cx.tuning().progress_ms.into());
+        greatest_age.saturating_sub(self.ways.round_trip() / 2).clamp(LEASE_RETRY, LEASE_RENEWAL_INTERVAL)
+    }
+
+    fn carry(
+        &mut self,
+        now: Time,
+        may_repeat: bool,
+        overlay: Option<&Overlay>,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        let mut parcels = std::mem::take(&mut self.parcels);
+        let Some(way) = self.ways.chosen().filter(|_| !parcels.is_empty()) else { return };
+        self.ways.note_batch(now, way);
+        let copied = self.ways.copied(now);
+        let mut rest = &mut parcels[..];
+        while !rest.is_empty() {
+            let asks = PackedAsks::fill(rest.iter().map(|parcel| &parcel.signed));
+            let (packed, probe);
+            (packed, rest) = rest.split_at_mut(asks.len());
+            probe = self.probe(now, way, cx);
+            packed.iter_mut().for_each(|parcel| parcel.datagrams.push(probe.number));
+            if let Some(other) = copied {
+                send(now, other, None, asks.clone(), overlay, cx, network);
             }
+            send(now, way, Some(probe), asks, overlay, cx, network);
         }
-        own
+        parcels.retain(|parcel| may_repeat && parcel.is_repeated && !parcel.datagrams.is_full());
+        self.parcels = parcels;
     }
 
-    pub fn keep_house(&mut self, now: Time) {
-        self.askers.retain(|_, (_, asked)| now - *asked < STALENESS_BOUND);
+    /// For an edge that is stopping, and will hear no answer.
+    pub fn flush(
+        &mut self,
+        now: Time,
+        overlay: Option<&Overlay>,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        while !self.parcels.is_empty() {
+            self.carry(now, true, overlay, cx, network);
+        }
+    }
+
+    fn probe(&mut self, now: Time, way: Way, cx: &Context) -> Probe {
+        self.datagrams_sent = self.datagrams_sent.wrapping_add(1);
+        Probe {
+            nonce: cx.nonce(now),
+            intake: way.intake,
+            is_detour: way.is_detour,
+            number: self.datagrams_sent,
+        }
+    }
+
+    /// Returns the grants that cannot wait for the next round.
+    pub fn hear_answer(&mut self, now: Time, batch: GrantBatch, cx: &Context) -> Vec<(SocketAddr, Handout)> {
+        if !cx.has_sent(now, batch.probe.nonce) {
+            return Vec::new();
+        }
+        self.ways.hear(now, &batch);
+        self.parcels.retain(|parcel| !parcel.datagrams.contains(&batch.probe.number));
+        let Some((confirmation, grants)) = batch.grants else { return Vec::new() };
+        self.members.hear_grants(confirmation, grants)
     }
 }
 
-/// A detour goes up the route of the intake's own stream.
-fn first_hop(now: Time, way: Way, overlay: Option<&Overlay>, cx: &Context) -> Option<SocketAddr> {
-    let address = intake_address(way.intake, overlay, cx);
-    if way.is_detour {
-        upstream(now, way.intake, overlay).filter(|&next| next != address)
-    } else {
-        Some(address)
-    }
-}
-
-/// Only those who talk to other cities learn the new address of an intake that was replaced.
-pub(crate) fn intake_address(intake: u8, overlay: Option<&Overlay>, cx: &Context) -> SocketAddr {
-    overlay.map_or(cx.config().intakes[usize::from(intake)], |overlay| overlay.intake_address(intake))
-}
-
-/// A city at the end of the longest route that is allowed has no parent, but a neighbour that has one.
-fn upstream(now: Time, intake: u8, overlay: Option<&Overlay>) -> Option<SocketAddr> {
-    let overlay = overlay?;
-    let has_route = |&&neighbour: &&SocketAddr| {
-        overlay
-            .reach(now, neighbour)
-            .is_some_and(|(_, profile)| profile.routes[usize::from(intake)].is_some())
-    };
-    overlay.parents(intake).first().or_else(|| overlay.neighbours().iter().find(has_route)).copied()
-}
-
-/// Passes another courier's batch one hop along its detour. The trail's size ends any loop.
-pub(crate) fn pass_up(
+fn send(
     now: Time,
-    from: SocketAddr,
-    mut batch: Box<AskBatch>,
+    way: Way,
+    probe: Option<Probe>,
+    asks: PackedAsks,
     overlay: Option<&Overlay>,
     cx: &mut Context,
     network: &mut impl Network,
 ) {
-    let next = upstream(now, batch.intake, overlay).unwrap_or(intake_address(batch.intake, overlay, cx));
-    if batch.trail.try_push(from).is_ok() {
-        cx.outbox.send(next, &Body::LeaseAsks(batch), network);
+    if let Some(to) = detour::first_hop(now, way, overlay, cx) {
+        let batch = AskBatch { intake: way.intake, trail: Trail::new(), probe, asks };
+        cx.outbox.send(to, &Body::LeaseAsks(Box::new(batch)), network);
     }
-}
-
-/// Passes an answer one hop back along its trail, or returns it if it has arrived.
-pub(crate) fn pass_down(
-    mut batch: Box<GrantBatch>,
-    cx: &mut Context,
-    network: &mut impl Network,
-) -> Option<GrantBatch> {
-    let Some(next) = batch.trail.pop() else { return Some(*batch) };
-    cx.outbox.send(next, &Body::LeaseGrants(batch), network);
-    None
 }

@@ -1,12 +1,11 @@
 //! An edge's side of its lease: what it asks, what it makes of the answers, and its work as a courier.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_types::Time;
 
 use super::Edge;
-use crate::courier::{self, Carrier, GOODBYES};
+use crate::courier::{self, GOODBYES};
 use crate::datagram::Network;
 use crate::event::Event;
 use crate::host::{EdgeHost, Skip};
@@ -15,7 +14,8 @@ use crate::position::Progress;
 use crate::start::Start;
 use crate::symptom::Symptom;
 use crate::wire::{
-    About, AskBatch, Body, Confirmation, GrantBatch, LeaseAsk, SignedAsk, SignedGrant, Trail, Wants,
+    About, AskBatch, Body, Confirmation, Consignment, GrantBatch, Handout, LeaseAsk, PackedAsks, SignedAsk,
+    SignedGrant, Trail, Wants,
 };
 
 impl Edge {
@@ -37,34 +37,74 @@ impl Edge {
         self.node.lease.void(now);
     }
 
-    /// Sends this edge's asks if they are due, and then all that its courier holds.
+    /// Asks unbidden if that is due, and gives the courier its tick.
     pub(super) fn ask_for_lease(&mut self, now: Time, network: &mut impl Network) {
-        let progress =
-            Progress { positions: self.node.streams.claimed(), table: self.node.table.installed() };
-        let is_confirmed = self.node.lease.is_valid(now);
-        if let Some(round) = self.schedule.take_round(now, self.carriers(), &progress, is_confirmed) {
-            let about = round.has_about.then(|| Box::new(self.about(now)));
-            for (carrier, answers) in round.carriers {
-                let wants = if answers { self.wants(now) } else { Wants::Nothing };
-                let Some(ask) = self.sign_ask(now, self.node.lease.dated(), wants, about.clone()) else {
-                    break;
-                };
-                match carrier {
-                    Carrier::Own => self.courier.take(now, self.node.cx.address(), ask),
-                    Carrier::Feeder(feeder) => {
-                        self.node.cx.outbox.send(feeder, &Body::LeaseAsk(Box::new(ask)), network)
-                    }
-                }
-            }
+        let (own, is_confirmed) = (self.node.cx.address(), self.node.lease.is_valid(now));
+        if let Some(courier) = self.schedule.take_turn(now, own, self.feeders(), is_confirmed) {
+            self.consign_ask(now, courier, false, network);
         }
-        self.courier.send(now, self.city.overlay(), &mut self.node.cx, network);
+        self.courier.notice_progress(now, &self.node.streams.claimed());
+        self.courier.tick(now, self.city.overlay(), &mut self.node.cx, network);
     }
 
-    fn carriers(&self) -> impl Iterator<Item = Carrier> + use<> {
-        let (own, feeders) = (self.node.cx.address(), self.city.feeders().to_vec());
-        let is_feeder = self.city.is_feeder() || feeders.contains(&own);
-        let others = feeders.into_iter().filter(move |&feeder| feeder != own);
-        is_feeder.then_some(Carrier::Own).into_iter().chain(others.map(Carrier::Feeder))
+    /// They may include this edge.
+    fn feeders(&self) -> Vec<SocketAddr> {
+        let (own, feeders) = (self.node.cx.address(), self.city.feeders());
+        feeders
+            .iter()
+            .copied()
+            .chain((self.city.is_feeder() && !feeders.contains(&own)).then_some(own))
+            .collect()
+    }
+
+    fn consign_ask(&mut self, now: Time, courier: SocketAddr, is_polled: bool, network: &mut impl Network) {
+        let has_about = self.schedule.take_about(now, self.node.lease.is_valid(now));
+        let about = has_about.then(|| Box::new(self.about(now)));
+        let Some(signed) = self.sign_ask(now, self.node.lease.dated(), self.wants(now), about) else {
+            return;
+        };
+        let consignment = Consignment { signed, is_polled };
+        if courier == self.node.cx.address() {
+            self.courier.take(now, courier, consignment);
+        } else {
+            self.node.cx.outbox.send(courier, &Body::LeaseAsk(Box::new(consignment)), network);
+        }
+    }
+
+    /// Returns when to call again.
+    pub(super) fn run_courier(&mut self, now: Time, host: &mut impl EdgeHost) -> Time {
+        if self.courier.due() <= now {
+            let applied = self.node.streams.claimed();
+            let polls = self.courier.step(now, applied, self.city.overlay(), &mut self.node.cx, host);
+            self.hand_out(now, polls, host);
+        }
+        self.courier.due()
+    }
+
+    fn hand_out(&mut self, now: Time, handouts: Vec<(SocketAddr, Handout)>, host: &mut impl EdgeHost) {
+        for (member, handout) in handouts {
+            if member == self.node.cx.address() {
+                self.take_handout(now, member, handout, host);
+            } else {
+                self.node.cx.outbox.send(member, &Body::LeaseGrant(Box::new(handout)), host);
+            }
+        }
+    }
+
+    pub(super) fn take_handout(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        handout: Handout,
+        host: &mut impl EdgeHost,
+    ) {
+        if let Some((confirmation, signed)) = handout.grant {
+            self.take_grant(now, from, confirmation, &signed, host);
+            self.adopt_confirmation(now, host);
+        }
+        if handout.is_poll && self.schedule.take_poll(now, from) {
+            self.consign_ask(now, from, true, host);
+        }
     }
 
     fn wants(&self, now: Time) -> Wants {
@@ -112,28 +152,27 @@ impl Edge {
 
     pub(super) fn handle_grants(&mut self, now: Time, batch: Box<GrantBatch>, host: &mut impl EdgeHost) {
         let Some(batch) = courier::pass_down(batch, &mut self.node.cx, host) else { return };
-        for (confirmation, signed) in self.courier.hand_back(now, batch, &mut self.node.cx, host) {
-            self.take_grant(now, confirmation, &signed, host);
-        }
+        let handouts = self.courier.hear_answer(now, batch, &self.node.cx);
+        self.hand_out(now, handouts, host);
     }
 
-    /// Returns whether it was an intake's answer to this process.
-    pub(super) fn take_grant(
+    fn take_grant(
         &mut self,
         now: Time,
+        courier: SocketAddr,
         confirmation: Confirmation,
         signed: &SignedGrant,
         host: &mut impl EdgeHost,
-    ) -> bool {
+    ) {
         let (grant, cx) = (signed.grant, &mut self.node.cx);
         if !cx.has_sent(now, grant.answers) || confirmation.era != cx.outbox.era {
-            return false;
+            return;
         }
         if !cx.edge_keys().is_some_and(|keys| signed.is_authentic(&confirmation, &keys.key)) {
             cx.counters.forged_lease_messages += 1;
-            return false;
+            return;
         }
-        let Confirmation { intake, address, clock, vouch, table, spacing_ms, .. } = confirmation;
+        let Confirmation { intake, address, clock, vouch, table, .. } = confirmation;
         let demand = Progress { positions: vouch.positions(), table };
         let asked = grant.answers.sent;
         self.remarks.echo = Some(clock).filter(|_| self.node.streams.count() == 1);
@@ -147,9 +186,8 @@ impl Edge {
         self.review_bookmark(now, &demand.positions, true, host);
         self.node.catch_up.set_goal(now, asked, demand.positions.clone());
         self.node.catch_up.hear_clock(now, intake, clock);
-        self.schedule.hear_intake(now, Duration::from_millis(spacing_ms.into()));
-        if grant.date.is_some() || self.wants(now) == Wants::Goal {
-            self.schedule.hear_grant(now, intake);
+        if self.schedule.hear_answer(asked) && (grant.date.is_some() || self.wants(now) == Wants::Goal) {
+            self.schedule.hear_grant(now, intake, courier, &self.feeders());
         }
         if let Some(date) =
             grant.date.filter(|&date| date <= now && !self.start.is_resuming() && !is_bookmark_in_doubt)
@@ -164,7 +202,6 @@ impl Edge {
             }
             self.node.lease.offer(now, date, demand);
         }
-        true
     }
 
     /// Tells receipts not to wait for this edge, by every way that there is. Its feeders may be stopping too.
@@ -176,12 +213,13 @@ impl Edge {
         let mut repeat =
             |to: &[SocketAddr], message: &[u8]| (0..GOODBYES).for_each(|_| network.send(to, message));
         for intake in 0..self.node.streams.count() as u8 {
-            let batch = AskBatch { intake, trail: Trail::new(), probe: None, asks: vec![ask.clone()] };
+            let batch = AskBatch { intake, trail: Trail::new(), probe: None, asks: PackedAsks::fill([&ask]) };
             let to = courier::intake_address(intake, overlay, cx);
             repeat(&[to], cx.outbox.encode(&Body::LeaseAsks(Box::new(batch)), &[]));
         }
-        repeat(self.city.feeders(), cx.outbox.encode(&Body::LeaseAsk(Box::new(ask.clone())), &[]));
-        self.courier.take(now, cx.address(), ask);
-        self.courier.send(now, overlay, cx, network);
+        let consignment = || Consignment { signed: ask.clone(), is_polled: false };
+        repeat(self.city.feeders(), cx.outbox.encode(&Body::LeaseAsk(Box::new(consignment())), &[]));
+        self.courier.take(now, cx.address(), consignment());
+        self.courier.flush(now, overlay, cx, network);
     }
 }

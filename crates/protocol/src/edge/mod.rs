@@ -92,14 +92,10 @@ impl Edge {
             Body::Join(join) => city.handle_join(now, from, join, message, &mut node.cx, host),
             Body::Welcome(head) => city.handle_welcome(now, from, head, &mut node.cx),
             Body::Leave { .. } => city.handle_leave(from),
-            Body::LeaseAsk(ask) => self.courier.take(now, from, *ask),
+            Body::LeaseAsk(consignment) => self.courier.take(now, from, *consignment),
             Body::LeaseAsks(batch) => courier::pass_up(now, from, batch, city.overlay(), &mut node.cx, host),
             Body::LeaseGrants(batch) => self.handle_grants(now, batch, host),
-            Body::LeaseGrant(grant) => {
-                if self.take_grant(now, grant.0, &grant.1, host) {
-                    self.schedule.hear_feeder();
-                }
-            }
+            Body::LeaseGrant(handout) => self.take_handout(now, from, *handout, host),
             Body::Peers(peers) => {
                 if let Some(overlay) = city.overlay_mut() {
                     peers.into_iter().for_each(|peer| overlay.learn(now, peer));
@@ -232,7 +228,8 @@ impl Edge {
         });
         // Waking is most of what a member costs, so its tick waits a little for a push to wake it.
         let tick_due = self.next_tick + if city.is_feeder() { Duration::ZERO } else { TICK / 2 };
-        self.next_poll = node_due.min(table_due).min(tick_due).max(now);
+        let courier_due = self.run_courier(now, host);
+        self.next_poll = node_due.min(table_due).min(tick_due).min(courier_due).max(now);
         self.next_poll
     }
 
@@ -253,9 +250,7 @@ impl Edge {
         self.ask_for_lease(now, host);
         self.tick_catch_up(now, host);
         let keeps_long = self.city.is_in_line();
-        if self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY }) {
-            self.courier.keep_house(now);
-        }
+        self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
     }
 
     pub fn keys(&self) -> &crate::EdgeKeys {

@@ -13,8 +13,8 @@ use crate::multicast::send_to_intake;
 use crate::position::Progress;
 use crate::timing::INTAKE_LAGS_AFTER;
 use crate::wire::{
-    AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, Nonce, SignedAsk, SignedGrant, Trail, Wants,
-    in_datagrams,
+    AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, PackedAsks, Pulse, SignedAsk, SignedGrant,
+    Trail, Wants, in_datagrams,
 };
 
 fn asker(ask: &LeaseAsk) -> Asker {
@@ -35,25 +35,22 @@ impl Intake {
         let AskBatch { trail, probe, asks, .. } = *batch;
         let confirmed = self.confirm(now);
         let (mut grants, known) = (Vec::new(), self.fleet.count());
-        for signed in asks {
+        for signed in asks.unpack() {
             let ask = &signed.ask;
-            let answer = confirmed.as_ref().filter(|_| probe.is_some() && ask.wants != Wants::Nothing);
-            let is_new = !self.granter.has_heard(asker(ask), ask.nonce.sent);
-            if !is_new && answer.is_none() {
+            if self.granter.has_heard(asker(ask), ask.nonce.sent) {
                 continue;
             }
             let Some(key) = self.authenticate(&signed) else { continue };
-            if is_new {
-                self.hear_lease_ask(now, ask);
-            }
+            let progress = self.progress_of(ask);
+            self.hear_lease_ask(now, ask, &progress);
+            let answer = confirmed.as_ref().filter(|_| probe.is_some() && ask.wants != Wants::Nothing);
             if let Some((as_of, confirmation)) = answer {
-                let progress = self.progress_of(ask);
                 let date = (ask.wants == Wants::Lease)
                     .then(|| self.granter.grant(asker(ask), &progress, *as_of))
                     .flatten();
                 grants.push(SignedGrant::new(Grant { answers: ask.nonce, date }, confirmation, &key));
             }
-            if is_new && probe.is_some() && ask.about.is_some() {
+            if probe.is_some() && ask.about.is_some() {
                 self.unshared.push(signed);
             }
         }
@@ -62,12 +59,13 @@ impl Intake {
             self.share_asks(now, network);
         }
         let Some((probe, (as_of, confirmation))) = probe.zip(confirmed) else { return };
+        let is_poor = now - as_of > INTAKE_LAGS_AFTER || self.overlay.is_lossy() || self.leaves_by.is_some();
         for grants in in_datagrams(grants, &(&confirmation, &trail)) {
             let batch = GrantBatch {
                 trail: trail.clone(),
                 probe,
-                as_of: Nonce { sent: as_of, ..confirmation.clock },
-                is_poor: now - as_of > INTAKE_LAGS_AFTER || self.leaves_by.is_some(),
+                pulse: Pulse::at(as_of),
+                is_poor,
                 grants: (!grants.is_empty()).then(|| (confirmation.clone(), grants)),
             };
             self.node.cx.outbox.send(from, &Body::LeaseGrants(Box::new(batch)), network);
@@ -78,8 +76,6 @@ impl Intake {
     fn confirm(&self, now: Time) -> Option<(Time, Confirmation)> {
         let own = self.node.lease.valid(now).filter(|_| self.replication.is_recovered())?;
         let demand = self.granter.demand(&own.demand);
-        let tuning = self.node.cx.tuning();
-        let spacing_ms = 1000 * self.granter.holders() / tuning.progress_per_s.max(1) as usize;
         let confirmation = Confirmation {
             intake: self.replication.index(),
             address: self.node.cx.address(),
@@ -87,7 +83,6 @@ impl Intake {
             era: self.node.era(),
             vouch: self.node.streams.vouch(now, &demand.positions),
             table: demand.table,
-            spacing_ms: u16::try_from(spacing_ms).unwrap_or(u16::MAX).max(tuning.progress_ms),
         };
         Some((own.as_of, confirmation))
     }
@@ -105,8 +100,8 @@ impl Intake {
         progress
     }
 
-    fn hear_lease_ask(&mut self, now: Time, ask: &LeaseAsk) {
-        self.granter.hear(now, asker(ask), ask.nonce.sent, &self.progress_of(ask), ask.dated);
+    fn hear_lease_ask(&mut self, now: Time, ask: &LeaseAsk, progress: &Progress) {
+        self.granter.hear(now, asker(ask), ask.nonce.sent, progress, ask.dated);
         if let Some(about) = &ask.about {
             self.receipts.hear_aged(ask.edge, about.aged_table);
             self.fleet.hear(now, ask, about);
@@ -122,7 +117,10 @@ impl Intake {
     /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
     pub(super) fn share_asks(&mut self, now: Time, network: &mut impl Network) {
         let unshared = std::mem::take(&mut self.unshared);
-        for asks in in_datagrams(unshared, &()).into_iter().filter(|asks| !asks.is_empty()) {
+        let mut rest = &unshared[..];
+        while !rest.is_empty() {
+            let asks = PackedAsks::fill(rest);
+            rest = &rest[asks.len()..];
             for intake in self.overlay.other_intakes() {
                 let batch = AskBatch { intake, trail: Trail::new(), probe: None, asks: asks.clone() };
                 let message = (&Body::LeaseAsks(Box::new(batch)), &[][..]);

@@ -63,10 +63,10 @@ impl Granter {
         Self { processes: FxHashMap::default(), holders: LeaseTable::new(intakes) }
     }
 
-    /// Whether this ask or a later one has come already. Most come twice, by two couriers.
+    /// Whether this was the last ask to come. Couriers repeat most of them.
     pub fn has_heard(&self, asker: Asker, sent: Time) -> bool {
         let mut processes = self.processes.get(&asker.edge).into_iter().flatten();
-        processes.any(|process| process.incarnation == asker.incarnation && process.newest().sent >= sent)
+        processes.any(|process| process.incarnation == asker.incarnation && process.newest().sent == sent)
     }
 
     /// Takes an authentic ask, in which the asker says what it has applied and how its lease is `dated`.

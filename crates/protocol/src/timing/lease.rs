@@ -4,26 +4,26 @@ use std::time::Duration;
 
 use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, lease_term};
 
+use super::node::BEAT;
 use super::units::{fits, ms, secs};
 
 // ---- Leases ----
 
+/// The longest time between a courier's rounds.
 pub(crate) const LEASE_RENEWAL_INTERVAL: Duration = ms(100);
-/// With no newer lease for this long an edge asks faster, and a courier turns to another intake. It is longer than
-/// a stall on a busy machine.
+/// When a grant is this late an edge asks unbidden, and a courier turns to another intake. It is longer than a stall
+/// on a busy machine.
 pub(crate) const LEASE_OVERDUE_AFTER: Duration = ms(240);
 pub(crate) const LEASE_RETRY: Duration = ms(40);
+/// A question and its answer may each wait for a beat. So a courier repeats itself after this, and takes round trips
+/// that differ by less as equal.
+pub(crate) const EXCHANGE_WAIT: Duration = BEAT.saturating_mul(2);
 /// How long a change of intake may take, if the shortest lease is to outlast it.
 pub(crate) const LEASE_HURRIED_FOR: Duration = lease_term(LEAST_STALENESS_BOUND);
 /// An intake with an older confirmation says so, and couriers prefer any other.
 pub(crate) const INTAKE_LAGS_AFTER: Duration = ms(500);
-/// How often a feeder's courier tries the intakes that it is not using, and how often any other edge's does.
-pub(crate) const PROBE_INTERVAL: Duration = ms(250);
-pub(crate) const PROBE_INTERVAL_ALONE: Duration = secs(1);
-/// A way that has brought nothing new for this long is not used. Round trips are remembered as long.
-pub(crate) const WAY_KEPT_FOR: Duration = ms(2500);
-/// A courier keeps its intake unless another is nearer by this much.
-pub(crate) const WAY_HYSTERESIS: Duration = ms(5);
+/// How often a courier tries the intakes that it is not using.
+pub(crate) const PROBE_INTERVAL: Duration = secs(1);
 /// A new edge that has had no grant for this long keeps its copies, and reads the purges since its first word.
 pub(crate) const START_SETTLES_AFTER: Duration = ms(1000);
 /// A restarted edge drops its bookmark when the goals that it is given have fallen short of it for this long.
@@ -43,7 +43,6 @@ pub(crate) const PEER_CLOCK_VERDICT_KEPT_FOR: Duration = STALENESS_BOUND;
 
 // The shortest lease outlasts a change of intake.
 fits!(INTAKE_LAGS_AFTER, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL => LEASE_HURRIED_FOR);
-fits!(PROBE_INTERVAL_ALONE, PROBE_INTERVAL_ALONE => WAY_KEPT_FOR);
 
 // ---- Receipts' counts ----
 

@@ -14,10 +14,12 @@ use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce, OverlayRole, Profile, Pulse, Rank, Route};
 use super::frames::Bases;
 use super::lease::{
-    About, AskBatch, Confirmation, Grant, GrantBatch, LeaseAsk, Probe, SignedAsk, SignedGrant, Wants,
+    About, AskBatch, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk,
+    SignedGrant, Wants,
 };
 use super::message::{Body, EraStanding, Message, Pull, Report};
 use super::outbox::Outbox;
+use super::packed_asks::PackedAsks;
 use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site};
 use super::subscription::{Feed, Spacing, Subscription, Way};
@@ -201,7 +203,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
 fn lease_messages() -> [(&'static str, Body); 4] {
     let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
-    let asks = [Wants::Nothing, Wants::Goal].map(lease_ask).into();
+    let asks = PackedAsks::fill(&[Wants::Nothing, Wants::Goal].map(lease_ask));
     let confirmation = Confirmation {
         intake: 1,
         address: address(4),
@@ -219,13 +221,15 @@ fn lease_messages() -> [(&'static str, Body); 4] {
                 .collect(),
         ),
         table: 21,
-        spacing_ms: 40,
     };
     let grant = Grant { answers: NONCE, date: Some(Time::from_nanos(999)) };
     let grant = SignedGrant::new(grant, &confirmation, &edge_key());
     let grants = Some((confirmation.clone(), vec![grant.clone()]));
     [
-        ("lease_ask", Body::LeaseAsk(Box::new(lease_ask(Wants::Lease)))),
+        (
+            "lease_ask",
+            Body::LeaseAsk(Box::new(Consignment { signed: lease_ask(Wants::Lease), is_polled: true })),
+        ),
         (
             "lease_asks",
             Body::LeaseAsks(Box::new(AskBatch { intake: 1, trail: trail(), probe: Some(probe), asks })),
@@ -235,12 +239,15 @@ fn lease_messages() -> [(&'static str, Body); 4] {
             Body::LeaseGrants(Box::new(GrantBatch {
                 trail: trail(),
                 probe,
-                as_of: ECHO,
+                pulse: Pulse::at(NONCE.sent),
                 is_poor: true,
                 grants,
             })),
         ),
-        ("lease_grant", Body::LeaseGrant(Box::new((confirmation, grant)))),
+        (
+            "lease_grant",
+            Body::LeaseGrant(Box::new(Handout { grant: Some((confirmation, grant)), is_poll: true })),
+        ),
     ]
 }
 

@@ -1,8 +1,8 @@
 //! Leases on the wire. An edge and an intake authenticate what they say to each other, and couriers only carry it.
 //!
 //! ```text
-//! edge --SignedAsk--> courier --AskBatch----> intake
-//! edge <--SignedGrant-- courier <--GrantBatch-- intake
+//! edge --Consignment--> courier --AskBatch----> intake
+//! edge <--Handout------ courier <--GrantBatch-- intake
 //! ```
 
 use std::net::SocketAddr;
@@ -12,7 +12,8 @@ use larkspur_credentials::{EdgeId, Mac, MacKey};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use super::exchange::{MAX_TRANSIT_CITIES, Nonce};
+use super::exchange::{MAX_TRANSIT_CITIES, Nonce, Pulse};
+use super::packed_asks::PackedAsks;
 use super::vouch::{Claims, Vouch};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::datagram::MAX_WHOLE_BYTES;
@@ -41,7 +42,7 @@ pub(crate) struct LeaseAsk {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Wants {
-    /// It only tells of its progress.
+    /// It is saying goodbye.
     Nothing,
     /// It is too far behind to use a lease, and receipts would wait for one to run out.
     Goal,
@@ -82,18 +83,13 @@ impl SignedAsk {
         key.verify(Self::PURPOSE, &self.ask, &self.mac)
     }
 
-    /// Whether the intake has anything to do beyond taking note.
-    pub fn needs_probe(&self) -> bool {
-        self.ask.wants != Wants::Nothing || self.ask.about.is_some()
-    }
-
     /// An edge that has stopped serving for good will take no lease of any date.
     pub fn is_goodbye(&self) -> bool {
         self.ask.dated == Time::NEVER
     }
 
     pub(super) fn fits(&self, intakes: usize) -> bool {
-        self.ask.progress.positions.len() == intakes
+        [self.ask.progress.positions.len(), self.ask.claims.len()] == [intakes; 2]
             && self.ask.about.as_ref().is_none_or(|about| about.city.name.len() <= MAX_CITY_NAME_BYTES)
     }
 }
@@ -110,8 +106,6 @@ pub(crate) struct Confirmation {
     /// The demand: positions in the streams, and a version of the table.
     pub vouch: Vouch,
     pub table: u64,
-    /// The least time between an edge's reports of its progress, which bounds what they cost the intake.
-    pub spacing_ms: u16,
 }
 
 /// The answer to one ask.
@@ -141,13 +135,29 @@ impl SignedGrant {
     }
 }
 
+/// What an edge gives a courier.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Consignment {
+    pub signed: SignedAsk,
+    /// It answers a poll, so its grant can wait for the next.
+    pub is_polled: bool,
+}
+
+/// What a courier gives an edge.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Handout {
+    pub grant: Option<(Confirmation, SignedGrant)>,
+    /// The courier wants an ask now.
+    pub is_poll: bool,
+}
+
 /// Lets a courier judge one of its ways to one intake.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub nonce: Nonce,
     pub intake: u8,
     pub is_detour: bool,
-    /// Counts the ticks at which the way was used, so that a gap shows loss.
+    /// Names the datagram, whose asks need no repeat once it is answered.
     pub number: u32,
 }
 
@@ -157,29 +167,35 @@ pub(crate) struct AskBatch {
     pub trail: Trail,
     /// Without one, the intake only takes note of the asks. It neither answers them nor passes them on.
     pub probe: Option<Probe>,
-    pub asks: Vec<SignedAsk>,
+    pub asks: PackedAsks,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct GrantBatch {
     pub trail: Trail,
     pub probe: Probe,
-    /// When the intake's confirmation began, on its own clock. A courier only looks whether that moves on.
-    pub as_of: Nonce,
-    /// The intake lags or is stopping, and another would serve better.
+    /// When the intake's confirmation began.
+    pub pulse: Pulse,
+    /// The intake lags, loses much or is stopping, and another would serve better.
     pub is_poor: bool,
     pub grants: Option<(Confirmation, Vec<SignedGrant>)>,
 }
 
 impl AskBatch {
     pub(super) fn fits(&self, intakes: usize) -> bool {
-        usize::from(self.intake) < intakes && self.asks.iter().all(|ask| ask.fits(intakes))
+        usize::from(self.intake) < intakes && self.asks.fits(intakes)
     }
 }
 
 impl Confirmation {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         usize::from(self.intake) < intakes && self.vouch.0.len() == intakes
+    }
+}
+
+impl Handout {
+    pub(super) fn fits(&self, intakes: usize) -> bool {
+        self.grant.as_ref().is_none_or(|(confirmation, _)| confirmation.fits(intakes))
     }
 }
 
@@ -194,9 +210,7 @@ pub(crate) fn in_datagrams<T: Serialize>(
     entries: impl IntoIterator<Item = T>,
     shared: &impl Serialize,
 ) -> Vec<Vec<T>> {
-    /// The envelope, a probe, and a seal between intakes.
-    const HEADER_BYTES: usize = 100;
-    let room = MAX_WHOLE_BYTES.saturating_sub(HEADER_BYTES + encoded_bytes(shared));
+    let room = room_beside(shared);
     let (mut runs, mut run, mut bytes) = (Vec::new(), Vec::new(), 0);
     for entry in entries {
         let size = encoded_bytes(&entry);
@@ -211,7 +225,14 @@ pub(crate) fn in_datagrams<T: Serialize>(
     runs
 }
 
-fn encoded_bytes(value: &impl Serialize) -> usize {
+/// The bytes that a datagram has for a batch's entries.
+pub(super) fn room_beside(shared: &impl Serialize) -> usize {
+    /// The envelope, a probe, and a seal between intakes.
+    const HEADER_BYTES: usize = 100;
+    MAX_WHOLE_BYTES.saturating_sub(HEADER_BYTES + encoded_bytes(shared))
+}
+
+pub(super) fn encoded_bytes(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("counting takes any write")
 }

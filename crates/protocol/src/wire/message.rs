@@ -8,7 +8,7 @@ use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Reading};
 use super::city::Join;
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce};
-use super::lease::{AskBatch, Confirmation, GrantBatch, SignedAsk, SignedGrant};
+use super::lease::{AskBatch, Consignment, GrantBatch, Handout};
 use super::parity::Parity;
 use super::plan::{Advice, Links};
 use super::vouch::StreamTime;
@@ -43,7 +43,7 @@ pub(crate) enum Body {
     },
     /// Heads and intakes that the sender can reach.
     Peers(Vec<SocketAddr>),
-    LeaseAsk(Box<SignedAsk>),
+    LeaseAsk(Box<Consignment>),
     Report(Box<Report>),
     /// A whole message follows, for an intake that the sender cannot reach directly.
     Forward {
@@ -71,7 +71,7 @@ pub(crate) enum Body {
     /// An edit of the table follows, encrypted, which waits at the sender.
     TableOffer,
     LeaseGrants(Box<GrantBatch>),
-    LeaseGrant(Box<(Confirmation, SignedGrant)>),
+    LeaseGrant(Box<Handout>),
     /// An intake has stopped taking tokens for good, and no edge serves on its grants.
     IntakeLeave {
         incarnation: u64,
@@ -191,10 +191,10 @@ impl Body {
             Self::Seat(seat) => exists(seat.index),
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),
-            Self::LeaseAsk(ask) => ask.fits(intakes),
+            Self::LeaseAsk(consignment) => consignment.signed.fits(intakes),
             Self::LeaseAsks(batch) => batch.fits(intakes),
             Self::LeaseGrants(batch) => batch.fits(intakes),
-            Self::LeaseGrant(grant) => grant.0.fits(intakes),
+            Self::LeaseGrant(handout) => handout.fits(intakes),
             Self::Report(report) => {
                 let Report { homes, fences, synced, discarded, clocks, progress, settled, .. } = &**report;
                 let lengths = [

@@ -12,6 +12,7 @@ mod intakes_only;
 mod lease;
 mod message;
 mod outbox;
+mod packed_asks;
 mod packer;
 mod parity;
 mod plan;
@@ -29,11 +30,12 @@ pub(crate) use exchange::{Answer, Ask, MAX_TRANSIT_CITIES, Nonce, OverlayRole, P
 pub(crate) use frames::{Pushed, chunk_frames, pushed_frames};
 pub(crate) use intakes_only::proven_tail;
 pub(crate) use lease::{
-    About, AskBatch, Confirmation, Grant, GrantBatch, LeaseAsk, Probe, SignedAsk, SignedGrant, Trail, Wants,
-    in_datagrams,
+    About, AskBatch, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk,
+    SignedGrant, Trail, Wants, in_datagrams,
 };
 pub(crate) use message::{Body, EraStanding, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
+pub(crate) use packed_asks::PackedAsks;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site};
 pub(crate) use subscription::{Feed, Spacing, Subscription, WAYS, Way};

@@ -38,7 +38,7 @@ pub(crate) struct StreamTime {
 /// For each stream, what an edge has applied beyond its proven prefix. Receipts would otherwise wait for the proof.
 pub(crate) type Claims = PerIntake<Option<Claim>>;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// How many frames, each of which follows the one before.
     pub ahead: u32,

@@ -1,5 +1,6 @@
 //! Whatever couriers do, they only delay. And edges have ways round one that does.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_protocol::Event;
@@ -60,14 +61,33 @@ fn the_shortest_lease_outlasts_an_intake_or_a_feeder_at_a_tenth_lost() {
 }
 
 #[test]
-fn a_feeder_that_carries_nothing_delays_receipts_by_one_report() {
+fn a_feeder_that_carries_nothing_delays_receipts_once_by_half_a_second() {
     for place in 0..2 {
         let (mut net, city @ [.., member]) = far_city();
         let usual = slowest_receipt(&mut net, secs(1), |_, _| {});
         net.drop_if(move |packet| packet.kind() == kind::LEASE_ASK && packet.to == city[place]);
-        let slowest = slowest_receipt(&mut net, secs(3), |_, _| {});
-        assert!(slowest <= usual + ms(40), "{slowest:?} against {usual:?}");
+        let at_first = slowest_receipt(&mut net, secs(1), |_, _| {});
+        let later = slowest_receipt(&mut net, secs(2), |_, _| {});
+        assert!(at_first <= usual + ms(500), "{at_first:?} against {usual:?}");
+        assert!(later <= usual + ms(20), "{later:?} against {usual:?}");
         assert_eq!(changes_of_intake(&net, member), 0, "a member asked by itself");
+    }
+}
+
+/// Each loss would otherwise cost a whole round.
+#[test]
+fn lost_polls_asks_and_batches_are_mended_within_their_round() {
+    for lost in [kind::LEASE_GRANT, kind::LEASE_ASK, kind::LEASE_ASKS] {
+        let (mut net, _) = far_city();
+        let usual = slowest_receipt(&mut net, secs(2), |_, _| {});
+        let mut counts = BTreeMap::<_, u32>::new();
+        net.drop_if(move |packet| {
+            let count = counts.entry((packet.from, packet.to)).or_default();
+            *count += u32::from(packet.kind() == lost);
+            packet.kind() == lost && *count % 3 != 0
+        });
+        let slowest = slowest_receipt(&mut net, secs(3), |_, _| {});
+        assert!(slowest <= usual + ms(40), "kind {lost}: {slowest:?} against {usual:?}");
     }
 }
 
@@ -172,35 +192,42 @@ fn an_edge_with_anothers_key_gets_no_lease() {
 }
 
 #[test]
-fn leases_wake_a_member_ten_times_a_second_whatever_the_load() {
-    let (mut net, [.., member]) = far_city();
-    let packets = net.record(|net| _ = net.run_with_purges(secs(5), 1, ms(2)));
-    let woken = packets.iter().filter(|packet| packet.to == member && is_for_leases(packet)).count();
-    assert!((40..=55).contains(&woken), "{woken}");
+fn leases_cost_a_member_one_exchange_a_round_whatever_the_load() {
+    for (delay, rounds) in [(ms(1), 45..=53), (ms(40), 75..=88)] {
+        let mut net = Net::new(3);
+        let city @ [.., member] = net.add_city::<4>("north");
+        (0..3).for_each(|intake| city.iter().for_each(|&edge| net.set_delay(edge, intake, delay)));
+        net.run_with_purges(secs(8), 1, ms(20));
+        let packets = net.record(|net| _ = net.run_with_purges(secs(5), 1, ms(2)));
+        let own = || packets.iter().filter(|packet| is_for_leases(packet) && packet.involves(member));
+        let counts = [true, false].map(|is_in| own().filter(|packet| (packet.to == member) == is_in).count());
+        assert!(counts.iter().all(|count| rounds.contains(count)), "{delay:?}: {counts:?}");
+    }
 }
 
 #[test]
-fn reports_of_progress_give_way_to_the_purges_on_a_thin_link() {
+fn repeats_and_early_rounds_give_way_to_the_purges_on_a_thin_link() {
     let (mut net, [head, root, ..]) = far_city();
+    let is_up = move |packet: &Packet| packet.to < 3 && [head, root].contains(&packet.from);
     let bytes_up = |net: &mut Net| {
         let packets = net.record(|net| _ = net.run_with_purges(secs(6), 1, ms(10)));
-        let up = packets.iter().filter(|it| it.kind() == kind::LEASE_ASKS && [head, root].contains(&it.from));
-        up.map(|packet| packet.bytes.len()).sum::<usize>()
+        let bytes = |is_counted: fn(&Packet) -> bool| {
+            packets.iter().filter(|it| is_up(it) && is_counted(it)).map(|it| it.bytes.len()).sum::<usize>()
+        };
+        [bytes(|_| true), bytes(is_for_leases)]
     };
-    let usual = bytes_up(&mut net);
+    let [usual, usual_for_leases] = bytes_up(&mut net);
     // What the feeders send to intakes shares a link that carries two thirds of it.
     let (byte_time, mut free_at) = (secs(9) / usual as u32, Duration::ZERO);
-    net.filter(move |packet| {
-        match packet.kind() == kind::LEASE_ASKS && [head, root].contains(&packet.from) {
-            true => {
-                free_at = free_at.max(packet.sent) + byte_time * packet.bytes.len() as u32;
-                Fate::Delay(free_at - packet.sent)
-            }
-            false => Fate::Deliver,
+    net.filter(move |packet| match is_up(packet) {
+        true => {
+            free_at = free_at.max(packet.sent) + byte_time * packet.bytes.len() as u32;
+            Fate::Delay(free_at - packet.sent)
         }
+        false => Fate::Deliver,
     });
-    let thinned = bytes_up(&mut net);
-    assert!(thinned < usual * 2 / 3, "{thinned} of {usual}");
+    let [_, thinned] = bytes_up(&mut net);
+    assert!(thinned < usual_for_leases * 2 / 3, "{thinned} of {usual_for_leases}");
 }
 
 /// Otherwise a large fleet's asks would keep intakes from ever answering again.

@@ -102,6 +102,10 @@ impl Health {
         self.thin.as_ref().is_some_and(|thin| thin.contains(&now))
     }
 
+    pub fn is_lossy(&self) -> bool {
+        self.lost.is_bad
+    }
+
     pub fn queue(&self) -> Duration {
         self.queue
     }

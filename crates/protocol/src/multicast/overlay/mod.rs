@@ -196,6 +196,10 @@ impl Overlay {
         self.health.has_just_filled(now)
     }
 
+    pub fn is_lossy(&self) -> bool {
+        self.health.is_lossy()
+    }
+
     pub fn loss_percent(&self) -> f32 {
         self.health.loss_percent()
     }

@@ -1,0 +1,63 @@
+//! How a batch reaches an intake that its courier cannot, and how the answer comes back.
+
+use std::net::SocketAddr;
+
+use larkspur_types::Time;
+
+use super::ways::Way;
+use crate::context::Context;
+use crate::datagram::Network;
+use crate::multicast::Overlay;
+use crate::wire::{AskBatch, Body, GrantBatch};
+
+/// A detour goes up the route of the intake's own stream.
+pub(super) fn first_hop(now: Time, way: Way, overlay: Option<&Overlay>, cx: &Context) -> Option<SocketAddr> {
+    let address = intake_address(way.intake, overlay, cx);
+    if way.is_detour {
+        upstream(now, way.intake, overlay).filter(|&next| next != address)
+    } else {
+        Some(address)
+    }
+}
+
+/// Only those who talk to other cities learn the new address of an intake that was replaced.
+pub(crate) fn intake_address(intake: u8, overlay: Option<&Overlay>, cx: &Context) -> SocketAddr {
+    overlay.map_or(cx.config().intakes[usize::from(intake)], |overlay| overlay.intake_address(intake))
+}
+
+/// A city at the end of the longest route that is allowed has no parent, but a neighbour that has one.
+fn upstream(now: Time, intake: u8, overlay: Option<&Overlay>) -> Option<SocketAddr> {
+    let overlay = overlay?;
+    let has_route = |&&neighbour: &&SocketAddr| {
+        overlay
+            .reach(now, neighbour)
+            .is_some_and(|(_, profile)| profile.routes[usize::from(intake)].is_some())
+    };
+    overlay.parents(intake).first().or_else(|| overlay.neighbours().iter().find(has_route)).copied()
+}
+
+/// Passes another courier's batch one hop along its detour. The trail's size ends any loop.
+pub(crate) fn pass_up(
+    now: Time,
+    from: SocketAddr,
+    mut batch: Box<AskBatch>,
+    overlay: Option<&Overlay>,
+    cx: &mut Context,
+    network: &mut impl Network,
+) {
+    let next = upstream(now, batch.intake, overlay).unwrap_or(intake_address(batch.intake, overlay, cx));
+    if batch.trail.try_push(from).is_ok() {
+        cx.outbox.send(next, &Body::LeaseAsks(batch), network);
+    }
+}
+
+/// Passes an answer one hop back along its trail, or returns it if it has arrived.
+pub(crate) fn pass_down(
+    mut batch: Box<GrantBatch>,
+    cx: &mut Context,
+    network: &mut impl Network,
+) -> Option<GrantBatch> {
+    let Some(next) = batch.trail.pop() else { return Some(*batch) };
+    cx.outbox.send(next, &Body::LeaseGrants(batch), network);
+    None
+}
