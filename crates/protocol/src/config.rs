@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 pub const MAX_CITY_NAME_BYTES: usize = 48;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct City {
     /// Nodes with the same name are in the same city. At most [`MAX_CITY_NAME_BYTES`] long.
     pub name: String,

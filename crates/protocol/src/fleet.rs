@@ -14,7 +14,7 @@ use crate::position::Progress;
 use crate::status::{CityStatus, Receipt};
 use crate::symptom::Symptom;
 use crate::timing::{CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
-use crate::wire::{About, LeaseAsk, Nonce};
+use crate::wire::{About, Nonce, Sighting};
 
 struct Server {
     /// Of its newest ask that had an `About`.
@@ -58,26 +58,26 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
-    pub fn hear(&mut self, now: Time, ask: &LeaseAsk, about: &About) {
-        if ask.dated == Time::NEVER {
+    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, mut about, .. }: Sighting) {
+        if dated == Time::NEVER {
             // Its next process may have been heard already.
-            if self.server(ask.edge).is_some_and(|server| server.nonce.incarnation == ask.nonce.incarnation) {
-                self.remove(ask.edge);
+            if self.server(edge).is_some_and(|server| server.nonce.incarnation == nonce.incarnation) {
+                self.remove(edge);
             }
             return;
         }
-        if self.homes.get(&ask.edge) != Some(&about.city.name) {
-            self.remove(ask.edge);
-            self.homes.insert(ask.edge, about.city.name.clone());
+        if self.homes.get(&edge) != Some(&about.city.name) {
+            self.remove(edge);
+            self.homes.insert(edge, about.city.name.clone());
+            self.cities.entry(about.city.name.clone()).or_default();
         }
-        let city = self.cities.entry(about.city.name.clone()).or_default();
-        city.heard = now;
-        let mut about = about.clone();
+        let city = self.cities.get_mut(&about.city.name).expect("a server's home has a row");
         // It stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
-        about.unguarded_as.take_if(|name| EdgeId::named(name) != ask.edge);
-        let server = Server { nonce: ask.nonce, heard: now, progress: ask.progress.clone(), about };
+        about.unguarded_as.take_if(|name| EdgeId::named(name) != edge);
+        let server = Server { nonce, heard: now, progress, about };
+        city.heard = now;
         city.is_sound &= server.obeys();
-        city.servers.insert(ask.edge, server);
+        city.servers.insert(edge, server);
     }
 
     pub fn count(&self) -> usize {

@@ -13,8 +13,8 @@ use crate::multicast::send_to_intake;
 use crate::position::Progress;
 use crate::timing::INTAKE_LAGS_AFTER;
 use crate::wire::{
-    AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, PackedAsks, Pulse, SignedAsk, SignedGrant,
-    Trail, Wants, in_datagrams,
+    AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, Pulse, Sighting, Sightings, SignedAsk,
+    SignedGrant, Wants, in_datagrams,
 };
 
 fn asker(ask: &LeaseAsk) -> Asker {
@@ -42,7 +42,12 @@ impl Intake {
             }
             let Some(key) = self.authenticate(&signed) else { continue };
             let progress = self.progress_of(ask);
-            self.hear_lease_ask(now, ask, &progress);
+            self.granter.hear(now, asker(ask), ask.nonce.sent, &progress, ask.dated);
+            if let Some(sighting) = Sighting::of(ask) {
+                self.unshared.extend(probe.map(|_| sighting.clone()));
+                self.count_server(now, sighting);
+            }
+            self.hear_echo(now, ask);
             let answer = confirmed.as_ref().filter(|_| probe.is_some() && ask.wants != Wants::Nothing);
             if let Some((as_of, confirmation)) = answer {
                 let date = (ask.wants == Wants::Lease)
@@ -50,13 +55,10 @@ impl Intake {
                     .flatten();
                 grants.push(SignedGrant::new(Grant { answers: ask.nonce, date }, confirmation, &key));
             }
-            if probe.is_some() && ask.about.is_some() {
-                self.unshared.push(signed);
-            }
         }
         // Whoever finds a new server serving should find it at every intake.
         if self.fleet.count() > known {
-            self.share_asks(now, network);
+            self.share_sightings(now, network);
         }
         let Some((probe, (as_of, confirmation))) = probe.zip(confirmed) else { return };
         let is_poor = now - as_of > INTAKE_LAGS_AFTER || self.overlay.is_lossy() || self.leaves_by.is_some();
@@ -100,12 +102,22 @@ impl Intake {
         progress
     }
 
-    fn hear_lease_ask(&mut self, now: Time, ask: &LeaseAsk, progress: &Progress) {
-        self.granter.hear(now, asker(ask), ask.nonce.sent, progress, ask.dated);
-        if let Some(about) = &ask.about {
-            self.receipts.hear_aged(ask.edge, about.aged_table);
-            self.fleet.hear(now, ask, about);
+    pub(super) fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
+        for sighting in sightings.unpack() {
+            if sighting.era == self.node.era() && !self.node.cx.revoked.contains(&sighting.edge) {
+                let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
+                self.granter.hear(now, asker, sighting.nonce.sent, &sighting.progress, sighting.dated);
+                self.count_server(now, sighting);
+            }
         }
+    }
+
+    fn count_server(&mut self, now: Time, sighting: Sighting) {
+        self.receipts.hear_aged(sighting.edge, sighting.about.aged_table);
+        self.fleet.hear(now, sighting);
+    }
+
+    fn hear_echo(&mut self, now: Time, ask: &LeaseAsk) {
         if let Some(echo) = ask.echo.filter(|&echo| self.node.cx.has_sent(now, echo))
             && self.node.streams.count() == 1
             && let Some(address) = self.fleet.address_of(ask.edge)
@@ -115,16 +127,11 @@ impl Intake {
     }
 
     /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
-    pub(super) fn share_asks(&mut self, now: Time, network: &mut impl Network) {
-        let unshared = std::mem::take(&mut self.unshared);
-        let mut rest = &unshared[..];
-        while !rest.is_empty() {
-            let asks = PackedAsks::fill(rest);
-            rest = &rest[asks.len()..];
+    pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
+        for sightings in Sightings::pack(self.unshared.drain(..)) {
+            let body = Body::Sightings(sightings);
             for intake in self.overlay.other_intakes() {
-                let batch = AskBatch { intake, trail: Trail::new(), probe: None, asks: asks.clone() };
-                let message = (&Body::LeaseAsks(Box::new(batch)), &[][..]);
-                send_to_intake(now, &self.overlay, intake, message, &mut self.node.cx.outbox, network);
+                send_to_intake(now, &self.overlay, intake, (&body, &[]), &mut self.node.cx.outbox, network);
             }
         }
     }

@@ -27,8 +27,8 @@ use crate::replication::{Recovery, Replication};
 use crate::seats::Seat;
 use crate::status::{IntakeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
-use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
-use crate::wire::{Ask, Body, Message, OverlayRole, Profile, Report, SignedAsk};
+use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, PATIENT_ROUND_TRIP, TICK, nearest_beat};
+use crate::wire::{Ask, Body, Message, OverlayRole, Profile, Report, Sighting};
 use table::TableDuties;
 
 pub struct Intake {
@@ -40,8 +40,8 @@ pub struct Intake {
     receipts: Receipts,
     granter: Granter,
     fleet: Fleet,
-    /// Asks that say who an edge is, which the other intakes have yet to be sent.
-    unshared: Vec<SignedAsk>,
+    /// Those that the other intakes have yet to be sent.
+    unshared: Vec<Sighting>,
     capacity: Capacity,
     next_tick: Time,
     next_count: Time,
@@ -109,6 +109,7 @@ impl Intake {
             }
             Body::IntakeLeave { incarnation } => self.receipts.handle_leave(incarnation),
             Body::LeaseAsks(batch) => self.handle_lease_asks(now, from, batch, host),
+            Body::Sightings(sightings) => self.handle_sightings(now, sightings),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links((from, &links), &mut node.cx, host),
@@ -321,11 +322,22 @@ impl Intake {
             intakes: overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
         };
         node.catch_up.tick(now, around, &node.streams, &mut node.cx, host);
-        self.overlay.revise(now, |stream| node.multicast.is_urgent(stream), &mut node.cx);
+        // An acknowledgement waits for this intake's vote, and beside a short round trip a beat is long.
+        let is_near = |index| {
+            overlay
+                .source(now, overlay.intake_address(index))
+                .is_some_and(|it| it.round_trip < PATIENT_ROUND_TRIP)
+        };
+        let near = Vec::from_iter(overlay.other_intakes().filter(|&index| is_near(index)));
+        self.overlay.revise(
+            now,
+            |stream| near.contains(&stream) || node.multicast.is_urgent(stream),
+            &mut node.cx,
+        );
         self.overlay.plan(now, &mut node.cx, host);
         self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
-        self.share_asks(now, host);
+        self.share_sightings(now, host);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.capacity.review(now, &load, self.fleet.cities_in_touch(now));

@@ -22,6 +22,7 @@ use super::outbox::Outbox;
 use super::packed_asks::PackedAsks;
 use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site};
+use super::sightings::{Sighting, Sightings};
 use super::subscription::{Feed, Spacing, Subscription, Way};
 use super::vouch::{Claim, StreamTime, StreamVouch, Vouch};
 use crate::bulk::{Fetch, Label, Piece, Ticket};
@@ -200,7 +201,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
     SignedAsk::new(ask, &edge_key())
 }
 
-fn lease_messages() -> [(&'static str, Body); 4] {
+fn lease_messages() -> [(&'static str, Body); 5] {
     let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
     let asks = PackedAsks::fill(&[Wants::Nothing, Wants::Goal].map(lease_ask));
@@ -226,6 +227,7 @@ fn lease_messages() -> [(&'static str, Body); 4] {
     let grant = SignedGrant::new(grant, &confirmation, &edge_key());
     let grants = Some((confirmation.clone(), vec![grant.clone()]));
     [
+        ("sightings", Body::Sightings(Sightings::pack(Sighting::of(&lease_ask(Wants::Lease).ask)).remove(0))),
         (
             "lease_ask",
             Body::LeaseAsk(Box::new(Consignment { signed: lease_ask(Wants::Lease), is_polled: true })),

@@ -165,7 +165,7 @@ pub(crate) struct Probe {
 pub(crate) struct AskBatch {
     pub intake: u8,
     pub trail: Trail,
-    /// Without one, the intake only takes note of the asks. It neither answers them nor passes them on.
+    /// Without one, the intake only takes note of the asks. It neither answers them nor tells the others.
     pub probe: Option<Probe>,
     pub asks: PackedAsks,
 }

@@ -11,6 +11,7 @@ use super::exchange::{Answer, Ask, Nonce};
 use super::lease::{AskBatch, Consignment, GrantBatch, Handout};
 use super::parity::Parity;
 use super::plan::{Advice, Links};
+use super::sightings::Sightings;
 use super::vouch::StreamTime;
 use crate::bulk::{Fetch, Piece};
 use crate::disk::Fence;
@@ -86,6 +87,7 @@ pub(crate) enum Body {
     TableFetch(Box<Fetch<Parcel>>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),
+    Sightings(Sightings),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -172,7 +174,7 @@ impl Body {
     /// Whether it ends in a proof that an intake sent it. No edge takes such a message.
     pub fn is_between_intakes(&self) -> bool {
         match self {
-            Self::Report(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
+            Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,
@@ -192,6 +194,7 @@ impl Body {
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),
             Self::LeaseAsk(consignment) => consignment.signed.fits(intakes),
+            Self::Sightings(sightings) => sightings.fits(intakes),
             Self::LeaseAsks(batch) => batch.fits(intakes),
             Self::LeaseGrants(batch) => batch.fits(intakes),
             Self::LeaseGrant(handout) => handout.fits(intakes),

@@ -16,6 +16,7 @@ mod packed_asks;
 mod packer;
 mod parity;
 mod plan;
+mod sightings;
 mod subscription;
 mod vouch;
 
@@ -38,5 +39,6 @@ pub(crate) use outbox::Outbox;
 pub(crate) use packed_asks::PackedAsks;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site};
+pub(crate) use sightings::{Sighting, Sightings};
 pub(crate) use subscription::{Feed, Spacing, Subscription, WAYS, Way};
 pub(crate) use vouch::{Claim, Claims, StreamTime, StreamVouch, Vouch};
