@@ -127,9 +127,10 @@ impl Agent {
             reader.send(Done::SpoolRead { offset, bytes })
         })?;
         let effects = Effects { gate, holder, installer, spool, observer: self.node.observer.clone() };
-        let config =
-            larkspur_protocol::Config { intakes: self.node.last_heard.clone(), ..self.node.protocol.clone() };
-        let core = Edge::resume(config, self.node.clock.now(), effects.take_over());
+        let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
+        if let Some(roster) = self.node.remembered_roster.clone() {
+            core.recall_roster(self.node.clock.now(), roster);
+        }
         let protocol = self.node.run_with(
             protocol,
             EdgeMachine {

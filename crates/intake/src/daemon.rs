@@ -34,7 +34,7 @@ use crate::publishers::admin::Port;
 use crate::publishers::{Confirmation, Editor, Watcher};
 use crate::service::Service;
 use crate::waiters::Waiters;
-use crate::{Limits, Settings, answerer};
+use crate::{Limits, Settings, answerer, roster};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -108,13 +108,8 @@ impl Daemon {
         let confirmation = Arc::<Confirmation>::default();
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let census = Arc::new(Census::open(settings.data.join(HISTORY_FOLDER).join(CENSUS_FILE)));
-        let cities = config.intakes.iter().map(|intake| intake.city.clone()).collect();
-        let peers = Peers {
-            questions: node.questions.clone(),
-            protocol: protocol.clone(),
-            own: intake_config.index,
-            count: config.intakes.len(),
-        };
+        let peers =
+            Peers { questions: node.questions.clone(), protocol: protocol.clone(), own: intake_config.index };
         let (failure, health) = (DiskFailure::default(), Arc::new(Health::new(intake_config.index)));
         answerer::start(&node.questions, recorder.clone(), Arc::clone(&census), Arc::clone(&failure));
         tokio::spawn(
@@ -123,7 +118,7 @@ impl Daemon {
         tokio::spawn(
             protocol.stopped().run_until_cancelled_owned(keeper::keep(Arc::clone(&census), peers.clone())),
         );
-        let history = History::start(recorder.clone(), &node, &peers, cities);
+        let history = History::start(recorder.clone(), &node, &peers);
         let (capacity, trouble, names) =
             (crate::http::capacity(&limits), Arc::default(), settings.parsed_names()?);
         let admission = Arc::new(Admission::new(&limits, node.clock.clone()));
@@ -157,9 +152,8 @@ impl Daemon {
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
         let disk = Disk::start(log, store, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
-        let mut intake =
+        let intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
-        intake.recall_intakes(node.clock.now(), &node.last_heard);
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
         let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
         let results = protocol.clone();
@@ -168,6 +162,12 @@ impl Daemon {
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
         let admin = take_changes(config, intake_config, &node, service, started_empty);
         let routes = admin.routes.merge(keeper::routes(Arc::clone(&census), Arc::clone(&node.verifier)));
+        let routes = routes.merge(roster::routes(protocol.clone(), Arc::clone(&node.verifier)));
+        tokio::spawn(
+            shutdown
+                .clone()
+                .run_until_cancelled_owned(roster::stop_when_removed(protocol.clone(), shutdown.clone())),
+        );
         let admin = Admin { details, routes, ..admin };
         node.run_with(
             protocol.clone(),

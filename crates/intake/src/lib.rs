@@ -25,6 +25,7 @@ mod order;
 mod outcomes;
 mod peers;
 pub mod publishers;
+mod roster;
 mod service;
 mod settings;
 mod waiters;
@@ -36,6 +37,7 @@ pub use daemon::{Daemon, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};
 pub use order::count_readings;
+pub use roster::ROSTER_PATH;
 pub use settings::{HistorySettings, Limits, MAX_BODY_BYTES, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.

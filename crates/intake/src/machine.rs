@@ -8,7 +8,8 @@ use bytes::Bytes;
 use larkspur_history::Recorder;
 use larkspur_protocol::{
     Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
-    Receipt, Refusal, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
+    Receipt, Refusal, RosterChange, RosterRefusal, TableBatch, TableContent, TableHost, TableRefusal,
+    TableUpdate, Terms,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Calls, Installer, LivePublishers, table_content};
@@ -184,6 +185,10 @@ impl IntakeMachine {
         }
     }
 
+    pub fn change_roster(&mut self, now: Time, change: RosterChange) -> Result<(), RosterRefusal> {
+        self.intake.change_roster(now, change)
+    }
+
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
     fn log_state(&mut self, now: Time, status: &IntakeStatus) {
         let is_news = self.logged_state.is_none_or(|(state, at)| {
@@ -318,7 +323,7 @@ impl IntakeHost for Host<'_> {
 }
 
 fn explain(status: &IntakeStatus) {
-    let (heard, silent): (Vec<_>, Vec<_>) = status.intakes.iter().partition(|peer| peer.is_heard());
+    let (heard, silent): (Vec<_>, Vec<_>) = status.present().partition(|peer| peer.is_heard());
     let silent: Vec<_> = silent.iter().map(|peer| peer.address).collect();
     let recovering: Vec<_> = heard.iter().filter(|peer| !peer.recovered).map(|peer| peer.address).collect();
     match status.state {
@@ -330,9 +335,8 @@ fn explain(status: &IntakeStatus) {
             ?silent,
             ?recovering,
             "not accepting purges yet: too few intakes have answered to show that this disk is up to date. \
-             Start the silent ones. Any majority goes on by itself after 20 s, and every edge then refetches \
-             its cache. It waits on if an edge has newer publishers, or if it needs an intake that is not \
-             at its configured address"
+             Start the silent ones. A majority goes on by itself after 20 s, and every edge then refetches its \
+             cache. It waits on if one of its disks is empty or old, or if an edge has newer publishers"
         ),
         IntakeState::NoMajority => {
             tracing::warn!(?silent, ?recovering, "refusing purges: cannot reach a majority of intakes");
@@ -342,6 +346,10 @@ fn explain(status: &IntakeStatus) {
                 "refusing purges: another process has taken this intake's place. Stop one of them"
             );
         }
+        IntakeState::Unlisted => tracing::warn!(
+            "refusing purges: the network has no intake with this `city` and `index`, or none has answered yet. \
+             See `larkspur intakes list`"
+        ),
         IntakeState::DiskFailed => {
             tracing::error!(
                 "refusing purges and not voting: the disk has failed or is full. Free some room, \

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_history::{Query, Spot, Wanted};
-use larkspur_protocol::PeerStatus;
+use larkspur_protocol::{PeerStatus, Roster};
 use larkspur_runtime::Protocol;
 use larkspur_service::Questions;
 use serde::de::DeserializeOwned;
@@ -39,15 +39,13 @@ pub enum Question {
 pub struct Peers {
     pub questions: Questions,
     pub protocol: Protocol<IntakeMachine>,
-    /// This intake's index, and how many intakes there are.
+    /// This intake's index.
     pub own: u8,
-    pub count: usize,
 }
 
 impl Peers {
-    /// The list of intakes is a ring.
-    pub fn after(&self, intake: u8, steps: usize) -> u8 {
-        ((usize::from(intake) + steps) % self.count) as u8
+    pub async fn roster(&self) -> Result<Roster, Failure> {
+        self.protocol.call(|machine, _| machine.core().roster().clone()).await.ok_or(Failure::BUSY)
     }
 
     pub async fn statuses(&self) -> Result<Vec<PeerStatus>, Failure> {

@@ -12,9 +12,9 @@ const FILE_NAME: &str = "checkpoint";
 /// system may lose the whole block that it was writing.
 const BLOCK_BYTES: usize = 4096;
 pub const FILE_BYTES: usize = 2 * BLOCK_BYTES;
-const SLOT_BYTES: usize = 1024;
-/// Release 0.2.0 had slots of half the size, and kept the second right after the first.
-const SLOT_OFFSETS: [usize; 3] = [0, SLOT_BYTES / 2, BLOCK_BYTES];
+const SLOT_BYTES: usize = 2048;
+/// Release 0.2.0 had slots of 512 bytes, and kept the second right after the first.
+const SLOT_OFFSETS: [usize; 3] = [0, 512, BLOCK_BYTES];
 
 /// The file holds nothing that a publisher wrote, so it needs no secret.
 const SALT: u64 = 0;
@@ -74,6 +74,7 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<Slot> {
         match record {
             Record::Era(era) => checkpoint.era = era,
             Record::Mileages(mileages) => checkpoint.mileages = *mileages,
+            Record::Roster(roster) => checkpoint.roster = Some(roster.into()),
             _ => break,
         }
     }
@@ -89,10 +90,11 @@ pub struct CheckpointFile {
 impl CheckpointFile {
     pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
         let mut encoder = Encoder::new(SALT, (self.next_block * BLOCK_BYTES) as u64);
-        let (era, mileages) = (checkpoint.era, checkpoint.mileages);
+        let (era, mileages, roster) = (checkpoint.era, checkpoint.mileages, checkpoint.roster.clone());
         encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
         encoder.push(&Record::Era(era));
         encoder.push(&Record::Mileages(Box::new(mileages)));
+        encoder.push_roster(roster.as_deref());
         // This also wipes the slot of release 0.2.0, which must not stand in for newer ones that are lost.
         encoder.bytes.resize(SLOT_BYTES, 0);
         encoder.write_to(&*self.file)?;

@@ -20,9 +20,13 @@ pub enum Error {
     ForeignFile(String),
     #[error("{0} is not a table of publishers that this release can read: use the release that wrote it")]
     ForeignTable(String),
-    #[error("this log belongs to intake {found}, not to intake {expected}: give each intake its own folder")]
+    #[error(
+        "this log belongs to intake {found}, not to intake {expected}: give each intake its own folder, and keep its place in [[intakes]] or set `index = {found}`"
+    )]
     OtherIntake { found: u8, expected: u8 },
-    #[error("this log belongs to a network of {found} intakes, but {expected} are configured")]
+    #[error(
+        "this log belongs to a network of {found} intakes, but {expected} are configured: undo that, and use `larkspur intakes`"
+    )]
     OtherNetworkSize { found: usize, expected: usize },
     #[error("bad log options: {0}")]
     BadOptions(&'static str),

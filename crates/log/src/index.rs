@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use larkspur_protocol::{CHUNK_FRAMES, FrameRef, Position, Read, Span};
+use larkspur_protocol::{CHUNK_FRAMES, FrameRef, MAX_INTAKES, Position, Read, Span};
 
 const MAX_EXTENT_BYTES: u32 = 16 << 10;
 
@@ -31,17 +31,14 @@ struct StreamIndex {
     highest: Position,
 }
 
-pub struct Index(Vec<StreamIndex>);
+#[derive(Default)]
+pub struct Index([StreamIndex; MAX_INTAKES]);
 
 fn chunk_of(position: Position) -> u64 {
     position.previous().0 / CHUNK_FRAMES
 }
 
 impl Index {
-    pub fn new(intakes: usize) -> Self {
-        Self(vec![StreamIndex::default(); intakes])
-    }
-
     /// Frames must be added in the order in which they lie.
     pub fn add(&mut self, frame: &FrameRef<'_>, place: Extent) {
         let stream = &mut self.0[usize::from(frame.stream)];

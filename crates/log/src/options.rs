@@ -14,6 +14,7 @@ pub const MIN_SEGMENTS: u32 = 8;
 pub struct Options {
     /// The intake's place among the intakes.
     pub index: u8,
+    /// How many the network began with. A log that has a later roster goes by that.
     pub intakes: usize,
     /// Random, and unknown to publishers. It salts the checksums of new segments.
     pub seed: u64,

@@ -6,9 +6,10 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_protocol::{EraMarks, Frame, FrameRef, Marks, Mileages, Positions};
+use larkspur_protocol::{EraMarks, Frame, FrameRef, Marks, Mileages, Positions, Roster};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -40,6 +41,8 @@ pub enum Record<'a> {
     MarksWritten(u64),
     /// Only in the checkpoint file, after the era.
     Mileages(Box<Mileages>),
+    /// Precedes each state and follows each checkpoint, once the network's first roster has been replaced.
+    Roster(Box<Roster>),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.
@@ -76,6 +79,8 @@ pub struct Checkpoint {
     pub era: EraMarks,
     #[serde(skip)]
     pub mileages: Mileages,
+    #[serde(skip)]
+    pub roster: Option<Arc<Roster>>,
 }
 
 /// Records on their way to one place in a segment.
@@ -96,6 +101,12 @@ impl Encoder {
 
     pub fn write_to(&self, file: &dyn File) -> io::Result<()> {
         file.write_at(self.start, &self.bytes)
+    }
+
+    pub fn push_roster(&mut self, roster: Option<&Roster>) {
+        if let Some(roster) = roster {
+            self.push(&Record::Roster(Box::new(roster.clone())));
+        }
     }
 
     /// Returns where the record will lie. The caller has checked that it is not too long.

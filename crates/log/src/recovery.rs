@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use larkspur_protocol::{Fence, Marks, Position, Span, SpanSet, Stored};
+use larkspur_protocol::{Fence, MAX_INTAKES, Marks, Position, Span, SpanSet, Stored};
 
 use crate::record::{self, Checkpoint, Encoder, Record};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
@@ -41,13 +41,16 @@ pub fn recover(
     options: &Options,
     checkpoint: Option<&Checkpoint>,
 ) -> Result<Recovered, Error> {
+    let mut stored = Stored::empty(options.intakes);
+    stored.held.resize_with(MAX_INTAKES, SpanSet::default);
     if let Some(checkpoint) = checkpoint {
-        check_owner(checkpoint.index, Some(checkpoint.once_held.len()), options)?;
+        stored.marks.roster.clone_from(&checkpoint.roster);
+        check_owner(checkpoint.index, Some(checkpoint.once_held.len()), &stored, options)?;
     }
     let names = segment_names(storage)?;
     let mut recovered = Recovered {
         segments: VecDeque::new(),
-        stored: Stored::empty(options.intakes),
+        stored,
         uptime: Duration::ZERO,
         previous_segment_end: 0,
         marks_written_ms: None,
@@ -83,11 +86,16 @@ pub fn recover(
     for segment in &mut recovered.segments {
         segment.began = segment.began.min(recovered.uptime);
     }
+    let Stored { marks, held, .. } = &mut recovered.stored;
+    let intakes = marks.roster.as_ref().map_or(options.intakes, |roster| roster.members.len());
+    marks.resize(intakes);
+    held.truncate(intakes);
     match checkpoint {
         Some(checkpoint) => recovered.compare_with(checkpoint, options),
         None => recovered.judge_without_checkpoint(options),
     }
     let Stored { marks, held, once_held, .. } = &mut recovered.stored;
+    once_held.widen(intakes);
     for ((held, &through), once_held) in held.iter_mut().zip(marks.discarded.iter()).zip(once_held.iter()) {
         held.insert(Span { after: Position(0), through });
         recovered.damage.incomplete_streams += u64::from(held.prefix() < *once_held);
@@ -151,7 +159,7 @@ impl Recovered {
 
     fn begin_segment(&mut self, number: u64, options: &Options) {
         let name = SegmentName::new(number, options.seed);
-        self.segments.push_back(Segment::empty(name, self.uptime, options.intakes));
+        self.segments.push_back(Segment::empty(name, self.uptime));
     }
 
     fn raise_own_epoch(&mut self, epoch: u32, options: &Options) {
@@ -162,7 +170,7 @@ impl Recovered {
     }
 
     fn scan(&mut self, name: SegmentName, bytes: &[u8], options: &Options) -> Result<(Segment, Tail), Error> {
-        let mut segment = Segment::empty(name, Duration::MAX, options.intakes);
+        let mut segment = Segment::empty(name, Duration::MAX);
         segment.file_bytes = bytes.len() as u64;
         let previous = self.segments.back().map(|previous| (previous.name.number, previous.end));
         let (previous_number, previous_end) = previous.unwrap_or((name.number, 0));
@@ -185,18 +193,28 @@ impl Recovered {
                 Record::MarksWritten(written_ms) => self.next_marks_written_ms = Some(written_ms),
                 Record::Checkpoint(..) | Record::Mileages(_) => {}
                 Record::Frame(frame) => {
-                    // Otherwise the log is of a larger network, and its next state says so.
                     if let Some(held) = self.stored.held.get_mut(usize::from(frame.stream)) {
                         held.insert(frame.span());
                         segment.index.add(&frame, place.into());
                     }
                 }
                 Record::State(state) => {
-                    check_owner(state.index, other_network_size(&state.marks, options.intakes), options)?;
+                    check_owner(
+                        state.index,
+                        other_network_size(&state.marks, options.intakes),
+                        &self.stored,
+                        options,
+                    )?;
                     segment.began = state.segment_began;
                     self.previous_segment_end = state.previous_segment_end;
                     self.uptime = self.uptime.max(state.uptime);
                     self.take_marks(state.marks);
+                }
+                Record::Roster(roster) => {
+                    let known = &mut self.stored.marks.roster;
+                    if known.as_ref().is_none_or(|known| known.version < roster.version) {
+                        *known = Some(roster.into());
+                    }
                 }
                 Record::Era(era) => self.stored.marks.era = era,
             }
@@ -212,7 +230,7 @@ impl Recovered {
 
     /// Clocks mean nothing apart from the time at which they were read. If damage has cost that, the earlier pair stays.
     fn take_marks(&mut self, marks: Marks) {
-        let marks = Marks { era: self.stored.marks.era, ..marks };
+        let marks = Marks { era: self.stored.marks.era, roster: self.stored.marks.roster.take(), ..marks };
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
         match self.next_marks_written_ms.take() {
             Some(written_ms) => self.marks_written_ms = Some(written_ms),
@@ -229,8 +247,14 @@ impl Recovered {
     }
 }
 
-fn check_owner(index: u8, network_size: Option<usize>, options: &Options) -> Result<(), Error> {
-    if let Some(found) = network_size.filter(|&size| size != options.intakes) {
+fn check_owner(
+    index: u8,
+    network_size: Option<usize>,
+    stored: &Stored,
+    options: &Options,
+) -> Result<(), Error> {
+    if let Some(found) = network_size.filter(|&size| size != options.intakes && stored.marks.roster.is_none())
+    {
         return Err(Error::OtherNetworkSize { found, expected: options.intakes });
     }
     if index != options.index {

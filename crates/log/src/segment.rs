@@ -62,7 +62,7 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub fn empty(name: SegmentName, began: Duration, intakes: usize) -> Self {
-        Self { name, began, end: 0, file_bytes: 0, index: Index::new(intakes) }
+    pub fn empty(name: SegmentName, began: Duration) -> Self {
+        Self { name, began, end: 0, file_bytes: 0, index: Index::default() }
     }
 }

@@ -172,6 +172,7 @@ impl Log {
             self.marks_written_ms = Some(wall_ms(&*self.shared.storage));
             let discarded = std::mem::replace(&mut self.state.marks, marks.clone()).discarded;
             self.state.marks.discarded.raise_to(&discarded);
+            self.held.resize_with(marks.fences.len(), SpanSet::default);
             self.count_discarded_as_held();
         }
         for frame in &batch.frames {
@@ -283,7 +284,8 @@ impl Log {
     }
 
     fn check(&self, batch: &Batch) -> Result<(), Error> {
-        let Options { intakes, .. } = self.options;
+        let roster = batch.marks.as_ref().and_then(|marks| marks.roster.as_ref());
+        let intakes = roster.map_or(0, |roster| roster.members.len()).max(self.held.len());
         let problem = if batch.frames.iter().any(|frame| usize::from(frame.stream) >= intakes) {
             "a frame is of an unknown stream"
         } else if batch.frames.iter().any(|frame| frame.purges().len() > MAX_STORED_FRAME_PURGES) {
@@ -325,7 +327,7 @@ impl Log {
         self.shared.storage.sync_names()?;
         self.file = file;
         self.with_newest(|newest| newest.index.shrink_to_fit());
-        self.shared.segments.write().push_back(Segment::empty(name, uptime, self.options.intakes));
+        self.shared.segments.write().push_back(Segment::empty(name, uptime));
         (self.state.segment_began, self.state.previous_segment_end) = (uptime, end);
         Ok(true)
     }
@@ -335,6 +337,7 @@ impl Log {
         let mut encoder = Encoder::new(salt, start);
         encoder.push(&Record::Commit);
         if with_state {
+            encoder.push_roster(self.state.marks.roster.as_deref());
             if let Some(written_ms) = self.marks_written_ms {
                 encoder.push(&Record::MarksWritten(written_ms));
             }
@@ -375,6 +378,7 @@ impl Log {
             retired: None,
             era: self.state.marks.era,
             mileages: self.state.marks.mileages,
+            roster: self.state.marks.roster.clone(),
         })
     }
 

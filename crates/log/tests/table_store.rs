@@ -69,6 +69,7 @@ impl Driver {
         let config = Config {
             address,
             city: City { name: "here".into(), location: None },
+            roster: larkspur_protocol::Roster::founding([("here".into(), address)]),
             intakes: vec![address],
             seeds: Vec::new(),
             machine: 0,

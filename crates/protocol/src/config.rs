@@ -3,6 +3,8 @@ use std::net::SocketAddr;
 use larkspur_credentials::Credentials;
 use serde::{Deserialize, Serialize};
 
+use crate::roster::{Member, Roster};
+
 pub const MAX_CITY_NAME_BYTES: usize = 48;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,8 +20,9 @@ pub struct Config {
     /// Where other nodes reach this one.
     pub address: SocketAddr,
     pub city: City,
-    /// Every intake, in the same order on every node: from 1 to [`crate::MAX_INTAKES`], each in a city of
-    /// its own. Nodes learn the new address of one that is replaced.
+    /// Who the intakes are. A node follows any later one that it is shown, and an intake keeps that in its log.
+    pub roster: Roster,
+    /// The address of each member of `roster`. An edge follows one that has moved before the roster says so.
     pub intakes: Vec<SocketAddr>,
     /// Further nodes to ask when joining, in case no intake can be reached directly.
     pub seeds: Vec<SocketAddr>,
@@ -31,10 +34,37 @@ pub struct Config {
     pub credentials: Credentials,
 }
 
+impl Config {
+    /// The addresses of the intakes that have not been removed.
+    pub(crate) fn present_intakes(&self) -> impl Iterator<Item = SocketAddr> {
+        (0..).zip(&self.intakes).filter(|&(index, _)| self.roster.has(index)).map(|(_, &address)| address)
+    }
+
+    /// Returns the indexes whose addresses it has set.
+    pub(crate) fn follow(&mut self, roster: Roster) -> Vec<u8> {
+        // A first roster is only some intake's config, and no better than this one's.
+        let is_news = |&(index, member): &(u8, &Member)| {
+            self.roster.members.get(usize::from(index)).is_none_or(|known| {
+                known.city != member.city || known.address != member.address && roster.version > 0
+            })
+        };
+        let moved = Vec::from_iter(roster.with_indexes().filter(is_news).map(|(index, _)| index));
+        let configured = Vec::from_iter(self.present_intakes().filter(|_| self.roster.version == 0));
+        self.intakes.resize(roster.members.len(), self.address);
+        for index in moved.iter().copied().map(usize::from) {
+            self.intakes[index] = roster.members[index].address;
+        }
+        // If the roster is out of date, the configured addresses may still lead into the network.
+        self.seeds.extend(configured.into_iter().filter(|address| !self.intakes.contains(address)));
+        self.roster = roster;
+        moved
+    }
+}
+
 /// Which intake a process is.
 #[derive(Clone, Copy, Debug)]
 pub struct IntakeConfig {
-    /// Its place in [`Config::intakes`].
+    /// Its place in [`Config::roster`].
     pub index: u8,
     /// The operator's override: recover from any majority, on the promise that none of its disks is old or empty.
     pub trust_disks: bool,

@@ -6,6 +6,7 @@ use larkspur_types::Time;
 
 use crate::config::{Config, Tuning};
 use crate::event::Events;
+use crate::roster::Roster;
 use crate::status::Counters;
 use crate::wire::{Nonce, Outbox};
 
@@ -57,9 +58,18 @@ impl Context {
         self.config.credentials = larkspur_credentials::Credentials::Edge(keys);
     }
 
-    /// For an edge, on an intake's own word. An intake keeps the configured addresses, since eras go by them.
+    /// For an edge, on an intake's own word. An intake keeps the roster's addresses, since eras go by them.
     pub fn move_intake(&mut self, index: u8, address: SocketAddr) {
         self.config.intakes[usize::from(index)] = address;
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.config.roster
+    }
+
+    /// Returns the indexes whose addresses it has set.
+    pub fn follow_roster(&mut self, roster: Roster) -> Vec<u8> {
+        self.config.follow(roster)
     }
 
     pub fn intake_keys(&self) -> Option<&IntakeKeys> {

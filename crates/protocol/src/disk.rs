@@ -1,5 +1,6 @@
 //! What an intake asks of its disk. The log is a bag of frames, in any order, plus the latest marks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::era::{Era, Home};
 use crate::frame::Frame;
-use crate::position::{MAX_INTAKES, PerIntake, Positions};
+use crate::position::{MAX_INTAKES, PerIntake, Positions, widen};
 use crate::replication::Mileages;
+use crate::roster::Roster;
 use crate::span::{Span, SpanSet};
 
 /// The newest epoch that an intake is known to have claimed. It doubles as that intake's crash count.
@@ -49,6 +51,9 @@ pub struct Marks {
     pub era: EraMarks,
     #[serde(skip)]
     pub mileages: Mileages,
+    /// Absent while the network has its first.
+    #[serde(skip)]
+    pub roster: Option<Arc<Roster>>,
 }
 
 impl Marks {
@@ -59,7 +64,16 @@ impl Marks {
             discarded: Positions::zero(intakes),
             era: EraMarks::default(),
             mileages: Mileages::default(),
+            roster: None,
         }
+    }
+
+    pub fn resize(&mut self, intakes: usize) {
+        self.fences.truncate(intakes);
+        self.clocks.truncate(intakes);
+        widen(&mut self.fences, intakes, Fence::default);
+        widen(&mut self.clocks, intakes, ClockReading::default);
+        self.discarded = (0..intakes).map(|stream| self.discarded[stream]).collect();
     }
 }
 

@@ -82,6 +82,10 @@ pub enum Event {
     TableInstalled {
         version: u64,
     },
+    /// An intake has been added, removed or moved, or has begun to vote.
+    RosterChanged {
+        version: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

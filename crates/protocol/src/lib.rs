@@ -30,6 +30,7 @@ mod multicast;
 mod node;
 mod position;
 mod replication;
+mod roster;
 mod seats;
 mod signed_era;
 mod span;
@@ -60,6 +61,7 @@ pub use lease::Terms;
 pub use liar::Liar;
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use replication::Mileages;
+pub use roster::{Member, Roster, RosterChange, RosterRefusal, SignedRoster, Standing, Voters};
 pub use span::{Span, SpanSet};
 pub use start::Bookmark;
 pub use status::{

@@ -2,6 +2,8 @@
 //!
 //! Only [`Edge`](crate::Edge) and [`Intake`](crate::Intake) see a node. No part does, so none can change another.
 
+mod roster;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use crate::host::TableHost;
 use crate::lease::{Lease, PeerClocks};
 use crate::multicast::{Multicast, Overlay};
 use crate::position::Progress;
+use crate::roster::RosterProof;
 use crate::seats::Seats;
 use crate::signed_era::EraProofs;
 use crate::status::{Counters, NodeStatus, Role};
@@ -44,6 +47,9 @@ pub(crate) struct Node {
     pub meter: Option<Meter>,
     eras: EraProofs,
     seats: Seats,
+    roster_proof: RosterProof,
+    /// Present from when it has taken a roster until the edge or intake has followed: the indexes with new addresses.
+    moved_intakes: Option<Vec<u8>>,
     /// New frames, which the edge applies or the intake saves.
     arrivals: Vec<Arrival>,
     largest_digest_bytes: usize,
@@ -69,11 +75,13 @@ impl Node {
             multicast: Multicast::new(&config),
             catch_up: CatchUp::new(&config, stored.map(|stored| stored.marks.discarded.clone())),
             lease: Lease::default(),
-            clocks: PeerClocks::new(is_intake && intakes == 1),
+            clocks: PeerClocks::new(is_intake && config.roster.voters().count() == 1),
             table: Replica::new(&config.credentials, config.incarnation),
             meter: is_intake.then(|| Meter::new(now, intakes)),
             eras: EraProofs::default(),
             seats: Seats::new(&config.intakes),
+            roster_proof: RosterProof::default(),
+            moved_intakes: None,
             arrivals: Vec::new(),
             largest_digest_bytes: 0,
             was_confirmed: false,
@@ -120,6 +128,9 @@ impl Node {
     pub fn decode<'a>(&mut self, bytes: &'a [u8], network: &mut impl Network) -> Option<Message<'a>> {
         let message = Message::decode(bytes, self.streams.count());
         self.cx.counters.malformed_messages += u64::from(matches!(message, Err(Undecodable::Malformed)));
+        if let Err(Undecodable::OtherRoster(from)) = message {
+            self.show_roster(&[from], network);
+        }
         let (mut message, era) = message.ok()?;
         if message.body.is_between_intakes() {
             let tail = self.cx.intake_keys().and_then(|keys| proven_tail(bytes, message.tail, keys));
@@ -131,6 +142,7 @@ impl Node {
         if self.era().merge(era) != self.era() {
             return None;
         }
+        self.compare_rosters(&message, network);
         self.check_seat(&mut message, network);
         Some(message)
     }
@@ -305,6 +317,7 @@ impl Node {
             digest: self.streams.digest(now),
             table: self.table.offered(),
             table_voucher: None,
+            roster: self.roster_proof.rank(),
             subscribe: None,
             profile: None,
             wants_peers: false,
@@ -398,7 +411,8 @@ impl Node {
             table_version: self.table.installed(),
             head,
             parents,
-            intake_addresses: self.cx.config().intakes.clone(),
+            roster: self.cx.roster().clone(),
+            signed_roster: self.signed_roster().cloned(),
             subscribers,
             state_bytes: self.streams.bytes() + self.catch_up.bytes() + self.table.bytes(),
             largest_digest_bytes: self.largest_digest_bytes,

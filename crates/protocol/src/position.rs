@@ -1,4 +1,4 @@
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Index, IndexMut};
 
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,11 @@ pub const MAX_INTAKES: usize = 13;
 
 /// One value for each intake, or for the stream that it writes.
 pub type PerIntake<T> = ArrayVec<T, MAX_INTAKES>;
+
+/// Makes room for intakes that have been added.
+pub(crate) fn widen<T>(values: &mut PerIntake<T>, intakes: usize, new: impl Fn() -> T) {
+    values.extend((values.len()..intakes).map(|_| new()));
+}
 
 const SEQUENCE_BITS: u32 = 40;
 
@@ -37,7 +42,7 @@ impl Position {
     }
 }
 
-/// A position in every stream.
+/// A position in every stream. One that was made before an intake was added reads as zero in that stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Positions(PerIntake<Position>);
 
@@ -48,15 +53,35 @@ impl Positions {
 
     /// Whether no stream is behind `other`.
     pub fn covers(&self, other: &Self) -> bool {
-        self.iter().zip(other.iter()).all(|(mine, theirs)| mine >= theirs)
+        other.iter().enumerate().all(|(stream, &theirs)| self[stream] >= theirs)
     }
 
     pub fn raise_to(&mut self, other: &Self) {
+        self.widen(other.len());
         self.iter_mut().zip(other.iter()).for_each(|(mine, theirs)| *mine = (*mine).max(*theirs));
     }
 
     pub fn lower_to(&mut self, other: &Self) {
-        self.iter_mut().zip(other.iter()).for_each(|(mine, theirs)| *mine = (*mine).min(*theirs));
+        self.iter_mut().enumerate().for_each(|(stream, mine)| *mine = (*mine).min(other[stream]));
+    }
+
+    pub fn widen(&mut self, intakes: usize) {
+        widen(&mut self.0, intakes, Position::default);
+    }
+}
+
+impl Index<usize> for Positions {
+    type Output = Position;
+
+    fn index(&self, stream: usize) -> &Position {
+        self.0.get(stream).unwrap_or(&Position(0))
+    }
+}
+
+impl IndexMut<usize> for Positions {
+    fn index_mut(&mut self, stream: usize) -> &mut Position {
+        self.widen(stream + 1);
+        &mut self.0[stream]
     }
 }
 

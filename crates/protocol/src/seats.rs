@@ -34,6 +34,14 @@ impl Seats {
         Self(configured.iter().map(|&address| (address, 1)).collect())
     }
 
+    /// The roster has given the `moved` indexes new addresses.
+    pub fn follow(&mut self, addresses: &[SocketAddr], moved: &[u8]) {
+        self.0.extend(addresses[self.0.len()..].iter().map(|&address| (address, 1)));
+        for index in moved.iter().copied().map(usize::from) {
+            self.0[index].0 = addresses[index];
+        }
+    }
+
     /// Returns whether the proof is true.
     pub fn learn(&mut self, from: SocketAddr, seat: &Seat, intakes: PublicKey) -> bool {
         let is_true = intakes.verify(PURPOSE, &(from, seat.index, seat.epoch), &seat.signature);

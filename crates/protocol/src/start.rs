@@ -31,7 +31,10 @@ pub struct Bookmark {
 impl Bookmark {
     /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
     pub fn words(&self) -> impl Iterator<Item = u64> {
-        let positions = self.positions.iter().chain(self.landmark.iter());
+        // No word moves when an intake is added.
+        let all_streams =
+            |positions: &Positions| std::array::from_fn::<_, MAX_INTAKES, _>(|stream| positions[stream]);
+        let positions = all_streams(&self.positions).into_iter().chain(all_streams(&self.landmark));
         let witness = self.witness.map_or(0, |witness| witness.0);
         [self.era.0].into_iter().chain(positions.map(|position| position.0)).chain([witness])
     }
@@ -115,10 +118,7 @@ pub(crate) enum Resumption {
 
 impl Start {
     pub fn new(now: Time, intakes: usize, bookmark: Option<Bookmark>) -> Self {
-        match bookmark
-            .filter(|it| it.positions.len() == intakes && it.landmark.len() == intakes)
-            .map(Box::new)
-        {
+        match bookmark.map(Box::new) {
             Some(bookmark) => Self::Resuming { bookmark, heard: Positions::zero(intakes), first_goal: None },
             None => Self::Unheard { since: now },
         }

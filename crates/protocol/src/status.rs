@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::roster::{Roster, SignedRoster, Standing};
 use crate::symptom::Symptom;
 use crate::timing::{INTAKE_SHOWN_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 
@@ -66,9 +67,11 @@ pub struct NodeStatus {
     pub head: Option<SocketAddr>,
     /// Who pushes frames to this node.
     pub parents: Vec<SocketAddr>,
-    /// As configured, or on an edge as each intake's last confirmation gave it.
     #[serde(default)]
-    pub intake_addresses: Vec<SocketAddr>,
+    pub roster: Roster,
+    /// The same, for the node's next start. It has none while it goes by its config.
+    #[serde(skip)]
+    pub signed_roster: Option<SignedRoster>,
     pub subscribers: usize,
     /// Memory held for history, catch-up and the encoded table.
     pub state_bytes: usize,
@@ -102,6 +105,8 @@ pub enum IntakeState {
     Accepting,
     /// Another live process has taken this intake's place.
     Replaced,
+    /// It has been removed, or is yet to hear that it has been added.
+    Unlisted,
     /// Until a restart, or if the disk is only full, until there is room.
     DiskFailed,
 }
@@ -115,13 +120,15 @@ pub struct IntakeStatus {
     /// The version of the table that is in force everywhere.
     #[serde(default)]
     pub table_done: u64,
-    /// Every intake, this one included, in configured order.
+    /// By index, with this one and those that have been removed.
     pub intakes: Vec<PeerStatus>,
     pub cities: Vec<CityStatus>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {
+    pub city: String,
+    pub standing: Standing,
     pub address: SocketAddr,
     pub epoch: u32,
     pub recovered: bool,
@@ -132,6 +139,13 @@ pub struct PeerStatus {
     /// The daemon learns it, by asking an intake that is not up.
     #[serde(default)]
     pub disk_failed: bool,
+}
+
+impl IntakeStatus {
+    /// The intakes that have not been removed.
+    pub fn present(&self) -> impl Iterator<Item = &PeerStatus> + Clone {
+        self.intakes.iter().filter(|peer| peer.standing != Standing::Removed)
+    }
 }
 
 impl PeerStatus {

@@ -29,6 +29,7 @@ fn topic(event: &Event) -> &'static str {
         Event::FramesGivenUp { .. } => "frames",
         Event::ClocksDisagree { .. } => "clock",
         Event::TableInstalled { .. } => "table",
+        Event::RosterChanged { .. } => "roster",
     }
 }
 
@@ -144,6 +145,7 @@ fn write((event, skipped): (Event, u64)) {
         Event::ClocksDisagree { peer, gained_ms } => {
             warn!(topic, %peer, gained_ms, skipped, "a peer's clock and this node's run at different rates");
         }
+        Event::RosterChanged { version } => info!(topic, version, skipped, "the intakes have changed"),
         Event::TableInstalled { version } => {
             debug!(topic, version, skipped, "a version of the publishers is in force")
         }

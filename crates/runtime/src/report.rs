@@ -18,18 +18,6 @@ impl Report {
         }
     }
 
-    /// Of each intake that the node knows to have been at work there.
-    pub fn intake_addresses(&self) -> Vec<Option<std::net::SocketAddr>> {
-        match self {
-            Self::Edge(node) => node.intake_addresses.iter().copied().map(Some).collect(),
-            Self::Intake(intake) => intake
-                .intakes
-                .iter()
-                .map(|peer| (peer.recovered && peer.is_heard()).then_some(peer.address))
-                .collect(),
-        }
-    }
-
     /// Why the node should not be sent traffic, if it should not.
     pub fn trouble(&self) -> Option<&'static str> {
         let has_table = self.node().table_version > 0;
@@ -56,6 +44,7 @@ impl Report {
                 IntakeState::Copying => Some("recovering: copying from the other intakes"),
                 IntakeState::NoMajority => Some("out of touch with a majority of intakes"),
                 IntakeState::Replaced => Some("another process has taken this intake's place"),
+                IntakeState::Unlisted => Some("it is not among the network's intakes"),
                 IntakeState::DiskFailed => Some("its disk has failed or is full"),
             },
         }

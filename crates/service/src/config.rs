@@ -53,6 +53,9 @@ pub struct Config<S> {
     pub threads: Option<usize>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seeds: Vec<SocketAddr>,
+    /// For an intake that was added to a running network, as `larkspur intakes add` gave it.
+    pub index: Option<u8>,
+    /// A network's first intakes all list each other, in the same order. Other nodes need only some to join through.
     pub intakes: Vec<IntakeEntry>,
     #[serde(default, skip_serializing_if = "is_default_tuning")]
     pub protocol: Tuning,
@@ -103,6 +106,7 @@ impl<S: RoleSettings> Config<S> {
             spool: default_spool(),
             threads: None,
             seeds: Vec::new(),
+            index: None,
             intakes,
             protocol: Tuning::default(),
             lab: None,
@@ -154,7 +158,7 @@ impl<S: RoleSettings> Config<S> {
                 .collect()
         });
         // Names are not looked up again, so a node that could reach too few must fail and be restarted.
-        let needed = if is_intake { self.intakes.len() / 2 + 1 } else { 1 };
+        let needed = if is_intake && self.index.is_none() { self.intakes.len() / 2 + 1 } else { 1 };
         let has_enough = self.intakes.len() - failures.len() >= needed || !self.seeds.is_empty();
         for failure in failures {
             if !has_enough {
@@ -170,9 +174,13 @@ impl<S: RoleSettings> Config<S> {
         Ok(format!("{}\n{}", toml::to_string(self)?, toml::to_string(&role)?))
     }
 
-    /// The place in `intakes` of this city's intake. A loaded intake config always has one.
+    /// Its `index`, or else the place in `intakes` of this city's intake. A loaded intake config always has one.
     pub fn intake_index(&self) -> Option<u8> {
-        self.intakes.iter().position(|intake| intake.city == self.city).map(|index| index as u8)
+        self.index.or(self
+            .intakes
+            .iter()
+            .position(|intake| intake.city == self.city)
+            .map(|index| index as u8))
     }
 
     pub fn http_threads(&self) -> Result<usize> {
@@ -227,11 +235,17 @@ impl<S: RoleSettings> Config<S> {
             }
         }
         let listed = self.intakes.iter().find(|intake| intake.address == self.address);
+        if let Some(index) = self.index {
+            ensure!(S::SECTION == "intake", "only an intake has an `index`");
+            ensure!(usize::from(index) < MAX_INTAKES, "`index` must be below {MAX_INTAKES}");
+        }
         match (S::SECTION, listed) {
+            ("intake", None) if self.index.is_some() => Ok(()),
             ("intake", Some(entry)) if entry.city == self.city => Ok(()),
             ("intake", _) => {
                 bail!(
-                    "[[intakes]] must list this intake, with city {:?} and address {}",
+                    "[[intakes]] must list this intake, with city {:?} and address {}, unless it has the `index` \
+                     that `larkspur intakes add` gave it",
                     self.city,
                     self.address
                 )
@@ -242,7 +256,7 @@ impl<S: RoleSettings> Config<S> {
     }
 }
 
-fn check_city(name: &str) -> Result<()> {
+pub fn check_city(name: &str) -> Result<()> {
     ensure!(
         (1..=MAX_CITY_NAME_BYTES).contains(&name.len())
             && name.trim() == name

@@ -24,7 +24,7 @@ pub mod workers;
 pub use admin::{Admin, Status, Verifier, sign};
 pub use cache_keys::{CacheKeys, sender_key};
 pub use calls::Calls;
-pub use config::{Config, RoleSettings};
+pub use config::{Config, RoleSettings, check_city};
 pub use intake_entry::{IntakeEntry, is_dns_name};
 pub use logging::init_logging;
 pub use node::{Node, city_in_name};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use larkspur_path::Paths;
-use larkspur_protocol::City;
+use larkspur_protocol::{City, Roster, SignedRoster};
 use larkspur_runtime::{
     Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
 };
@@ -44,8 +44,8 @@ pub struct Node {
     pub questions: Questions,
     pub keys: watch::Receiver<KeysInForce>,
     pub protocol: larkspur_protocol::Config,
-    /// Where each intake was last heard before this start, or else its configured address.
-    pub last_heard: Vec<std::net::SocketAddr>,
+    /// The newest that an earlier process knew, for an edge.
+    pub remembered_roster: Option<SignedRoster>,
     pub fingerprint_key: [u8; 32],
     /// Empty until the role's [`crate::Installer`] puts the network's table in force.
     pub publishers: LivePublishers,
@@ -77,17 +77,16 @@ impl Node {
         let secrets_file = Watch::new(&config.secrets);
         let secrets = NodeKeys::of(config)?;
         let verifier = Arc::new(Verifier::new(secrets.credentials.intake()));
-        let intake_cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.clone()).collect();
 
         let memory = Memory::open(config, &secrets);
-        let last_heard = memory.intakes();
+        let remembered_roster = memory.roster().cloned();
         let protocol = protocol_config(config, &secrets, seams.machine.map_or_else(this_machine, Ok)?);
         let keys = watch::Sender::new(KeysInForce::new(secrets.clone(), memory.packet_key()));
         let (unsealed, inbox) = mpsc::channel(REKEYING_INBOX_DATAGRAMS);
         let wiring = Wiring {
             socket: bind(config)?,
             paths: Paths::new(protocol.address, protocol.incarnation),
-            keyring: keys.borrow().keyring(&intake_cities),
+            keyring: keys.borrow().keyring(),
             unsealed,
             seams,
         };
@@ -96,7 +95,7 @@ impl Node {
         let rekeying = rekeying::Parts {
             address: config.address,
             memory,
-            intake_cities,
+            configured_intakes: config.intakes.iter().map(|intake| intake.address).collect(),
             seeds: config.seeds.clone(),
             publishers: publishers.clone(),
             keys: keys.clone(),
@@ -127,7 +126,7 @@ impl Node {
             keys: keys.subscribe(),
             clock: wiring.seams.clock.clone(),
             protocol,
-            last_heard,
+            remembered_roster,
             fingerprint_key: secrets.fingerprint_key.0,
             publishers,
             verifier,
@@ -161,7 +160,6 @@ impl Node {
             name: self.name.clone(),
             city: self.protocol.city.name.clone(),
             address: self.protocol.address,
-            intake_cities: rekeying.intake_cities.clone(),
             started: boot_time(),
             publishers: self.publishers.clone(),
             keys: self.keys.clone(),
@@ -217,11 +215,17 @@ fn this_machine() -> Result<u64> {
 }
 
 fn protocol_config<S>(config: &Config<S>, keys: &NodeKeys, machine: u64) -> larkspur_protocol::Config {
+    let listed = config.intakes.iter().map(|intake| (intake.city.clone(), intake.address));
+    let (roster, ways_in) = match config.index {
+        None => (Roster::founding(listed), Vec::new()),
+        Some(index) => (Roster::unknown(index), listed.map(|(_, address)| address).collect()),
+    };
     larkspur_protocol::Config {
         address: config.address,
         city: City { name: config.city.clone(), location: config.location },
-        intakes: config.intakes.iter().map(|intake| intake.address).collect(),
-        seeds: config.seeds.clone(),
+        intakes: roster.addresses(),
+        roster,
+        seeds: [&config.seeds[..], &ways_in].concat(),
         machine,
         incarnation: crate::random_u64(),
         tuning: config.protocol.clone(),

@@ -6,7 +6,7 @@ use crate::bounds::MAX_DELAYED;
 use crate::process::{self, Process};
 use crate::quorum::{Phase, Quorum};
 use crate::stream::{self, EPOCHS_IN_AN_ERA, Frames, opening_of};
-use crate::wire::{Nonce, Report};
+use crate::wire::{Nonce, Report, first_voters};
 use crate::{Action, Bounds, Disk, Era, Fence, PerIntake, Position, Positions, Sender, State};
 
 fn widen_epoch(epoch: u8) -> u32 {
@@ -68,6 +68,7 @@ impl<'a> Lockstep<'a> {
         let (fences, synced) = (self.fences(&process.disk.fences), self.synced(process, state));
         let mut quorum = Quorum::new(
             process.seat as u8,
+            first_voters(self.bounds.seats),
             process.incarnation.into(),
             false,
             (fences, process.disk.marks),
@@ -85,6 +86,7 @@ impl<'a> Lockstep<'a> {
             epoch: quorum.epoch(),
             recovered: quorum.phase() == Phase::Recovered,
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
+            voters: quorum.voters(),
             echo,
             standing,
             homes: quorum.era_marks().homes.into_iter().take(self.bounds.seats).collect(),

@@ -3,8 +3,14 @@
 use larkspur_types::Time;
 
 use crate::position::Progress;
+use crate::roster::Voters;
 use crate::table::Registers;
 use crate::{Fence, Home, PerIntake, Positions};
+
+/// A network's first voters. Only the model of rosters has any others.
+pub fn first_voters(intakes: usize) -> Voters {
+    Voters::new(0, 0, 0..intakes as u8)
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Nonce {
@@ -17,6 +23,8 @@ pub struct Report {
     pub index: u8,
     pub epoch: u32,
     pub recovered: bool,
+    pub voters: Voters,
+    pub is_caught_up: bool,
     pub nonce: Nonce,
     pub echo: Option<Nonce>,
     pub standing: EraStanding,

@@ -1,7 +1,7 @@
 //! One node's machine: its processor, clock, network interface and disk, the process on it, and what faults do to them.
 
 use larkspur_path::Paths;
-use larkspur_protocol::{City, Config, Events, Liar, NodeStatus, is_patient};
+use larkspur_protocol::{City, Config, Events, Liar, NodeStatus, Roster, is_patient};
 use larkspur_runtime::Rest;
 use larkspur_types::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, Stalls, clock_rate, mix};
@@ -224,10 +224,14 @@ impl Machine {
             };
             address(intake, port)
         };
+        let member =
+            |(intake, &city): (usize, &usize)| (world.cities()[city].id.clone(), intake_address(intake));
+        let roster = Roster::founding(world.intakes().iter().enumerate().map(member));
         let config = Config {
             address: address(node, self.platform.nic.port),
             city: City { name: city.id.clone(), location: Some((city.lat as f32, city.lon as f32)) },
-            intakes: (0..world.intakes().len()).map(intake_address).collect(),
+            intakes: roster.addresses(),
+            roster,
             seeds: Vec::new(),
             machine: shared.plan.machine(node) as u64,
             incarnation: env.random.u64(..),

@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::routing::post;
 use axum::{Json, Router};
 use http::{HeaderMap, StatusCode};
+use larkspur_protocol::Standing;
 use larkspur_service::Verifier;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -22,8 +23,10 @@ const INTERVAL: Duration = Duration::from_secs(1);
 pub async fn keep(census: Arc<Census>, peers: Peers) {
     let mut is_failing = false;
     for turn in 1.. {
-        if let Ok(address) = peers.address(peers.after(peers.own, turn)).await
-            && let Some(counts) = peers.ask(address, &Question::Census, SHORT_PATIENCE).await
+        let mut intakes = peers.statuses().await.unwrap_or_default();
+        intakes.retain(|intake| intake.standing != Standing::Removed);
+        if let Some(intake) = intakes.get((usize::from(peers.own) + turn) % intakes.len().max(1))
+            && let Some(counts) = peers.ask(intake.address, &Question::Census, SHORT_PATIENCE).await
         {
             census.merge(counts);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkspur_protocol::PeerStatus;
+use larkspur_protocol::{PeerStatus, Standing};
 use tokio::time::sleep;
 
 use super::record::Health;
@@ -27,7 +27,7 @@ pub async fn watch(health: Arc<Health>, peers: Peers) {
 }
 
 async fn has_failed(peers: &Peers, intake: &PeerStatus) -> Option<bool> {
-    if intake.is_up() {
+    if intake.is_up() || intake.standing == Standing::Removed {
         return Some(false);
     }
     peers.ask(intake.address, &Question::HasDiskFailed, SHORT_PATIENCE).await

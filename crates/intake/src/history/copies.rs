@@ -1,4 +1,4 @@
-//! Each intake records what it takes, and the next intake in the list keeps a copy. A search asks them all.
+//! Each intake records what it takes, and the next voter in the list keeps a copy. A search asks them all.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,11 +6,13 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
-use larkspur_history::{Findings, Found, Lane, Outcome, Query, Recorder, Request, Spot};
-use larkspur_protocol::PurgeId;
+use larkspur_history::{Doubt, Found, Lane, Outcome, Query, Recorder, Request, Spot};
+use larkspur_protocol::{PeerStatus, PurgeId, Roster, Standing};
 use larkspur_service::pool::Pool;
 use larkspur_service::{LivePublishers, Node};
+use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::turns::Turns;
@@ -30,32 +32,62 @@ pub struct History {
     pub(super) peers: Peers,
     pub(super) publishers: LivePublishers,
     pub(super) ids: IdKey,
-    /// Of the intakes, in order.
-    pub(super) cities: Vec<String>,
+    /// Of the intakes, by index.
+    pub(super) cities: RwLock<Vec<String>>,
     finds: Pool<String>,
+}
+
+fn cities(roster: &Roster) -> Vec<String> {
+    roster.members.iter().map(|member| member.city.clone()).collect()
+}
+
+/// The stream's own intake and the next voter, or the next two once it has been removed. The list is a ring.
+fn keepers(roster: &Roster, stream: u8) -> Vec<u8> {
+    let ring =
+        roster.with_indexes().map(|(index, _)| index).cycle().skip(stream.into()).take(roster.members.len());
+    ring.filter(|&index| roster.voters().contains(index) || index == stream && roster.has(index))
+        .take(2)
+        .collect()
 }
 
 impl History {
     /// Begins to copy from the other intakes.
-    pub fn start(recorder: Recorder, node: &Node, peers: &Peers, cities: Vec<String>) -> Arc<Self> {
+    pub fn start(recorder: Recorder, node: &Node, peers: &Peers) -> Arc<Self> {
         let history = Arc::new(Self {
             recorder,
             peers: peers.clone(),
             publishers: node.publishers.clone(),
             ids: IdKey::derive(&node.fingerprint_key),
-            cities,
+            cities: RwLock::new(cities(&node.protocol.roster)),
             turns: Turns::default(),
             finds: Pool::new(MAX_FINDS),
         });
-        let (own, previous) = (peers.own, peers.after(peers.own, peers.count - 1));
-        // The second brings back what this intake's own disk has lost.
-        for (stream, holder) in [(previous, previous), (own, peers.after(own, 1))] {
-            for lane in [Lane::Quiet, Lane::Bulk].into_iter().filter(|_| holder != own) {
-                let copying = Arc::clone(&history).copy(stream, lane, holder);
-                tokio::spawn(peers.protocol.stopped().run_until_cancelled_owned(copying));
-            }
-        }
+        tokio::spawn(
+            peers.protocol.stopped().run_until_cancelled_owned(Arc::clone(&history).follow_roster()),
+        );
         history
+    }
+
+    /// A stream's two keepers copy it from each other, which also brings back what a disk has lost.
+    async fn follow_roster(self: Arc<Self>) {
+        let (mut followed, mut copiers) = (None, JoinSet::new());
+        loop {
+            if let Ok(roster) = self.peers.roster().await
+                && followed.replace(roster.clone()).as_ref() != Some(&roster)
+            {
+                *self.cities.write() = cities(&roster);
+                copiers.shutdown().await;
+                for (stream, _) in roster.with_indexes() {
+                    let keepers = keepers(&roster, stream);
+                    let other = keepers.iter().find(|&&keeper| keeper != self.peers.own);
+                    let Some(&other) = other.filter(|_| keepers.contains(&self.peers.own)) else { continue };
+                    for lane in [Lane::Quiet, Lane::Bulk] {
+                        copiers.spawn(Arc::clone(&self).copy(stream, lane, other));
+                    }
+                }
+            }
+            sleep(FAILURE_PAUSE).await;
+        }
     }
 
     async fn copy(self: Arc<Self>, stream: u8, lane: Lane, holder: u8) {
@@ -81,11 +113,14 @@ impl History {
 
     pub(super) async fn search(&self, query: &Query) -> Result<Outcome, Failure> {
         let (intakes, question) = (self.peers.statuses().await?, Question::Search(query.clone()));
-        let answers = (0..).zip(&intakes).map(|(index, intake)| {
+        let is_removed = |index: u8| intakes[usize::from(index)].standing == Standing::Removed;
+        let ask = async |(index, intake): (u8, &PeerStatus)| {
             let patience = if self.peers.is_up(index, intake) { PATIENCE } else { SHORT_PATIENCE };
-            self.peers.ask::<Findings>(intake.address, &question, patience)
-        });
-        Ok(Outcome::merge(query, join_all(answers).await))
+            if is_removed(index) { None } else { self.peers.ask(intake.address, &question, patience).await }
+        };
+        let mut outcome = Outcome::merge(query, join_all((0..).zip(&intakes).map(ask)).await);
+        outcome.doubts.retain(|&doubt| !matches!(doubt, Doubt::Silent { stream, .. } if is_removed(stream)));
+        Ok(outcome)
     }
 
     pub(super) async fn find(&self, publisher: &str, id: PurgeId) -> Option<Found> {
@@ -106,7 +141,7 @@ impl History {
         let _place = self.finds.lease(publisher.into(), 1)?;
         let (peers, intakes) = (&self.peers, self.peers.statuses().await.ok()?);
         let holders = if id.stream == peers.own { vec![id.stream] } else { Vec::new() };
-        for holders in [holders, vec![id.stream, peers.after(id.stream, 1)]] {
+        for holders in [holders, keepers(&peers.roster().await.ok()?, id.stream)] {
             let holders = holders.into_iter().filter_map(|index| {
                 intakes.get(usize::from(index)).filter(|intake| peers.is_up(index, intake))
             });

@@ -85,7 +85,7 @@ impl History {
                 done_at: done_ms.map(timestamp),
                 token_id: request.token.map(hex::encode),
                 from: request.from,
-                intake: self.city(id.stream).into(),
+                intake: self.city(id.stream),
                 api: request.api,
                 understood: request.keys.understood(request.soft, usize::MAX),
                 publisher: request.publisher,
@@ -102,8 +102,8 @@ impl History {
         })
     }
 
-    fn city(&self, stream: u8) -> &str {
-        self.cities.get(usize::from(stream)).map_or("", String::as_str)
+    fn city(&self, stream: u8) -> String {
+        self.cities.read().get(usize::from(stream)).cloned().unwrap_or_default()
     }
 
     fn word(&self, doubt: Doubt) -> String {

@@ -89,15 +89,25 @@ fn an_intake_is_replaced_by_an_empty_machine_at_a_new_address() {
 }
 
 #[test]
-fn an_edge_with_another_list_of_intakes_is_never_confirmed() {
+fn an_edge_with_another_list_of_intakes_goes_by_the_networks() {
     let site = Site::init(4);
     site.edit("edge-lima-1.toml", "tokyo", "osaka");
+    let _daemons = site.start_all();
+    assert_eq!(site.status(3)["intake_cities"], site.status(0)["intake_cities"]);
+}
+
+#[test]
+fn an_intake_with_another_list_of_intakes_has_no_vote() {
+    let site = Site::init(44);
+    site.edit("intake-london.toml", "tokyo", "osaka");
     let _daemons = NODES.map(|name| site.start(name));
-    site.await_status(0, |status| status["ready"] == true);
-    site.await_status(0, |status| status["traffic"]["datagrams_rejected"] != 0);
-    let output = site.run(&format!("status {}", site.admin(3)));
-    assert_eq!(output.status.code(), Some(1));
-    assert!(String::from_utf8_lossy(&output.stdout).contains("heard from nobody"));
+    site.await_status(0, |status| status["uptime_s"].as_u64() >= Some(3));
+    for intake in 0..3 {
+        let status = site.status(intake);
+        let heard =
+            status["intake"]["intakes"].as_array().unwrap().iter().map(|peer| !peer["silent_ms"].is_null());
+        assert!(heard.eq([intake == 0, intake != 0, intake != 0]) && status["ready"] == false, "{status}");
+    }
 }
 
 #[test]

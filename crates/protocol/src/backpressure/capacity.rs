@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::LEAST_CAPACITY;
 use super::meter::Load;
-use crate::position::PerIntake;
+use crate::position::{PerIntake, widen};
 use crate::timing::{BACKPRESSURE_LAG, QUEUEING_SEVERE, QUEUEING_TARGET};
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
@@ -52,6 +52,7 @@ impl Capacity {
     /// Ends an interval. It goes by the median city, so a thin city or a bad region falls behind alone.
     /// Those of the `cities` that have not reported have no queue, or a lone laggard would speak for all.
     pub fn review(&mut self, now: Time, load: &Load, cities: usize) {
+        widen(&mut self.rates, load.purges_per_s.len(), || 0);
         for (rate, &newest) in self.rates.iter_mut().zip(&load.purges_per_s) {
             *rate = newest.max(*rate - rate.div_ceil(8));
         }

@@ -70,6 +70,11 @@ impl Meter {
         }
     }
 
+    /// Makes room for intakes that have been added.
+    pub fn widen(&mut self, now: Time, intakes: usize) {
+        self.streams.extend(Self::new(now, intakes).streams.into_iter().skip(self.streams.len()));
+    }
+
     /// A backlog that is being read is no load on the push.
     pub fn count(&mut self, now: Time, Arrival { frame, is_fresh, .. }: &Arrival, streams: &Streams) {
         if !is_fresh {

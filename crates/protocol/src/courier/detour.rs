@@ -12,7 +12,7 @@ use crate::wire::{AskBatch, Body, GrantBatch};
 
 /// A detour goes up the route of the intake's own stream.
 pub(super) fn first_hop(now: Time, way: Way, overlay: Option<&Overlay>, cx: &Context) -> Option<SocketAddr> {
-    let address = intake_address(way.intake, overlay, cx);
+    let address = cx.roster().has(way.intake).then(|| intake_address(way.intake, overlay, cx))?;
     if way.is_detour {
         upstream(now, way.intake, overlay).filter(|&next| next != address)
     } else {

@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::datagram::Network;
 use crate::event::Event;
 use crate::multicast::Overlay;
-use crate::position::Positions;
+use crate::position::{MAX_INTAKES, Positions};
 use crate::timing::{EXCHANGE_WAIT, LEASE_RENEWAL_INTERVAL, LEASE_RETRY, nearest_beat};
 use crate::wire::{AskBatch, Body, Consignment, GrantBatch, Handout, PackedAsks, Probe, SignedAsk, Trail};
 use members::Members;
@@ -61,11 +61,11 @@ pub(crate) struct Courier {
 }
 
 impl Courier {
-    pub fn new(intakes: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             members: Members::default(),
             parcels: Vec::new(),
-            ways: Ways::new(intakes),
+            ways: Ways::new(MAX_INTAKES),
             datagrams_sent: 0,
             next_round: Time::ZERO,
             next_step: Time::NEVER,

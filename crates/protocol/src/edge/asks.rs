@@ -32,8 +32,7 @@ impl Edge {
         // The gap and the queue of a city that is back from a split say nothing of what the push can carry.
         let is_returning = self.node.catch_up.backlog().is_long() && !self.node.lease.is_valid(now);
         if let Some(delay) = load.delay.filter(|&delay| delay > QUEUEING_TARGET && is_head && !is_returning) {
-            let intakes =
-                Vec::from_iter(self.node.streams.iter().map(|(index, _)| overlay.intake_address(index)));
+            let intakes = Vec::from_iter(overlay.other_intakes().map(|index| overlay.intake_address(index)));
             let body = Body::Queueing { delay_us: delay.as_micros() as u32 };
             network.send(&intakes, self.node.cx.outbox.encode(&body, &[]));
         }

@@ -175,7 +175,7 @@ impl Edge {
         let Confirmation { intake, address, clock, vouch, table, .. } = confirmation;
         let demand = Progress { positions: vouch.positions(), table };
         let asked = grant.answers.sent;
-        self.remarks.echo = Some(clock).filter(|_| self.node.streams.count() == 1);
+        self.remarks.echo = Some(clock).filter(|_| self.node.cx.roster().voters().count() == 1);
         self.node.cx.move_intake(intake, address);
         self.node.hear_clock(now, asked, address, clock);
         if self.node.streams.shows_lost_time(now, &vouch) {
@@ -212,7 +212,8 @@ impl Edge {
         let (overlay, cx) = (self.city.overlay(), &mut self.node.cx);
         let mut repeat =
             |to: &[SocketAddr], message: &[u8]| (0..GOODBYES).for_each(|_| network.send(to, message));
-        for intake in 0..self.node.streams.count() as u8 {
+        let roster = cx.roster().clone();
+        for intake in (0..self.node.streams.count() as u8).filter(|&intake| roster.has(intake)) {
             let batch = AskBatch { intake, trail: Trail::new(), probe: None, asks: PackedAsks::fill([&ask]) };
             let to = courier::intake_address(intake, overlay, cx);
             repeat(&[to], cx.outbox.encode(&Body::LeaseAsks(Box::new(batch)), &[]));

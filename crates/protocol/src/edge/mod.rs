@@ -5,6 +5,7 @@ mod leases;
 mod leaving;
 mod position;
 mod remarks;
+mod roster;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -62,7 +63,7 @@ impl Edge {
             city: Membership::new(now, &node.cx),
             schedule: Schedule::new(now),
             remarks: Remarks::default(),
-            courier: Courier::new(node.streams.count()),
+            courier: Courier::new(),
             started: None,
             emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
             landmark: Landmark::of(bookmark.as_ref()),
@@ -83,7 +84,11 @@ impl Edge {
 
     /// Takes an authenticated message. `now` is read after it was received.
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
-        let Some(Message { from, body, tail }) = self.node.decode(message, host) else { return };
+        let decoded = self.node.decode(message, host);
+        if self.follow_roster(now) {
+            self.node.spread_roster([].into_iter(), host);
+        }
+        let Some(Message { from, body, tail }) = decoded else { return };
         let (node, city) = (&mut self.node, &mut self.city);
         let is_on_own_way = matches!(body, Body::Push { .. }) && city.hear_push(now, from);
         match body {
@@ -269,7 +274,7 @@ impl Edge {
             sites: city.overlay().map(|overlay| overlay.sites(now)),
             intakes: match city.overlay() {
                 Some(overlay) => overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
-                None => config.intakes.iter().copied().collect(),
+                None => config.present_intakes().collect(),
             },
         };
         node.catch_up.tick(now, around, &node.streams, &mut node.cx, host);

@@ -25,6 +25,7 @@ impl Edge {
                     trial.hold_back(&mut bookmark);
                 }
                 self.node.streams.skip_to(&bookmark);
+                self.skip_earlier_eras();
                 self.started = Some(now);
             }
             Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),

@@ -119,7 +119,7 @@ impl Intake {
 
     fn hear_echo(&mut self, now: Time, ask: &LeaseAsk) {
         if let Some(echo) = ask.echo.filter(|&echo| self.node.cx.has_sent(now, echo))
-            && self.node.streams.count() == 1
+            && self.node.cx.roster().voters().count() == 1
             && let Some(address) = self.fleet.address_of(ask.edge)
         {
             self.node.hear_clock(now, echo.sent, address, ask.nonce);

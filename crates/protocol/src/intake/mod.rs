@@ -2,6 +2,7 @@
 
 mod leases;
 mod receipts;
+mod roster;
 mod table;
 
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
 use crate::node::{Node, Via};
 use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
+use crate::roster::Standing;
 use crate::seats::Seat;
 use crate::status::{IntakeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
@@ -50,7 +52,10 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(config: Config, own: IntakeConfig, stored: Stored, table: StoredTable, now: Time) -> Self {
+    pub fn new(mut config: Config, own: IntakeConfig, stored: Stored, table: StoredTable, now: Time) -> Self {
+        if let Some(roster) = stored.marks.roster.as_deref() {
+            config.follow(roster.clone());
+        }
         let (intakes, incarnation) = (config.intakes.len(), config.incarnation);
         let predates_table = table.version() == 0 && stored.marks.fences[usize::from(own.index)].epoch > 0;
         let overlay = Overlay::new(now, &config, Some(own.index));
@@ -58,9 +63,9 @@ impl Intake {
         let mut receipts = Receipts::new(incarnation, intakes, predates_table);
         receipts.recall_done(table.done());
         let table = TableDuties::new(now, table, &mut node);
-        let replication = Replication::new(now, own, incarnation, stored, table.synced());
+        let replication = Replication::new(now, own, node.cx.config(), stored, table.synced());
         node.meet_era(replication.era());
-        Self {
+        let mut intake = Self {
             capacity: Capacity::new(own.index, intakes),
             replication,
             receipts,
@@ -74,14 +79,9 @@ impl Intake {
             overlay,
             direct: DirectPush::default(),
             table,
-        }
-    }
-
-    /// Looks for the other intakes first where an earlier process last heard them. Any report outranks that.
-    pub fn recall_intakes(&mut self, now: Time, addresses: &[SocketAddr]) {
-        for (index, &address) in (0..).zip(addresses) {
-            self.overlay.place_intake(now, index, address, 0);
-        }
+        };
+        intake.replication.follow_roster(intake.node.cx.config());
+        intake
     }
 
     /// Takes an authenticated message. `now` is read after it was received.
@@ -91,6 +91,7 @@ impl Intake {
         }
         let message = self.node.decode(message, host);
         self.replication.meet_era(self.node.era());
+        self.follow_roster(now, host);
         let Some(Message { from, body, tail }) = message else { return };
         let (node, overlay) = (&mut self.node, &mut self.overlay);
         if matches!(body, Body::Push { .. }) {
@@ -138,6 +139,9 @@ impl Intake {
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         self.table.hear_rumour(now, ask);
         self.overlay.hear_ask(now, from, ask);
+        if let Some(index) = ask.profile.as_ref().and_then(Profile::intake) {
+            self.replication.hear_of(now, index, from);
+        }
         let overlay = self.profile().map(|profile| (&self.overlay, profile));
         self.node.answer(now, (from, ask), overlay, None, network);
         self.node.read_digest(now, &ask.digest, self.overlay.source(now, from));
@@ -163,7 +167,8 @@ impl Intake {
         let replication = &self.replication;
         let epoch = if replication.is_recovered() { replication.quorum().epoch() } else { 0 };
         let role = OverlayRole::Intake { index: replication.index(), epoch };
-        (!replication.is_held_elsewhere()).then(|| self.overlay.profile(role))
+        let holds_index = !replication.is_held_elsewhere() && self.standing() != Standing::Removed;
+        holds_index.then(|| self.overlay.profile(role))
     }
 
     /// Takes one request whole. It is settled within three seconds, perhaps before this returns.
@@ -287,6 +292,7 @@ impl Intake {
             self.next_tick = nearest_beat(now + TICK);
             self.tick(now, host);
         }
+        self.vouch_for_roster(now, host);
         self.use_disk(now, host);
         self.count_progress(now);
         let (node, overlay) = (&mut self.node, &self.overlay);
@@ -314,6 +320,13 @@ impl Intake {
         self.replication.pace_commits(now, &self.overlay);
         self.renew_leases(now, host);
         let node = &mut self.node;
+        self.table.steward.tick(
+            now,
+            node.cx.config(),
+            self.replication.quorum(),
+            &self.overlay,
+            &node.clocks,
+        );
         self.replication.backfill(now, &node.streams, &mut node.catch_up, &mut node.cx.events);
         let overlay = &self.overlay;
         let around = |_: &Config| Surroundings {
@@ -387,7 +400,7 @@ impl Intake {
             epoch: self.replication.quorum().epoch(),
             unsaved_purges: self.replication.unsaved_purges(),
             table_done: self.table_done(),
-            intakes: self.replication.peers(now, self.node.cx.address(), &self.overlay),
+            intakes: self.replication.peers(now, self.node.cx.config(), &self.overlay),
             cities: self.fleet.cities(now, &self.receipts),
         }
     }

@@ -14,6 +14,7 @@ use crate::multicast::{Overlay, send_to_intake};
 use crate::node::Node;
 use crate::position::PerIntake;
 use crate::replication::{Quorum, Replication};
+use crate::roster::Steward;
 use crate::table::{
     Offers, Registers, Replica, StoredTable, TableContent, TableParcel, TablePiece, TableRefusal,
     TableRequest, Voter, Voting, is_vouched_for,
@@ -28,6 +29,7 @@ pub(super) struct TableDuties {
     keys: IntakeKeys,
     voter: Voter,
     offers: Offers,
+    pub steward: Steward,
     token_lease: TokenLease,
     /// Whether the voter has had input since it last ran, so that plain purges do not pay for it.
     has_news: bool,
@@ -38,7 +40,14 @@ impl TableDuties {
         let voter =
             Voter::new(now, stored, &mut node.table, fastrand::Rng::with_seed(!node.cx.incarnation()));
         let keys = node.cx.intake_keys().expect("an intake has the intakes' keys").clone();
-        Self { keys, voter, offers: Offers::default(), token_lease: TokenLease::default(), has_news: false }
+        Self {
+            keys,
+            voter,
+            offers: Offers::default(),
+            steward: Steward::default(),
+            token_lease: TokenLease::default(),
+            has_news: false,
+        }
     }
 
     pub fn synced(&self) -> Registers {
@@ -209,7 +218,9 @@ impl TableDuties {
                 epoch: quorum.epoch(),
                 era: replication.era().number().into(),
                 votes: &quorum.table_votes(),
-                majority: quorum.majority(),
+                voters: quorum.voters(),
+                roster: node.cx.roster(),
+                next_roster: self.steward.wanted_after(node.cx.roster()),
                 is_in_touch: replication.has_majority() && replication.is_recovered(),
                 silent: &overlay.other_intakes().filter(is_silent).collect::<PerIntake<u8>>(),
                 confirmed_as_of: self.token_lease.as_of(),

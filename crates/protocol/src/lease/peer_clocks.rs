@@ -110,6 +110,10 @@ impl PeerClocks {
         Self { peers: Vec::new(), is_alone }
     }
 
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.is_alone = is_alone;
+    }
+
     /// Takes a reading that the peer made between `asked` and `now`. Returns whether the clocks disagree.
     pub fn hear(&mut self, now: Time, asked: Time, address: SocketAddr, clock: Nonce) -> bool {
         let sample = Sample { asked, reading: clock.sent, heard: now };

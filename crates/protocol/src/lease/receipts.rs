@@ -19,7 +19,7 @@ use super::Quorum;
 use super::holders::LeaseTable;
 use super::peer_clocks::PeerClocks;
 use crate::frame::PurgeId;
-use crate::position::{Position, Positions, Progress};
+use crate::position::{MAX_INTAKES, Position, Positions, Progress};
 use crate::table::saved_version;
 use crate::wire::Report;
 
@@ -128,7 +128,7 @@ impl Receipts {
     /// That intake has stopped for good, and nobody holds a lease from it. It keeps its place, so that a late
     /// report cannot enrol it afresh.
     pub fn handle_leave(&mut self, incarnation: u64) {
-        let positions = self.done.positions.iter().map(|_| Position(u64::MAX)).collect();
+        let positions = [Position(u64::MAX); MAX_INTAKES].into_iter().collect();
         let all = Progress { positions, table: u64::MAX };
         self.askers.record(&incarnation, &all);
         self.reported.entry(incarnation).and_modify(|reported| *reported = all);
@@ -164,7 +164,7 @@ impl Receipts {
         self.knows_all_leases = self.took_over.is_none_or(|at| at < known_since);
 
         let votes = quorum.table_votes();
-        let saved_table = saved_version(&votes, quorum.majority());
+        let saved_table = saved_version(&votes, quorum.voters().majority());
         let saved = Progress { positions: quorum.saved(), table: saved_table };
         self.is_timer_held = self.predates_table && saved.table > 0 && !self.knows_all_leases;
         if self.timeline.back().is_none_or(|last| !last.saved.covers(&saved)) {

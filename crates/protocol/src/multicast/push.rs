@@ -63,7 +63,7 @@ impl Push {
         Self {
             city: CityId::of(&config.city),
             groups: Vec::new(),
-            second_copies: config.intakes.iter().map(|_| budget).collect(),
+            second_copies: [budget; _].into(),
             copies: config.tuning.copies.clamp(1, 8),
             feeds_cities: true,
             due: Time::NEVER,

@@ -42,6 +42,11 @@ impl Backfill {
         }
     }
 
+    pub fn widen(&mut self, intakes: usize) {
+        self.given_up.widen(intakes);
+        self.patience = DAMAGE_SOUGHT_FOR * intakes as u32;
+    }
+
     pub fn given_up(&self) -> &Positions {
         &self.given_up
     }
@@ -98,8 +103,7 @@ impl Backfill {
     /// Rewrites the damaged chunks that peers have supplied, and gives up those that none can. Otherwise a starting
     /// intake would wait for ever for frames that this one reports as synced and nobody can read.
     pub fn mend_damage(&mut self, now: Time, quorum: &Quorum, catch_up: &CatchUp, writer: &mut Writer) {
-        let intakes = self.given_up.len();
-        let can_ask_around = quorum.in_touch(now).count() >= intakes / 2;
+        let can_ask_around = quorum.makes_majority(quorum.in_touch(now).map(|report| report.index));
         self.damaged.retain_mut(|damaged| {
             if let Some(chunk) = catch_up.in_memory(damaged.name) {
                 chunk.frames().for_each(|frame| writer.add(frame.owned()));

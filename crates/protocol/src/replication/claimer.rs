@@ -9,7 +9,7 @@ use larkspur_types::Time;
 
 use super::quorum::{Phase, Quorum};
 use crate::era::Era;
-use crate::position::PerIntake;
+use crate::position::MAX_INTAKES;
 use crate::timing::{INTAKE_UNHEARD_AFTER, REPLACED_AFTER, RIVAL_CLAIM_WAIT};
 
 #[derive(Clone, Copy)]
@@ -18,9 +18,10 @@ struct Word {
     heard: Time,
 }
 
+#[derive(Default)]
 pub(super) struct Claimer {
     /// What each peer last said of this index.
-    words: PerIntake<Option<Word>>,
+    words: [Option<Word>; MAX_INTAKES],
     /// The era of the last claim, until that is lost.
     claimed_in: Option<Era>,
     quiet_until: Time,
@@ -29,16 +30,6 @@ pub(super) struct Claimer {
 }
 
 impl Claimer {
-    pub fn new(intakes: usize) -> Self {
-        Self {
-            words: (0..intakes).map(|_| None).collect(),
-            claimed_in: None,
-            quiet_until: Time::ZERO,
-            held_elsewhere_since: None,
-            held_elsewhere_for: Duration::ZERO,
-        }
-    }
-
     pub fn hear(&mut self, now: Time, peer: u8, is_held_elsewhere: bool) {
         self.words[usize::from(peer)] = Some(Word { is_held_elsewhere, heard: now });
     }
@@ -61,11 +52,15 @@ impl Claimer {
             self.quiet_until = now + RIVAL_CLAIM_WAIT.mul_f32(rng.f32());
             self.words.fill(None);
         }
-        let words = || self.words.iter().flatten().filter(|word| now - word.heard < INTAKE_UNHEARD_AFTER);
-        let is_held = words().any(|word| word.is_held_elsewhere);
+        let words = || {
+            let words = (0..).zip(self.words).filter_map(|(peer, word)| Some((peer, word?)));
+            words.filter(|(_, word)| now - word.heard < INTAKE_UNHEARD_AFTER)
+        };
+        let is_held = words().any(|(_, word)| word.is_held_elsewhere);
+        let is_free = !is_held && quorum.makes_majority(words().map(|(peer, _)| peer));
         self.held_elsewhere_since = is_held.then(|| self.held_elsewhere_since.unwrap_or(now));
         self.held_elsewhere_for = now - self.held_elsewhere_since.unwrap_or(now);
-        if !is_held && words().count() + 1 >= quorum.majority() && self.quiet_until <= now {
+        if is_free && self.quiet_until <= now {
             quorum.claim_next_epoch();
             self.claimed_in = Some(quorum.era_marks().era);
         }

@@ -15,6 +15,7 @@ mod reporter;
 mod reports;
 mod writer;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_types::{Purge, Time};
@@ -23,7 +24,7 @@ pub use mileage::Mileages;
 pub(crate) use quorum::{Quorum, Recovery};
 
 use crate::catch_up::CatchUp;
-use crate::config::IntakeConfig;
+use crate::config::{Config, IntakeConfig};
 use crate::context::Context;
 use crate::disk::{Batch, Marks, Stored};
 use crate::era::Era;
@@ -32,6 +33,7 @@ use crate::frame::Frame;
 use crate::host::{IntakeHost, MAX_REQUEST_PURGES, Refusal};
 use crate::multicast::Overlay;
 use crate::position::{Position, Positions};
+use crate::roster::{Roster, Standing};
 use crate::span::SpanSet;
 use crate::status::IntakeState;
 use crate::streams::Streams;
@@ -50,6 +52,10 @@ use writer::Writer;
 
 pub(crate) struct Replication {
     index: u8,
+    /// The newest, unless that is the network's first. It counts in the quorum once it is synced.
+    roster: Option<Arc<Roster>>,
+    /// Whether the roster has no place for this process.
+    is_unlisted: bool,
     quorum: Quorum,
     claimer: Claimer,
     mileages: Mileages,
@@ -78,18 +84,27 @@ pub(crate) struct Replication {
 
 impl Replication {
     /// `table` is what the table's own store holds.
-    pub fn new(now: Time, own: IntakeConfig, incarnation: u64, stored: Stored, table: Registers) -> Self {
+    pub fn new(now: Time, own: IntakeConfig, config: &Config, stored: Stored, table: Registers) -> Self {
         let (marks, intakes) = ((stored.marks.fences.clone(), stored.era_marks()), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
         let mut mileages = stored.marks.mileages;
         mileages.check_table(own.index, table.committed.version);
-        let mut quorum = Quorum::new(own.index, incarnation, own.trust_disks, marks, (synced, table));
+        let mut quorum = Quorum::new(
+            own.index,
+            config.roster.voters(),
+            config.incarnation,
+            own.trust_disks,
+            marks,
+            (synced, table),
+        );
         quorum.set_outdated(mileages.is_outdated(own.index));
         Self {
             index: own.index,
+            roster: stored.marks.roster.clone(),
+            is_unlisted: false,
             quorum,
             mileages,
-            claimer: Claimer::new(intakes),
+            claimer: Claimer::default(),
             guard: RecoveryGuard::new(now, own.index, &stored),
             era_timer: EraTimer::default(),
             writer: Writer::new(stored, now),
@@ -101,7 +116,7 @@ impl Replication {
             has_majority: false,
             majority_heard: None,
             silence_excused_until: Time::ZERO,
-            holds_requests: intakes == 1,
+            holds_requests: config.present_intakes().count() == 1,
             is_disk_full: false,
             announced_state: None,
         }
@@ -113,6 +128,16 @@ impl Replication {
 
     pub fn quorum(&self) -> &Quorum {
         &self.quorum
+    }
+
+    pub fn follow_roster(&mut self, config: &Config) {
+        let (roster, intakes) = (&config.roster, config.roster.members.len());
+        self.roster = (roster.version > 0).then(|| Arc::new(roster.clone()));
+        self.is_unlisted = roster.standing_of(self.index, &config.city.name) == Standing::Removed;
+        self.quorum.widen(intakes);
+        self.writer.widen(intakes);
+        self.reporter.widen(intakes);
+        self.backfill.widen(intakes);
     }
 
     pub fn era(&self) -> Era {
@@ -156,6 +181,7 @@ impl Replication {
         let is_open = self.framer.as_ref().is_some_and(|framer| framer.is_open(self.saved));
         match self.quorum.phase() {
             _ if self.is_disk_full => IntakeState::DiskFailed,
+            _ if self.is_unlisted => IntakeState::Unlisted,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
             Phase::Recovered => IntakeState::NoMajority,
             Phase::Recovering if self.quorum.has_enough_answers() => IntakeState::Copying,
@@ -194,7 +220,10 @@ impl Replication {
         !self.holds_requests
             || matches!(
                 self.state(),
-                IntakeState::Accepting | IntakeState::Replaced | IntakeState::DiskFailed
+                IntakeState::Accepting
+                    | IntakeState::Replaced
+                    | IntakeState::Unlisted
+                    | IntakeState::DiskFailed
             )
     }
 
@@ -266,6 +295,7 @@ impl Replication {
             discarded: given_up.clone(),
             era: self.quorum.era_marks(),
             mileages: self.mileages,
+            roster: self.roster.clone(),
         };
         let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);
         let batch = self.writer.next_batch(now, marks, is_urgent)?;
@@ -290,6 +320,12 @@ impl Replication {
         );
         self.reporter.synced(self.quorum.synced(), &synced);
         self.quorum.handle_synced(marks, synced);
+        if let Some(voters) =
+            self.writer.roster().map(Roster::voters).filter(|&it| it != self.quorum.voters())
+        {
+            self.quorum.set_voters(voters);
+            self.reporter.hurry();
+        }
         self.count_votes(now);
     }
 
@@ -330,7 +366,9 @@ impl Replication {
         if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) && !self.is_disk_full {
             self.quorum.draw_era(rng.u32(1..));
         }
-        self.claimer.tick(now, &mut self.quorum, rng);
+        if !self.is_unlisted {
+            self.claimer.tick(now, &mut self.quorum, rng);
+        }
         self.count_votes(now);
         if let Some(framer) = &self.framer {
             streams.set_own_clock(now, self.index, framer.clock(now));

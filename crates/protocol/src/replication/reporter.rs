@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 
 use larkspur_types::Time;
 
-use crate::position::{PerIntake, Positions};
+use crate::position::{PerIntake, Positions, widen};
 use crate::timing::{INTAKE_UNHEARD_AFTER, REPORT_INTERVAL, VOTE_SPACING, nearest_beat};
 
 #[derive(Default)]
@@ -23,6 +23,10 @@ pub(super) struct Reporter {
 impl Reporter {
     pub fn new(own: u8, intakes: usize) -> Self {
         Self { own, links: (0..intakes).map(|_| Link::default()).collect() }
+    }
+
+    pub fn widen(&mut self, intakes: usize) {
+        widen(&mut self.links, intakes, Link::default);
     }
 
     pub fn synced(&mut self, before: &Positions, after: &Positions) {

@@ -8,10 +8,10 @@ use super::Replication;
 use crate::config::Config;
 use crate::context::Context;
 use crate::datagram::Network;
-use crate::disk::Fence;
 use crate::era::Sender;
 use crate::multicast::{Overlay, send_to_intake};
 use crate::position::Progress;
+use crate::roster::Member;
 use crate::status::PeerStatus;
 use crate::streams::Streams;
 use crate::timing::{INTAKE_OVERDUE_AFTER, INTAKE_UNHEARD_AFTER};
@@ -20,6 +20,13 @@ use crate::wire::{Body, Report};
 impl Replication {
     /// Returns whether the report is the newest word of the process that holds its index.
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
+        // An address can pass to another index, and a config can list other cities.
+        if report.receiver != self.index
+            || report.voters.origin != self.quorum.voters().origin
+            || !config.roster.has(report.index)
+        {
+            return false;
+        }
         let sender =
             Sender { address: from, is_configured: config.intakes[usize::from(report.index)] == from };
         let is_newest = self.quorum.hear(now, report, sender);
@@ -45,6 +52,13 @@ impl Replication {
         is_newest
     }
 
+    /// Some node says that it has this index. If that intake is silent it may have moved, so that node gets a report too.
+    pub fn hear_of(&mut self, now: Time, index: u8, address: SocketAddr) {
+        if self.quorum.latest(index).is_none_or(|&(_, heard)| now - heard > INTAKE_UNHEARD_AFTER) {
+            self.reporter.notice_stranger(index, address);
+        }
+    }
+
     /// Sends the reports that are due. `progress`, `settled` and `circle` are what receipts have to tell.
     pub fn send_reports(
         &mut self,
@@ -56,11 +70,17 @@ impl Replication {
         network: &mut impl Network,
     ) {
         while let Some((index, stranger)) = self.reporter.take_turn(now) {
+            if !cx.roster().has(index) {
+                continue;
+            }
             let theirs = self.quorum.latest(index).map(|(report, _)| report);
             let (echo, standing) = self.quorum.answer_for(index);
             let report = Body::Report(Box::new(Report {
                 index: self.index,
+                receiver: index,
                 epoch: self.quorum.epoch(),
+                voters: self.quorum.voters(),
+                is_caught_up: self.quorum.is_caught_up(now),
                 recovered: self.is_recovered(),
                 nonce: cx.nonce(now),
                 echo,
@@ -125,30 +145,26 @@ impl Replication {
             .is_some_and(|(direct, echo)| now - echo.sent > direct.round_trip + INTAKE_OVERDUE_AFTER)
     }
 
-    /// Every intake, this one included, in configured order.
-    pub fn peers(&self, now: Time, own: SocketAddr, overlay: &Overlay) -> Vec<PeerStatus> {
-        let peer = |(index, &Fence { epoch, .. }): (u8, &Fence)| {
-            if index == self.index {
-                let (recovered, table_version) = (self.is_recovered(), self.quorum.synced_version());
-                return PeerStatus {
-                    disk_failed: false,
-                    address: own,
-                    epoch,
-                    recovered,
-                    table_version,
-                    silent_ms: Some(0),
-                };
-            }
-            let latest = self.quorum.latest(index);
-            PeerStatus {
-                disk_failed: false,
+    /// Every member of the roster, this one included.
+    pub fn peers(&self, now: Time, config: &Config, overlay: &Overlay) -> Vec<PeerStatus> {
+        let peer = |(index, member): (u8, &Member)| {
+            let latest = self.quorum.latest(index).filter(|_| config.roster.has(index));
+            let peer = PeerStatus {
+                city: member.city.clone(),
+                standing: member.standing,
                 address: overlay.intake_address(index),
-                epoch,
+                epoch: self.quorum.fences()[usize::from(index)].epoch,
                 recovered: latest.is_some_and(|(report, _)| report.recovered),
                 table_version: latest.map_or(0, |(report, _)| report.table.committed.version),
                 silent_ms: latest.map(|&(_, heard)| (now - heard).as_millis() as u64),
+                disk_failed: false,
+            };
+            if index != self.index {
+                return peer;
             }
+            let (recovered, table_version) = (self.is_recovered(), self.quorum.synced_version());
+            PeerStatus { address: config.address, recovered, table_version, silent_ms: Some(0), ..peer }
         };
-        (0..).zip(self.quorum.fences()).map(peer).collect()
+        config.roster.with_indexes().map(peer).collect()
     }
 }

@@ -6,6 +6,7 @@ use super::Mileages;
 use crate::disk::{Batch, EraMarks, Fence, Marks, Stored};
 use crate::frame::Frame;
 use crate::position::{PerIntake, Position, Positions};
+use crate::roster::Roster;
 use crate::span::{Span, SpanSet};
 use crate::timing::{BEAT, LONGEST_COMMIT_SPACING, MARKS_INTERVAL, nearest_beat};
 
@@ -45,6 +46,16 @@ impl Writer {
         }
     }
 
+    pub fn widen(&mut self, intakes: usize) {
+        self.marks.resize(intakes);
+        self.synced.resize_with(intakes, SpanSet::default);
+    }
+
+    /// As last handed to the disk.
+    pub fn roster(&self) -> Option<&Roster> {
+        self.marks.roster.as_deref()
+    }
+
     pub fn is_full(&self) -> bool {
         self.unwritten_bytes >= MAX_UNWRITTEN_BYTES
     }
@@ -62,12 +73,13 @@ impl Writer {
         if self.writing.is_none() && !self.unwritten.is_empty() { self.next_commit } else { Time::NEVER }
     }
 
-    /// The marks go with it if they `are_urgent`, hold a new vote or fence, or have not been written for a while.
+    /// The marks go with it if they `are_urgent`, hold a new vote, fence or roster, or have not been written for a while.
     pub fn next_batch(&mut self, now: Time, mut marks: Marks, are_urgent: bool) -> Option<Batch> {
         if self.writing.is_some() || now < self.next_commit {
             return None;
         }
-        let changed = (&marks.fences, marks.era) != (&self.marks.fences, self.marks.era)
+        let changed = (&marks.fences, marks.era, &marks.roster)
+            != (&self.marks.fences, self.marks.era, &self.marks.roster)
             || !self.marks.discarded.covers(&marks.discarded);
         let marks = (are_urgent || changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
             let floor = marks.era.era.floor();

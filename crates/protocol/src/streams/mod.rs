@@ -39,6 +39,12 @@ impl Streams {
         Self { streams: streams.collect(), pool: None }
     }
 
+    /// Makes room for intakes that have been added.
+    pub fn widen(&mut self, now: Time, intakes: usize) {
+        let (added, empty) = (self.streams.len()..intakes, Stored::empty(intakes));
+        self.streams.extend(added.map(|index| Stream::new(now, index as u8, &empty)));
+    }
+
     pub fn share_payloads(&mut self, pool: Arc<dyn PayloadPool>) {
         self.pool = Some(pool);
     }
@@ -61,6 +67,7 @@ impl Streams {
     }
 
     pub fn covers(&self, positions: &Positions) -> bool {
+        debug_assert!(positions.len() <= self.count(), "a demand names an unknown stream");
         let mut pairs = self.streams.iter().zip(positions.iter());
         pairs.all(|(stream, &position)| stream.proof.proven().prefix() >= position)
     }

@@ -1,15 +1,20 @@
 //! Changes and snapshots, and their encoding, which is the same in datagrams and on disk.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BufMut, Bytes};
 use larkspur_credentials::{IntakeKeys, PublicKey, digest};
 use serde::{Deserialize, Serialize};
 
 use super::proof::Proof;
 use super::rules::Revision;
+use crate::roster::Roster;
 
 /// The most that a change or a snapshot can hold, in both parts together.
 pub const MAX_TABLE_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 41;
+/// In the header's first byte. A roster in postcard then follows the header.
+const HAS_ROSTER: u8 = 2;
 
 /// The host's bytes. The protocol never looks inside.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -42,13 +47,15 @@ pub struct TableEntry {
     pub(crate) base: Base,
     pub(crate) revision: Revision,
     pub content: TableContent,
+    /// The roster that this change makes, or for a snapshot the newest. Edges get it by another way.
+    pub(crate) roster: Option<Arc<Roster>>,
     /// Every entry that an edge holds or is sent has one.
     pub(crate) proof: Option<Proof>,
 }
 
 impl TableEntry {
     pub(crate) fn new(base: Base, revision: Revision, content: TableContent) -> Self {
-        Self { base, revision, content, proof: None }
+        Self { base, revision, content, roster: None, proof: None }
     }
 
     pub fn version(&self) -> u64 {
@@ -64,8 +71,15 @@ impl TableEntry {
     }
 
     pub(crate) fn encoded_bytes(&self, with_secret: bool) -> usize {
-        HEADER_BYTES
-            + if with_secret { self.content.bytes() } else { self.content.public.len() + Proof::BYTES }
+        match with_secret {
+            true => HEADER_BYTES + self.encoded_roster().len() + self.content.bytes(),
+            false => HEADER_BYTES + self.content.public.len() + Proof::BYTES,
+        }
+    }
+
+    fn encoded_roster(&self) -> Vec<u8> {
+        let encode = |roster: &Roster| postcard::to_stdvec(roster).expect("a Vec takes any write");
+        self.roster.as_deref().map(encode).unwrap_or_default()
     }
 
     /// The encoding, in parts that share the entry's memory. For an edge the proof takes the secret's place.
@@ -74,7 +88,12 @@ impl TableEntry {
             true => self.content.secret.clone(),
             false => self.proof.expect("an entry is signed before it is served").to_bytes().into(),
         };
-        [self.header(last.len()).into(), self.content.public.clone(), last]
+        let mut header = self.header(last.len());
+        if with_secret && self.roster.is_some() {
+            header[0] |= HAS_ROSTER;
+            header.extend(self.encoded_roster());
+        }
+        [header.into(), self.content.public.clone(), last]
     }
 
     fn header(&self, last_bytes: usize) -> Vec<u8> {
@@ -104,7 +123,11 @@ impl TableEntry {
     pub(super) fn decode_signed(bytes: Bytes, intakes: PublicKey) -> Option<Vec<Self>> {
         let check = |mut entry: Self| {
             let proof = Proof::from_bytes(&std::mem::take(&mut entry.content.secret))?;
-            proof.covers(entry.public_digest(), intakes).then_some(Self { proof: Some(proof), ..entry })
+            proof.covers(entry.public_digest(), intakes).then_some(Self {
+                proof: Some(proof),
+                roster: None,
+                ..entry
+            })
         };
         Self::decode_all(bytes)?.into_iter().map(check).collect()
     }
@@ -117,14 +140,20 @@ impl TableEntry {
             let kind = header.get_u8();
             let [base, revision] =
                 [(); 2].map(|()| Revision { version: header.get_u64_le(), id: header.get_u64_le() });
-            let base = match kind {
+            let base = match kind & !HAS_ROSTER {
                 0 => Base::Revision(base),
                 1 => Base::Nothing { edition: base.id },
                 _ => return None,
             };
+            let mut roster = None;
+            if kind & HAS_ROSTER != 0 {
+                let (decoded, rest) = postcard::take_from_bytes::<Roster>(&bytes).ok()?;
+                roster = Some(Arc::new(decoded));
+                bytes.advance(bytes.len() - rest.len());
+            }
             let public = take(&mut bytes, header.get_u32_le() as usize)?;
             let secret = take(&mut bytes, header.get_u32_le() as usize)?;
-            entries.push(Self::new(base, revision, TableContent { public, secret }));
+            entries.push(Self { roster, ..Self::new(base, revision, TableContent { public, secret }) });
         }
         Some(entries)
     }

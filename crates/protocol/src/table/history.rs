@@ -1,10 +1,12 @@
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use larkspur_credentials::IntakeKeys;
 use larkspur_types::Time;
 
 use super::entry::TableEntry;
 use super::rules::Revision;
+use crate::roster::Roster;
 use crate::timing::TABLE_CHANGES_KEPT_FOR;
 
 /// A new snapshot is made after so many changes, or once they outweigh both the last one and `SMALL_BYTES`.
@@ -18,6 +20,8 @@ pub(crate) struct History {
     snapshot: Option<TableEntry>,
     changes: VecDeque<TableEntry>,
     trim_at: Option<Time>,
+    /// The newest that any entry has had.
+    roster: Option<Arc<Roster>>,
 }
 
 impl History {
@@ -27,6 +31,10 @@ impl History {
 
     pub fn snapshot(&self) -> Option<&TableEntry> {
         self.snapshot.as_ref()
+    }
+
+    pub fn roster(&self) -> Option<&Arc<Roster>> {
+        self.roster.as_ref()
     }
 
     pub fn bytes(&self) -> usize {
@@ -41,8 +49,9 @@ impl History {
         }
         for entry in entries {
             if entry.is_snapshot() {
-                *self = Self { snapshot: Some(entry), ..Self::default() };
+                *self = Self { roster: entry.roster.clone(), snapshot: Some(entry), ..Self::default() };
             } else if entry.follows(self.newest()) {
+                self.roster = entry.roster.clone().or(self.roster.take());
                 self.changes.push_back(entry);
             }
         }

@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_credentials::{Credentials, IntakeKeys, Mac, PublicKey};
@@ -13,6 +14,7 @@ use super::rules::{Ballot, Revision};
 use super::server::Server;
 use crate::bulk::{Fetch, Piece};
 use crate::contact::Source;
+use crate::roster::Roster;
 use crate::timing::LONGEST_ROUND_TRIP_ALLOWANCE;
 
 /// What a host must apply to the table that it has in force.
@@ -82,6 +84,11 @@ impl Replica {
     /// Shows an intake that the version on offer was once released.
     pub fn voucher(&self) -> Option<Mac> {
         Some(self.history.newest_through(self.offered())?.proof?.voucher)
+    }
+
+    /// The newest that has been chosen, as far as an intake's table knows.
+    pub fn roster(&self) -> Option<&Arc<Roster>> {
+        self.history.roster()
     }
 
     pub fn bytes(&self) -> usize {
@@ -265,8 +272,8 @@ impl Replica {
         self.installed = revision;
         self.young.push_back((revision.version, now));
         if let Some(content) = snapshot {
-            self.history
-                .compact(now, TableEntry::new(Base::Nothing { edition: rng.u64(..) }, revision, content));
+            let snapshot = TableEntry::new(Base::Nothing { edition: rng.u64(..) }, revision, content);
+            self.history.compact(now, TableEntry { roster: self.history.roster().cloned(), ..snapshot });
         }
         Some(revision.version)
     }

@@ -1,5 +1,7 @@
 //! An intake's part in the table: it applies the rules to its registers, and keeps their content beside them.
 
+use std::sync::Arc;
+
 use larkspur_types::{Time, VERSIONS_IN_AN_ERA};
 
 use super::disk::{Recorder, StoredTable, TableBatch};
@@ -8,6 +10,7 @@ use super::parcel::TableParcel;
 use super::proposer::{Proposer, Settled, TableRefusal};
 use super::replica::{Replica, whole_parcel};
 use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
+use crate::roster::{Roster, Voters};
 use crate::timing::PROPOSAL_ABANDONED_AFTER;
 
 /// Registers never fall, so an intake withdraws its bid with a higher ballot that has no owner.
@@ -21,7 +24,11 @@ pub(crate) struct Voting<'a> {
     pub era: u64,
     /// Its own vote among them.
     pub votes: &'a [Registers],
-    pub majority: usize,
+    /// Whose they are.
+    pub voters: Voters,
+    /// The newest that it knows, and what it would have follow that.
+    pub roster: &'a Roster,
+    pub next_roster: Option<&'a Roster>,
     pub is_in_touch: bool,
     /// The peers that have stopped reporting. No turn is left to one of those.
     pub silent: &'a [u8],
@@ -135,10 +142,18 @@ impl Voter {
         replica: &mut Replica,
         complete: impl FnOnce(u64, TableContent) -> TableContent,
     ) -> Option<(TableParcel, Vec<u8>)> {
-        if let Some(chosen) = self.registers.chosen(voting.votes, voting.majority) {
+        // Each version is chosen by the voters that the one before it has.
+        let knows_voters = |replica: &Replica| {
+            voting.voters == voting.roster.voters()
+                && replica.roster().is_none_or(|chosen| chosen.version <= voting.roster.version)
+        };
+        if !knows_voters(replica) {
+            return None;
+        }
+        if let Some(chosen) = self.registers.chosen(voting.votes, voting.voters.majority()) {
             self.update(now, replica, |registers| registers.commit(chosen));
         }
-        replica.release(saved_version(voting.votes, voting.majority));
+        replica.release(saved_version(voting.votes, voting.voters.majority()));
 
         let must_bid = voting.is_in_touch && !self.registers.is_led_by(voting.index, voting.epoch);
         if let Some(round) = self.proposer.take_next_round().filter(|_| must_bid) {
@@ -154,7 +169,11 @@ impl Voter {
             (1..self.rumoured.0).contains(&base.version) && self.rumoured.1 < voting.confirmed_as_of;
         let is_abandoned =
             self.accepted.as_ref().is_some_and(|&(_, since)| now - since > PROPOSAL_ABANDONED_AFTER);
-        if !(voting.is_in_touch && (self.proposer.has_change_for(base) || is_abandoned || is_forgotten)) {
+        // A table's first version is the host's to make.
+        let next_roster = voting.next_roster.filter(|_| base.version > 0);
+        let has_cause =
+            self.proposer.has_change_for(base) || next_roster.is_some() || is_abandoned || is_forgotten;
+        if !(voting.is_in_touch && has_cause && knows_voters(replica)) {
             return None;
         }
         if !self.registers.is_led_by(voting.index, voting.epoch) {
@@ -163,16 +182,18 @@ impl Voter {
             }
             return None;
         }
-        if !self.registers.may_propose(voting.votes, voting.majority) {
+        if !self.registers.may_propose(voting.votes, voting.voters.majority()) {
             return None;
         }
         if self.accepted.is_none() {
-            let version =
-                base.version.max(self.rumoured.0).max(voting.era * VERSIONS_IN_AN_ERA).checked_add(1)?;
+            let used = base.version.max(self.rumoured.0).max(voting.roster.version);
+            let version = used.max(voting.era * VERSIONS_IN_AN_ERA).checked_add(1)?;
             let revision = Revision { version, id: self.rng.u64(..) };
             let change = self.proposer.take_change(base, revision);
             let content = change.map(|change| complete(base.version, change)).unwrap_or_default();
-            self.accepted = Some((TableEntry::new(Base::Revision(base), revision, content), now));
+            let roster = next_roster.map(|next| Arc::new(next.clone().numbered(voting.roster, version)));
+            let entry = TableEntry { roster, ..TableEntry::new(Base::Revision(base), revision, content) };
+            self.accepted = Some((entry, now));
         }
         self.registers.propose(self.accepted.as_ref().map(|(entry, _)| entry.revision));
         let (ballot, entry) = self.proposal()?;

@@ -31,6 +31,7 @@ use crate::disk::{ClockReading, Fence};
 use crate::era::{Era, Home};
 use crate::frame::{Frame, FrameRef, Payload};
 use crate::position::{Position, Positions, Progress};
+use crate::roster::{Roster, RosterProof, SignedRoster, Voters};
 use crate::signed_era::{EraProofs, SignedEra};
 use crate::span::{Span, SpanSet};
 use crate::table::{
@@ -102,6 +103,7 @@ fn spacing() -> Spacing {
 
 fn ask() -> Body {
     Body::Ask(Box::new(Ask {
+        roster: 6,
         nonce: NONCE,
         digest: digest(),
         table: 21,
@@ -148,8 +150,11 @@ fn report(recovered: bool, is_held: bool) -> Body {
     let accepted = Some(Proposal { ballot: Ballot { round: 8, ..BALLOT }, revision: NEXT_REVISION });
     Body::Report(Box::new(Report {
         index: 1,
+        receiver: 0,
         epoch: 4,
         recovered,
+        voters: Voters::new(7, 3, 0..2),
+        is_caught_up: recovered,
         nonce: NONCE,
         echo: Some(ECHO),
         has_majority: recovered,
@@ -316,6 +321,13 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("chunk_fetch", Body::ChunkFetch(Box::new(fetch))),
         ("table_request", Body::TableRequest(Box::new(table_request))),
         ("intake_leave", Body::IntakeLeave { incarnation: 7 }),
+        (
+            "roster",
+            Body::Roster(RosterProof(Some(Box::new(SignedRoster {
+                roster: Roster::founding([("oslo".into(), address(2))]),
+                signature: signed_era.signature,
+            })))),
+        ),
         ("seat_wanted", Body::SeatWanted),
         (
             "seat",

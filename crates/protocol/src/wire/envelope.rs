@@ -30,6 +30,8 @@ pub(crate) enum Undecodable {
     Malformed,
     /// From a later release, and so no sign of a fault.
     UnknownKind,
+    /// From this node, which counts another number of intakes.
+    OtherRoster(SocketAddr),
 }
 
 pub(super) struct Envelope<'a, Body> {

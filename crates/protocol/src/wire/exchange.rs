@@ -29,6 +29,8 @@ pub(crate) struct Ask {
     pub table: u64,
     /// From a feeder, the proof that there is such a version.
     pub table_voucher: Option<larkspur_credentials::Mac>,
+    /// The rank of the roster that the asker can show.
+    pub roster: u64,
     /// Begins, renews or ends the asker's subscription to the push.
     pub subscribe: Option<Subscription>,
     /// From heads and intakes.

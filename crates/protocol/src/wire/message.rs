@@ -16,7 +16,8 @@ use super::vouch::StreamTime;
 use crate::bulk::{Fetch, Piece};
 use crate::disk::Fence;
 use crate::era::{Era, Home};
-use crate::position::{PerIntake, Position, Positions, Progress};
+use crate::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
+use crate::roster::{RosterProof, Voters};
 use crate::seats::Seat;
 use crate::signed_era::EraProofs;
 use crate::span::Span;
@@ -88,6 +89,8 @@ pub(crate) enum Body {
     /// The piece's bytes follow.
     TablePiece(TablePiece),
     Sightings(Sightings),
+    /// For a node that has another roster, or may have.
+    Roster(RosterProof),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -103,8 +106,13 @@ pub(crate) struct Pull {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub index: u8,
+    pub receiver: u8,
     pub epoch: u32,
     pub recovered: bool,
+    /// As of the same sync as `synced`. Its votes and answers count only with those who have the same.
+    pub voters: Voters,
+    /// Whether it holds all that was acknowledged under earlier voters.
+    pub is_caught_up: bool,
     pub nonce: Nonce,
     /// The newest nonce heard from the receiver.
     pub echo: Option<Nonce>,
@@ -157,7 +165,13 @@ impl<'a> Message<'a> {
     pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<(Self, Era), Undecodable> {
         let Envelope { from, era, body, tail, appended: _ } =
             Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
-        if body.fits(intakes) { Ok((Self { from, body, tail }, era)) } else { Err(Undecodable::Malformed) }
+        if body.fits(intakes) {
+            Ok((Self { from, body, tail }, era))
+        } else if (1..=MAX_INTAKES).any(|intakes| body.fits(intakes)) {
+            Err(Undecodable::OtherRoster(from))
+        } else {
+            Err(Undecodable::Malformed)
+        }
     }
 }
 
@@ -188,7 +202,7 @@ impl Body {
         match self {
             Self::Pull(pull) => pull.wanted.iter().all(|&(stream, _)| exists(stream)),
             Self::ChunkOrder(order) => order.names.iter().all(|name| name.fits(intakes)),
-            Self::ChunkOffer(offer) => offer.gone.as_ref().is_none_or(|gone| gone.len() == intakes),
+            Self::ChunkOffer(offer) => offer.gone.as_ref().is_none_or(|gone| gone.len() <= intakes),
             Self::ChunkFetch(fetch) => fetch.name.fits(intakes),
             Self::Seat(seat) => exists(seat.index),
             Self::Ask(ask) => ask.fits(intakes),
@@ -200,16 +214,10 @@ impl Body {
             Self::LeaseGrant(handout) => handout.fits(intakes),
             Self::Report(report) => {
                 let Report { homes, fences, synced, discarded, clocks, progress, settled, .. } = &**report;
-                let lengths = [
-                    homes.len(),
-                    fences.len(),
-                    synced.len(),
-                    discarded.len(),
-                    clocks.len(),
-                    progress.positions.len(),
-                    settled.positions.len(),
-                ];
-                exists(report.index) && lengths == [intakes; 7]
+                let lengths = [homes.len(), fences.len(), synced.len(), discarded.len(), clocks.len()];
+                exists(report.index)
+                    && lengths == [intakes; 5]
+                    && progress.positions.len().max(settled.positions.len()) <= intakes
             }
             Self::Advice(Advice { stream, .. }) | Self::Forward { intake: stream, .. } => exists(*stream),
             Self::Parity(parity) => parity.frames.iter().all(|&(stream, _)| exists(stream)),

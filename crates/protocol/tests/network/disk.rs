@@ -66,6 +66,9 @@ impl Disk {
     }
 
     pub(super) fn commit(&mut self, now: Duration, batch: Batch) {
+        if let Some(marks) = &batch.marks {
+            self.ever_synced.resize_with(marks.fences.len(), SpanSet::default);
+        }
         batch
             .frames
             .iter()

@@ -25,7 +25,9 @@ mod table;
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
-use larkspur_protocol::{City, Config, IntakeConfig, IntakeState, IntakeStatus, NodeStatus, Role, Tuning};
+use larkspur_protocol::{
+    City, Config, IntakeConfig, IntakeState, IntakeStatus, NodeStatus, Role, Roster, Tuning,
+};
 use larkspur_types::{Purge, Time};
 
 use clock::Clock;
@@ -104,6 +106,18 @@ impl Net {
         self.add(&format!("intake-{index}"), Some(IntakeConfig { index: index as u8, trust_disks: false }))
     }
 
+    /// Starts a machine that knows only the index which it has been given, and one node to join through.
+    pub fn add_newcomer(&mut self, index: u8, city: &str, seed: NodeId) -> NodeId {
+        let node = self.add(city, None);
+        let Machine { config, intake_config, host, .. } = &mut self[node];
+        *intake_config = Some(IntakeConfig { index, trust_disks: false });
+        config.credentials = larkspur_protocol::Credentials::Intake(links::intake_keys());
+        (config.roster, config.seeds) = (Roster::unknown(index), vec![address(seed)]);
+        (config.intakes, host.disk) = (config.roster.addresses(), Disk::empty(usize::from(index) + 1));
+        self.restart(node);
+        node
+    }
+
     /// Starts an edge. No time passes.
     pub fn add_edge(&mut self, city: &str) -> NodeId {
         self.add(city, None)
@@ -125,10 +139,13 @@ impl Net {
 
     fn add(&mut self, city: &str, intake_config: Option<IntakeConfig>) -> NodeId {
         let node = self.machines.len();
+        let roster =
+            Roster::founding((0..self.intakes).map(|index| (format!("intake-{index}"), address(index))));
         let config = Config {
             address: address(node),
             city: City { name: city.into(), location: None },
-            intakes: (0..self.intakes).map(address).collect(),
+            intakes: roster.addresses(),
+            roster,
             seeds: Vec::new(),
             machine: node as u64,
             incarnation: 0,

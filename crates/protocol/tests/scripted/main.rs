@@ -21,6 +21,7 @@ mod outages;
 mod quorum;
 mod receipts;
 mod repair;
+mod rosters;
 mod routes;
 mod starts;
 mod table;

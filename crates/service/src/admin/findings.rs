@@ -12,12 +12,12 @@ impl Status {
             Report::Edge(node) => {
                 node.symptoms.iter().map(|it| format!("{}: {}", it.name(), it.meaning())).collect()
             }
-            Report::Intake(intake) => of_network(intake, &self.intake_cities),
+            Report::Intake(intake) => of_network(intake),
         }
     }
 }
 
-fn of_network(intake: &IntakeStatus, intake_cities: &[String]) -> Vec<String> {
+fn of_network(intake: &IntakeStatus) -> Vec<String> {
     let mut lines = Vec::new();
     let mut add = |name: &str, meaning: &str, places: Vec<&String>| {
         let places: Vec<_> = places.iter().map(|place| place.escape_debug().to_string()).collect();
@@ -26,8 +26,8 @@ fn of_network(intake: &IntakeStatus, intake_cities: &[String]) -> Vec<String> {
     let cities = |is_hit: &dyn Fn(&CityStatus) -> bool| {
         intake.cities.iter().filter(|city| is_hit(city)).map(|city| &city.name).collect()
     };
-    let failed = intake_cities.iter().zip(&intake.intakes).filter(|(_, peer)| peer.disk_failed);
-    add("disk_failed", "the intake's disk has failed or is full", failed.map(|(city, _)| city).collect());
+    let failed = intake.present().filter(|peer| peer.disk_failed);
+    add("disk_failed", "the intake's disk has failed or is full", failed.map(|peer| &peer.city).collect());
     for symptom in Symptom::ALL {
         add(symptom.name(), symptom.meaning(), cities(&|city| city.symptoms.contains_key(&symptom)));
     }

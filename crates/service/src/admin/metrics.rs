@@ -49,7 +49,7 @@ impl Collector for Status {
         out.totals(&self.traffic)?;
         out.totals(&node.counters)?;
         match &self.report {
-            Report::Intake(intake) => out.network(intake, &self.intake_cities),
+            Report::Intake(intake) => out.network(intake),
             Report::Edge(node) => Symptom::ALL.iter().try_for_each(|symptom| {
                 let help = format!("1 if {}", symptom.meaning());
                 out.gauge(symptom.name(), &help, flag(node.symptoms.contains(symptom)))
@@ -82,7 +82,7 @@ fn seconds(ms: u64) -> f64 {
 struct Metrics<'a>(DescriptorEncoder<'a>);
 
 impl Metrics<'_> {
-    fn network(&mut self, intake: &IntakeStatus, intake_cities: &[String]) -> fmt::Result {
+    fn network(&mut self, intake: &IntakeStatus) -> fmt::Result {
         self.gauge("epoch", "Rises at each start of this intake", intake.epoch.into())?;
         self.gauge("unsaved_purges", "Purges that wait for a majority", intake.unsaved_purges as f64)?;
         let everywhere = intake.table_done as f64;
@@ -91,11 +91,10 @@ impl Metrics<'_> {
             "The version that is in force on every node",
             everywhere,
         )?;
-        self.gauge("intakes", "Intakes configured", intake.intakes.len() as f64)?;
-        let up = intake_cities.iter().zip(&intake.intakes).map(|(city, peer)| (&**city, flag(peer.is_up())));
+        self.gauge("intakes", "Intakes that vote", intake.node.roster.voters().count() as f64)?;
+        let up = intake.present().map(|peer| (&*peer.city, flag(peer.is_up())));
         self.by_city("intake_up", "1 if that intake is recovered and was heard lately", up)?;
-        let disks =
-            intake_cities.iter().zip(&intake.intakes).map(|(city, peer)| (&**city, flag(peer.disk_failed)));
+        let disks = intake.present().map(|peer| (&*peer.city, flag(peer.disk_failed)));
         self.by_city("intake_disk_failed", "1 if that intake's disk has failed or is full", disks)?;
         for symptom in Symptom::ALL {
             let name = format!("city_{}_servers", symptom.name());

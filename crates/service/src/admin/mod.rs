@@ -62,7 +62,6 @@ pub(crate) struct Port<M: Machine> {
     pub name: String,
     pub city: String,
     pub address: SocketAddr,
-    pub intake_cities: Vec<String>,
     pub started: Time,
     pub publishers: LivePublishers,
     pub keys: watch::Receiver<KeysInForce>,
@@ -144,6 +143,7 @@ impl<M: Machine> Port<M> {
         let revoked = keys.is_revoked.then(|| REVOKED_ADVICE.to_owned());
         let secrets_error = self.secrets_error.borrow().clone().or(revoked);
         let is_intake = matches!(report, larkspur_runtime::Report::Intake(_));
+        let intake_cities = report.node().roster.members.iter().map(|member| member.city.clone()).collect();
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
             name: self.name.clone(),
@@ -153,7 +153,7 @@ impl<M: Machine> Port<M> {
             ready: trouble.is_none(),
             trouble: trouble.map(String::from),
             report,
-            intake_cities: self.intake_cities.clone(),
+            intake_cities,
             traffic,
             small_mtu_peers,
             protocol_cpu_ns,

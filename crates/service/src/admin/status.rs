@@ -20,7 +20,7 @@ pub struct Status {
     /// Under the key `edge` or `intake`.
     #[serde(flatten)]
     pub report: Report,
-    /// In configured order.
+    /// By index, with those that have been removed.
     pub intake_cities: Vec<String>,
     pub traffic: Traffic,
     /// The paths to these drop datagrams of full size, so large messages go in fragments.

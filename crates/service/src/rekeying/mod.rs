@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_credentials::{Credentials, EdgeId, MacKey, Secret};
-use larkspur_protocol::Network;
+use larkspur_protocol::{Network, Standing};
 use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_runtime::{Keyring, Machine, Protocol, Unsealed};
 use tokio::sync::{mpsc, watch};
@@ -44,12 +44,10 @@ impl KeysInForce {
         Self { packet_keys: vec![packet_key.0], node, is_revoked: false }
     }
 
-    /// A node with another fingerprint key would miss every purge, and one with another list of
-    /// intakes would miscount majorities. Both go into the datagrams' keys, so such a node hears nobody.
-    /// Addresses stay out, since an intake can move.
-    pub(crate) fn keyring(&self, intake_cities: &[String]) -> Keyring {
-        let network = (self.node.fingerprint_key.0, intake_cities);
-        let derive = |key| MacKey::new(key).derive("datagram key", &network);
+    /// A node with another fingerprint key would miss every purge. That goes into the datagrams' keys, so such a node
+    /// hears nobody.
+    pub(crate) fn keyring(&self) -> Keyring {
+        let derive = |key| MacKey::new(key).derive("datagram key", &self.node.fingerprint_key.0);
         Keyring::new(&derive(&self.packet_keys[0]), self.packet_keys[1..].iter().map(derive))
     }
 
@@ -63,7 +61,7 @@ impl KeysInForce {
 pub(crate) struct Parts {
     pub address: SocketAddr,
     pub memory: Memory,
-    pub intake_cities: Vec<String>,
+    pub configured_intakes: Vec<SocketAddr>,
     pub seeds: Vec<SocketAddr>,
     pub publishers: LivePublishers,
     pub keys: watch::Sender<KeysInForce>,
@@ -137,6 +135,15 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
+    /// The roster's, and then any others from the config, in case they have moved since.
+    fn intakes(&self) -> Vec<SocketAddr> {
+        let members = self.parts.memory.roster().into_iter().flat_map(|signed| &signed.roster.members);
+        let present = members.filter(|member| member.standing != Standing::Removed);
+        let listed = Vec::from_iter(present.map(|member| member.address));
+        let others = self.parts.configured_intakes.iter().filter(|address| !listed.contains(address));
+        listed.iter().chain(others).copied().collect()
+    }
+
     fn table(&self) -> std::sync::Arc<Publishers> {
         self.parts.publishers.current().clone()
     }
@@ -167,7 +174,7 @@ impl<M: Machine> Rekeyer<M> {
             return;
         }
         keys.packet_keys = packet_keys;
-        let keyring = keys.keyring(&self.parts.intake_cities);
+        let keyring = keys.keyring();
         // If the thread is too busy to take it, the next review tries again.
         if self.protocol.call_driver(|driver| driver.set_keyring(keyring)).await.is_some() {
             tracing::info!(packet_keys = keys.packet_keys_id(), "the packet keys have changed");
@@ -181,7 +188,7 @@ impl<M: Machine> Rekeyer<M> {
             self.is_starved = report.node().confirmation_age_ms.is_none_or(|age| age > STARVED_AFTER_MS);
             self.parents.clone_from(&report.node().parents);
             let newest = Key(self.schedule.newest());
-            self.parts.memory.update(&report.intake_addresses(), newest, self.version).await;
+            self.parts.memory.update(report.node().signed_roster.as_ref(), newest, self.version).await;
         }
         let is_behind = self.version < self.wanted_version && !self.parts.keys.borrow().is_revoked;
         if !(is_behind || self.is_starved) {
@@ -190,7 +197,7 @@ impl<M: Machine> Rekeyer<M> {
         }
         let (edge, key) = self.own_key();
         let ask = Ask { edge, nonce: self.nonce, from: self.parts.address, via: None };
-        let (turn, intakes) = (self.nonce as usize / 2 + self.unanswered, self.parts.memory.intakes());
+        let (turn, intakes) = (self.nonce as usize / 2 + self.unanswered, self.intakes());
         self.send_unsealed(intakes[turn % intakes.len()], &Message::ask(ask, &key)).await;
         let peers = [&self.parents[..], &self.parts.seeds].concat();
         if self.unanswered > 1 && !peers.is_empty() {
@@ -216,7 +223,7 @@ impl<M: Machine> Rekeyer<M> {
         let via = ask.via.filter(|&via| via != self.parts.address);
         let Credentials::Intake(keys) = self.credentials() else {
             if via != ask.via {
-                let intakes = self.parts.memory.intakes();
+                let intakes = self.intakes();
                 let intake = intakes[random_u64() as usize % intakes.len()];
                 self.send_unsealed(intake, &Message::Ask(ask, mac)).await;
             }
@@ -280,23 +287,21 @@ mod tests {
     use crate::Secrets;
 
     #[test]
-    fn another_fingerprint_key_or_intake_list_is_not_heard() {
+    fn another_fingerprint_key_is_not_heard() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let ring = |secrets: &Secrets, cities: [&str; 2]| {
+        let ring = |secrets: &Secrets| {
             secrets.write(file.path()).unwrap();
             let keys = NodeKeys::load(file.path(), true).unwrap();
-            KeysInForce::new(keys.clone(), keys.first_packet_key).keyring(&cities.map(String::from))
+            KeysInForce::new(keys.clone(), keys.first_packet_key).keyring()
         };
         let secrets = Secrets::generate();
         let other = Secrets { fingerprint_key: Key::generate(), ..secrets.clone() };
         let is_heard = |speaker: Keyring| {
             let mut datagram = Vec::new();
             speaker.seal(b"hello", &mut datagram);
-            ring(&secrets, ["ab", "c"]).open(&datagram).is_some()
+            ring(&secrets).open(&datagram).is_some()
         };
-        assert!(is_heard(ring(&secrets, ["ab", "c"])));
-        assert!(!is_heard(ring(&other, ["ab", "c"])));
-        assert!(!is_heard(ring(&secrets, ["c", "ab"])));
-        assert!(!is_heard(ring(&secrets, ["a", "bc"])));
+        assert!(is_heard(ring(&secrets)));
+        assert!(!is_heard(ring(&other)));
     }
 }

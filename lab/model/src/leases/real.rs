@@ -89,8 +89,8 @@ mod quorum {
             positions(self.0.saved)
         }
 
-        pub fn majority(&self) -> usize {
-            self.0.majority
+        pub fn voters(&self) -> crate::roster::Voters {
+            crate::wire::first_voters(2 * self.0.majority - 1)
         }
 
         pub fn agreed(&self, settled: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {

@@ -43,6 +43,7 @@ impl Seat for Real {
             incarnation,
             quorum: Quorum::new(
                 seat as u8,
+                crate::wire::first_voters(bounds.seats),
                 incarnation,
                 false,
                 (fences, Default::default()),
@@ -75,6 +76,7 @@ impl Seat for Real {
         Report {
             index: self.seat as u8,
             epoch: self.quorum.epoch(),
+            voters: self.quorum.voters(),
             recovered: self.phase() == Phase::Recovered,
             nonce: Nonce { incarnation: self.incarnation, sent: now },
             echo: self.quorum.latest(to as u8).map(|(report, _)| report.nonce),

@@ -144,6 +144,7 @@ impl World {
     fn receipts(&self, clocks: &PeerClocks, bounds: &Bounds) -> Receipts {
         let mut quorum = Quorum::new(
             0,
+            crate::wire::first_voters(1),
             1,
             false,
             ([Fence::default()].into_iter().collect(), Default::default()),

@@ -282,7 +282,7 @@ fn real_path(path: &Path) -> Option<PathBuf> {
 fn lagging(status: &IntakeStatus, version: u64) -> String {
     let cities =
         status.cities.iter().filter(|city| city.servers > city.barred && city.table_version < version);
-    let intakes = status.intakes.iter().filter(|peer| peer.table_version < version);
+    let intakes = status.present().filter(|peer| peer.table_version < version);
     let names: Vec<_> = (cities.map(|city| city.name.escape_debug().to_string()))
         .chain(intakes.map(|peer| format!("the intake at {}", peer.address)))
         .collect();

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use larkspur_intake::publishers::LOSS_ADVICE;
-use larkspur_protocol::{CityStatus, ClockDisagreement, IntakeStatus};
+use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
 use larkspur_runtime::Report;
 use larkspur_service::Status;
 
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         print_node(&status);
         if let Report::Intake(intake) = &status.report {
             println!("live map at {admin}/\n");
-            print_intakes(intake, &status.intake_cities)?;
+            print_intakes(intake.present())?;
             print_cities(&intake.cities)?;
         }
     }
@@ -129,12 +129,18 @@ fn print_node(status: &Status) {
     }
 }
 
-fn print_intakes(intake: &IntakeStatus, cities: &[String]) -> Result<()> {
-    let rows = cities.iter().zip(&intake.intakes).map(|(city, peer)| {
+pub fn print_intakes<'a>(intakes: impl Iterator<Item = &'a PeerStatus>) -> Result<()> {
+    let rows = intakes.map(|peer| {
         let heard = peer.silent_ms.map_or("never".into(), |silent_ms| format!("{silent_ms} ms ago"));
-        let state = if peer.is_up() { "up" } else { "DOWN" };
+        let state = match peer.standing {
+            Standing::Joining => "joining",
+            Standing::Leaving => "leaving",
+            Standing::Removed => "removed",
+            Standing::Voting if peer.is_up() => "up",
+            Standing::Voting => "DOWN",
+        };
         [
-            city.clone(),
+            peer.city.clone(),
             peer.address.to_string(),
             state.into(),
             peer.epoch.to_string(),

@@ -135,10 +135,10 @@ impl Membership {
             && *next_try <= now
         {
             *next_try = now + ASK_AS_FEEDER.interval;
-            let Config { intakes, seeds, city, .. } = cx.config();
+            let Config { seeds, city, .. } = cx.config();
             let join = Body::Join(Join { city: CityId::of(city), dead_head: *dead_head });
             let acquaintances = self.view.iter().flat_map(|view| view.neighbours.iter().chain(&view.line));
-            let to = intakes.iter().chain(seeds).chain(acquaintances).copied();
+            let to = cx.config().present_intakes().chain(seeds.iter().chain(acquaintances).copied());
             network.send(&Vec::from_iter(to.filter(|&it| it != self.address)), cx.outbox.encode(&join, &[]));
         }
     }

@@ -95,13 +95,13 @@ impl Overlay {
             self.begin_round(now - round);
         }
         let is_alert = now < self.alert_until && !is_thin;
-        let mut turns = Vec::new();
+        let (mut turns, intakes) = (Vec::new(), self.peers.intake_addresses());
         for (&address, peer) in &mut self.peers.all {
             let profile = peer.known_profile(now);
             let is_known = profile.is_some();
             let is_advised = profile
                 .is_some_and(|it| self.advice.iter().any(|advice| advice.parents.contains(&it.site())));
-            let is_intake = self.peers.intakes.iter().any(|&(intake, _)| intake == address);
+            let is_intake = intakes.contains(&address);
             let is_parent = !peer.subscription.is_empty();
             let has_room = !is_thin && !peer.is_impaired();
             let is_pushing = now - peer.pushed <= round;

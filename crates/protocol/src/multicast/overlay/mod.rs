@@ -21,7 +21,7 @@ use larkspur_types::Time;
 use crate::backpressure::Queue;
 use crate::config::Config;
 use crate::contact::Source;
-use crate::position::PerIntake;
+use crate::position::{PerIntake, widen};
 use crate::timing::{BEAT, FEEDER_ISOLATED_AFTER, TICK};
 use crate::wire::{
     Advice, CityId, CityView, MemberReport, Neighbours, Profile, Site, Spacing, Subscription, Way,
@@ -118,6 +118,16 @@ impl Overlay {
         }
     }
 
+    /// The roster has changed, and has given the `moved` indexes new addresses.
+    pub fn follow_roster(&mut self, now: Time, config: &Config, moved: &[u8]) {
+        let intakes = config.intakes.len();
+        self.peers.follow_roster(now, config, moved);
+        widen(&mut self.choices, intakes, Choice::default);
+        widen(&mut self.planned_parents, intakes, || None);
+        widen(&mut self.city_spacings, intakes, || Spacing::new(BEAT));
+        widen(&mut self.advice, intakes, Advice::default);
+    }
+
     /// Takes a feeder's place in its city. A new feeder starts from the head's neighbours.
     pub fn follow_view(&mut self, now: Time, view: &CityView) {
         (self.way, self.is_one_machine) = (view.way, view.is_one_machine);
@@ -150,10 +160,10 @@ impl Overlay {
         self.peers.intakes[usize::from(index)].0
     }
 
-    /// The index of every intake but this node's own.
+    /// The index of every intake but this node's own, and those that have been removed.
     pub fn other_intakes(&self) -> impl Iterator<Item = u8> + use<> {
         let own = self.own_stream;
-        (0..self.peers.intakes.len() as u8).filter(move |&index| Some(index) != own)
+        self.peers.present.clone().into_iter().filter(move |&index| Some(index) != own)
     }
 
     pub fn other_intake_at(&self, address: SocketAddr) -> Option<u8> {

@@ -7,7 +7,7 @@ use larkspur_types::Time;
 
 use crate::config::Config;
 use crate::contact::Contact;
-use crate::position::{MAX_INTAKES, PerIntake};
+use crate::position::{MAX_INTAKES, PerIntake, widen};
 use crate::timing::{PARENT_LINGERS_FOR, PEER_STALE_AFTER, TREE_OUTLASTS_SPLIT_FOR};
 use crate::wire::{CityId, NEIGHBOURS, Neighbours, Profile, Site, Subscription};
 
@@ -63,6 +63,8 @@ pub(super) struct Peers {
     pub all: BTreeMap<SocketAddr, Peer>,
     /// Each intake's address and the epoch in which it was seen there. These are never forgotten.
     pub intakes: PerIntake<(SocketAddr, u32)>,
+    /// The indexes of those that have not been removed.
+    pub present: PerIntake<u8>,
     seeds: Vec<SocketAddr>,
     pub neighbours: Neighbours,
 }
@@ -72,12 +74,32 @@ impl Peers {
         let mut peers = Self {
             own: config.address,
             all: BTreeMap::new(),
-            intakes: config.intakes.iter().map(|&address| (address, 0)).collect(),
-            seeds: config.seeds.clone(),
+            intakes: PerIntake::new(),
+            present: PerIntake::new(),
+            seeds: Vec::new(),
             neighbours: Neighbours::new(),
         };
-        config.intakes.iter().chain(&config.seeds).for_each(|&address| peers.learn(now, address));
+        peers.follow_roster(now, config, &[]);
         peers
+    }
+
+    pub fn follow_roster(&mut self, now: Time, config: &Config, moved: &[u8]) {
+        self.intakes.extend(config.intakes[self.intakes.len()..].iter().map(|&address| (address, 0)));
+        for index in moved.iter().copied().map(usize::from) {
+            self.intakes[index].0 = config.intakes[index];
+        }
+        self.present = (0..self.intakes.len() as u8).filter(|&index| config.roster.has(index)).collect();
+        self.seeds.clone_from(&config.seeds);
+        for address in config.present_intakes().chain(config.seeds.iter().copied()) {
+            self.learn(now, address);
+        }
+        for profile in self.all.values_mut().filter_map(|peer| peer.profile.as_mut()) {
+            widen(&mut profile.routes, config.intakes.len(), || None);
+        }
+    }
+
+    pub fn intake_addresses(&self) -> PerIntake<SocketAddr> {
+        self.present.iter().map(|&index| self.intakes[usize::from(index)].0).collect()
     }
 
     pub fn learn(&mut self, now: Time, address: SocketAddr) {
@@ -108,10 +130,9 @@ impl Peers {
 
     /// Forgets those that are long gone, and finds the nearest.
     pub fn review(&mut self, now: Time, city: CityId) {
+        let intakes = self.intake_addresses();
         let is_pinned = |address: &SocketAddr| {
-            self.intakes.iter().any(|(intake, _)| intake == address)
-                || self.seeds.contains(address)
-                || self.neighbours.contains(address)
+            intakes.contains(address) || self.seeds.contains(address) || self.neighbours.contains(address)
         };
         self.all.retain(|address, peer| {
             now - peer.heard < TREE_OUTLASTS_SPLIT_FOR

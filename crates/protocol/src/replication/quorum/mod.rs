@@ -4,6 +4,8 @@
 //! report. Whatever an intake said in an older epoch stops counting at once, since its disk may have been
 //! lost since. If a majority still counts such a stale report, one of its members either knows of the new
 //! epoch, or has handed its frames to the recovering intake.
+//!
+//! A majority is one of the [`Voters`], and only of those that name the same voters in their reports.
 
 mod founding;
 mod votes;
@@ -15,6 +17,7 @@ use larkspur_types::Time;
 use crate::disk::{EraMarks, Fence};
 use crate::era::{Era, Home, Sender};
 use crate::position::{PerIntake, Positions};
+use crate::roster::Voters;
 use crate::table::Registers;
 use crate::timing::{INTAKE_DEAF_AFTER, INTAKE_UNHEARD_AFTER};
 use crate::wire::{EraStanding, Nonce, Report};
@@ -66,6 +69,8 @@ struct Peer {
 
 pub(crate) struct Quorum {
     own: usize,
+    /// As synced.
+    voters: Voters,
     incarnation: u64,
     trust_disks: bool,
     phase: Phase,
@@ -82,6 +87,7 @@ pub(crate) struct Quorum {
 impl Quorum {
     pub fn new(
         own: u8,
+        voters: Voters,
         incarnation: u64,
         trust_disks: bool,
         (fences, era_marks): (PerIntake<Fence>, EraMarks),
@@ -89,6 +95,7 @@ impl Quorum {
     ) -> Self {
         let mut quorum = Self {
             own: own.into(),
+            voters,
             incarnation,
             trust_disks,
             phase: Phase::Superseded,
@@ -143,8 +150,44 @@ impl Quorum {
             .map(|(report, _)| report)
     }
 
-    pub fn majority(&self) -> usize {
-        self.peers.len() / 2 + 1
+    pub fn index(&self) -> u8 {
+        self.own as u8
+    }
+
+    pub fn voters(&self) -> Voters {
+        self.voters
+    }
+
+    /// They are on disk. Answers that were given under other voters count no longer.
+    pub fn set_voters(&mut self, voters: Voters) {
+        if std::mem::replace(&mut self.voters, voters) != voters {
+            self.forget_answers();
+        }
+    }
+
+    /// Makes room for intakes that have been added.
+    pub fn widen(&mut self, intakes: usize) {
+        self.peers.resize_with(intakes, Peer::default);
+        for fences in [&mut self.fences, &mut self.synced_fences] {
+            fences.extend((fences.len()..intakes).map(|_| Fence::default()));
+        }
+        self.synced.widen(intakes);
+        self.raise_fences_to_era();
+    }
+
+    fn forget_answers(&mut self) {
+        self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
+    }
+
+    /// Whether these peers make a majority with this intake.
+    pub fn makes_majority(&self, peers: impl Iterator<Item = u8>) -> bool {
+        self.voters.are_most(peers.chain([self.index()]))
+    }
+
+    /// The recovered intakes that are in touch, this one included.
+    pub fn working(&self, now: Time) -> impl Iterator<Item = u8> {
+        let peers = self.in_touch(now).filter(|report| report.recovered).map(|report| report.index);
+        peers.chain((self.phase == Phase::Recovered).then_some(self.index()))
     }
 
     fn claim(&self) -> Fence {
@@ -162,7 +205,7 @@ impl Quorum {
         if !self.founding.era().is_last() {
             (self.phase, self.epoch) = (Phase::Recovering, self.fences[self.own].epoch + 1);
             self.fences[self.own] = self.claim();
-            self.peers.iter_mut().for_each(|peer| (peer.met, peer.unmet) = (None, None));
+            self.forget_answers();
         }
     }
 
@@ -184,13 +227,23 @@ impl Quorum {
 
     /// Whether a majority has answered `since` then that can found an era, and has no other way to recover.
     pub fn needs_era(&self, now: Time, since: Time) -> bool {
-        let answering = || self.in_touch(now).filter(|report| report.fences[self.own] == self.claim());
-        let backers = answering().filter(|report| self.may_found_with(report.index.into()));
+        let answering = || {
+            let is_answer =
+                |report: &&Report| self.is_vote(report) && report.fences[self.own] == self.claim();
+            self.in_touch(now).filter(is_answer)
+        };
+        let backers = answering().filter(|report| {
+            self.may_found_with(report.index.into()) && report.echo.is_some_and(|echo| echo.sent >= since)
+        });
         self.phase == Phase::Recovering
             && !self.founding.has_drawn()
-            && backers.filter(|report| report.echo.is_some_and(|echo| echo.sent >= since)).count() + 1
-                >= self.majority()
+            && self.voters.contains(self.index())
+            && self.makes_majority(backers.map(|report| report.index))
             && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
+    }
+
+    fn is_vote(&self, report: &Report) -> bool {
+        report.voters == self.voters && self.voters.contains(report.index)
     }
 
     pub fn set_outdated(&mut self, is_outdated: bool) {
@@ -247,6 +300,7 @@ impl Quorum {
             return false;
         }
         let is_fenced_for_me = self.phase == Phase::Recovered || report.fences[self.own] == self.claim();
+        let is_answer = is_fenced_for_me && self.is_vote(report);
         let peer = &mut self.peers[index];
         match &peer.latest {
             Some((latest, _)) if latest.nonce.incarnation != report.nonce.incarnation => {
@@ -257,7 +311,7 @@ impl Quorum {
         }
         peer.latest = Some((report.clone(), now));
         self.founding.hear(index, sender, report.recovered);
-        if let Some(echo) = echo.filter(|_| is_fenced_for_me) {
+        if let Some(echo) = echo.filter(|_| is_answer) {
             let answer = Answer {
                 asked: echo.sent,
                 recovered: report.recovered,
@@ -317,6 +371,7 @@ impl Quorum {
 
     pub fn handle_synced(&mut self, (fences, era_marks): (PerIntake<Fence>, EraMarks), synced: Positions) {
         (self.synced_fences, self.synced) = (fences, synced);
+        self.widen(self.peers.len());
         self.founding.handle_synced(era_marks);
         self.meet_answers();
     }
@@ -336,15 +391,16 @@ impl Quorum {
         }
     }
 
-    /// Whether answers from these peers, recovered or not, must between them include every frame that was
+    /// Whether answers from these voters, recovered or not, must between them include every frame that was
     /// acknowledged in this era. A recovering intake's disk may be old or empty, so it takes a majority of recovered
     /// ones, or else everyone. Everyone is not enough if one has strayed, since this era may be the older.
     fn suffices(&self, answers: impl Iterator<Item = (bool, EraStanding)> + Clone) -> bool {
         let recovered = answers.clone().filter(|&(recovered, _)| recovered).count();
         let loyal = answers.clone().filter(|(_, standing)| !standing.has_strayed).count();
-        recovered >= self.majority()
-            || loyal + usize::from(!self.founding.marks().has_strayed) == self.peers.len()
-            || self.trust_disks && answers.count() + 1 >= self.majority()
+        let own = self.voters.among([self.index()]);
+        recovered >= self.voters.majority()
+            || loyal + own * usize::from(!self.founding.marks().has_strayed) == self.voters.count().max(1)
+            || self.trust_disks && answers.count() + own >= self.voters.majority()
     }
 
     pub fn has_enough_answers(&self) -> bool {
@@ -355,7 +411,8 @@ impl Quorum {
     /// Whether so many logs lack frames they once held that an acknowledged one may be in none.
     pub fn majority_lacks_frames(&self, own_lacks_frames: bool) -> bool {
         let lacks = |peer: &&Peer| peer.met.iter().chain(&peer.unmet).any(|answer| answer.lacks_frames);
-        self.peers.iter().filter(lacks).count() + usize::from(own_lacks_frames) >= self.majority()
+        let own = self.voters.among(own_lacks_frames.then_some(self.index()));
+        self.peers.iter().filter(lacks).count() + own >= self.voters.majority()
     }
 
     /// Opens the epoch if the answers allow it, and says how.
@@ -368,15 +425,16 @@ impl Quorum {
         let backers = met().filter(|&(index, _)| self.may_found_with(index));
         let backers: PerIntake<usize> = backers.map(|(index, _)| index).collect();
         let is_founder = met().any(|(_, answer)| answer.standing.is_receiver_founder);
-        let recovery = if self.founding.has_drawn() && backers.len() + 1 >= self.majority() {
-            backers.into_iter().for_each(|index| self.founding.add_founder(index, self.fences[index]));
-            Recovery::Founded
-        } else if is_founder && met().count() + 1 >= self.majority() {
-            Recovery::Founded
-        } else {
-            let answers = met().map(|(_, answer)| (answer.recovered, answer.standing));
-            self.suffices(answers).then_some(Recovery::Copied)?
-        };
+        let recovery =
+            if self.founding.has_drawn() && self.makes_majority(backers.iter().map(|&index| index as u8)) {
+                backers.into_iter().for_each(|index| self.founding.add_founder(index, self.fences[index]));
+                Recovery::Founded
+            } else if is_founder && self.makes_majority(met().map(|(index, _)| index as u8)) {
+                Recovery::Founded
+            } else {
+                let answers = met().map(|(_, answer)| (answer.recovered, answer.standing));
+                self.suffices(answers).then_some(Recovery::Copied)?
+            };
         self.phase = Phase::Recovered;
         self.founding.note_recovered(self.own);
         Some(recovery)
@@ -389,21 +447,22 @@ impl Quorum {
 
     /// Whether a majority of recovered intakes is in touch and has synced a peer's claim, so that it needs no era.
     pub fn can_recover(&self, now: Time, index: u8) -> bool {
-        let has_claim = |fences: &[Fence]| fences[usize::from(index)] == self.fences[usize::from(index)];
+        let has_claim =
+            |fences: &[Fence]| fences.get(usize::from(index)) == self.fences.get(usize::from(index));
         let helpers = self.in_touch(now).filter(|report| report.recovered && has_claim(&report.fences));
         self.phase == Phase::Recovered
             && has_claim(&self.synced_fences)
-            && helpers.count() + 1 >= self.majority()
+            && self.makes_majority(helpers.map(|report| report.index))
     }
 
     /// Whether a majority is heard, even if it has not yet shown that it hears this intake.
     pub fn hears_majority(&self, now: Time) -> bool {
         let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
-        latest.filter(|(report, heard)| report.recovered && now - *heard < INTAKE_UNHEARD_AFTER).count() + 1
-            >= self.majority()
+        let heard = latest.filter(|(report, heard)| report.recovered && now - *heard < INTAKE_UNHEARD_AFTER);
+        self.makes_majority(heard.map(|(report, _)| report.index))
     }
 
     pub fn has_majority(&self, now: Time) -> bool {
-        self.in_touch(now).filter(|report| report.recovered).count() + 1 >= self.majority()
+        self.makes_majority(self.in_touch(now).filter(|report| report.recovered).map(|report| report.index))
     }
 }

@@ -10,26 +10,50 @@ use crate::wire::Report;
 impl Quorum {
     /// The highest value that a majority reaches, of this intake's `own` and the peers'.
     fn reached_by_majority<T: Ord + Copy>(&self, own: T, peers: impl Iterator<Item = T>) -> Option<T> {
-        let mut values: PerIntake<T> = peers.chain([own]).collect();
+        let mut values: PerIntake<T> = peers.chain(self.own_vote(own)).collect();
         values.sort_unstable_by(|a, b| b.cmp(a));
-        values.get(self.majority() - 1).copied().filter(|_| self.phase == Phase::Recovered)
+        values.get(self.voters.majority() - 1).copied().filter(|_| self.phase == Phase::Recovered)
     }
 
-    fn voters(&self) -> impl Iterator<Item = &Report> {
-        self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0)).filter(|report| report.recovered)
+    fn own_vote<T>(&self, vote: T) -> Option<T> {
+        self.voters.contains(self.index()).then_some(vote)
+    }
+
+    /// The newest report of each recovered peer that has the same voters.
+    fn fellows(&self) -> impl Iterator<Item = &Report> {
+        let latest = self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0));
+        latest.filter(|report| report.recovered && report.voters == self.voters)
+    }
+
+    fn votes(&self) -> impl Iterator<Item = &Report> {
+        self.fellows().filter(|report| self.is_vote(report))
+    }
+
+    /// Whether this intake has synced every frame, epoch and version that a majority of any earlier voters had.
+    /// Those get no more, since a majority of the present ones has answered it.
+    pub fn is_caught_up(&self, now: Time) -> bool {
+        self.confirmed_as_of(now).is_some()
+            && self.synced_fences == self.fences
+            && self.synced_version() >= self.voters.since
+    }
+
+    /// The intakes that have caught up, voters or not.
+    pub fn caught_up(&self, now: Time) -> impl Iterator<Item = u8> {
+        let peers = self.fellows().filter(|report| report.is_caught_up).map(|report| report.index);
+        peers.chain(self.is_caught_up(now).then_some(self.index()))
     }
 
     /// For each stream, the position that a majority of recovered intakes has reached.
     pub fn agreed(&self, own: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {
         let agreed = |(stream, &own): (usize, &Position)| {
-            self.reached_by_majority(own, self.voters().map(|report| theirs(report, stream)))
+            self.reached_by_majority(own, self.votes().map(|report| theirs(report, stream)))
                 .unwrap_or_default()
         };
         own.iter().enumerate().map(agreed).collect()
     }
 
     pub fn agreed_version(&self, own: u64, theirs: impl Fn(&Report) -> u64) -> u64 {
-        self.reached_by_majority(own, self.voters().map(theirs)).unwrap_or_default()
+        self.reached_by_majority(own, self.votes().map(theirs)).unwrap_or_default()
     }
 
     pub fn synced_table(&self) -> Registers {
@@ -42,14 +66,14 @@ impl Quorum {
 
     /// The votes on the table, this intake's included. It counts none until it has recovered.
     pub fn table_votes(&self) -> PerIntake<Registers> {
-        let votes = self.voters().map(|report| report.table).chain([self.synced_table]);
+        let votes = self.votes().map(|report| report.table).chain(self.own_vote(self.synced_table));
         votes.filter(|_| self.phase == Phase::Recovered).collect()
     }
 
     /// A time, and a version of the table that includes every one saved before then.
     pub fn table_demand(&self, now: Time) -> Option<(Time, u64)> {
         let answers = || {
-            self.voters().filter_map(|report| {
+            self.votes().filter_map(|report| {
                 let echo =
                     report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now)?;
                 Some((echo.sent, report.table.committed.version))

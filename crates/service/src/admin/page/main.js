@@ -31,7 +31,7 @@ function purgeRate(node) {
 
 function showNetwork(status) {
   const { node, intakes: peers } = status.intake;
-  const intakes = peers.map((peer, index) => ({ ...peer, ...judgeIntake(peer), city: status.intake_cities[index] }));
+  const intakes = peers.filter((peer) => peer.standing !== "removed").map((peer) => ({ ...peer, ...judgeIntake(peer) }));
   const places = judgeCities(status.intake);
   const cities = places.filter((city) => city.servers > 0);
   showFindings(networkFindings(status, intakes, cities));

@@ -1,0 +1,32 @@
+//! An edge follows the intakes as they are added, removed and moved.
+
+use larkspur_types::Time;
+
+use super::Edge;
+use crate::roster::{RosterProof, SignedRoster};
+
+impl Edge {
+    /// Takes the roster from an earlier process's status, unless it is another network's.
+    pub fn recall_roster(&mut self, now: Time, signed: SignedRoster) {
+        self.node.learn_roster(&RosterProof(Some(Box::new(signed))));
+        self.follow_roster(now);
+    }
+
+    /// Returns whether the node had taken another.
+    pub(super) fn follow_roster(&mut self, now: Time) -> bool {
+        let Some(moved) = self.node.follow_roster(now) else { return false };
+        if let Some(overlay) = self.city.overlay_mut() {
+            overlay.follow_roster(now, self.node.cx.config(), &moved);
+        }
+        if self.started.is_some() {
+            self.skip_earlier_eras();
+        }
+        true
+    }
+
+    /// An added intake's stream begins in the era in which it was added, and the logs hold nothing of it before that.
+    pub(super) fn skip_earlier_eras(&mut self) {
+        let floor = self.emptied_in.floor();
+        self.node.streams.skip_to(&(0..self.node.streams.count()).map(|_| floor).collect());
+    }
+}

@@ -1,0 +1,46 @@
+//! An intake's part in changes to the roster.
+
+use larkspur_types::Time;
+
+use super::Intake;
+use crate::datagram::Network;
+use crate::roster::{Roster, RosterChange, RosterRefusal, Standing};
+
+impl Intake {
+    pub fn roster(&self) -> &Roster {
+        self.node.cx.roster()
+    }
+
+    /// Its host should stop it, as it would for an upgrade, once this says that it is leaving.
+    pub fn standing(&self) -> Standing {
+        self.roster().standing_of(self.replication.index(), &self.node.cx.config().city.name)
+    }
+
+    /// Tries for five seconds to make the change. Nothing is promised, so ask again until the roster shows it.
+    pub fn change_roster(&mut self, now: Time, change: RosterChange) -> Result<(), RosterRefusal> {
+        self.table.steward.wish(now, change, self.node.cx.roster(), self.replication.quorum())
+    }
+
+    /// Takes up a roster that its table has chosen, and signs the one that it has once that is more than a config.
+    pub(super) fn vouch_for_roster(&mut self, now: Time, network: &mut impl Network) {
+        if let Some(chosen) =
+            self.node.table.roster().filter(|it| it.version > self.roster().version).cloned()
+        {
+            self.node.vouch_for_roster(&chosen);
+        }
+        if self.node.signed_roster().is_none()
+            && (self.roster().version > 0 || self.replication.is_recovered())
+        {
+            self.node.vouch_for_roster(&self.roster().clone());
+        }
+        self.follow_roster(now, network);
+    }
+
+    pub(super) fn follow_roster(&mut self, now: Time, network: &mut impl Network) {
+        let Some(moved) = self.node.follow_roster(now) else { return };
+        self.overlay.follow_roster(now, self.node.cx.config(), &moved);
+        self.replication.follow_roster(self.node.cx.config());
+        let overlay = &self.overlay;
+        self.node.spread_roster(overlay.other_intakes().map(|index| overlay.intake_address(index)), network);
+    }
+}

@@ -1,0 +1,37 @@
+//! How a roster reaches nodes that may not take each other's word for it. Any node can pass on the intakes' signature.
+
+use larkspur_credentials::{Credentials, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::Roster;
+
+const PURPOSE: &str = "roster";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedRoster {
+    pub roster: Roster,
+    pub(crate) signature: Signature,
+}
+
+impl SignedRoster {
+    pub(crate) fn is_true(&self, credentials: &Credentials) -> bool {
+        credentials.intakes_public_key().verify(PURPOSE, &self.roster, &self.signature)
+    }
+}
+
+/// The roster that a node can show to others. It has none while it goes by its config.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RosterProof(pub Option<Box<SignedRoster>>);
+
+impl RosterProof {
+    /// Only an intake can make one.
+    pub fn of(roster: &Roster, credentials: &Credentials) -> Self {
+        let signature = credentials.intake().map(|keys| keys.sign(PURPOSE, roster));
+        Self(signature.map(|signature| Box::new(SignedRoster { roster: roster.clone(), signature })))
+    }
+
+    /// Of two proofs, the one with the higher rank is to be followed.
+    pub fn rank(&self) -> u64 {
+        self.0.as_ref().map_or(0, |signed| signed.roster.version.saturating_add(1))
+    }
+}

@@ -1,0 +1,278 @@
+//! Intakes are added, removed and moved while the network runs.
+
+use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Skip, Standing};
+use larkspur_types::{STALENESS_BOUND, lease_wait};
+
+use crate::network::{Disk, Net, NodeId, address, ms, secs};
+
+/// The protocol makes no table's first version by itself.
+fn network(intakes: usize) -> Net {
+    let mut net = Net::new(intakes);
+    net.acknowledged_change(0, b"a");
+    net
+}
+
+fn roster(net: &Net, node: NodeId) -> Roster {
+    net.status(node).roster
+}
+
+fn standing(net: &Net, node: NodeId, city: &str) -> Option<Standing> {
+    roster(net, node).find(city).map(|(_, member)| member.standing)
+}
+
+fn removal(city: &str) -> RosterChange {
+    RosterChange::Remove { city: city.into() }
+}
+
+fn ask(net: &mut Net, at: NodeId, change: RosterChange) -> Result<(), RosterRefusal> {
+    net.with_intake(at, |intake, now, _| intake.change_roster(now, change))
+}
+
+/// Asks until the city has that standing. Every purge meanwhile must be acknowledged.
+#[track_caller]
+fn change(net: &mut Net, at: NodeId, change: RosterChange, city: &str, wanted: Standing) {
+    let deadline = net.now() + secs(12);
+    while standing(net, at, city) != Some(wanted) {
+        assert!(net.now() < deadline, "{city} is {:?}", standing(net, at, city));
+        ask(net, at, change.clone()).unwrap();
+        net.acknowledged_purge(at);
+        net.run(ms(20));
+    }
+}
+
+/// Lists the next machine, and starts it.
+#[track_caller]
+fn start_adding(net: &mut Net, at: NodeId, city: &str) -> (NodeId, RosterChange) {
+    let addition = RosterChange::Add { city: city.into(), address: address(net.ids().end) };
+    change(net, at, addition.clone(), city, Standing::Joining);
+    (net.add_newcomer(roster(net, at).find(city).unwrap().0, city, at), addition)
+}
+
+#[track_caller]
+fn add(net: &mut Net, at: NodeId, city: &str) -> NodeId {
+    let (node, addition) = start_adding(net, at, city);
+    change(net, at, addition, city, Standing::Voting);
+    node
+}
+
+#[track_caller]
+fn remove(net: &mut Net, at: NodeId, node: NodeId) {
+    let city = net[node].config.city.name.clone();
+    change(net, at, removal(&city), &city, Standing::Leaving);
+    net.stop_intake(node);
+    change(net, at, removal(&city), &city, Standing::Removed);
+}
+
+#[track_caller]
+fn has_quick_receipts(net: &mut Net, intake: NodeId) {
+    let purge = net.acknowledged_purge(intake);
+    net.run_until(secs(1), |net| net.is_done(purge));
+}
+
+#[test]
+fn three_grow_to_five_of_which_two_may_then_die() {
+    let mut net = network(3);
+    let edges = [net.add_city::<3>("north"), net.add_city("south")].concat();
+    let added = ["oslo", "dakar"].map(|city| add(&mut net, 0, city));
+    added.into_iter().for_each(|intake| has_quick_receipts(&mut net, intake));
+    [0, 1].into_iter().for_each(|intake| net.crash(intake));
+    net.acknowledged_change(added[1], b"b");
+    let purge = net.acknowledged_purge(added[0]);
+    net.run_while(secs(10), |net| edges.iter().all(|&edge| net.is_serving(edge)));
+    assert!(net.is_done(purge) && edges.iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
+}
+
+#[test]
+fn every_intake_moves_and_then_all_restart_with_no_cache_emptied() {
+    for intakes in [1, 3] {
+        let mut net = network(intakes);
+        let [head, member] = net.add_city("north");
+        let mut moved = Vec::new();
+        for old in 0..intakes {
+            let new = add(&mut net, old, &format!("city-{old}"));
+            remove(&mut net, new, old);
+            has_quick_receipts(&mut net, new);
+            moved.push(new);
+        }
+        moved.iter().for_each(|&intake| net.restart(intake));
+        net.settle();
+        let purge = net.acknowledged_purge(moved[0]);
+        net.run_until(secs(11), |net| net.is_done(purge));
+        assert!([head, member].iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
+
+        // A new edge needs one name, and of any intake.
+        let fresh = net.add_edge("south");
+        let config = &mut net[fresh].config;
+        config.roster = Roster::founding([("somewhere".into(), address(moved[0]))]);
+        config.intakes = config.roster.addresses();
+        net.restart(fresh);
+        net.run_until(secs(3), |net| net.is_serving(fresh));
+    }
+}
+
+#[test]
+fn a_newcomer_has_no_vote_until_it_has_caught_up() {
+    let mut net = network(3);
+    net.run_with_purges(secs(1), 1, ms(10));
+    let (newcomer, _) = start_adding(&mut net, 0, "oslo");
+    net[newcomer].host.disk.is_held = true;
+    net.crash(2);
+    net.run_while(secs(5), |net| standing(net, 0, "oslo") == Some(Standing::Joining));
+    net.acknowledged_purge(0);
+    net.restart(2);
+    net[newcomer].host.disk.is_held = false;
+    net.run_until(secs(5), |net| standing(net, 0, "oslo") == Some(Standing::Voting));
+    assert!(net[newcomer].host.disk.frames.iter().filter(|frame| frame.stream == 1).count() >= 100);
+}
+
+#[test]
+fn an_intake_that_does_not_vote_makes_up_no_majority() {
+    let mut net = network(3);
+    change(&mut net, 0, removal("intake-2"), "intake-2", Standing::Leaving);
+    net.run(ms(200));
+    net.acknowledged_purge(2);
+    net.crash(1);
+    let purges = [net.submit(0, 1), net.submit(2, 1)];
+    net.run(secs(3));
+    assert!(purges.iter().all(|&purge| matches!(net.outcome(purge), Some(Err(_)))));
+}
+
+#[test]
+fn the_voters_change_again_only_when_the_leases_from_before_have_run_out() {
+    let mut net = network(5);
+    change(&mut net, 0, removal("intake-4"), "intake-4", Standing::Leaving);
+    let began = net.now();
+    change(&mut net, 0, removal("intake-3"), "intake-3", Standing::Leaving);
+    assert!(net.now() - began > lease_wait(STALENESS_BOUND));
+}
+
+#[test]
+fn a_purge_that_the_leavers_saved_outlives_them() {
+    let mut net = network(5);
+    let [edge] = net.add_city("north");
+    net.isolate(&[0, 1, edge]);
+    let purge = net.acknowledged_purge(4);
+    net.heal();
+    net.isolate(&[edge]);
+    net.run(ms(200));
+    for leaver in [4, 3, 2] {
+        remove(&mut net, 0, leaver);
+    }
+    [0, 1].into_iter().for_each(|intake| net.restart(intake));
+    net.heal();
+    net.settle();
+    assert!(!net.lacks(edge, purge) && net[edge].host.last_resorts().is_empty());
+}
+
+#[test]
+fn intakes_that_slept_through_the_changes_make_no_majority_of_their_own() {
+    let mut net = network(3);
+    net.crash(2);
+    let added = ["oslo", "dakar", "lima"].map(|city| add(&mut net, 0, city));
+    remove(&mut net, added[0], 1);
+    // Its disk lists it still, and so does that of the one that slept.
+    net.isolate(&[1, 2]);
+    [1, 2].into_iter().for_each(|intake| net.restart(intake));
+    net.run_while(secs(45), |net| [1, 2].iter().all(|&intake| net.state(intake) != IntakeState::Accepting));
+    net.heal();
+    net.run_until(secs(5), |net| {
+        net.state(1) == IntakeState::Unlisted && net.state(2) == IntakeState::Accepting
+    });
+}
+
+#[test]
+fn a_wiped_intake_learns_the_roster_again_whatever_its_config_says() {
+    let mut net = network(3);
+    let added = ["oslo", "dakar"].map(|city| add(&mut net, 0, city));
+    for intake in [1, added[1]] {
+        net[intake].host.disk = Disk::empty(net[intake].config.intakes.len());
+        net.restart(intake);
+    }
+    net.settle();
+    assert!([1, added[1]].iter().all(|&intake| roster(&net, intake) == roster(&net, 0)));
+}
+
+#[test]
+fn a_removal_that_would_leave_no_working_majority_is_refused_and_a_dead_intake_can_be_removed() {
+    let mut net = network(3);
+    net.crash(2);
+    net.run(secs(2));
+    assert_eq!(ask(&mut net, 0, removal("intake-1")), Err(RosterRefusal::TooFewUp));
+    assert_eq!(ask(&mut net, 0, removal("atlantis")), Err(RosterRefusal::NoSuchCity("atlantis".into())));
+    change(&mut net, 0, removal("intake-2"), "intake-2", Standing::Removed);
+    remove(&mut net, 0, 1);
+    assert_eq!(ask(&mut net, 0, removal("intake-0")), Err(RosterRefusal::TooFewUp));
+    let back = add(&mut net, 0, "intake-2");
+    assert_eq!(roster(&net, back).members.len(), 3);
+}
+
+#[test]
+fn an_intake_that_is_added_after_an_era_costs_no_second_refetch() {
+    let mut net = network(3);
+    let ([edge], [away]) = (net.add_city("north"), net.add_city("south"));
+    net.crash(2);
+    net.restart(0);
+    net.run(secs(25));
+    net.restart(2);
+    net.settle();
+    let bookmark = net[away].edge().unwrap().bookmark();
+    net[away].is_paused = true;
+    let added = add(&mut net, 0, "oslo");
+    let purge = net.acknowledged_purge(added);
+    net.resume(away, bookmark);
+    net.run(secs(5));
+    assert!([edge, away].iter().all(|&edge| net.is_serving(edge) && !net.lacks(edge, purge)));
+    assert_eq!([edge, away].map(|edge| net[edge].host.last_resorts()), [vec![Skip::NewEra], vec![]]);
+}
+
+#[test]
+fn a_replaced_machines_address_is_recorded_and_a_config_can_still_name_another() {
+    let mut net = network(3);
+    let mut successors = Vec::new();
+    for old in 0..3 {
+        net.crash(old);
+        let new = net.add_intake(old);
+        net[new].config.seeds = successors.iter().copied().map(address).collect();
+        net.restart(new);
+        net.run_until(secs(10), |net| {
+            roster(net, new).members[old].address == address(new) && roster(net, new).version > 0
+        });
+        net.settle();
+        successors.push(new);
+    }
+    successors.iter().for_each(|&intake| net.restart(intake));
+    net.settle();
+
+    // All move at once with their disks, so only the configs know where to.
+    successors.iter().for_each(|&intake| net.crash(intake));
+    let moved = [0, 1, 2].map(|index| net.add_intake(index));
+    for (index, intake) in moved.into_iter().enumerate() {
+        net.crash(intake);
+        net[intake].host.disk = net[successors[index]].host.disk.clone();
+        net[intake].config.seeds = moved.map(address).into();
+        net.restart(intake);
+    }
+    net.settle();
+    net.run_until(secs(3), |net| roster(net, moved[0]).addresses() == moved.map(address));
+}
+
+#[test]
+fn a_change_goes_through_whoever_crashes_at_whatever_moment() {
+    for (victims, after_ms) in [&[0][..], &[1], &[3], &[0, 1, 2, 3]]
+        .into_iter()
+        .flat_map(|it| (0..12).map(move |step| (it, step * 60)))
+    {
+        let mut net = network(3);
+        let (newcomer, _) = start_adding(&mut net, 0, "oslo");
+        let [edge] = [net.add_edge("north")];
+        let purges = net.run_with_purges(ms(after_ms), 1, ms(20));
+        victims.iter().for_each(|&victim| net.restart(victim));
+        net.run_until(secs(10), |net| {
+            net.ids().all(|node| standing(net, node, "oslo") == Some(Standing::Voting))
+        });
+        net.settle();
+        net.acknowledged_purge(newcomer);
+        let is_lost = |&purge: &_| matches!(net.outcome(purge), Some(Ok(_))) && net.lacks(edge, purge);
+        assert!(!purges.iter().any(is_lost) && net[edge].host.last_resorts().is_empty());
+    }
+}
