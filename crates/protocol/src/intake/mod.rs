@@ -139,6 +139,9 @@ impl Intake {
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         self.table.hear_rumour(now, ask);
         self.overlay.hear_ask(now, from, ask);
+        if let Some(profile) = &ask.profile {
+            self.overlay.repeat_advice(from, profile, &mut self.node.cx, network);
+        }
         if let Some(index) = ask.profile.as_ref().and_then(Profile::intake) {
             self.replication.hear_of(now, index, from);
         }

@@ -10,7 +10,7 @@ use super::builder::FanOut;
 use crate::context::Context;
 use crate::datagram::Network;
 use crate::timing::{CALM_LINKS_INTERVAL, LINKS_INTERVAL};
-use crate::wire::{Advice, Body, Distance, LINKS_IN_A_MESSAGE, Links, Site};
+use crate::wire::{Advice, Body, Distance, LINKS_IN_A_MESSAGE, Links, Profile, Site};
 
 impl Overlay {
     /// An intake works on its stream's plan, and sends out a new one.
@@ -19,6 +19,20 @@ impl Overlay {
         let root = if self.link.is_impaired { others / 2 } else { others };
         let fan_out = FanOut { root, others };
         for (to, advice) in self.planner.iter_mut().flat_map(|planner| planner.revise(now, fan_out)) {
+            cx.outbox.send(to, &Body::Advice(advice), network);
+        }
+    }
+
+    /// An intake's full link loses much of a new plan, just when that is needed. So each ask is answered with it too.
+    pub fn repeat_advice(
+        &self,
+        to: SocketAddr,
+        asker: &Profile,
+        cx: &mut Context,
+        network: &mut impl Network,
+    ) {
+        let planner = self.planner.as_ref().filter(|_| self.link.is_impaired);
+        if let Some(advice) = planner.and_then(|planner| planner.advice_for(asker.site())) {
             cx.outbox.send(to, &Body::Advice(advice), network);
         }
     }

@@ -76,6 +76,10 @@ impl Planner {
         self.advice(sender)
     }
 
+    pub fn advice_for(&self, site: Site) -> Option<Advice> {
+        self.advice(*self.indexes.get(&site)?)
+    }
+
     fn advice(&self, site: usize) -> Option<Advice> {
         let first = self.tree.first.get(site)?.as_ref()?;
         let parents = [first].into_iter().chain(&self.tree.second[site]);
