@@ -330,6 +330,9 @@ async fn pool(
     let ledger = team.spread(ledger).await?;
     record
         .merge(block_in_place(|| traces::tally(&stage.plan, blueprint, &ledger, cores, &stage.hindsight()))?);
+    if findings.starved_nodes.is_empty() {
+        record.tally.call_sound();
+    }
     record.attempts = attempts.unwrap_or_default();
     let merge = |all: &mut (Record, Findings), (record, findings)| {
         all.0.merge(record);

@@ -181,7 +181,7 @@ impl Meter {
             }
         }
         let pages = ledger.pages.iter().zip(self.last_us.chunks(PAGE_FRAMES));
-        self.tally.last_us = pages.map(|(&page, times)| (page, times.to_vec())).collect();
+        self.tally.last.0 = pages.map(|(&page, times)| (page, times.to_vec())).collect();
         self.tally.servers = self.servers.into_iter().map(|server| (server.node, server.tally)).collect();
         self.tally
     }

@@ -16,4 +16,4 @@ pub use ledger::Ledger;
 pub(crate) use ledger::{FrameKey, frames_of};
 pub use meter::Meter;
 pub use tally::Tally;
-pub(crate) use tally::{ServerTally, Zone};
+pub(crate) use tally::{LastTimes, ServerTally, Zone};

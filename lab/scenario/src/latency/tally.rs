@@ -89,8 +89,27 @@ pub struct Tally {
     pub(super) seconds: Vec<[Histogram; ZONES]>,
     /// By second, without the heavy publishers' purges. It is counted only in a scenario that has some.
     pub(super) other_publishers: Vec<Histogram>,
-    /// By page: when the last connected server applied each frame. `MIN` is none, and `MAX` is never.
-    pub(super) last_us: BTreeMap<u64, Vec<Micros>>,
+    pub(crate) last: LastTimes,
+    /// The same among the servers of real machines that were not starved.
+    pub(crate) last_sound: LastTimes,
+}
+
+/// By page: when the last connected server applied each frame. `MIN` is none, and `MAX` is never.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LastTimes(pub(super) BTreeMap<u64, Vec<Micros>>);
+
+impl LastTimes {
+    fn merge(&mut self, other: Self) {
+        for (page, theirs) in other.0 {
+            let mine = self.0.entry(page).or_insert_with(|| vec![Micros::MIN; PAGE_FRAMES]);
+            mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine = theirs.max(*mine));
+        }
+    }
+
+    /// It is `Micros::MAX` if some server never applied the frame.
+    pub fn of(&self, frame: FrameKey) -> Option<Micros> {
+        self.0.get(&frame.page())?.get(frame.offset()).copied().filter(|&at_us| at_us != Micros::MIN)
+    }
 }
 
 impl Tally {
@@ -108,10 +127,13 @@ impl Tally {
             .iter_mut()
             .zip(&other.other_publishers)
             .for_each(|(mine, theirs)| mine.merge(theirs));
-        for (page, theirs) in other.last_us {
-            let mine = self.last_us.entry(page).or_insert_with(|| vec![Micros::MIN; PAGE_FRAMES]);
-            mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine = theirs.max(*mine));
-        }
+        self.last.merge(other.last);
+        self.last_sound.merge(other.last_sound);
+    }
+
+    /// Says that all servers counted so far ran on a machine that was not starved.
+    pub fn call_sound(&mut self) {
+        self.last_sound = self.last.clone();
     }
 
     /// Each server's slowest purge, from its intake until it was applied or the run ended.
@@ -139,10 +161,5 @@ impl Tally {
 
     pub(crate) fn other_publishers(&self, seconds: std::ops::Range<usize>) -> Histogram {
         self.other_publishers.iter().take(seconds.end).skip(seconds.start).sum()
-    }
-
-    /// When the last connected server applied a frame, which is `Micros::MAX` if one never did.
-    pub(crate) fn last_applied_us(&self, frame: FrameKey) -> Option<Micros> {
-        self.last_us.get(&frame.page())?.get(frame.offset()).copied().filter(|&at_us| at_us != Micros::MIN)
     }
 }

@@ -1,4 +1,5 @@
 use super::{Histogram, Ledger, Meter, frames_of};
+use super::{LastTimes, Tally};
 use crate::story::{Story, us};
 use crate::{Micros, NodeCost, Outcome, PUBLISHERS, Record, SECOND, SavedId};
 
@@ -188,4 +189,13 @@ fn a_bookmark_is_believed_only_for_frames_from_before_a_scheduled_stop() {
         let is_lacking = tally.overdue > 0 || tally.fair.quantile_ms(0.5).is_infinite();
         assert_eq!(!is_lacking, is_believed, "{faults:?} {purged_s}");
     }
+}
+
+#[test]
+fn the_last_server_is_also_given_without_starved_machines() {
+    let tally = |at_us| Tally { last: LastTimes([(0, vec![at_us])].into()), ..Tally::default() };
+    let (mut sound, starved) = (tally(100), tally(300));
+    sound.call_sound();
+    sound.merge(starved);
+    assert_eq!((sound.last.0[&0][0], sound.last_sound.0[&0][0]), (300, 100));
 }

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::floors::Floors;
 use super::{Figure, Quantiles};
 use crate::check::{Evidence, times_to_be_in_force};
-use crate::latency::{ServerTally, frames_of};
+use crate::latency::{LastTimes, ServerTally, frames_of};
 use crate::{Histogram, Micros, Plan, Record, ms_to_us};
 
 const WINDOW_S: usize = 10;
@@ -27,6 +27,8 @@ pub struct Latency {
     pub from_first_send_ms: Quantiles,
     pub from_first_send_floor_ms: Quantiles,
     pub to_last_server_ms: Quantiles,
+    /// The same among the servers of real machines that were not starved.
+    pub to_last_sound_server_ms: Quantiles,
     pub to_last_server_floor_ms: Quantiles,
     /// From the first byte reaching the intake to the reply leaving it.
     pub acknowledgement_ms: Quantiles,
@@ -89,7 +91,8 @@ impl Latency {
             pairs_excused: tally.servers.values().map(|server| server.excused.total()).sum(),
             from_first_send_ms: (&tally.from_first_send).into(),
             from_first_send_floor_ms: floors.from_publisher,
-            to_last_server_ms: (&to_last_server(record)).into(),
+            to_last_server_ms: (&to_last_server(record, &tally.last)).into(),
+            to_last_sound_server_ms: (&to_last_server(record, &tally.last_sound)).into(),
             to_last_server_floor_ms: floors.last_server,
             acknowledgement_ms: (&acknowledgement(plan, record)).into(),
             acknowledgement_floor_ms: floors.acknowledgement,
@@ -145,12 +148,12 @@ fn cities(plan: &Plan, record: &Record, floors: &[Quantiles]) -> Vec<CityLatency
     cities
 }
 
-fn to_last_server(record: &Record) -> Histogram {
+fn to_last_server(record: &Record, last: &LastTimes) -> Histogram {
     let mut histogram = Histogram::default();
     for attempt in &record.attempts {
         let Some((id, arrived_us)) = attempt.saved() else { continue };
         for (frame, places) in frames_of(id, attempt.purges) {
-            match record.tally.last_applied_us(frame) {
+            match last.of(frame) {
                 Some(Micros::MAX) => histogram.add_never(places.len() as u64),
                 Some(at_us) => histogram.add(at_us - arrived_us, places.len() as u64),
                 None => {}

@@ -59,8 +59,11 @@ impl Report {
         if it.pairs_excused > 0 {
             rows.push(row("    without excused purges", it.worst_promised_ms, None));
         }
+        rows.push(row("  on the last server", it.to_last_server_ms, Some(it.to_last_server_floor_ms)));
+        if it.to_last_sound_server_ms.p95.0 < it.to_last_server_ms.p95.0 {
+            rows.push(row("    without starved machines", it.to_last_sound_server_ms, None));
+        }
         rows.extend([
-            row("  on the last server", it.to_last_server_ms, Some(it.to_last_server_floor_ms)),
             row("first send to server", it.from_first_send_ms, Some(it.from_first_send_floor_ms)),
             row("acknowledgement", it.acknowledgement_ms, Some(it.acknowledgement_floor_ms)),
             row("receipt", it.receipt_ms, None),
