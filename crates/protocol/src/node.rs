@@ -75,7 +75,7 @@ impl Node {
             multicast: Multicast::new(&config),
             catch_up: CatchUp::new(&config, stored.map(|stored| stored.marks.discarded.clone())),
             lease: Lease::default(),
-            clocks: PeerClocks::new(is_intake && config.roster.voters().count() == 1),
+            clocks: PeerClocks::default(),
             table: Replica::new(&config.credentials, config.incarnation),
             meter: is_intake.then(|| Meter::new(now, intakes)),
             eras: EraProofs::default(),

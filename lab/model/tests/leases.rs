@@ -66,6 +66,7 @@ fn between_edges_and_intakes() -> Vec<Bounds> {
         within(5, delaying(lone_intake())),
         within(4, delaying(restarting(&[0, 1], lone_intake()))),
         with_clock(Clock::Stops(0), lone_intake()),
+        with_clock(Clock::Leaps(0), lone_intake()),
         with_clock(Clock::Leaps(1), lone_intake()),
         within(3, change_of_intake()),
         within(6, brief(change_of_intake())),
@@ -125,9 +126,7 @@ fn everything(intakes: u8, seed: u64) -> Bounds {
         lingering: 4,
         restarts: 4,
         victims: (0..nodes).collect(),
-        // A lone intake has no witness.
-        clock: [Clock::Sound, Clock::Stops(node), Clock::Leaps(node.max(u8::from(intakes == 1)))]
-            [seed as usize % 3],
+        clock: [Clock::Sound, Clock::Stops(node), Clock::Leaps(node)][seed as usize % 3],
         slow_disks: true,
         ..Bounds::new(intakes, 3, &links)
     }

@@ -118,7 +118,9 @@ impl Intake {
     }
 
     fn hear_echo(&mut self, now: Time, ask: &LeaseAsk) {
+        // A goodbye has an endless date, which is no reading of a clock.
         if let Some(echo) = ask.echo.filter(|&echo| self.node.cx.has_sent(now, echo))
+            && ask.nonce.sent != Time::NEVER
             && self.node.cx.roster().voters().count() == 1
             && let Some(address) = self.fleet.address_of(ask.edge)
         {

@@ -23,6 +23,9 @@ use crate::position::{MAX_INTAKES, Position, Positions, Progress};
 use crate::table::saved_version;
 use crate::wire::Report;
 
+/// No moment expires while no peer's clock is heard. Forgetting one only leaves its purges to a later one.
+const MAX_MOMENTS: usize = 1 << 13;
+
 /// What one publisher was promised, as read from the table that is in force at the intake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
@@ -169,6 +172,7 @@ impl Receipts {
         self.is_timer_held = self.predates_table && saved.table > 0 && !self.knows_all_leases;
         if self.timeline.back().is_none_or(|last| !last.saved.covers(&saved)) {
             let newest_version = votes.iter().map(|vote| vote.committed.version).max().unwrap_or(0);
+            self.timeline.drain(..self.timeline.len().saturating_sub(MAX_MOMENTS));
             self.timeline.push_back(Moment { at: now, saved, newest_version });
         }
         while let Some(moment) =

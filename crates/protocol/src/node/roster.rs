@@ -76,7 +76,6 @@ impl Node {
             meter.widen(now, config.intakes.len());
         }
         self.seats.follow(&config.intakes, &moved);
-        self.clocks.set_alone(self.cx.intake_keys().is_some() && config.roster.voters().count() == 1);
         if version > 0 {
             self.cx.events.emit(now, Event::RosterChanged { version });
         }

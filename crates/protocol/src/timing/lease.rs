@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, lease_term};
+use larkspur_types::{LEAST_STALENESS_BOUND, lease_term};
 
 use super::node::BEAT;
 use super::units::{fits, ms, secs};
@@ -36,10 +36,8 @@ pub(crate) const PEER_CLOCK_RESOLUTION: Duration = ms(15);
 pub(crate) const PEER_CLOCK_TOLERANCE: Duration = ms(10);
 /// How long a comparison of two clocks runs before it starts afresh, and how long a disagreement is shown.
 pub(crate) const PEER_CLOCK_COMPARISON: Duration = secs(60);
-/// The local clock is compared with a peer's for this long at a time to see whether it races. The verdict stands
-/// for the longer time.
-pub(crate) const PEER_CLOCK_WATCH: Duration = ms(200);
-pub(crate) const PEER_CLOCK_VERDICT_KEPT_FOR: Duration = STALENESS_BOUND;
+/// A peer whose clock has been silent for this long makes room for another. A wait then loses that time.
+pub(crate) const PEER_CLOCK_REPLACED_AFTER: Duration = ms(500);
 
 // The shortest lease outlasts a change of intake.
 fits!(INTAKE_LAGS_AFTER, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL => LEASE_HURRIED_FOR);

@@ -242,16 +242,34 @@ fn the_only_intake_checks_its_waits_against_a_head() {
 }
 
 #[test]
-fn once_a_head_has_seen_its_clock_race_the_only_intake_ends_no_wait_alone() {
+fn the_only_intake_ends_no_wait_by_its_own_clock() {
+    for rate in [5.0, 61.0, 1000.0] {
+        let mut net = Net::new(1);
+        let [edge] = net.add_city("north");
+        net.isolate(&[edge]);
+        net.crash(0);
+        net.restart(0);
+        net[0].set_clock_rate(rate);
+        net.run_until(secs(1), |net| net.takes_tokens(0));
+        let purge = net.acknowledged_purge(0);
+        net.run_while(ms(2500), |net| !net.is_done(purge));
+        net[0].set_clock_rate(1.0);
+        net.heal();
+        net.run_until(secs(11), |net| net.is_done(purge));
+    }
+}
+
+#[test]
+fn an_edges_goodbye_is_no_reading_of_its_clock() {
     let mut net = Net::new(1);
-    let [edge] = net.add_city("north");
-    net[0].set_clock_rate(5.0);
-    net.run(secs(1));
-    net.isolate(&[edge]);
+    let ([north], [south]) = (net.add_city("north"), net.add_city("south"));
+    net.run(secs(10));
+    net.isolate(&[south]);
+    net[0].set_clock_rate(10.0);
     let purge = net.acknowledged_purge(0);
-    net.run_while(secs(8), |net| !net.is_done(purge));
-    net.heal();
-    net.run_until(secs(2), |net| net.is_done(purge));
+    net.run(ms(500));
+    net.leave(north);
+    net.run_while(secs(4), |net| !net.is_done(purge));
 }
 
 #[test]

@@ -67,7 +67,8 @@ struct Process {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Sample {
     peer: Incarnation,
-    reading: Tick,
+    /// Below zero if it is inherited from before the peer's clock began.
+    reading: i16,
     asked: Tick,
     heard: Tick,
 }
@@ -76,14 +77,13 @@ struct Sample {
 pub struct Miniature {
     incarnation: Incarnation,
     without: Option<Rule>,
-    is_alone: bool,
     adopted: Option<Offer>,
     pending: ArrayVec<Offer, MAX_PENDING>,
     /// In order of incarnation.
     processes: Vec<Process>,
     lease_table: LeaseTable,
     /// In order.
-    samples: ArrayVec<Sample, { 6 * MAX_INCARNATIONS }>,
+    samples: Vec<Sample>,
     askers: LeaseTable,
     /// A bit for each asker that has itself reported the purge applied.
     reported: u16,
@@ -104,22 +104,12 @@ impl Miniature {
     /// Every lease that began before this tick has run out.
     fn horizon(&self, now: Tick) -> Tick {
         let wait = if self.has(Rule::FullWait) { TERM } else { 1 };
-        let shown_since = |old: &Sample, until| {
-            let heard = self.samples_of(old.peer).rfind(|newer| newer.heard < until);
-            heard.and_then(|newer| newer.reading.checked_sub(old.reading))
-        };
-        // Another peer may take the wait over.
         let is_witnessed = |old: &&Sample| {
-            let shows_rest = |first: &Sample| {
-                let second = shown_since(first, Tick::MAX).unwrap_or(0);
-                self.samples_of(first.peer).next() == Some(first)
-                    && shown_since(old, first.asked).is_some_and(|shown| shown + second >= wait)
-            };
-            shown_since(old, Tick::MAX) >= Some(wait) || self.samples.iter().any(shows_rest)
+            self.samples_of(old.peer).next_back().is_some_and(|new| new.reading - old.reading >= wait.into())
         };
-        let witnessed = match self.is_alone || !self.has(Rule::Witness) {
-            true => now,
-            false => self.samples.iter().filter(is_witnessed).map(|old| old.asked).max().unwrap_or(0),
+        let witnessed = match self.has(Rule::Witness) {
+            true => self.samples.iter().filter(is_witnessed).map(|old| old.asked).max().unwrap_or(0),
+            false => now,
         };
         witnessed.min((now + 1).saturating_sub(wait))
     }
@@ -139,12 +129,11 @@ impl Leasing for Miniature {
         Self {
             incarnation: name.incarnation,
             without: bounds.without,
-            is_alone: bounds.intakes == 1 && name.node == 0,
             adopted: None,
             pending: ArrayVec::new(),
             processes: Vec::new(),
             lease_table: LeaseTable::default(),
-            samples: ArrayVec::new(),
+            samples: Vec::new(),
             reported: 0,
             askers: LeaseTable::default(),
             took_over: took_over.filter(|_| bounds.has(Rule::RecoveryGuard) && !bounds.is_edge(name.node)),
@@ -154,12 +143,20 @@ impl Leasing for Miniature {
     }
 
     fn hear_clock(&mut self, heard: Tick, asked: Tick, peer: Name, reading: Tick) {
-        let peer = peer.incarnation;
-        if self.samples_of(peer).all(|known| known.asked < asked && known.reading < reading) {
+        let (peer, reading) = (peer.incarnation, i16::from(reading));
+        let earlier = self.samples.iter().copied().filter(|sample| sample.heard < asked);
+        let last = earlier.clone().max_by_key(|sample| (sample.heard, sample.peer));
+        let is_new = self.samples_of(peer).next().is_none();
+        if let Some(last) = last.filter(|_| is_new) {
+            let inherit = |old: Sample| Sample { peer, reading: reading - (last.reading - old.reading), ..old };
+            let inherited = Vec::from_iter(earlier.filter(|old| old.peer == last.peer).map(inherit));
+            self.samples.extend(inherited);
+        }
+        if is_new || self.samples_of(peer).all(|known| known.asked < asked && known.reading < reading) {
             self.samples.push(Sample { peer, reading, asked, heard });
             self.samples.sort_unstable();
         }
-        let is_old = |old: &&Sample| old.asked + TERM < asked && old.reading + TERM < reading;
+        let is_old = |old: &&Sample| old.asked + TERM < asked && old.reading + i16::from(TERM) < reading;
         let newest_old = self.samples_of(peer).rfind(is_old).copied();
         if let Some(kept) = newest_old {
             self.samples.retain(|sample| sample.peer != peer || *sample >= kept);

@@ -156,6 +156,11 @@ impl<L: Leasing> World<L> {
         use Action::*;
         let is_message = matches!(action, Send(..) | Inform(..) | Delay(..) | DelayAnswer(..) | Deliver(..));
         self.facts.messages += u8::from(is_message && bounds.messages.is_some());
+        if let Send(edge, 0) | Inform(edge, 0) = action
+            && bounds.intakes == 1
+        {
+            self.witness(edge);
+        }
         match action {
             Tick | TickStopped => {
                 self.facts.now += 1;
@@ -221,6 +226,15 @@ impl<L: Leasing> World<L> {
 
     fn at(&mut self, node: Node) -> (&mut Machine, &mut L) {
         (&mut self.facts.machines[usize::from(node)], &mut self.processes[usize::from(node)])
+    }
+
+    /// The only intake reads an edge's clock in an ask that is not delayed. Its echo is as new as one can be.
+    fn witness(&mut self, edge: Node) {
+        let Machine { name, clock, has_left, .. } = self.facts.machines[usize::from(edge)];
+        let (machine, process) = self.at(0);
+        if !has_left {
+            process.hear_clock(machine.clock, machine.clock, name, clock);
+        }
     }
 
     fn linger(&mut self, message: (Node, Message), bounds: &Bounds) {

@@ -50,7 +50,7 @@ impl Seat for Real {
                 (Positions::zero(bounds.seats), table),
             ),
             receipts: Receipts::new(incarnation, bounds.seats, false),
-            clocks: PeerClocks::new(false),
+            clocks: PeerClocks::default(),
             table,
             progress: Progress::zero(bounds.seats),
             lease: TokenLease::default(),

@@ -10,6 +10,7 @@ use stateright::{Model, Property};
 
 use super::receipts::{Receipts, Terms};
 use crate::peer_clocks::PeerClocks;
+use crate::wire::Nonce;
 use crate::position::Progress;
 use crate::quorum::Quorum;
 use crate::table::{Registers, Revision};
@@ -179,13 +180,23 @@ impl World {
         receipts
     }
 
+    /// A true clock that was read just after each tick's saves.
+    fn witness(&self) -> PeerClocks {
+        let mut clocks = PeerClocks::default();
+        for tick in 0..=self.tick {
+            let at = START + TICK * tick.into() + Duration::from_micros(1);
+            clocks.hear(at, at, ([127, 0, 0, 1], 1).into(), Nonce { incarnation: 2, sent: at });
+        }
+        clocks
+    }
+
     fn is_done_at(&self, version: usize, bounds: &Bounds) -> bool {
         // The intake's table is confirmed as late as it can be without the next version.
         let next = self.versions.get(version + 1).filter(|_| bounds.has(Rule::KnownAfterSave));
         let known_to = next.map_or(self.now(), |&(saved, _)| saved);
         let since = if bounds.has(Rule::TermsDone) { version as u64 } else { 0 };
         let terms = Terms { version: version as u64, since, bound: seconds(self.versions[version].1) };
-        let clocks = PeerClocks::new(true);
+        let clocks = self.witness();
         self.receipts(&clocks, bounds).done_under(terms, known_to, &clocks) == positions(true)
     }
 }

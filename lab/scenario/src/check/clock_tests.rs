@@ -143,26 +143,16 @@ fn a_server_is_held_to_the_speed_promise_unless_its_clock_is_wildly_slow() {
 }
 
 #[test]
-fn a_racing_intake_may_end_a_receipt_early_only_if_it_is_the_only_one_and_hears_no_head() {
+fn the_only_intakes_racing_clock_never_excuses_an_early_receipt() {
     let alone = |at_ms, for_ms| {
         format!("fault='partition', sides=[['{INTAKE}'], ['rest']], at_ms={at_ms}, for_ms={for_ms}")
     };
     let others = |fault| format!("{fault}, where='all', at_ms=21000, for_ms=9000");
-    let in_turn = "fault='partition', sides=[['eu'], ['rest']], at_ms=22000, for_ms=9000";
-    let cut_before =
-        format!("fault='partition', sides=[['{INTAKE}', 'eu'], ['rest']], at_ms=20500, for_ms=1500");
-    for (faults, violations) in [
-        (vec![alone(21_000, 450)], 0),
-        (vec![alone(21_000, 350)], 1),
-        (vec![others("fault='pause', role='edge'")], 0),
-        (vec![SPLIT.into()], 1),
-        (vec![SPLIT.into(), others("fault='loss', percent=90")], 0),
-        (vec![SPLIT.into(), others("fault='loss', percent=30")], 1),
-        (vec![SPLIT.into(), others("fault='delay', ms=20")], 1),
-        (vec![in_turn.into(), cut_before], 1),
-        // It has its heads back before its clock races, or loses them after the receipt.
-        (vec![alone(10_000, 10_000)], 1),
-        (vec![alone(24_500, 10_000)], 1),
+    for faults in [
+        vec![alone(21_000, 450)],
+        vec![others("fault='pause', role='edge'")],
+        vec![SPLIT.into()],
+        vec![SPLIT.into(), others("fault='loss', percent=90")],
     ] {
         let (settings, racing) =
             ("seconds = 100\nload = [{purges_per_s = 1}]", rate(INTAKE, 9_000_000, 21, 22));
@@ -171,7 +161,19 @@ fn a_racing_intake_may_end_a_receipt_early_only_if_it_is_the_only_one_and_hears_
         let request = story.purge(INTAKE, 20.0).request;
         story.record.receipts.push(Receipt { request, done_us: Some(us(24.0)) });
         story.read(FAR, PAGE, 25.0, Hit, 1.0);
-        assert_eq!(story.verdict("receipt").1, violations, "{faults:?}");
+        assert_eq!(story.verdict("receipt").1, 1, "{faults:?}");
+    }
+}
+
+#[test]
+fn the_only_intake_owes_a_prompt_receipt_for_as_long_as_it_hears_any_server() {
+    for (away, verdict) in [("eu", (1, 1)), ("all", (0, 0))] {
+        let pause = format!("fault='pause', role='edge', where='{away}', at_ms=21000, for_ms=20000");
+        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+        let mut story = Story::with_intakes(&["washington"], settings, &[&pause]);
+        let request = story.purge(INTAKE, 20.0).request;
+        story.record.receipts.push(Receipt { request, done_us: Some(us(42.0)) });
+        assert_eq!(story.verdict("receipt-time"), verdict, "{away}");
     }
 }
 

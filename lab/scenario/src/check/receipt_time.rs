@@ -18,6 +18,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let due_us = acknowledged_us + bound_us;
         if due_us < plan.end_us
             && plan.schedule.standing(attempt.intake).worst(from_us, due_us) == Standing::Fair
+            && !plan.schedule.lacks_witness(from_us..due_us)
             && plan.schedule.publisher_stays_in_reach(
                 attempt.city,
                 attempt.intake,

@@ -12,8 +12,6 @@ const SLEW: f64 = 0.100_001;
 /// A server that is connected for this long after a purge's arrival gets it promptly. It also has a
 /// fresh reading of the intake's clock from this near to either end of an absence.
 const PROMPT_US: Micros = SECOND;
-/// An only intake trusts its own clock after 5 s on it without an answer. The last one can be a second old.
-const LONE_SILENCE_US: Micros = 4 * SECOND;
 
 pub(super) fn is_wild(ppm: f64) -> bool {
     ppm.abs() > SLEW * 1e6
@@ -82,11 +80,6 @@ impl Schedule {
         // Its former process may have been the witness.
         let holder = holder.filter(|&node| !self.restarts_within(node, &span));
         let mut haste_us = 0.0;
-        // A network's only intake has no second clock while it hears no head. Only then can its gain count.
-        let silences = self.lone_intake.absences().map(|silence| silence.start..silence.end.min(span.end));
-        let long = silences.filter(|silence| self.own_time_us(0, silence.clone()) >= LONE_SILENCE_US);
-        let alone_until_us = long.last().map_or(span.start, |silence| silence.end);
-        let lone_haste_us = self.rates[0].integrate(span.start..alone_until_us, wild_gain);
         while !span.is_empty() {
             let (mut fastest, mut second, mut until_us) = (1.0_f64, 1.0_f64, span.end);
             let others = self.rates.iter().enumerate().filter(|&(node, _)| Some(node) != holder);
@@ -97,7 +90,12 @@ impl Schedule {
             haste_us += (until_us - span.start) as f64 * wild_gain(second);
             span.start = until_us;
         }
-        lone_haste_us.max(haste_us as Micros)
+        haste_us as Micros
+    }
+
+    /// Whether a network's only intake hears no server at some time in this span, and so has no second clock.
+    pub(crate) fn lacks_witness(&self, span: Range<Micros>) -> bool {
+        self.lone_intake.worst(span.start, span.end) == Standing::Absent
     }
 
     fn restarts_within(&self, node: usize, span: &Range<Micros>) -> bool {
