@@ -57,6 +57,8 @@ The fresh seeds 710000..710400 were safe on that build. One each missed `accepts
 
 ## A lone intake whose clock races
 
+Replaced by [No wait ends on an intake's own clock](no-clock-of-its-own.md).
+
 It trusts its own clock when it hears no head. Between two answers, a clock that is fast enough looks the same as heads that have died, and a machine has no second clock that fails apart from the first.
 So either it trusts the clock, or a network whose edges are all down never ends a receipt. It still trusts it, but not if its heads had seen it race when they last answered.
 

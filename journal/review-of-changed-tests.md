@@ -107,3 +107,5 @@ The tables above describe f2aea5e. These strict forms have since been restored, 
 Finding 5 is mended too. The strict form of finding 1 was written (8695390 and b723c50), and is not in force, because the product fails it twice. In `racing-intake-202061.toml` a third node's racing clock
 moves `drop_by` 238 ms earlier than the edge's and the intake's own clocks explain. And after every intake's disk is lost, which is beyond the assumptions, `drop_by` is 11 s early with true clocks,
 apparently because the edge keeps the old epoch's offset. Dating the frames of an unheard epoch at `heard_by` may mend that, and has not been tried.
+
+Since then both have been mended, and findings 1, 6 and 8 are in force in their strict forms: see [no-clock-of-its-own](no-clock-of-its-own.md).

@@ -96,7 +96,15 @@ impl CacheAudit {
         };
         let (server, arrived_us) = (nic.node, timebase.harness_us(entry.arrived_ns));
 
-        let misdated = clock.read(entry.arrived_ns - ROUNDING_NS) - dates.heard_by;
+        let arrived = clock.read(entry.arrived_ns - ROUNDING_NS);
+        let misdated = arrived - dates.heard_by;
+        // For a copy fetched between `drop_by` and the arrival, a hard purge acts as a soft one.
+        let mut softened = arrived - dates.drop_by;
+        if !softened.is_zero() {
+            let late = arrived_us..timebase.harness_us(now_ns);
+            let error_us = plan.schedule.dating_error_us(server, frame.stream.into(), late);
+            softened = softened.saturating_sub(Duration::from_micros(error_us as u64));
+        }
         let overconfirmed = self.confirmed_as_of - clock.read(entry.acknowledged_ns + ROUNDING_NS);
         let served_until_ns = match self.confirmed_as_of {
             Time::ZERO => 0,
@@ -112,8 +120,9 @@ impl CacheAudit {
                     .schedule
                     .haste_us(arrived_us - BOUND_US..timebase.harness_us(entry.done_ns), Some(server))
         };
-        let rules: [(Duration, &dyn Fn() -> Micros, &str); 3] = [
+        let rules: [(Duration, &dyn Fn() -> Micros, &str); 4] = [
             (misdated, &|| 0, "it dated the frame before a request in it arrived"),
+            (softened, &|| 0, "it dropped bodies only up to an earlier time than clocks explain"),
             (overconfirmed, &|| 0, "it was confirmed past the frame's acknowledgement"),
             (overrun, &overrun_us, "it could serve unchecked after the frame was called done"),
         ];

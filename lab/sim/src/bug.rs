@@ -13,6 +13,8 @@ pub enum Bug {
     IgnoreFetchInFlight,
     /// A cache believes a clock that dates each late purge 5 s early, and keeps what it fetched in that time.
     DatePurgesEarly,
+    /// An edge puts only `drop_by` of each late purge 500 ms early, so a hard purge acts as a soft one for that time.
+    DropBodiesEarly,
     /// A cache is emptied when it is confirmed again after a lapse.
     FlushOnHeal,
     /// A cache never trusts its confirmations.

@@ -79,11 +79,15 @@ impl Cache {
         self.audit.confirmed_as_of = Time::ZERO;
     }
 
-    pub fn apply(&mut self, frame: &FrameRef, dates: Dates, is_true: bool, host: &mut Host) {
+    pub fn apply(&mut self, frame: &FrameRef, mut dates: Dates, is_true: bool, host: &mut Host) {
         if host.has_bug(Bug::ReuseFrameNumbers) && self.mistakes_for_duplicate(frame) {
             return;
         }
-        let is_misdated = host.has_bug(Bug::DatePurgesEarly) && dates.drop_by < dates.heard_by;
+        let is_late = dates.drop_by < dates.heard_by;
+        if is_late && host.has_bug(Bug::DropBodiesEarly) {
+            dates.drop_by = dates.drop_by - Duration::from_millis(500);
+        }
+        let is_misdated = is_late && host.has_bug(Bug::DatePurgesEarly);
         let error = if is_misdated { Duration::from_secs(5) } else { Duration::ZERO };
         dates.apply(*frame, |frame, issued_by| self.gate.apply(frame.purges(), issued_by - error));
         if is_true {

@@ -52,7 +52,14 @@ impl Peer {
         // No clock was watched in between, so that time counts for nothing.
         let shown = samples.back().map_or(Duration::ZERO, |last| last.shown);
         samples.push_back(Sample { asked: first.asked, shown, heard: first.heard });
-        Self { incarnation, address, samples, reading: first.reading, compared_from: first, disagreement: None }
+        Self {
+            incarnation,
+            address,
+            samples,
+            reading: first.reading,
+            compared_from: first,
+            disagreement: None,
+        }
     }
 
     fn newest(&self) -> Sample {
@@ -132,8 +139,14 @@ impl PeerClocks {
 
     /// Those of the peer that was last heard before then. With them a wait outlives the clock on which it began.
     fn samples_before(&self, time: Time) -> VecDeque<Sample> {
-        let last_heard = |peer: &&Peer| (peer.heard_before(time).next_back().map(|it| it.heard), peer.incarnation);
-        self.peers.iter().max_by_key(last_heard).into_iter().flat_map(|peer| peer.heard_before(time)).collect()
+        let last_heard =
+            |peer: &&Peer| (peer.heard_before(time).next_back().map(|it| it.heard), peer.incarnation);
+        self.peers
+            .iter()
+            .max_by_key(last_heard)
+            .into_iter()
+            .flat_map(|peer| peer.heard_before(time))
+            .collect()
     }
 
     /// Local times before the one returned lie at least `wait` back, on this node's clock and on peers' too. So one

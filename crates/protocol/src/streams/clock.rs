@@ -12,13 +12,15 @@ use crate::wire::StreamTime;
 const DRIFT_DIVISOR: i64 = 2000;
 
 /// What a node knows of the clock with which an intake stamps its frames. A new epoch's clock goes on from the
-/// estimate of the last one's, so one offset serves for the frames of every epoch.
+/// estimate of the last one's, so one offset serves for that epoch's frames and all earlier ones.
 #[derive(Default)]
 pub(crate) struct StreamClock {
     /// `None` until an intake has told of the clock.
     offset: Option<Offset>,
     epoch: u32,
     witness: Witness,
+    /// At an intake, the latest reading that the stream's own gave.
+    told_us: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -44,16 +46,17 @@ impl StreamClock {
     pub fn restored(now: Time, stored: ClockReading, age: Duration) -> Self {
         let stream_us = stored.micros.saturating_add(age.as_micros() as u64);
         let offset = (stored.epoch > 0).then_some(Offset { micros: offset_us(now, stream_us), as_of: now });
-        Self { offset, epoch: stored.epoch, witness: Witness::Disk }
+        Self { offset, epoch: stored.epoch, witness: Witness::Disk, told_us: 0 }
     }
 
     pub fn is_known(&self) -> bool {
         self.offset.is_some()
     }
 
-    /// Whether an intake has lately heard from the stream's own.
-    pub fn is_heard(&self, now: Time) -> bool {
-        self.witness == Witness::Writer && self.offset.is_some_and(|it| now - it.as_of < INTAKE_UNHEARD_AFTER)
+    /// How far an intake's estimate lies beyond the last reading, if it has lately had one from the stream's own.
+    pub fn guessed_ms(&self, now: Time) -> Option<u16> {
+        self.offset.filter(|it| self.witness == Witness::Writer && now - it.as_of < INTAKE_UNHEARD_AFTER)?;
+        self.estimate(now).micros.saturating_sub(self.told_us).div_ceil(1000).try_into().ok()
     }
 
     /// Zero, in epoch zero, if the clock is unknown.
@@ -66,9 +69,11 @@ impl StreamClock {
         StreamTime { estimate: self.estimate(now), is_from_disk: self.witness == Witness::Disk }
     }
 
-    /// About how long ago a frame with this stamp was sealed. Zero if the clock is unknown.
-    pub fn age(&self, now: Time, stamp_us: u64) -> Duration {
-        Duration::from_micros(self.estimate(now).micros.saturating_sub(stamp_us))
+    /// About how long ago a frame with this stamp was sealed. Zero if nobody has told of that epoch's clock, which
+    /// starts afresh if no intake remembered the last one's.
+    pub fn age(&self, now: Time, epoch: u32, stamp_us: u64) -> Duration {
+        let age_us = if epoch <= self.epoch { self.estimate(now).micros.saturating_sub(stamp_us) } else { 0 };
+        Duration::from_micros(age_us)
     }
 
     /// How far a reading that has already been made lies ahead of the estimate.
@@ -77,19 +82,20 @@ impl StreamClock {
     }
 
     /// Follows a clock that showed `reading` between `asked` and `now`, and may have drifted since it was last heard.
-    pub fn follow(&mut self, asked: Time, now: Time, reading: ClockReading) {
+    /// The `guessed` part of the reading was counted by a third clock, so it never moves the estimate ahead.
+    pub fn follow(&mut self, asked: Time, now: Time, reading: ClockReading, guessed: Duration) {
         if let Some(offset) = &mut self.offset {
             let drift_us = (now - offset.as_of).as_micros() as i64 / DRIFT_DIVISOR;
             offset.micros = offset.micros.saturating_add(drift_us);
         }
-        self.correct(asked, now, reading);
+        self.correct(asked, now, reading, guessed);
     }
 
     /// For an intake that hears from the stream's own.
     pub fn hear_writer(&mut self, asked: Time, now: Time, reading: ClockReading) {
         if reading.epoch >= self.epoch {
-            self.follow(asked, now, reading);
-            self.witness = Witness::Writer;
+            self.follow(asked, now, reading, Duration::ZERO);
+            (self.witness, self.told_us) = (Witness::Writer, reading.micros);
         }
     }
 
@@ -97,18 +103,19 @@ impl StreamClock {
     pub fn hear_peer(&mut self, asked: Time, now: Time, time: StreamTime) {
         let witness = if time.is_from_disk { Witness::Disk } else { Witness::Peer };
         if (time.estimate.epoch, witness) >= (self.epoch, self.witness) {
-            self.correct(asked, now, time.estimate);
+            self.correct(asked, now, time.estimate, Duration::ZERO);
             self.witness = witness;
         }
     }
 
     /// Moves the offset only as far as the exchange proves it wrong, so a delayed message does no harm.
-    fn correct(&mut self, asked: Time, now: Time, reading: ClockReading) {
+    fn correct(&mut self, asked: Time, now: Time, reading: ClockReading, guessed: Duration) {
         debug_assert!(asked <= now, "an answer came before its question");
         if reading.epoch == 0 {
             return;
         }
-        let (least_us, most_us) = (offset_us(asked, reading.micros), offset_us(now, reading.micros));
+        let (least_us, most_us) =
+            (offset_us(asked, reading.micros), offset_us(now + guessed, reading.micros));
         let micros = self.offset.map_or(most_us, |offset| offset.micros.max(least_us).min(most_us));
         self.offset = Some(Offset { micros, as_of: now });
         self.epoch = reading.epoch;
@@ -149,7 +156,7 @@ mod tests {
     #[test]
     fn a_reading_that_waited_in_a_queue_does_not_set_the_estimate_back() {
         let mut clock = listening();
-        clock.follow(at(500_000), at(520_000), reading(1, 100_050));
+        clock.follow(at(500_000), at(520_000), reading(1, 100_050), Duration::ZERO);
         assert_eq!(shows_ms(&clock, 520_000), 119_990);
     }
 
@@ -157,7 +164,7 @@ mod tests {
     fn a_clock_that_has_lost_or_gained_is_followed_to_within_a_round_trip() {
         for stream_ms in [105_000, 115_000] {
             let mut clock = listening();
-            clock.follow(at(509_900), at(510_000), reading(1, stream_ms));
+            clock.follow(at(509_900), at(510_000), reading(1, stream_ms), Duration::ZERO);
             assert!((stream_ms..=stream_ms + 100).contains(&shows_ms(&clock, 510_000)));
         }
     }
@@ -167,9 +174,24 @@ mod tests {
         let mut clock = listening();
         for second in 1..=1000 {
             let (now_ms, stream_ms) = (500_000 + 1000 * second, 100_000 + 1000 * second - second / 5);
-            clock.follow(at(now_ms - 400), at(now_ms), reading(1, stream_ms));
+            clock.follow(at(now_ms - 400), at(now_ms), reading(1, stream_ms), Duration::ZERO);
             assert_eq!(shows_ms(&clock, now_ms), stream_ms);
         }
+    }
+
+    #[test]
+    fn an_intake_whose_own_clock_races_does_not_carry_an_edges_estimate_ahead() {
+        let (relay, mut edge) = (listening(), listening());
+        // The relay counts 900 ms in a true 100.
+        let guessed = Duration::from_millis(relay.guessed_ms(at(500_900)).unwrap().into());
+        edge.follow(at(500_050), at(500_100), relay.estimate(at(500_900)), guessed);
+        assert_eq!(shows_ms(&edge, 500_100), 100_099);
+    }
+
+    #[test]
+    fn a_frame_of_an_epoch_whose_clock_is_unknown_counts_as_new() {
+        let ages = [1, 2].map(|epoch| listening().age(at(500_000), epoch, 0).as_secs());
+        assert_eq!(ages, [100, 0]);
     }
 
     #[test]

@@ -153,9 +153,10 @@ impl Streams {
             self.streams
                 .iter()
                 .zip(&vouch.0)
-                .filter(|(stream, vouch)| stream.clock.is_known() && vouch.is_clock_heard)
+                .filter(|(stream, vouch)| stream.clock.is_known() && vouch.guessed_ms.is_some())
         };
-        let leapt = known().filter(|(stream, vouch)| stream.clock.lead_of(now, vouch.clock) > CLOCK_LEAP);
+        let leapt = known()
+            .filter(|(stream, vouch)| stream.clock.lead_of(now, vouch.clock) > CLOCK_LEAP + vouch.guessed());
         2 * leapt.count() > known().count()
     }
 

@@ -101,7 +101,7 @@ impl Stream {
         if self.proof.proven().contains(span) {
             return None;
         }
-        let age = self.clock.age(now, frame.stamp_us);
+        let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us);
         let is_fresh = age < FRAME_FRESH_FOR;
         // A late frame may be part of a run in doubt, so it cannot be told from a rival. It is fetched again if need be.
         let is_kept = || self.history.get(frame.position).is_some_and(|kept| kept.borrowed() == frame);
@@ -174,14 +174,14 @@ impl Stream {
             position: tip.map_or(position, |tip| tip.position),
             link: tip.map(|tip| tip.link),
             clock: self.clock.estimate(now),
-            is_clock_heard: self.clock.is_heard(now),
+            guessed_ms: self.clock.guessed_ms(now),
         }
     }
 
     pub(super) fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &StreamVouch) {
         // For a silent stream the edge's own estimate is as good, and rests on one clock fewer.
-        if vouch.is_clock_heard || vouch.clock.epoch > self.clock.estimate(now).epoch {
-            self.clock.follow(asked, now, vouch.clock);
+        if vouch.guessed_ms.is_some() || vouch.clock.epoch > self.clock.estimate(now).epoch {
+            self.clock.follow(asked, now, vouch.clock, vouch.guessed());
         }
         self.mentions.add(now, vouch.position);
         if let Some(link) = vouch.link {

@@ -57,7 +57,7 @@ fn vouch_at(now: Time, edge: &mut Streams, frame: &Frame) {
         now,
         now,
         &Vouch(
-            [StreamVouch { position, link: Some(link), clock, is_clock_heard: true }].into_iter().collect(),
+            [StreamVouch { position, link: Some(link), clock, guessed_ms: Some(0) }].into_iter().collect(),
         ),
     );
 }

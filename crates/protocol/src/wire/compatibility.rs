@@ -222,7 +222,7 @@ fn lease_messages() -> [(&'static str, Body); 5] {
                     position,
                     link: Some(LINK),
                     clock: READING,
-                    is_clock_heard: true,
+                    guessed_ms: Some(20),
                 })
                 .collect(),
         ),

@@ -1,5 +1,7 @@
 //! What intakes and edges tell each other of the streams. It is believed only under the sender's own key.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::disk::ClockReading;
@@ -17,8 +19,14 @@ pub(crate) struct StreamVouch {
     pub link: Option<Link>,
     /// About what the stream's clock showed as the intake spoke.
     pub clock: ClockReading,
-    /// The intake has lately heard that clock. Otherwise its own has stood in for it.
-    pub is_clock_heard: bool,
+    /// How much of that the intake has added by its own clock. `None` if it has not lately heard the stream's.
+    pub guessed_ms: Option<u16>,
+}
+
+impl StreamVouch {
+    pub fn guessed(&self) -> Duration {
+        Duration::from_millis(self.guessed_ms.unwrap_or(0).into())
+    }
 }
 
 impl Vouch {

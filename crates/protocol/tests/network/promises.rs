@@ -75,12 +75,19 @@ impl Net {
             let (now, owed) = (self.now, self.promises.owed.entry(node).or_default());
             match &self.machines[node].host.told[index].1 {
                 Told::Apply { frame, dates } => {
+                    let error = |node: NodeId| self.machines[node].clock.error(now);
+                    let clocks_error = error(node) + error(frame.stream.into());
                     for purge in frame.purges() {
                         let Some(owed) = owed.remove(&u64::from_le_bytes(purge.to_bytes())) else { continue };
                         let early = owed.submitted - dates.heard_by;
                         assert!(
                             !is_checked || early.is_zero(),
                             "{now:?}: edge {node} dated a purge {early:?} early"
+                        );
+                        let softened = owed.submitted - dates.drop_by;
+                        assert!(
+                            !is_checked || softened <= clocks_error,
+                            "{now:?}: edge {node} dropped bodies {softened:?} early, and clocks erred by {clocks_error:?}"
                         );
                     }
                 }

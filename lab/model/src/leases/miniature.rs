@@ -148,14 +148,16 @@ impl Leasing for Miniature {
         let last = earlier.clone().max_by_key(|sample| (sample.heard, sample.peer));
         let is_new = self.samples_of(peer).next().is_none();
         if let Some(last) = last.filter(|_| is_new) {
-            let inherit = |old: Sample| Sample { peer, reading: reading - (last.reading - old.reading), ..old };
+            let inherit =
+                |old: Sample| Sample { peer, reading: reading - (last.reading - old.reading), ..old };
             let inherited = Vec::from_iter(earlier.filter(|old| old.peer == last.peer).map(inherit));
             self.samples.extend(inherited);
         }
-        if is_new || self.samples_of(peer).all(|known| known.asked < asked && known.reading < reading) {
-            self.samples.push(Sample { peer, reading, asked, heard });
-            self.samples.sort_unstable();
+        if !is_new && self.samples_of(peer).any(|known| asked <= known.asked || reading <= known.reading) {
+            return;
         }
+        self.samples.push(Sample { peer, reading, asked, heard });
+        self.samples.sort_unstable();
         let is_old = |old: &&Sample| old.asked + TERM < asked && old.reading + i16::from(TERM) < reading;
         let newest_old = self.samples_of(peer).rfind(is_old).copied();
         if let Some(kept) = newest_old {

@@ -129,12 +129,7 @@ impl Leasing for Real {
     fn start(name: Name, took_over: Option<Tick>, _: &Bounds) -> Self {
         let mut receipts = Receipts::new(name.incarnation.into(), 1, false);
         receipts.recovered(time(took_over.unwrap_or(0)), 1 + u32::from(took_over.is_some()));
-        Self {
-            lease: Lease::default(),
-            granter: Granter::new(1),
-            clocks: PeerClocks::default(),
-            receipts,
-        }
+        Self { lease: Lease::default(), granter: Granter::new(1), clocks: PeerClocks::default(), receipts }
     }
 
     fn hear_clock(&mut self, now: Tick, asked: Tick, peer: Name, reading: Tick) {

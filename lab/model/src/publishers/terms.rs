@@ -10,10 +10,10 @@ use stateright::{Model, Property};
 
 use super::receipts::{Receipts, Terms};
 use crate::peer_clocks::PeerClocks;
-use crate::wire::Nonce;
 use crate::position::Progress;
 use crate::quorum::Quorum;
 use crate::table::{Registers, Revision};
+use crate::wire::Nonce;
 use crate::{Fence, Position, Positions};
 
 pub const DONE_IS_TRUE: &str = "the edge does not serve the old copy once a receipt has said done";

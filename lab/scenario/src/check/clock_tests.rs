@@ -1,8 +1,8 @@
 //! What erring clocks excuse, and what they do not.
 
-use crate::Receipt;
-use crate::Served::{Fetched, Hit, Revalidated};
-use crate::story::{PAGE, Story, us};
+use crate::Served::{Fetched, Hit, Revalidated, Unconfirmed};
+use crate::story::{BYSTANDER, PAGE, Story, us};
+use crate::{Outcome, Receipt};
 
 const INTAKE: &str = "washington-intake";
 const NEAR: &str = "washington-0";
@@ -116,6 +116,31 @@ fn a_copy_that_was_fetched_while_a_purge_was_kept_away_may_be_checked_once_but_n
 }
 
 #[test]
+fn a_purge_is_kept_away_until_its_intake_acknowledges_again_and_for_30_s_at_most() {
+    for (acknowledged_s, fetched_s, violations) in
+        [(52.0, 55.0, 1), (60.0, 55.0, 0), (99.0, 80.0, 0), (99.0, 83.0, 1)]
+    {
+        let mut story = split_with(&[]);
+        story.purge(INTAKE, 20.0).outcome = Outcome::Refused;
+        story.purge(INTAKE, acknowledged_s);
+        story.plan.readers.objects[PAGE].purges.pop();
+        story.fetch(FAR, PAGE, fetched_s);
+        story.read(FAR, PAGE, 85.0, Revalidated, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations, "{acknowledged_s} {fetched_s}");
+    }
+}
+
+#[test]
+fn only_a_real_step_forward_excuses_hiding_and_then_only_for_want_of_a_lease() {
+    for (ms, served, violations) in [(300, Unconfirmed, 0), (200, Unconfirmed, 1), (300, Fetched, 1)] {
+        let mut story = Story::new(&[&format!("fault='clock_step', where='{FAR}', ms={ms}, at_ms=20000")]);
+        story.fetch(FAR, BYSTANDER, 10.0);
+        story.read(FAR, BYSTANDER, 20.5, served, 20.5);
+        assert_eq!(story.verdict("not-hiding").1, violations, "{ms} {served:?}");
+    }
+}
+
+#[test]
 fn only_a_late_purge_kills_more_and_only_for_its_own_two_clocks() {
     for (bent, server, fetched_s, violations) in [
         (FAR, FAR, 25.0, 0),
@@ -167,13 +192,13 @@ fn the_only_intakes_racing_clock_never_excuses_an_early_receipt() {
 
 #[test]
 fn the_only_intake_owes_a_prompt_receipt_for_as_long_as_it_hears_any_server() {
-    for (away, verdict) in [("eu", (1, 1)), ("all", (0, 0))] {
+    for (away, violations) in [("eu", Some(1)), ("all", None)] {
         let pause = format!("fault='pause', role='edge', where='{away}', at_ms=21000, for_ms=20000");
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
         let mut story = Story::with_intakes(&["washington"], settings, &[&pause]);
         let request = story.purge(INTAKE, 20.0).request;
         story.record.receipts.push(Receipt { request, done_us: Some(us(42.0)) });
-        assert_eq!(story.verdict("receipt-time"), verdict, "{away}");
+        assert_eq!(story.report().checks.get("receipt-time").map(|it| it.violations), violations, "{away}");
     }
 }
 

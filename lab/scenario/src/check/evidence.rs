@@ -20,6 +20,8 @@ pub(crate) struct Evidence<'a> {
     attempts: FxHashMap<u64, Vec<&'a Attempt>>,
     /// By server, for the frames of watched requests.
     applied: FxHashMap<(usize, FrameKey), Micros>,
+    /// The intake and time of every acknowledgement, in order.
+    acknowledgements: Vec<(usize, Micros)>,
 }
 
 impl<'a> Evidence<'a> {
@@ -37,7 +39,16 @@ impl<'a> Evidence<'a> {
             let site = plan.readers.objects[read.object].publisher;
             !tenures.may_have_moved(site, read.server, *body_fetched_us, read.ended_us)
         });
-        Self { plan, record, tenures, rereads, reads, attempts, applied }
+        let saved = record.attempts.iter().filter(|attempt| attempt.saved().is_some());
+        let mut acknowledgements: Vec<_> = saved.map(|attempt| (attempt.intake, attempt.ended_us)).collect();
+        acknowledgements.sort_unstable();
+        Self { plan, record, tenures, rereads, reads, attempts, applied, acknowledgements }
+    }
+
+    /// From this time on. [`Micros::MAX`] if there is none.
+    pub(super) fn first_acknowledgement_us(&self, intake: usize, from_us: Micros) -> Micros {
+        let first = self.acknowledgements.partition_point(|&it| it < (intake, from_us));
+        self.acknowledgements.get(first).filter(|it| it.0 == intake).map_or(Micros::MAX, |it| it.1)
     }
 
     pub fn attempts(&self, request: u64) -> &[&'a Attempt] {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::copies::Reread;
 use super::{Evidence, Verdict};
-use crate::schedule::CATCH_UP_US;
+use crate::schedule::{CATCH_UP_US, PROMPT_US};
 use crate::{ATTEMPT_TIMEOUT_US, Attempt, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
 
 /// A request that its publisher gave up on may sit this much longer in an overloaded intake's queues.
@@ -128,10 +128,16 @@ fn may_be_checked_once(evidence: &Evidence, reread: &Reread) -> bool {
     let (read, schedule) = (reread.read, &evidence.plan.schedule);
     let was_kept_away = |attempt: &Attempt| {
         let arrived_us = attempt.saved().map_or(attempt.sent_us, |(_, arrived_us)| arrived_us);
-        let applied_us = evidence.applied_us(read, attempt).unwrap_or(Micros::MAX);
-        schedule
-            .gap(read.server, attempt.intake, arrived_us)
-            .is_some_and(|gap| reread.fetched_us <= applied_us.min(gap.end) + evidence.record.clock_error_us)
+        schedule.gap(read.server, attempt.intake, arrived_us).is_some_and(|gap| {
+            // Intakes may have much to copy before they name the purge. They have, once they acknowledge a later one.
+            let saved_us = evidence.first_acknowledgement_us(attempt.intake, gap.end - PROMPT_US);
+            let named_us = saved_us.saturating_add(PROMPT_US).min(gap.end + CATCH_UP_US);
+            let until_us = match attempt.saved() {
+                Some(_) => evidence.applied_us(read, attempt).map_or(gap.end, |at_us| at_us.min(named_us)),
+                None => named_us,
+            };
+            reread.fetched_us <= until_us + evidence.record.clock_error_us
+        })
     };
     let purges = evidence.plan.readers.objects[read.object].purges.iter();
     let attempts = purges.flat_map(|&(_, request)| evidence.attempts(request));
@@ -187,7 +193,7 @@ fn may_be_given_up(evidence: &Evidence, reread: &Reread) -> bool {
             && reread.body_fetched_us <= behind.end
             && (plan.retention_us.is_some()
                 || schedule.fills_every_disk(&behind)
-                || schedule.has_thin_link(server, &behind))
+                || schedule.has_stalled_link(server, &behind))
     };
     (standing.absences().any(is_forced) || may_span_new_era(evidence, reread))
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)

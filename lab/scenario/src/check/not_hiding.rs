@@ -30,10 +30,14 @@ pub(super) fn bystander_hits(evidence: &Evidence, counts: impl Fn(&Read) -> bool
         };
         // `no-over-purge` judges the one refetch that an era costs.
         let is_refetch = || reread.served() == Some(Served::Fetched) && may_span_new_era(evidence, reread);
+        let suspects_freeze = || {
+            matches!(reread.served(), Some(Served::Unconfirmed))
+                && evidence.plan.schedule.may_suspect_freeze(read.server, read.started_us..read.ended_us)
+        };
         if object.is_bystander
             && standing.is_settled(read.started_us, read.ended_us)
             && can_keep_up()
-            && !evidence.plan.schedule.may_suspect_freeze(read.server, read.started_us..read.ended_us)
+            && !suspects_freeze()
             && !is_refetch()
             && counts(read)
         {

@@ -184,21 +184,24 @@ fn an_emptied_disk_counts_as_full_only_if_the_others_have_been_full_when_it_copi
 }
 
 #[test]
-fn a_last_resort_needs_every_disk_full_or_a_thin_link_while_the_server_is_behind() {
+fn a_last_resort_needs_every_disk_full_or_a_stalled_link_while_the_server_is_behind() {
     let full = |count, at_ms| {
         format!("fault='disk_full', where='all', role='intake', count={count}, at_ms={at_ms}, for_ms=1000")
     };
-    let thin =
-        |place, at_ms| format!("fault='bandwidth', where='{place}', mbit_s=1, at_ms={at_ms}, for_ms=1000");
+    let thin = |place, mbit_s, at_ms, for_ms| {
+        format!("fault='bandwidth', where='{place}', mbit_s={mbit_s}, at_ms={at_ms}, for_ms={for_ms}")
+    };
     let split = "fault='partition', sides=[['eu'], ['rest']], at_ms=40000, for_ms=10000";
     for (fault, fetched_s, expected) in [
         (full(3, 45_000), 39.0, (0, 0)),
         (full(2, 45_000), 39.0, (1, 1)),
         (full(3, 1000), 39.0, (1, 1)),
         (full(3, 45_000), 85.0, (1, 1)),
-        (thin("frankfurt", 51_000), 39.0, (0, 0)),
-        (thin("frankfurt", 1000), 39.0, (1, 1)),
-        (thin("oc", 51_000), 39.0, (1, 1)),
+        (thin("frankfurt", 0.05, 51_000, 25_000), 39.0, (0, 0)),
+        (thin("frankfurt", 0.05, 51_000, 24_000), 39.0, (1, 1)),
+        (thin("frankfurt", 1.0, 51_000, 25_000), 39.0, (1, 1)),
+        (thin("frankfurt", 0.05, 1000, 25_000), 85.0, (1, 1)),
+        (thin("oc", 0.05, 51_000, 25_000), 39.0, (1, 1)),
     ] {
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
         let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &[split, &fault]);
@@ -289,8 +292,14 @@ fn only_an_era_that_could_begin_excuses_a_last_resort() {
         (
             "full disks found nothing",
             3,
-            vec![away(40), stop("disk_full", "frankfurt", 10, 40), stop("disk_full", "washington", 10, 40)],
+            vec![away(40), stop("disk_full", "frankfurt", 10, 41), stop("disk_full", "washington", 10, 41)],
             false,
+        ),
+        (
+            "unless they have room again before the missing one is heard",
+            3,
+            vec![away(40), stop("disk_full", "frankfurt", 10, 40), stop("disk_full", "washington", 10, 40)],
+            true,
         ),
         (
             "a helper's clock has stopped",

@@ -11,7 +11,9 @@ use crate::{Micros, SECOND};
 const SLEW: f64 = 0.100_001;
 /// A server that is connected for this long after a purge's arrival gets it promptly. It also has a
 /// fresh reading of the intake's clock from this near to either end of an absence.
-const PROMPT_US: Micros = SECOND;
+pub(crate) const PROMPT_US: Micros = SECOND;
+/// A wall clock that is stepped forward by no more than this is no sign of a freeze.
+const HARMLESS_STEP_MS: f64 = 250.0;
 
 pub(super) fn is_wild(ppm: f64) -> bool {
     ppm.abs() > SLEW * 1e6
@@ -43,7 +45,8 @@ impl Schedule {
     /// new confirmation.
     pub(crate) fn may_suspect_freeze(&self, server: usize, span: Range<Micros>) -> bool {
         let forward_at_us = |fault: &ScheduledFault| match fault.action()? {
-            NodeFault::ClockStep { ms } => Some(if ms > 0.0 { fault.start_us } else { fault.end_us }),
+            NodeFault::ClockStep { ms } if ms > HARMLESS_STEP_MS => Some(fault.start_us),
+            NodeFault::ClockStep { ms } if -ms > HARMLESS_STEP_MS => Some(fault.end_us),
             _ => None,
         };
         let faults = self.faults.iter().filter(|fault| fault.victims.contains(&server));
@@ -133,6 +136,36 @@ impl Schedule {
             (2 * (error_us(server) + error_us(intake))).max(relay_us)
                 + self.silence_at_start_us(server, intake, &gap),
         )
+    }
+
+    /// How far clocks erred while they could bear on a purge's `drop_by`. `late` runs from the purge's arrival until
+    /// the server applied it.
+    pub fn dating_error_us(&self, server: usize, intake: usize, late: Range<Micros>) -> Micros {
+        // Just after an absence, the server still goes by its reading of the intake's clock from before.
+        let before_us = late.start - PROMPT_US;
+        let heard_us = self.gap(server, intake, before_us).map_or(before_us, |gap| gap.start);
+        let span = heard_us..late.end;
+        let error_us = |node: usize| self.rates[node].integrate(span.clone(), |rate| (rate - 1.0).abs());
+        let restarts = [server, intake].iter().any(|&node| self.restarts_within(node, &span));
+        error_us(server) + error_us(intake) + if restarts { self.stand_in_gain_us(&span) } else { 0 }
+    }
+
+    /// A new process may have to take a stream's clock from any intake's estimate, and that from a wall clock.
+    fn stand_in_gain_us(&self, span: &Range<Micros>) -> Micros {
+        let step_us = |fault: &ScheduledFault| match fault.action()? {
+            NodeFault::ClockStep { ms } => Some((ms.abs() * 1e3) as Micros),
+            _ => None,
+        };
+        let gain_us = |intake: usize| {
+            let faults = self.faults.iter().filter(|fault| {
+                fault.victims.contains(&intake)
+                    && fault.overlaps(span.start, span.end)
+                    && self.restarts_within(intake, span)
+            });
+            self.rates[intake].integrate(span.clone(), |rate| (rate - 1.0).max(0.0))
+                + faults.filter_map(step_us).sum::<Micros>()
+        };
+        (0..self.isolation.len()).map(gain_us).sum()
     }
 
     /// The nodes with erring clocks through which the intake's frames can reach the server in this span.

@@ -26,7 +26,7 @@ pub(super) const FAIR_LOSS: f64 = 0.1001;
 /// Links beyond these limits are not counted on as routes.
 const USABLE_LOSS: f64 = 0.4;
 const USABLE_DELAY_MS: f64 = 300.0;
-pub(super) const USABLE_MBIT_S: f64 = 20.0;
+const USABLE_MBIT_S: f64 = 20.0;
 pub(super) const USABLE_MTU: u16 = 576;
 const USABLE_SYNC_MS: f64 = 500.0;
 
@@ -213,7 +213,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 && matches!(recovery[intake], Recovery::Waiting | Recovery::FoundingBy(_))
                 && side().count() >= majority
                 && side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count() < majority;
-            if is_stuck && let Some(span_us) = wait.extend(now..until) {
+            if is_stuck && let Some(span_us) = wait.extend(now..until, away().next().is_some()) {
                 result.foundings.push((intake, span_us));
                 // An era ends every epoch, so an intake that is cut off from it recovers again when it returns.
                 away().for_each(|peer| recovery[peer] = Recovery::Waiting);

@@ -15,6 +15,9 @@ const UNNOTICED_US: Micros = 3 * SECOND / 2;
 /// The same goes for a cut of one way, through which reports still come.
 const UNNOTICED_ASLEEP_US: Micros = 2 * UNNOTICED_US;
 
+/// An intake that returns may not be heard for this long.
+const UNHEARD_US: Micros = SECOND / 2;
+
 /// One intake's wait for the missing ones.
 pub(super) struct Wait<'a> {
     rates: &'a Rates,
@@ -35,19 +38,22 @@ impl<'a> Wait<'a> {
     }
 
     /// Takes each span in which the intake has a bare majority and no more, in order. Gives the part of it in
-    /// which the intake may found an era.
-    pub fn extend(&mut self, span_us: Range<Micros>) -> Option<Range<Micros>> {
+    /// which the intake may found an era, which can reach just past its end.
+    pub fn extend(&mut self, span_us: Range<Micros>, is_any_away: bool) -> Option<Range<Micros>> {
         let unbroken = self.so_far_us.take().filter(|so_far| self.may_overlook(so_far.end..span_us.start));
         let since_us = unbroken.map_or(span_us.start, |so_far| so_far.start);
         self.so_far_us = Some(since_us..span_us.end);
+        let end_us = span_us.end + if is_any_away { UNHEARD_US } else { 0 };
         let mut left_us = MISSING_INTAKES_WAIT_US as f64;
-        let due_us = self.rates.stretches(since_us..span_us.end).find_map(|(stretch, rate)| {
+        let due_us = self.rates.stretches(since_us..end_us).find_map(|(stretch, rate)| {
             let due_us = stretch.start as f64 + left_us / rate;
             left_us -= (stretch.end - stretch.start) as f64 * rate;
             (left_us <= 0.0).then_some(due_us as Micros)
         })?;
-        let is_full = |it: &&ScheduledFault| it.fills_disk() && it.overlaps(span_us.start, span_us.start);
-        (!self.faults.iter().any(is_full)).then(|| due_us.max(span_us.start)..span_us.end)
+        let is_full = |it: &&&ScheduledFault| it.fills_disk() && it.overlaps(span_us.start, span_us.start);
+        let has_room_us =
+            self.faults.iter().filter(is_full).map(|it| it.end_us).fold(span_us.start, Micros::max);
+        Some(due_us.max(has_room_us)..end_us).filter(|founding| !founding.is_empty())
     }
 
     /// A new process waits afresh, and a clock that stands still shows no break.

@@ -14,6 +14,7 @@ mod timeline;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+pub(crate) use clocks::PROMPT_US;
 pub use freezes::Freezes;
 use groups::Groups;
 use larkspur_world::{Fault, FaultKind, LinkFault, Links, NodeFault, Rates, STALL_MS, World};
@@ -25,6 +26,9 @@ use crate::{MILLISECOND, Micros, SECOND, ms_to_us};
 
 /// The longest that a frame is taken to spend on wires and in receive queues, on a healthy network.
 const TRANSIT_US: Micros = 500 * MILLISECOND;
+/// A link this thin has no room for catch-up beside the leases and gossip. An edge gives up after that time.
+const STALLED_MBIT_S: f64 = 0.1;
+const GIVEN_UP_AFTER_US: Micros = 25 * SECOND;
 /// How many times a frame's route may cross the border of a place whose links are delayed.
 const DELAYED_HOPS: f64 = 6.0;
 /// The longest that an intake's graceful stop takes: 5 s to answer the requests in progress, and 2 s to hand over.
@@ -322,12 +326,13 @@ impl Schedule {
         absences.map(|absence| absence.end).fold(self.faults_end_us(), Micros::max)
     }
 
-    /// Whether the server's link, or an intake's, is so thin in this span that a catch-up may be given up.
-    pub(crate) fn has_thin_link(&self, server: usize, span: &Range<Micros>) -> bool {
+    /// Whether the server's link, or an intake's, lets no progress through for so much of this span that a catch-up
+    /// may be given up.
+    pub(crate) fn has_stalled_link(&self, server: usize, span: &Range<Micros>) -> bool {
         self.faults.iter().any(|fault| {
             matches!(fault.fault.kind, FaultKind::Link(LinkFault::Bandwidth { mbit_s, .. })
-                if mbit_s < connectivity::USABLE_MBIT_S)
-                && fault.overlaps(span.start, span.end)
+                if mbit_s < STALLED_MBIT_S)
+                && fault.end_us.min(span.end) - fault.start_us.max(span.start) >= GIVEN_UP_AFTER_US
                 && fault.affected.iter().any(|&node| node == server || node < self.isolation.len())
         })
     }

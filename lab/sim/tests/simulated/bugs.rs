@@ -35,6 +35,8 @@ fn trial_for(bug: Bug) -> (Trial, &'static str) {
             ];
             (clocks.into_iter().fold(trial.cut_off(2.0..25.0, &["eu"]), bend), "no-going-back")
         }
+        // The origin gives no wrong 304, so no reader can see it.
+        Bug::DropBodiesEarly => (trial.cut_off(2.0..25.0, &["eu"]), larkspur_sim::AUDIT),
         Bug::FlushOnHeal => (trial.cut_off(2.0..25.0, &["eu"]), "no-over-purge"),
         Bug::AlwaysRevalidate => (trial, "not-hiding"),
         Bug::BookmarkAhead => (restarting_agents(trial), "never-lost"),
@@ -52,6 +54,7 @@ fn each_broken_build_fails_a_trial_that_the_sound_build_passes() {
         TrustDelayedConfirmation,
         IgnoreFetchInFlight,
         DatePurgesEarly,
+        DropBodiesEarly,
         FlushOnHeal,
         AlwaysRevalidate,
         BookmarkAhead,
