@@ -10,7 +10,6 @@ use crate::courier;
 use crate::datagram::Network;
 use crate::lease::Asker;
 use crate::multicast::send_to_intake;
-use crate::position::Progress;
 use crate::timing::INTAKE_LAGS_AFTER;
 use crate::wire::{
     AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, Pulse, Sighting, Sightings, SignedAsk,
@@ -41,7 +40,7 @@ impl Intake {
                 continue;
             }
             let Some(key) = self.authenticate(&signed) else { continue };
-            let progress = self.progress_of(ask);
+            let progress = self.early_claims.credit(now, asker(ask), ask, &self.node.streams);
             self.granter.hear(now, asker(ask), ask.nonce.sent, &progress, ask.dated);
             if let Some(sighting) = Sighting::of(ask) {
                 self.unshared.extend(probe.map(|_| sighting.clone()));
@@ -94,12 +93,6 @@ impl Intake {
         let key = self.node.cx.key_of(signed.ask.edge).filter(|key| signed.is_authentic(key));
         self.node.cx.counters.forged_lease_messages += u64::from(key.is_none());
         key.filter(|_| signed.ask.era == self.node.era())
-    }
-
-    fn progress_of(&self, ask: &LeaseAsk) -> Progress {
-        let mut progress = ask.progress.clone();
-        self.node.streams.credit(&mut progress.positions, &ask.claims);
-        progress
     }
 
     pub(super) fn handle_sightings(&mut self, now: Time, sightings: Sightings) {

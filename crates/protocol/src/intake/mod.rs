@@ -20,7 +20,7 @@ use crate::event::{Event, Events};
 use crate::fleet::Fleet;
 use crate::frame::Frame;
 use crate::host::IntakeHost;
-use crate::lease::{Granter, Receipts};
+use crate::lease::{EarlyClaims, Granter, Receipts};
 use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
 use crate::node::{Node, Via};
 use crate::position::Positions;
@@ -41,6 +41,7 @@ pub struct Intake {
     table: TableDuties,
     receipts: Receipts,
     granter: Granter,
+    early_claims: EarlyClaims,
     fleet: Fleet,
     /// Those that the other intakes have yet to be sent.
     unshared: Vec<Sighting>,
@@ -70,6 +71,7 @@ impl Intake {
             replication,
             receipts,
             granter: Granter::new(intakes),
+            early_claims: EarlyClaims::default(),
             fleet: Fleet::default(),
             unshared: Vec::new(),
             next_tick: now,

@@ -38,6 +38,8 @@ impl Intake {
     pub(super) fn count_progress(&mut self, now: Time) {
         if self.next_count <= now {
             self.next_count = next_beat(now);
+            self.early_claims
+                .review(now, &self.node.streams, |asker, progress| self.granter.record(asker, progress));
             let progress = self.granter.progress(self.node.progress());
             self.receipts.count(progress, self.replication.quorum());
         }

@@ -86,6 +86,11 @@ impl Granter {
         }
     }
 
+    /// The asker has applied this much, by an ask that has been heard.
+    pub fn record(&mut self, asker: Asker, progress: &Progress) {
+        self.holders.record(&asker, progress);
+    }
+
     /// What grants must demand, if the intake's confirmation demands `confirmed`. So a newcomer cannot make
     /// an earlier report false.
     pub fn demand(&self, confirmed: &Progress) -> Progress {

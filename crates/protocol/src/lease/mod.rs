@@ -3,6 +3,7 @@
 //! A lease is between one edge and one intake. All the rules that safety rests on are here. The
 //! [`courier`](crate::courier)s that carry the messages can only delay them.
 
+mod early_claims;
 mod granter;
 mod holders;
 mod own;
@@ -10,6 +11,7 @@ mod peer_clocks;
 mod receipts;
 mod tokens;
 
+pub(crate) use early_claims::EarlyClaims;
 pub(crate) use granter::{Asker, Granter};
 pub(crate) use own::Lease;
 pub(crate) use peer_clocks::PeerClocks;

@@ -92,6 +92,21 @@ fn lost_polls_asks_and_batches_are_mended_within_their_round() {
 }
 
 #[test]
+fn a_claim_that_overtakes_its_frame_counts_as_soon_as_the_frame_comes() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    (1..3).for_each(|intake| net.set_delay(edge, intake, ms(10)));
+    net.run(secs(5));
+    let usual = slowest_receipt(&mut net, secs(2), |_, _| {});
+    net.filter(|packet| match packet.to == 0 && packet.carries_frames() {
+        true => Fate::Delay(ms(40)),
+        false => Fate::Deliver,
+    });
+    let slowest = slowest_receipt(&mut net, secs(2), |_, _| {});
+    assert!(slowest <= usual + ms(40), "{slowest:?} against {usual:?}");
+}
+
+#[test]
 fn a_stall_of_any_node_changes_no_intake() {
     let (mut net, city) = far_city();
     let before = city.map(|edge| changes_of_intake(&net, edge));
