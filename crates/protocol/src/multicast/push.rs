@@ -160,10 +160,6 @@ impl Push {
             } else if !is_flood && !group.wants.is_thin {
                 group.queue.push(now, frame, Feed { has_parity: false, ..feed });
             }
-            // Datagrams are full, and the receiver would take one way's wait for the loss of its turns.
-            if is_flood {
-                group.queue.hurry(now);
-            }
             self.due = self.due.min(group.queue.due());
         }
     }

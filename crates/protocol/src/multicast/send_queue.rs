@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::datagram::Network;
+use crate::datagram::{MAX_WHOLE_BYTES, Network};
 use crate::frame::Frame;
 use crate::timing::{BEAT, LEAST_SPACING, PARITY_WAIT, REPEAT_AFTER, nearest_beat};
 use crate::wire::{Body, Feed, Outbox, Parity, Spacing};
 
 /// Repeats of a frame this large would need datagrams of their own.
 const LARGE_FRAME_BYTES: usize = 256;
+/// Frames that fill this much wait for no more company. A longer train saves little, and queues behind the others.
+const TRAIN_BYTES: usize = 4 * MAX_WHOLE_BYTES;
 
 #[derive(Clone)]
 struct Queued {
@@ -59,6 +61,8 @@ pub(super) struct SendQueue {
     parity: Option<OpenParity>,
     /// When new frames were last sent. Repeats do not make a link busy.
     last_sent: Time,
+    /// Of the frames that have yet to be sent.
+    new_bytes: usize,
     /// The least among the newest frames, which leave or have left together.
     spacing: Spacing,
     due: Time,
@@ -70,6 +74,7 @@ impl SendQueue {
             queue: VecDeque::new(),
             parity: None,
             last_sent: Time::ZERO,
+            new_bytes: 0,
             spacing: Spacing::NONE,
             due: Time::NEVER,
         }
@@ -93,6 +98,10 @@ impl SendQueue {
         let due = if feed.spacing.duration() < BEAT || spaced <= now { spaced } else { nearest_beat(spaced) };
         self.due = self.due.min(due.max(now));
         self.queue.push_back(Queued { frame: frame.clone(), has_parity: feed.has_parity, sends: 0 });
+        self.new_bytes += frame.payload.len();
+        if self.new_bytes >= TRAIN_BYTES {
+            self.hurry(now);
+        }
     }
 
     /// Lets the frames that are waiting leave as soon as any may.
@@ -112,7 +121,7 @@ impl SendQueue {
     ) -> usize {
         let repeats = self.queue.back().map_or(0, |newest| newest.sends);
         if repeats == 0 {
-            self.last_sent = now;
+            (self.last_sent, self.new_bytes) = (now, 0);
             while self.queue.pop_front_if(|oldest| oldest.sends >= to.copies).is_some() {}
         }
         let next_in = (repeats < to.repeats).then(|| self.lull() * (1 << repeats));
