@@ -1,5 +1,6 @@
 use std::hash::Hasher;
 
+use arrayvec::ArrayVec;
 use larkspur_types::Fingerprint;
 use siphasher::sip::SipHasher13;
 use siphasher::sip128::{self, Hasher128};
@@ -50,16 +51,12 @@ impl PublisherKeys {
     }
 
     pub fn url(&self, url: &Url) -> Fingerprint {
-        let mut hasher = self.start(Kind::Url, url.host().as_bytes());
-        hasher.write(url.target());
-        finish(&hasher)
+        self.of_page(Kind::Url, url.host(), url.target())
     }
 
     /// Matches the URL's path with any query, but not with none.
     pub fn queries(&self, url: &Url) -> Fingerprint {
-        let mut hasher = self.start(Kind::Queries, url.host().as_bytes());
-        hasher.write(url.path());
-        finish(&hasher)
+        self.of_page(Kind::Queries, url.host(), url.path())
     }
 
     pub fn tag(&self, tag: &Tag) -> Fingerprint {
@@ -86,13 +83,23 @@ impl PublisherKeys {
     }
 
     /// Tells one list of texts from another, byte for byte. No purge names it.
-    pub fn digest<'a>(&self, texts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
-        let mut hasher = self.start(Kind::Digest, b"");
-        for text in texts {
-            hasher.write_usize(text.len());
-            hasher.write(text);
-        }
-        hasher.finish()
+    #[inline]
+    pub fn digest(&self) -> Digest {
+        self.gather(Kind::Digest)
+    }
+
+    fn of_page(&self, kind: Kind, host: &Host, rest: &[u8]) -> Fingerprint {
+        let mut digest = self.gather(kind);
+        digest.write(host.as_bytes());
+        digest.write(rest);
+        Fingerprint::from_hash(digest.finish())
+    }
+
+    #[inline]
+    fn gather(&self, kind: Kind) -> Digest {
+        let mut digest = Digest { hasher: SipHasher13::new_with_key(&self.0), gathered: ArrayVec::new() };
+        digest.gathered.push(kind as u8);
+        digest
     }
 
     fn prefixes(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {
@@ -114,4 +121,32 @@ impl PublisherKeys {
 
 fn finish(hasher: &SipHasher13) -> Fingerprint {
     Fingerprint::from_hash(hasher.finish())
+}
+
+/// Gathers short texts before it hashes them, since each write to the hasher costs as much as 30 bytes.
+pub struct Digest {
+    hasher: SipHasher13,
+    gathered: ArrayVec<u8, 256>,
+}
+
+impl Digest {
+    #[inline]
+    pub fn add(&mut self, text: &[u8]) {
+        self.write(&(text.len() as u32).to_le_bytes());
+        self.write(text);
+    }
+
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        if self.gathered.try_extend_from_slice(bytes).is_err() {
+            self.hasher.write(&self.gathered.take());
+            self.hasher.write(bytes);
+        }
+    }
+
+    #[inline]
+    pub fn finish(&mut self) -> u64 {
+        self.hasher.write(&self.gathered);
+        self.hasher.finish()
+    }
 }

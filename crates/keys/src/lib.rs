@@ -9,7 +9,7 @@ mod sender;
 mod spelling;
 mod tag_header;
 
-pub use fingerprinter::{Fingerprinter, PublisherKeys};
+pub use fingerprinter::{Digest, Fingerprinter, PublisherKeys};
 pub use host::Host;
 pub use key::{Prefix, Tag, Url};
 pub use limits::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES};

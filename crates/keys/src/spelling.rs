@@ -76,6 +76,13 @@ pub(crate) fn path(raw: &[u8]) -> Buffer {
 
 /// Appends the query's parameters, decoded and sorted. An empty query appends nothing.
 pub(crate) fn push_query(out: &mut Buffer, raw: &[u8]) {
+    // One plain parameter is in its spelling already.
+    if !raw.is_empty()
+        && raw.iter().fold(true, |all, &byte| all & (byte != b'%') & (byte != b'&') & byte.is_ascii())
+    {
+        out.push(b'?');
+        return out.extend_from_slice(raw);
+    }
     let mut decoded = Buffer::new();
     push_unescaped(&mut decoded, raw, b"&");
     let mut parameters: SmallVec<[&[u8]; 8]> =

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::index::Claim;
 use crate::listing;
 use crate::region::Region;
-use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
+use crate::request::{Digests, HeaderLine, Request, RequestKeys, Spelling};
 use crate::stamp::Stamp;
 
 /// Each costs the copy a key for every tag.
@@ -26,7 +26,7 @@ pub struct Fetch {
     epoch: Option<u64>,
     first_purge: u64,
     pub(crate) began: Time,
-    digest: Option<u64>,
+    digests: Option<Digests>,
     /// Those of the request, and of the child that sent it.
     pub(crate) asked: RequestKeys,
     pub(crate) is_for_child: bool,
@@ -95,7 +95,7 @@ impl Fetch {
             epoch,
             first_purge,
             began,
-            digest: region.as_ref().map(|region| request.digest(region)),
+            digests: region.as_ref().map(|region| request.digests(region)),
             region,
             asked,
             is_for_child: request.child.is_some(),
@@ -168,7 +168,7 @@ impl Fetch {
             body_began: began,
             validated: began,
             at_origin: shields_copy.map_or(began, |copy| copy.at_origin(began)),
-            request: self.digest,
+            request: self.digests,
             trust: shields_copy.map_or(trust, |copy| copy.trust.min(trust)),
             is_second_hand: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),

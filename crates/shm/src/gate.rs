@@ -76,9 +76,7 @@ impl Gate {
 
     /// Copies as much of the edge's name as fits, and returns that length. There is none until an agent has run.
     pub fn name(&self, buffer: &mut [u8]) -> usize {
-        let region = self.region.read();
-        let bytes = region.iter().flat_map(|region| region.header().name.bytes());
-        buffer.iter_mut().zip(bytes).map(|(place, byte)| *place = byte).count()
+        self.region.read().as_ref().map_or(0, |region| region.header().name.copy_to(buffer))
     }
 
     /// Says that this process consults the gate for every reader, or else why not. Call it every 50 ms, since a
@@ -143,7 +141,7 @@ impl Gate {
         let entries = stamp.hosts.iter().filter_map(|&host| region.hosts().find(host));
         let is_confirmed = rule::covers(region.confirmed_for(now), entries.map(|entry| entry.shortening()));
         let purges = stamp.purges(region, now);
-        let fits_reader = (stamp.request == Some(request.digest(region))
+        let fits_reader = (fits_by_digests(region, stamp, request)
             || fits(region, stamp, &request.keys(region)))
             && request.child.is_none_or(|child| child.is_answered_by(region, stamp));
         let verdict = if fits_reader { purges.given(is_confirmed) } else { Verdict::Refetch };
@@ -155,6 +153,22 @@ impl Gate {
             // Whoever vouched for an old body did not know of this reader's keys.
             began: if fits_reader || !stamp.is_second_hand { stamp.began } else { Time::ZERO },
         }
+    }
+}
+
+/// The short way to [`fits`], for a request that differs from the copy's own in its queries at most.
+fn fits_by_digests(region: &Region, stamp: &Stamp, request: &Request<'_>) -> bool {
+    let Some(earlier) = stamp.request.filter(|earlier| earlier.stem == request.stem(region)) else {
+        return false;
+    };
+    let is_same = match earlier.queries {
+        Some(queries) => request.queries(region) == Some(queries),
+        None => !request.has_query(),
+    };
+    is_same || {
+        let ledger = region.ledger();
+        let is_clean = |key| ledger.clean_from(key) <= stamp.at_origin;
+        stamp.owners(region).all(|owner| request.all_query_keys(&earlier, owner, is_clean))
     }
 }
 

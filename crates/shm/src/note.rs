@@ -1,29 +1,44 @@
 //! A short text in the shared file. A reader may see it half written, so it is only ever shown.
 
-use std::fmt::{self, Write};
-use std::iter::repeat;
-use std::sync::atomic::AtomicU8;
+use std::fmt;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// The text, and then zeros.
+const BYTES: usize = 160;
+
+/// Printable ASCII, and then zeros. It is in words, because every hit copies the edge's name.
 #[repr(C)]
-pub struct Note([AtomicU8; 160]);
+pub struct Note([AtomicU64; BYTES / 8]);
 
 impl Note {
     pub fn set(&self, text: &[u8]) {
-        for (place, &byte) in self.0.iter().zip(text.iter().chain(repeat(&0))) {
-            place.store(byte, Relaxed);
+        let mut bytes = [0; BYTES];
+        let printable = text.iter().take_while(|byte| (b' '..=b'~').contains(byte));
+        bytes.iter_mut().zip(printable).for_each(|(place, &byte)| *place = byte);
+        for (place, &word) in self.0.iter().zip(bytes.as_chunks().0) {
+            place.store(u64::from_le_bytes(word), Relaxed);
         }
     }
 
-    /// As far as it is printable ASCII.
-    pub fn bytes(&self) -> impl Iterator<Item = u8> {
-        self.0.iter().map(|byte| byte.load(Relaxed)).take_while(|byte| (b' '..=b'~').contains(byte))
+    /// Copies as many whole words as fit, and returns the length of the text in them.
+    pub fn copy_to(&self, buffer: &mut [u8]) -> usize {
+        let mut length = 0;
+        for (place, word) in buffer.as_chunks_mut().0.iter_mut().zip(&self.0) {
+            let word = word.load(Relaxed);
+            *place = word.to_le_bytes();
+            length += place.len() - word.leading_zeros() as usize / 8;
+            if !length.is_multiple_of(place.len()) || word == 0 {
+                break;
+            }
+        }
+        length
     }
 }
 
 impl fmt::Display for Note {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.bytes().try_for_each(|byte| formatter.write_char(byte.into()))
+        let mut bytes = [0; BYTES];
+        let length = self.copy_to(&mut bytes);
+        String::from_utf8_lossy(&bytes[..length]).fmt(formatter)
     }
 }

@@ -2,6 +2,7 @@
 
 use larkspur_keys::{Host, PublisherKeys, Tag, Url};
 use larkspur_types::Fingerprint;
+use memchr::memchr;
 use smallvec::SmallVec;
 
 use crate::child::Child;
@@ -12,6 +13,29 @@ use crate::region::Region;
 pub struct Spelling<'a> {
     pub host: &'a [u8],
     pub target: &'a [u8],
+}
+
+impl<'a> Spelling<'a> {
+    /// With its question mark. A target that is a whole URL is left whole, since it names a second host.
+    fn query(self) -> &'a [u8] {
+        let start = memchr(b'?', self.target).filter(|_| self.target.starts_with(b"/"));
+        start.map_or(&[], |start| &self.target[start..])
+    }
+
+    fn without_query(self) -> Self {
+        Self { target: &self.target[..self.target.len() - self.query().len()], ..self }
+    }
+}
+
+/// What a stamp keeps of the request that brought its body.
+#[derive(Clone, Copy)]
+pub(crate) struct Digests {
+    /// Of all but its URLs' queries.
+    pub stem: u64,
+    /// `None` if it had none.
+    pub queries: Option<u64>,
+    /// Its last URL had no query, as when the config drops it.
+    pub ends_bare: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -48,13 +72,70 @@ impl Request<'_> {
         self.urls.chunk_by(Spelling::eq).map(|repeats| &repeats[0])
     }
 
-    /// Requests with the same digest have the same keys. Most hits need compute nothing else.
-    pub(crate) fn digest(&self, region: &Region) -> u64 {
-        let urls = self.distinct_urls().flat_map(|url| [url.host, url.target]);
-        let headers = self.headers.iter().flat_map(|line| [line.name, line.value]);
-        let digest = region.nobody().digest(urls.chain([self.front_host]).chain(headers));
+    /// Requests with the same digests have the same keys. Most hits need compute nothing else.
+    pub(crate) fn digests(&self, region: &Region) -> Digests {
+        let stem = self.stem(region);
+        Digests { stem, queries: self.queries(region), ends_bare: self.ends_bare() }
+    }
+
+    fn urls_by_stem(&self) -> impl Iterator<Item = &[Spelling<'_>]> {
+        self.urls.chunk_by(|one, other| one.without_query() == other.without_query())
+    }
+
+    pub(crate) fn stem(&self, region: &Region) -> u64 {
+        let mut digest = region.nobody().digest();
+        for urls in self.urls_by_stem() {
+            digest.add(urls[0].host);
+            digest.add(urls[0].without_query().target);
+        }
+        digest.add(self.front_host);
+        for line in self.headers {
+            digest.add(line.name);
+            digest.add(line.value);
+        }
         // These are keyed hashes already.
-        self.label_keys.iter().fold(digest, |digest, key| digest.wrapping_add(key.to_bits()))
+        self.label_keys.iter().fold(digest.finish(), |digest, key| digest.wrapping_add(key.to_bits()))
+    }
+
+    pub(crate) fn has_query(&self) -> bool {
+        self.urls.iter().any(|url| !url.query().is_empty())
+    }
+
+    pub(crate) fn queries(&self, region: &Region) -> Option<u64> {
+        if !self.has_query() {
+            return None;
+        }
+        let mut digest = region.nobody().digest();
+        for urls in self.urls_by_stem() {
+            urls.iter().for_each(|url| digest.add(url.query()));
+            // No query begins like this.
+            digest.add(b"/");
+        }
+        Some(digest.finish())
+    }
+
+    pub(crate) fn ends_bare(&self) -> bool {
+        self.urls.last().is_some_and(|url| url.query().is_empty())
+    }
+
+    /// Whether all keys pass in which it can differ from an earlier request with the same stem. Those of hosts, prefixes
+    /// and tags cannot, and they are most of the work. `owner` is one of that request's publishers.
+    pub(crate) fn all_query_keys(
+        &self,
+        earlier: &Digests,
+        owner: PublisherKeys,
+        passes: impl Fn(Fingerprint) -> bool,
+    ) -> bool {
+        let urls = &self.urls[..self.urls.len() - usize::from(earlier.ends_bare && self.ends_bare())];
+        let all_pass = |host: &[u8], target: &[u8]| {
+            let Ok(host) = Host::parse(host) else { return true };
+            let url = Url::from_request(host, target);
+            passes(owner.url(&url)) && (!url.has_query() || passes(owner.queries(&url)))
+        };
+        urls.iter().all(|url| {
+            all_pass(url.host, url.target)
+                && (self.front_host.is_empty() || all_pass(self.front_host, url.target))
+        })
     }
 
     pub(crate) fn keys(&self, region: &Region) -> RequestKeys {

@@ -11,6 +11,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::index::{Carried, Claim};
 use crate::listing;
 use crate::region::{CLOCK_ID, Region};
+use crate::request::Digests;
 
 const DIGITS: usize = 16;
 
@@ -21,6 +22,8 @@ const IS_SECOND_HAND: u64 = 1 << 58;
 const LACKS_PUBLISHER: u64 = 1 << 59;
 const HAS_REQUEST: u64 = 1 << 60;
 const HAS_AT_ORIGIN: u64 = 1 << 61;
+const HAS_QUERIES: u64 = 1 << 62;
+const ENDS_BARE: u64 = 1 << 63;
 
 pub struct Stamp {
     /// `None` if the copy was dead from the start.
@@ -35,8 +38,7 @@ pub struct Stamp {
     pub validated: Time,
     /// No later than the origin was asked for the body, which a shield may have had for long. Zero if not known.
     pub at_origin: Time,
-    /// The digest of the request that brought the body.
-    pub request: Option<u64>,
+    pub request: Option<Digests>,
     pub trust: Trust,
     /// The body is older than `began`: it is a shield's, or a 304 has renewed it.
     pub is_second_hand: bool,
@@ -50,6 +52,7 @@ impl Stamp {
     pub fn to_text(&self) -> String {
         let times = [self.began, self.indexed, self.body_began, self.validated].map(Time::as_nanos);
         let at_origin = (self.at_origin != self.body_began).then_some(self.at_origin.as_nanos());
+        let (stem, queries) = (self.request.map(|it| it.stem), self.request.and_then(|it| it.queries));
         let flag = |flag: u64, is_set: bool| if is_set { flag } else { 0 };
         let shape = self.claims.len() as u64
             | (self.hosts.len() as u64) << HOSTS_SHIFT
@@ -57,9 +60,11 @@ impl Stamp {
             | flag(IS_SECOND_HAND, self.is_second_hand)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
             | flag(HAS_REQUEST, self.request.is_some())
-            | flag(HAS_AT_ORIGIN, at_origin.is_some());
+            | flag(HAS_AT_ORIGIN, at_origin.is_some())
+            | flag(HAS_QUERIES, queries.is_some())
+            | flag(ENDS_BARE, self.request.is_some_and(|it| it.ends_bare));
         let words = [*CLOCK_ID, self.epoch.unwrap_or(0), shape].into_iter().chain(times);
-        let words = words.chain(self.request).chain(at_origin);
+        let words = words.chain(stem).chain(at_origin).chain(queries);
         let words = words.chain(self.hosts.iter().map(|host| host.to_bits()));
         words.chain(self.claims.iter().map(|claim| claim.0)).fold(String::new(), |mut text, word| {
             _ = write!(text, "{word:016x}");
@@ -78,7 +83,8 @@ impl Stamp {
         let [clock_id, epoch, shape, began, indexed, body_began, validated] = fixed.each_ref().map(word);
         let mut optional =
             |flag: u64| (shape & flag != 0).then(|| rest.split_off_first().map(word)).flatten();
-        let (request, at_origin) = (optional(HAS_REQUEST), optional(HAS_AT_ORIGIN));
+        let (stem, at_origin, queries) =
+            (optional(HAS_REQUEST), optional(HAS_AT_ORIGIN), optional(HAS_QUERIES));
         let (hosts, claims) = rest.split_at_checked(usize::from((shape >> HOSTS_SHIFT) as u16))?;
         (claims.len() == shape as u32 as usize).then(|| Self {
             epoch: Some(epoch).filter(|&epoch| epoch != 0),
@@ -87,7 +93,7 @@ impl Stamp {
             body_began: Time::from_nanos(body_began),
             validated: Time::from_nanos(validated),
             at_origin: Time::from_nanos(at_origin.unwrap_or(body_began)),
-            request,
+            request: stem.map(|stem| Digests { stem, queries, ends_bare: shape & ENDS_BARE != 0 }),
             trust: Trust::from_number(shape >> TRUST_SHIFT & 3),
             is_second_hand: shape & IS_SECOND_HAND != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,

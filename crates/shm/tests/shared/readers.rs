@@ -81,6 +81,43 @@ fn a_reader_sees_every_purge_of_its_own_url_whoever_filled_the_copy() {
 }
 
 #[test]
+fn readers_who_differ_only_in_their_queries_each_see_their_own_purges() {
+    let queries = Purge::new(keys("news").queries(&Url::parse("www.news.example/a").unwrap()), false);
+    let purges = [
+        (url_purge("www.news.example/a"), "/a"),
+        (url_purge("www.news.example/a?v=1"), "/a?v=1"),
+        (url_purge("www.news.example/a?v=2&w"), "/a?w&v=%32"),
+        (queries, "/a?v=1 /a?w&v=%32"),
+    ];
+    // As sent, as a config drops the query, and as it moves the page to a host that only a proxy in front names.
+    let forms: [fn(&'static str) -> Vec<Spelling<'static>>; 3] = [
+        |target| vec![url(WWW, target)],
+        |target| vec![url(WWW, target), url("news.example", "/a")],
+        |target| vec![url("app.internal", target), url("app.internal", "/b")],
+    ];
+    let targets = ["/a", "/a?v=1", "/a?w&v=%32"];
+    for form in forms {
+        for (purge, purged) in purges {
+            let mut site = Site::with_www(ROOMY);
+            let spellings = targets.map(form);
+            let requests =
+                spellings.each_ref().map(|urls| Request { front_host: WWW.as_bytes(), ..asking(urls) });
+            let copies = requests.each_ref().map(|request| site.cache.fill_as(request));
+            site.agent.apply([purge], boot_time());
+            let is_purged = targets.map(|target| purged.split(' ').any(|it| it == target));
+            for (filler, reader) in (0..9).map(|pair| (pair / 3, pair % 3)) {
+                let is_served = site.cache.verdict_for(&requests[reader], &copies[filler]) == Verdict::Serve;
+                assert_eq!(
+                    is_served,
+                    !is_purged[filler] && !is_purged[reader],
+                    "{purged}: {filler}, {reader}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_copy_that_was_filled_for_no_publisher_is_not_given_to_a_publishers_reader() {
     let site = Site::new(ROOMY);
     let monitor = [url("192.0.2.1", "/"), url("app.internal", "/")];
