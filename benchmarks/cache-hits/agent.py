@@ -82,7 +82,7 @@ class Rig:
         edge = (self.work / "edge.toml").read_text().partition("[edge]")[0]
         (self.work / "agent.toml").write_text(f'{edge}[agent]\ngate = "gate"\ncheckpoint = "checkpoint"\n')
         self.agent = start(self.cores, args.larkspur, "agent", "--config", self.work / "agent.toml")
-        wait_for(7401, "/readyz")
+        wait_for(7401, "/healthz")
 
     def nginx(self, name: str, cores: list[int], http: str, module: bool = False) -> int:
         path = self.args.larkspur.with_name("ngx_http_larkspur_module.so") if module else None
@@ -130,6 +130,8 @@ class Rig:
             port, starter = starters[name]
             pid, agents = starter(), [self.agent] if "agent" in name else []
             wait_for(port, "/pages/0")
+            if agents:
+                wait_for(7401, "/readyz")
             purge_port, request = (port, to_xkey) if "xkey" in name else (7402, self.to_intake)
             caches[name] = Cache(name, port, purge_port, request, family(pid) + agents)
         return caches
