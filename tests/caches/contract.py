@@ -121,6 +121,18 @@ class Contract(unittest.TestCase):
         self.cluster.purge(urls=["p0.example/explained"])
         self.assertIn("revalidated after", finding()["reason"])
 
+    def test_typo3_bans_a_page_by_its_number(self) -> None:
+        for number in "7", "70":
+            PAGES[f"/typo3/{number}"].headers["TYPO3-Pid"] = number
+            self.warm(f"/typo3/{number}")
+        PAGES["/typo3/7"].version = 2
+        ban = {"Varnish-Ban-TYPO3-Pid": "7", "Varnish-Ban-TYPO3-Sitename": "5d41402a"}
+        headers = {"Host": "p0.example", "Authorization": f"Bearer {self.cluster.tokens['p0']}"} | ban
+        reply = send(self.cluster.intake_port, "BAN", "/", headers)
+        self.cluster.await_receipt(reply.headers["Larkspur-Purge-Id"])
+        self.assertEqual(self.get("/typo3/7").body, b"2")
+        self.assertTrue(self.get("/typo3/70").is_hit)
+
     def test_a_hard_purge_trusts_no_validator(self) -> None:
         page = PAGES["/hard"] = Page(headers={"ETag": '"stuck"', "Last-Modified": LONG_AGO})
         self.warm("/hard")

@@ -130,7 +130,12 @@ impl Tag {
         singular.ends_with("cache-tag")
             || singular.ends_with("surrogate-key")
             || matches!(singular, "xkey" | "ykey" | "cdn-tag" | "magento-tag" | "litespeed-tag")
-            || name == "cache-groups"
+            || matches!(name, "cache-groups" | "typo3-pid")
+    }
+
+    /// TYPO3's Varnish extension names a page by its number. This is TYPO3's own tag for that page.
+    pub fn of_typo3_page(number: &[u8]) -> Vec<u8> {
+        [b"pageId_", number.trim_ascii()].concat()
     }
 
     /// The tags in an origin's header, or in a purge. People mix up blanks and commas, so both separate.

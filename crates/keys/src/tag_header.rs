@@ -35,6 +35,7 @@ impl Tag {
         match name {
             _ if !Self::is_header(name) => {}
             "cache-groups" => group_names(line).iter().for_each(|group| add(group)),
+            "typo3-pid" => add(&Self::of_typo3_page(line)),
             "surrogate-key" | "xkey" => line.split(u8::is_ascii_whitespace).for_each(add),
             _ => line.split(|&byte| byte == b',').for_each(add),
         }

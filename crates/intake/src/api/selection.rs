@@ -16,6 +16,7 @@ const PATTERN_BYTES_PER_PURGE: usize = 32;
 enum Selector {
     Tags,
     TagPattern,
+    Typo3Page,
     PathPattern,
     HostPattern,
     TypePattern,
@@ -35,6 +36,7 @@ fn selector(name: &str) -> Option<Selector> {
         "x-content-type" | "x-purge-content-type" => Selector::TypePattern,
         "x-purge-method" | "x-vc-purge-method" => Selector::Mode,
         "clear-cache" | "varnish-ban-all" => Selector::Everything,
+        "varnish-ban-typo3-pid" | "typo3-pid" => Selector::Typo3Page,
         "varnish-ban-typo3-sitename" => Selector::Site,
         _ if Tag::is_header(name) => Selector::TagPattern,
         _ => return None,
@@ -80,7 +82,7 @@ pub fn read(
         return Ok(order.with_everything(true));
     }
     let mut patterns: Vec<_> = values(head, Selector::PathPattern).collect();
-    if wants_tags || has(Selector::Tags) || has(Selector::TagPattern) {
+    if wants_tags || has(Selector::Tags) || has(Selector::TagPattern) || has(Selector::Typo3Page) {
         // In a `BAN`, the other headers can only narrow the tags down. Elsewhere nobody can tell.
         if head.method != "BAN" && !patterns.is_empty() {
             return Err(Failure::BadRequest("send tags and a path pattern in separate requests".into()));
@@ -122,6 +124,7 @@ pub fn read(
 
 fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, Failure> {
     order = order.with(Kind::Tag, values(head, Selector::Tags).map(<[u8]>::to_vec))?;
+    order = order.with(Kind::Tag, values(head, Selector::Typo3Page).map(Tag::of_typo3_page))?;
     for text in values(head, Selector::TagPattern) {
         // Symfony's client lists tags unescaped under the name that its Varnish client uses for a pattern.
         order = if head.method == "PURGETAGS" {

@@ -42,6 +42,8 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
         ("URIBAN /files/a.b.jpg?itok=c", &["url:p0.example/files/a.b.jpg?itok=c"]),
         // TYPO3
         ("BAN /\nVarnish-Ban-All: 1\nVarnish-Ban-TYPO3-Sitename: 5d41402a", &["all"]),
+        ("BAN /\nVarnish-Ban-TYPO3-Pid: 7\nVarnish-Ban-TYPO3-Sitename: 5d41402a", &["tag:pageid_7"]),
+        ("BAN /\nxkey-purge: tx_news_3\nVarnish-Ban-TYPO3-Sitename: 5d41402a", &["tag:tx_news_3"]),
         // FOSHttpCache
         (
             "BAN /\nX-Cache-Tags: (^|,)(a\\-1|b\\<c)(,|$)\nX-Host: .*\nX-Url: .*\nX-Content-Type: .*",
@@ -115,7 +117,6 @@ fn any_other_pattern_or_header_is_refused() {
         ("PURGE /\nX-Purge-Method: tags", "nothing to purge"),
         ("PURGE /\nX-Purge-Method: default\nX-Purge-Method: directory", "directory"),
         ("PURGE /\nX-Shopware-Invalidates: ;a1;", "x-shopware-invalidates"),
-        ("BAN /\nVarnish-Ban-TYPO3-Pid: 7\nVarnish-Ban-TYPO3-Sitename: 5d41402a", "varnish-ban-typo3-pid"),
         ("PURGE /\nX-Made-Up: 1", "x-made-up"),
         ("PURGE /\nCF-Purge-All: 1", "cf-purge-all"),
         ("PURGE /\nHost: xn--bcher-kva.example", "two Host headers"),
