@@ -24,6 +24,18 @@ static uintptr_t subscription;
 static vtim_real oldest_stray;
 /* A VCL has been made active, or loaded for a label, since the strays were last banned. */
 static bool is_vcl_new;
+/* The active VCL as it was last seen, and the one before. */
+static const struct vcl *active, *former;
+
+/* Varnish has no event for vcl.use. */
+static void follow_active(void) {
+    const struct vcl *present = __atomic_load_n(&vcl_active, __ATOMIC_RELAXED);
+    if (present == active)
+        return;
+    former = active;
+    active = present;
+    is_vcl_new = true;
+}
 
 static void note_object(struct worker *worker, void *unused, struct objcore *object, unsigned event) {
     (void)unused, (void)event;
@@ -31,6 +43,10 @@ static void note_object(struct worker *worker, void *unused, struct objcore *obj
         return;
     AZ(pthread_mutex_lock(&lock));
     oldest_stray = fmin(oldest_stray, object->t_origin);
+    follow_active();
+    /* A fetch can outlast its VCL, and then says nothing against the new one. */
+    const struct busyobj *fetch = THR_GetBusyobj();
+    is_vcl_new |= fetch && fetch->vcl == former;
     AZ(pthread_mutex_unlock(&lock));
 }
 
@@ -47,16 +63,16 @@ static void ban_strays(void) {
         oldest_stray = INFINITY;
 }
 
-static void report(const struct vcl *active) {
+static void report(void) {
     struct config *config, *in_force = NULL;
     VTAILQ_FOREACH(config, &configs, warm)
         if (config->vcl == active)
             in_force = config;
+    larkspur_text fault = text(oldest_stray < INFINITY ? FAULT : NULL);
     /* A new VCL gets a fresh start. If it skips the gate too, its first object will show that. */
     if (in_force && is_vcl_new && oldest_stray < INFINITY)
         ban_strays();
     is_vcl_new = false;
-    larkspur_text fault = text(oldest_stray < INFINITY ? FAULT : NULL);
     /* First, so that the agent sees no gap at a reload. */
     if (in_force)
         larkspur_attend(in_force->gate, fault);
@@ -68,14 +84,11 @@ static void report(const struct vcl *active) {
     }
 }
 
-/* Varnish has no event for vcl.use. */
 static void *keep_watch(void *unused) {
-    const struct vcl *last_active = NULL;
     for (;; VTIM_sleep(LARKSPUR_ATTEND_MS / 1e3)) {
         AZ(pthread_mutex_lock(&lock));
-        const struct vcl *active = __atomic_load_n(&vcl_active, __ATOMIC_RELAXED);
-        is_vcl_new |= active != last_active;
-        report(last_active = active);
+        follow_active();
+        report();
         AZ(pthread_mutex_unlock(&lock));
     }
     return unused;

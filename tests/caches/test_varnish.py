@@ -1,7 +1,9 @@
 import itertools
 import json
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -304,6 +306,20 @@ class Varnish(contract.Contract):
                 self.doCleanups()
         self.change("/guarded")
         self.assertEqual(self.get("/guarded").body, b"2")
+
+    def test_a_fetch_that_outlasts_an_unguarded_vcl_leaves_no_copy_and_no_fault(self) -> None:
+        self.use(has_include=False)
+        eventually("the agent knows", lambda: self.get("/outlasted") and self.fault())
+        page = PAGES["/outlasting"] = Page(hold=(hold := threading.Event()))
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self.get, "/outlasting")
+            eventually("the origin is asked", lambda: page.requests)
+            self.doCleanups()
+            hold.set()
+        time.sleep(0.5)
+        self.change("/outlasting")
+        self.use(has_include=False)
+        self.assertEqual(self.get("/outlasting").body, b"2")
 
     def test_a_hit_that_the_vcl_kept_from_the_gate_is_refused(self) -> None:
         self.use(above="sub vcl_hash { hash_data(req.url); return (lookup); }")
