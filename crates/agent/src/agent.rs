@@ -142,7 +142,7 @@ impl Agent {
             },
             admin,
         )?;
-        inquiries::answer(&self.node, protocol.clone(), self.look.take());
+        inquiries::answer(&self.node, self.look.take());
         Ok(Running(protocol))
     }
 

@@ -92,6 +92,11 @@ impl Fleet {
         self.server(edge).map(|server| server.about.address)
     }
 
+    pub fn live_in(&self, now: Time, city: &str) -> impl Iterator<Item = SocketAddr> {
+        let servers = self.cities.get(city).into_iter().flat_map(|city| city.servers.values());
+        servers.filter(move |server| server.is_live(now)).map(|server| server.about.address)
+    }
+
     pub fn remove(&mut self, edge: EdgeId) {
         let Some(name) = self.homes.remove(&edge) else { return };
         if let Some(city) = self.cities.get_mut(&name) {

@@ -3,13 +3,11 @@
 use larkspur_publishers::{Publishers, Site};
 use serde::{Deserialize, Serialize};
 
+/// The answer is an [`EdgeView`], or null from an edge that does not have the name.
 #[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Inquiry {
-    /// A city's head answers with the addresses of its edges.
-    Members,
-    /// The answer is an [`EdgeView`], or null from an edge that does not have the name.
-    Page { page: Page, name: Option<String> },
+pub struct Inquiry {
+    pub page: Page,
+    pub name: Option<String>,
 }
 
 /// As a reader asks for it.

@@ -3,14 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, Subject, wall_ms};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
 use larkspur_service::city_in_name;
 use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
-use serde::de::DeserializeOwned;
 
 use super::copies::History;
 use super::diagnosis::diagnose;
@@ -37,12 +35,12 @@ impl History {
                 asker.unwrap_or("any publisher")
             ))
         })?;
-        let inquiry = Inquiry::Page { page: as_read(&publisher, &ticket.url)?, name: ticket.edge.clone() };
+        let inquiry = Inquiry { page: as_read(&publisher, &ticket.url)?, name: ticket.edge.clone() };
         let mut warnings = Vec::new();
         let edges = self.edges(&ticket, &mut warnings).await?;
         let inquiry = &inquiry;
         let ask = |(city, address)| async move {
-            let answer = self.inquire::<Option<EdgeView>>(address, inquiry).await;
+            let answer = self.inquire(address, inquiry).await;
             (city, address, wall_ms(), answer)
         };
         let answers: Vec<_> = stream::iter(edges).map(ask).buffer_unordered(EDGES_AT_ONCE).collect().await;
@@ -86,51 +84,46 @@ impl History {
         Ok(Explanation { url, publisher, edges: views.into_iter().map(report).collect(), warnings, history })
     }
 
-    async fn inquire<T: DeserializeOwned>(&self, edge: SocketAddr, inquiry: &Inquiry) -> Option<T> {
+    /// The inner `None` is from an edge of another name.
+    async fn inquire(&self, edge: SocketAddr, inquiry: &Inquiry) -> Option<Option<EdgeView>> {
         serde_json::from_slice(
             &self.peers.questions.ask_edge(edge, &serde_json::to_vec(inquiry).ok()?, EDGE_PATIENCE).await?,
         )
         .ok()
     }
 
-    /// The intake knows each city's head, and the head knows the rest.
     async fn edges(
         &self,
         ticket: &Ticket,
         warnings: &mut Vec<String>,
     ) -> Result<Vec<(String, SocketAddr)>, Failure> {
-        let heads = self.peers.protocol.call(|machine, now| {
+        let rosters = self.peers.protocol.call(|machine, now| {
             let cities = machine.core().status(now).cities.into_iter();
-            cities.map(|city| (machine.core().head_of(now, &city.name), city.name)).collect::<Vec<_>>()
+            cities.map(|city| (machine.core().edges_in(now, &city.name), city.name)).collect::<Vec<_>>()
         });
-        let mut heads = heads.await.ok_or(Failure::BUSY)?;
+        let mut rosters = rosters.await.ok_or(Failure::BUSY)?;
         if let Some(wanted) = &ticket.city {
-            heads.retain(|(_, city)| city.to_lowercase() == wanted.to_lowercase());
-            if heads.is_empty() {
+            rosters.retain(|(_, city)| city.to_lowercase() == wanted.to_lowercase());
+            if rosters.is_empty() {
                 return Err(Failure::NotFound("this intake knows of no edges in that city"));
             }
         } else if let Some(name) = &ticket.edge {
             let name = name.to_ascii_lowercase();
-            heads.retain(|(_, city)| {
+            rosters.retain(|(_, city)| {
                 name.starts_with(&format!("{}-", city_in_name(city).to_ascii_lowercase()))
             });
-            if heads.is_empty() {
+            if rosters.is_empty() {
                 return Err(Failure::NotFound(
                     "that edge's name does not begin with a known city, so give the city too",
                 ));
             }
         }
-        let quota = if ticket.edge.is_some() { usize::MAX } else { MAX_EDGES.div_ceil(heads.len().max(1)) };
-        let rosters = heads.iter().map(async |(head, _)| {
-            let members: Vec<SocketAddr> = self.inquire((*head)?, &Inquiry::Members).await?;
-            Some([(*head)?].into_iter().chain(members).collect::<Vec<_>>())
-        });
+        let quota = if ticket.edge.is_some() { usize::MAX } else { MAX_EDGES.div_ceil(rosters.len().max(1)) };
         let (mut edges, mut unasked) = (Vec::new(), 0);
-        for (roster, (_, city)) in join_all(rosters).await.into_iter().zip(&heads) {
-            let Some(roster) = roster else {
+        for (roster, city) in rosters {
+            if roster.is_empty() {
                 warnings.push(format!("this intake cannot reach the edges in {city}"));
-                continue;
-            };
+            }
             unasked += roster.len().saturating_sub(quota);
             edges.extend(roster.into_iter().take(quota).map(|address| (city.clone(), address)));
         }

@@ -287,11 +287,6 @@ impl Edge {
         }
     }
 
-    /// The other live edges of its city, if this edge is the head.
-    pub fn city_members(&self) -> Vec<SocketAddr> {
-        self.city.members()
-    }
-
     pub fn counters(&self) -> &Counters {
         &self.node.cx.counters
     }

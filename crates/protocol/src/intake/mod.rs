@@ -414,7 +414,8 @@ impl Intake {
         &self.node.cx.events
     }
 
-    pub fn head_of(&self, now: Time, city: &str) -> Option<SocketAddr> {
-        self.overlay.heads_of(now, crate::wire::CityId::named(city)).max().map(|(_, head)| head)
+    /// Those that it has heard from lately.
+    pub fn edges_in(&self, now: Time, city: &str) -> Vec<SocketAddr> {
+        self.fleet.live_in(now, city).collect()
     }
 }

@@ -98,11 +98,6 @@ impl Membership {
         if let Standing::Head { roster, .. } = &self.standing { Some(roster) } else { None }
     }
 
-    /// The city's other edges, which only the head knows.
-    pub fn members(&self) -> Vec<SocketAddr> {
-        self.roster().map(|roster| roster.addresses().skip(1).collect()).unwrap_or_default()
-    }
-
     /// A relay is a leaf that has subscribers, which only the push knows.
     pub fn role(&self) -> Role {
         match self.head() {
