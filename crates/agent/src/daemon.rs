@@ -106,9 +106,13 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
 
 fn open_gate(config: &Config<Settings>, fingerprinter: &Fingerprinter) -> Result<Writer> {
     let Settings { gate: path, index_mib, .. } = &config.role;
-    // Fingerprints go by the key, and positions by the order of the intakes.
+    // The bookmark's witness shows whether its positions are this network's. Release 0.2.0 went by the intakes' cities.
     let cities: Vec<_> = config.intakes.iter().map(|intake| intake.city.as_str()).collect();
-    let layout = Layout { index_bytes: index_mib << 20, network: digest(fingerprinter, &cities) };
+    let layout = Layout {
+        index_bytes: index_mib << 20,
+        network: digest(fingerprinter, &[]),
+        former_network: digest(fingerprinter, &cities),
+    };
     let (writer, inheritance) = Writer::open(path, layout, config.role.checkpoint())
         .with_context(|| format!("cannot create {}", path.display()))?;
     match inheritance {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::chunks::{self, Appender};
 use crate::hosts::HostEntry;
 use crate::index::Slot;
-use crate::region::Region;
+use crate::region::{Layout, Region};
 
 /// Changes with the meaning of anything in a checkpoint, or of a stamp.
 const FORMAT: u32 = 1;
@@ -168,8 +168,8 @@ impl Saved {
         Ok(Self { file, chunks, commit, ended })
     }
 
-    pub fn fitting(self, region: &Region) -> io::Result<Self> {
-        let fits = self.commit.identity == region.identity();
+    pub fn fitting(self, layout: Layout) -> io::Result<Self> {
+        let fits = layout.fits(self.commit.identity);
         fits.then_some(self).ok_or_else(|| io::Error::other("it is for another network or size of index"))
     }
 

@@ -15,7 +15,8 @@
 //! # let path = folder.path().join("gate");
 //!
 //! let (host, keys) = (Host::parse("news.example")?, Fingerprinter::new([7; 32]).publisher("news"));
-//! let (mut agent, _) = Writer::open(&path, Layout { index_bytes: 1 << 20, network: 1 }, None)?;
+//! let layout = Layout { index_bytes: 1 << 20, network: 1, former_network: 1 };
+//! let (mut agent, _) = Writer::open(&path, layout, None)?;
 //! assert!(agent.set_owner(&host, keys, 1));
 //! agent.confirm(boot_time());
 //!

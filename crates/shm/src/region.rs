@@ -124,8 +124,10 @@ impl Bookmark {
 #[derive(Clone, Copy)]
 pub struct Layout {
     pub index_bytes: usize,
-    /// Differs between any two networks whose positions or fingerprints mean different things.
+    /// Differs between any two networks whose fingerprints mean different things.
     pub network: u64,
+    /// The same, as release 0.2.0 had it.
+    pub former_network: u64,
 }
 
 impl Layout {
@@ -133,8 +135,8 @@ impl Layout {
         (self.index_bytes / size_of::<Slot>()).max(1).next_multiple_of(8 * WAYS)
     }
 
-    pub(crate) fn identity(self) -> [u64; 2] {
-        [self.slots() as u64, self.network]
+    pub(crate) fn fits(self, [slots, network]: [u64; 2]) -> bool {
+        slots == self.slots() as u64 && [self.network, self.former_network].contains(&network)
     }
 }
 

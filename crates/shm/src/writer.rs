@@ -66,7 +66,7 @@ impl Writer {
         lock.try_lock().map_err(|_| io::Error::other("another agent is using it"))?;
         // Caches look for a new file once the old one is unconfirmed.
         let old = Region::open(path).ok().inspect(Region::withdraw_confirmation);
-        let (region, inheritance) = if let Some(old) = old.filter(|old| old.identity() == layout.identity()) {
+        let (region, inheritance) = if let Some(old) = old.filter(|old| layout.fits(old.identity())) {
             old.lineage().adopt();
             (old, Inheritance::Gate)
         } else {
@@ -75,7 +75,7 @@ impl Writer {
             file.set_len(0)?;
             file.set_permissions(Permissions::from_mode(0o660))?;
             let region = Region::create(&file, layout)?;
-            let inheritance = inherit(&region, path, checkpoint)?;
+            let inheritance = inherit(&region, layout, path, checkpoint)?;
             region.ledger().reopen(region.lineage().time(boot_time()));
             fs::rename(draft, path)?;
             (region, inheritance)
@@ -245,7 +245,12 @@ impl Writer {
 }
 
 /// Fills a new gate from release 0.2.0's at `path`, or else from the checkpoint.
-fn inherit(region: &Region, path: &Path, checkpoint: Option<&Path>) -> io::Result<Inheritance> {
+fn inherit(
+    region: &Region,
+    layout: Layout,
+    path: &Path,
+    checkpoint: Option<&Path>,
+) -> io::Result<Inheritance> {
     let (saved, inheritance) = match Region::open_without_ledger(path) {
         Ok(old) => {
             // Its caches may go on giving out its slots, which is just what a checkpoint allows for.
@@ -261,7 +266,7 @@ fn inherit(region: &Region, path: &Path, checkpoint: Option<&Path>) -> io::Resul
             (checkpoint.and_then(Saved::open), Inheritance::Checkpoint)
         }
     };
-    match saved.and_then(|saved| saved.fitting(region)) {
+    match saved.and_then(|saved| saved.fitting(layout)) {
         Ok(saved) => saved.restore(region).map(|()| inheritance),
         Err(error) => Ok(Inheritance::Nothing(error)),
     }

@@ -53,7 +53,7 @@ fn open(
     index_bytes: usize,
     checkpoint: Option<&Path>,
 ) -> std::io::Result<(Writer, Inheritance)> {
-    Writer::open(path, Layout { index_bytes, network: 1 }, checkpoint)
+    Writer::open(path, Layout { index_bytes, network: 3, former_network: 1 }, checkpoint)
 }
 
 struct Site {

@@ -169,7 +169,7 @@ fn another_network_takes_over_neither_the_gate_nor_the_checkpoint() {
     machine.save();
     let checkpoint = machine.site.checkpoint_path();
     drop(machine.site.agent);
-    let layout = Layout { index_bytes: ROOMY, network: 2 };
+    let layout = Layout { index_bytes: ROOMY, network: 2, former_network: 2 };
     let (agent, inheritance) = Writer::open(&machine.site.path, layout, Some(&checkpoint)).unwrap();
     assert!(matches!(inheritance, Inheritance::Nothing(_)) && agent.bookmark().is_none());
 }
