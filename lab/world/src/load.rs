@@ -83,7 +83,8 @@ fn within<E: Display>(place: impl Display) -> impl FnOnce(E) -> Error {
 fn parse_table(text: &str) -> Result<(csv::StringRecord, Vec<(u64, csv::StringRecord)>)> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let mut format = csv::ReaderBuilder::new();
-    format.has_headers(false).flexible(true).trim(csv::Trim::All);
+    let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    format.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
     let mut rows = Vec::new();
     for row in format.from_reader(text.as_bytes()).records() {
         let row = row.map_err(|error| Error(error.to_string()))?;
@@ -96,7 +97,10 @@ fn parse_table(text: &str) -> Result<(csv::StringRecord, Vec<(u64, csv::StringRe
     }
     let header: csv::StringRecord = rows.remove(0).1.iter().map(str::to_lowercase).collect();
     if header.len() == 1 {
-        return Err(Error(format!("the header `{}` is not separated by commas", &header[0])));
+        return Err(Error(format!(
+            "the header `{}` is not separated by commas, semicolons or tabs",
+            &header[0]
+        )));
     }
     match rows.iter().find(|(_, row)| row.len() != header.len()) {
         Some((line, row)) => {

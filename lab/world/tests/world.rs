@@ -69,7 +69,8 @@ fn a_broken_world_names_the_cause() {
     assert!(error(&CITIES.replace("b,B", "../b,B"), None).contains("letters, digits"));
     assert!(error(&CITIES.replace("6,1", "6,0"), None).contains("at least one city with an intake"));
     assert!(error(&format!("Our cities,,,,,,\n{CITIES}"), None).contains("first row has no column `city`"));
-    assert!(error(&CITIES.replace(',', ";"), None).contains("commas"));
+    assert!(error(&CITIES.replace(',', "|"), None).contains("commas"));
+    assert!([";", "\t"].iter().all(|delimiter| World::parse(&CITIES.replace(',', delimiter), None).is_ok()));
     assert!(error(CITIES, Some(&ROUND_TRIPS.replace("\nc,", "\nd,"))).contains("no row for `c`"));
     assert!(error(CITIES, Some(&ROUND_TRIPS.replace("40", "NaN"))).contains("not a round trip"));
 }

@@ -140,6 +140,7 @@ mod tests {
             "URL\na.example/x\na.example/y\n",
             "Address,Status\r\na.example/x,200\r\n,\r\na.example/y,404\r\n",
             "sep=;\nTitle;Page;Share\n\"A; \"\"b\"\"\nc\";a.example/x;1,5\nd;a.example/y;2,5\n",
+            "Pages, as of 2.5.\n\nPage,Figures\nURL,Status\na.example/x,200\na.example/y,404\n",
             "from\turl\nb.example/1\ta.example/x\nb.example/2\ta.example/y\n",
             "# why, and when\n1, a.example/x ,text/html\n2,a.example/y,text/html\n",
         ] {
@@ -158,6 +159,7 @@ mod tests {
             ("a.example/old,a.example/new\n", Kind::Url, "heading \"url\""),
             ("a,1\nb,2\n", Kind::Tag, "heading \"tag\""),
             ("url,n\na.example/x,1\n/y,2\n", Kind::Url, "line 3"),
+            ("Report\nurl,n\n/y,2\n", Kind::Url, "line 3"),
             ("/x\na.example/y\n", Kind::Url, "line 1"),
         ] {
             let error = format!("{:#}", sheet_keys(text, kind).unwrap_err());

@@ -14,9 +14,11 @@ pub struct Cell {
 }
 
 pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
-    let (rows, delimiter) = split(text.trim_start_matches('\u{feff}'), kind)?;
-    let Some(first) = rows.first() else { return Ok(Vec::new()) };
     let is_name = |cell: &str| [kind.name(), kind.field()].iter().any(|name| cell.eq_ignore_ascii_case(name));
+    let text = text.trim_start_matches('\u{feff}');
+    let (title, text) = text.split_at(title_bytes(text, kind, is_name));
+    let (rows, delimiter) = split(text, kind)?;
+    let Some(first) = rows.first() else { return Ok(Vec::new()) };
     let has_addresses = |column: &usize| rows.iter().any(|row| is_address(&row[*column], kind));
     let candidates: Vec<_> = match first.iter().any(is_name) {
         true => (0..first.len()).filter(|&column| is_name(&first[column])).collect(),
@@ -36,14 +38,31 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     // With no heading, what looks like further columns may be the rest of a URL.
     let may_be_one_column =
         !has_heading && kind == Kind::Url && column == 0 && delimiter != b'\t' && !text.contains('"');
+    let title_lines = title.lines().count() as u64;
     let cell = |row: &StringRecord| Cell {
-        line: row.position().map_or(0, csv::Position::line),
+        line: row.position().map_or(0, csv::Position::line) + title_lines,
         text: match may_be_one_column {
             true => row.iter().collect::<Vec<_>>().join(&char::from(delimiter).to_string()),
             false => row[column].to_owned(),
         },
     };
     Ok(rows[usize::from(has_heading)..].iter().filter(|row| !row[column].is_empty()).map(cell).collect())
+}
+
+/// The length of the lines above the headings, if none of them has a key. Any word may be a tag, so tags have no title.
+fn title_bytes(text: &str, kind: Kind, is_name: impl Fn(&str) -> bool) -> usize {
+    let mut bytes = 0;
+    for line in text.split_inclusive('\n') {
+        let mut cells = line.split(DELIMITERS.map(char::from)).map(|cell| cell.trim().trim_matches('"'));
+        if kind == Kind::Tag || cells.clone().any(|cell| is_address(cell, kind)) {
+            break;
+        }
+        if cells.any(&is_name) {
+            return bytes;
+        }
+        bytes += line.len();
+    }
+    0
 }
 
 /// The rows, by the first delimiter that gives all of them the same several columns, or else as one column.

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use larkspur_service::{Config, NodeKeys, RoleSettings, Secrets, TlsFiles, files, publishers_file};
 
 pub fn check(path: &Path) -> Result<()> {
@@ -12,8 +12,10 @@ pub fn check(path: &Path) -> Result<()> {
         check_role(path, |settings: &larkspur_intake::Settings| settings.tls.as_ref())
     } else if table.contains_key(larkspur_agent::Settings::SECTION) {
         check_role(path, |_: &larkspur_agent::Settings| None)
-    } else {
+    } else if table.contains_key(larkspur_proxy::Settings::SECTION) {
         check_role(path, |settings: &larkspur_proxy::Settings| settings.tls.as_ref())
+    } else {
+        bail!("{} has no [intake], [edge] or [agent] section, so it is no node's config", path.display())
     }
 }
 
