@@ -90,7 +90,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("larkspur", type=Path)
     parser.add_argument("work", type=Path)
-    parser.add_argument("--profiles", type=Path, help="a folder in which to keep them, for callgrind_annotate")
+    parser.add_argument(
+        "--profiles", type=Path, help="a folder in which to keep them, for callgrind_annotate"
+    )
     args = parser.parse_args()
     origin = write_nginx(args.work / "origin", ORIGIN.replace("BODY", "x" * 1024), None, workers=1)
     options = "--cache nginx --servers 1 --publishers 1 --origin http://127.0.0.1:8000"

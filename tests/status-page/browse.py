@@ -9,6 +9,7 @@ from typing import Any
 
 from cluster import ALL_SERVERS, FOR_GOOD, Cluster, running
 from locators import finding, row, total
+from monitoring import check_monitoring
 from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
 from report import check_report
 from troubles import check_troubles
@@ -178,7 +179,8 @@ def main() -> None:
         check_report(browser.new_page(), sys.argv[1], Path(folder))
         check_troubles(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
         browse(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
-    print("status-page: 3 passed, 0 failed")
+        check_monitoring(sys.argv[1], Path(folder))
+    print("status-page: 4 passed, 0 failed")
 
 
 if __name__ == "__main__":

@@ -91,6 +91,8 @@ def check_unguarded_cache(page: Page, cluster: Cluster) -> None:
     fetch(Request(f"{edge['http']}/news", headers={"Host": "p0.example"}))
     check_shown(page, cluster, edge["city"], "cache_unguarded", "cache unguarded", 4)
     check_shown_on_edge(page, edge["admin"], "cache_unguarded", "include larkspur.vcl", 503)
+    page.goto(cluster.admin(WATCHER))
+    expect(finding(page, "bad", f"No receipt is done because of {edge['name']}")).to_be_visible()
     status, text = purge(cluster, WATCHER)
     receipt = json.loads(text)
     assert (status, receipt["done"], receipt["servers"]["pending"]) == (202, False, 1), receipt
