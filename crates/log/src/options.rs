@@ -16,6 +16,8 @@ pub struct Options {
     pub index: u8,
     /// How many the network began with. A log that has a later roster goes by that.
     pub intakes: usize,
+    /// The config gives only the intake's index, so `intakes` is the least that there can be.
+    pub may_be_more: bool,
     /// Random, and unknown to publishers. It salts the checksums of new segments.
     pub seed: u64,
     /// Frames are kept for at least this much of the intake's running time, if the cap allows.
@@ -30,7 +32,7 @@ impl Options {
 
     pub fn new(index: u8, intakes: usize, seed: u64) -> Self {
         let (retention, max_disk_bytes) = (Self::DEFAULT_RETENTION, Self::DEFAULT_MAX_DISK_BYTES);
-        Self { index, intakes, seed, retention, max_disk_bytes }
+        Self { index, intakes, may_be_more: false, seed, retention, max_disk_bytes }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

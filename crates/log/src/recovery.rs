@@ -24,6 +24,8 @@ pub struct Recovered {
     pub damage: Damage,
     /// The last commit, which must be written again before anything counts.
     pub unsettled: Option<(SegmentName, Encoder)>,
+    /// A number of intakes that a record has, and the options do not.
+    other_size: Option<usize>,
     expects_checkpoint: bool,
     /// It counts once its state has been read intact.
     next_marks_written_ms: Option<u64>,
@@ -45,7 +47,7 @@ pub fn recover(
     stored.held.resize_with(MAX_INTAKES, SpanSet::default);
     if let Some(checkpoint) = checkpoint {
         stored.marks.roster.clone_from(&checkpoint.roster);
-        check_owner(checkpoint.index, Some(checkpoint.once_held.len()), &stored, options)?;
+        check_owner(checkpoint.index, options)?;
     }
     let names = segment_names(storage)?;
     let mut recovered = Recovered {
@@ -56,6 +58,7 @@ pub fn recover(
         marks_written_ms: None,
         damage: Damage::default(),
         unsettled: None,
+        other_size: checkpoint.map(|it| it.once_held.len()).filter(|&size| size != options.intakes),
         expects_checkpoint: false,
         next_marks_written_ms: None,
     };
@@ -70,6 +73,7 @@ pub fn recover(
         file.read_at(0, &mut bytes)?;
         let (mut segment, mut tail) = recovered.scan(name, &bytes, options)?;
         if is_last {
+            recovered.intakes(options)?;
             let synced_end = checkpoint.filter(|it| it.newest_segment == name.number).map_or(0, |it| it.end);
             let synced_holes = tail.holes.extract_if(.., |hole| hole.start < synced_end);
             recovered.count_corruption(synced_holes.chain(std::iter::once(segment.end..synced_end)));
@@ -86,8 +90,8 @@ pub fn recover(
     for segment in &mut recovered.segments {
         segment.began = segment.began.min(recovered.uptime);
     }
+    let intakes = recovered.intakes(options)?;
     let Stored { marks, held, .. } = &mut recovered.stored;
-    let intakes = marks.roster.as_ref().map_or(options.intakes, |roster| roster.members.len());
     marks.resize(intakes);
     held.truncate(intakes);
     match checkpoint {
@@ -117,6 +121,16 @@ fn segment_names(storage: &dyn Storage) -> Result<Vec<SegmentName>, Error> {
 }
 
 impl Recovered {
+    /// Only a roster may change the number. If every config were given one more, majorities would no longer meet.
+    fn intakes(&self, options: &Options) -> Result<usize, Error> {
+        match (&self.stored.marks.roster, self.other_size) {
+            (Some(roster), _) => Ok(roster.members.len().max(usize::from(options.index) + 1)),
+            (None, None) => Ok(options.intakes),
+            (None, Some(found)) if options.may_be_more && found > options.intakes => Ok(found),
+            (None, Some(found)) => Err(Error::OtherNetworkSize { found, expected: options.intakes }),
+        }
+    }
+
     fn compare_with(&mut self, checkpoint: &Checkpoint, options: &Options) {
         let numbers = self.segments.front().zip(self.segments.back());
         let numbers = numbers.map(|(oldest, newest)| (oldest.name.number, newest.name.number));
@@ -199,12 +213,8 @@ impl Recovered {
                     }
                 }
                 Record::State(state) => {
-                    check_owner(
-                        state.index,
-                        other_network_size(&state.marks, options.intakes),
-                        &self.stored,
-                        options,
-                    )?;
+                    check_owner(state.index, options)?;
+                    self.other_size = other_network_size(&state.marks, options.intakes).or(self.other_size);
                     segment.began = state.segment_began;
                     self.previous_segment_end = state.previous_segment_end;
                     self.uptime = self.uptime.max(state.uptime);
@@ -247,16 +257,7 @@ impl Recovered {
     }
 }
 
-fn check_owner(
-    index: u8,
-    network_size: Option<usize>,
-    stored: &Stored,
-    options: &Options,
-) -> Result<(), Error> {
-    if let Some(found) = network_size.filter(|&size| size != options.intakes && stored.marks.roster.is_none())
-    {
-        return Err(Error::OtherNetworkSize { found, expected: options.intakes });
-    }
+fn check_owner(index: u8, options: &Options) -> Result<(), Error> {
     if index != options.index {
         return Err(Error::OtherIntake { found: index, expected: options.index });
     }

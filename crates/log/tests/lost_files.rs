@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use larkspur_log::{Damage, MemoryDisk, Options, Storage};
-use larkspur_protocol::{Batch, Era, EraMarks, Home, Marks, Position, Stored};
+use larkspur_protocol::{Batch, Era, EraMarks, Home, MAX_INTAKES, Marks, Position, Roster, Stored};
 
 const CHECKPOINT: &str = "checkpoint";
 /// The log's own stream.
@@ -190,6 +190,36 @@ fn nor_does_the_loss_of_either_of_its_disk_blocks() {
         let (log, stored) = open(&disk, small());
         assert_eq!((log.damage(), &stored), (Damage::default(), &expected), "block {block}");
     }
+}
+
+#[test]
+fn a_log_grows_with_its_roster_which_outlives_either_the_checkpoint_or_every_segment() {
+    // The largest that there can be.
+    let member = |index| (format!("{index:048}"), ([0xffff; 8], 7400).into());
+    let mut grown = Marks { roster: Some(Roster::founding((0..MAX_INTAKES).map(member)).into()), ..marks(1) };
+    grown.resize(MAX_INTAKES);
+    for loses_checkpoint in [true, false] {
+        let disk = MemoryDisk::default();
+        let (mut log, _) = open(&disk, small());
+        log.commit(at(0), &batch(0, 1..5)).unwrap();
+        log.commit(at(0), &Batch { marks: Some(grown.clone()), ..batch(12, 1..3) }).unwrap();
+        drop(log);
+        let (log, stored) = open(&disk, small());
+        assert_eq!((stored.marks, read(&log, 12, span(0, 2))), (grown.clone(), vec![1, 2]));
+        drop(log);
+        let lost = if loses_checkpoint { vec![CHECKPOINT.to_owned()] } else { segment_names(&disk) };
+        lost.iter().for_each(|name| disk.remove(name).unwrap());
+        let stored = open(&disk, small()).1;
+        assert_eq!((&stored.marks.roster, stored.held.len()), (&grown.roster, MAX_INTAKES));
+    }
+}
+
+#[test]
+fn a_log_with_no_roster_opens_for_a_config_that_gives_only_its_index() {
+    let disk = MemoryDisk::default();
+    open(&disk, small()).0.commit(at(0), &batch(2, 1..3)).unwrap();
+    let (_, stored) = open(&disk, Options { intakes: OWN + 1, may_be_more: true, ..small() });
+    assert_eq!(stored.held[2].prefix(), Position(2));
 }
 
 #[test]

@@ -51,7 +51,7 @@ pub struct Marks {
     pub era: EraMarks,
     #[serde(skip)]
     pub mileages: Mileages,
-    /// Absent while the network has its first.
+    /// Absent while the intake goes by its config.
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
 }

@@ -25,7 +25,7 @@ use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
 use crate::node::{Node, Via};
 use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
-use crate::roster::Standing;
+use crate::roster::{Roster, Standing};
 use crate::seats::Seat;
 use crate::status::{IntakeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
@@ -56,6 +56,8 @@ impl Intake {
     pub fn new(mut config: Config, own: IntakeConfig, stored: Stored, table: StoredTable, now: Time) -> Self {
         if let Some(roster) = stored.marks.roster.as_deref() {
             config.follow(roster.clone());
+        } else if config.roster.is_unknown() {
+            config.follow(Roster::unknown(stored.held.len() as u8 - 1));
         }
         let (intakes, incarnation) = (config.intakes.len(), config.incarnation);
         let predates_table = table.version() == 0 && stored.marks.fences[usize::from(own.index)].epoch > 0;

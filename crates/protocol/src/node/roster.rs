@@ -34,12 +34,13 @@ impl Node {
         }
     }
 
-    /// An intake takes no other intake's config for its own, and no node can forget a stream.
+    /// An intake whose config lists the voters takes no other's config for its own, and no node can forget a stream.
     pub fn learn_roster(&mut self, shown: &RosterProof) {
         let Some(signed) = shown.0.as_ref().filter(|_| shown.rank() > self.roster_proof.rank()) else {
             return;
         };
-        if signed.roster.version == 0 && self.cx.intake_keys().is_some()
+        let is_founder = self.cx.intake_keys().is_some() && !self.cx.roster().is_unknown();
+        if signed.roster.version == 0 && is_founder
             || signed.roster.members.len() < self.cx.roster().members.len()
         {
             return;

@@ -52,7 +52,7 @@ use writer::Writer;
 
 pub(crate) struct Replication {
     index: u8,
-    /// The newest, unless that is the network's first. It counts in the quorum once it is synced.
+    /// The newest, unless that is its config's. It counts in the quorum once it is synced.
     roster: Option<Arc<Roster>>,
     /// Whether the roster has no place for this process.
     is_unlisted: bool,
@@ -132,7 +132,9 @@ impl Replication {
 
     pub fn follow_roster(&mut self, config: &Config) {
         let (roster, intakes) = (&config.roster, config.roster.members.len());
-        self.roster = (roster.version > 0).then(|| Arc::new(roster.clone()));
+        if roster.version > 0 || roster.voters() != self.quorum.voters() {
+            self.roster = Some(Arc::new(roster.clone()));
+        }
         self.is_unlisted = roster.standing_of(self.index, &config.city.name) == Standing::Removed;
         self.quorum.widen(intakes);
         self.writer.widen(intakes);

@@ -88,6 +88,10 @@ impl Roster {
         Self { version: 0, voters_since: 0, origin: 0, members: (0..=index).map(nobody).collect() }
     }
 
+    pub fn is_unknown(&self) -> bool {
+        self.voters().count() == 0
+    }
+
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.members.iter().map(|member| member.address).collect()
     }

@@ -193,6 +193,44 @@ fn a_wiped_intake_learns_the_roster_again_whatever_its_config_says() {
 }
 
 #[test]
+fn one_of_the_first_intakes_can_be_replaced_by_a_machine_that_knows_only_its_index() {
+    let mut net = Net::new(3);
+    net.crash(1);
+    let successor = net.add_newcomer(1, "intake-1", 0);
+    net.settle();
+    [0, 2, successor].into_iter().for_each(|intake| net.restart(intake));
+    net.settle();
+    net.acknowledged_purge(successor);
+
+    // So can its config, on the disk that it has.
+    let config = &mut net[0].config;
+    (config.roster, config.seeds) = (Roster::unknown(0), vec![address(2)]);
+    config.intakes = config.roster.addresses();
+    net.restart(0);
+    net.settle();
+}
+
+#[test]
+fn intakes_that_are_all_wiped_learn_the_roster_from_an_edge() {
+    let mut net = network(3);
+    let [edge] = net.add_city("north");
+    let added = add(&mut net, 1, "oslo");
+    remove(&mut net, 1, 0);
+    net.run(secs(1));
+    // The table is lost, and so the promises do not hold.
+    net.checks_promises = false;
+    for intake in [1, 2, added] {
+        net[intake].host.disk = Disk::empty(net[intake].config.intakes.len());
+        net.restart(intake);
+    }
+    net.run_until(secs(10), |net| [1, 2, added].iter().all(|&it| net.state(it) == IntakeState::Accepting));
+    net.acknowledged_change(1, b"b");
+    net.run_until(secs(10), |net| net.is_serving(edge));
+    add(&mut net, 1, "dakar");
+    assert_eq!(roster(&net, 1).voters().count(), 4);
+}
+
+#[test]
 fn a_removal_that_would_leave_no_working_majority_is_refused_and_a_dead_intake_can_be_removed() {
     let mut net = network(3);
     net.crash(2);
