@@ -287,6 +287,7 @@ fn open_log(
     let options = Options {
         retention: Duration::from_secs(settings.retention_s.into()),
         max_disk_bytes: u64::from(settings.max_disk_mib) << 20,
+        may_be_more: node.protocol.roster.is_unknown(),
         ..Options::new(intake_config.index, node.protocol.intakes.len(), node.protocol.incarnation)
     };
     let (log, stored) = Log::open(storage, options, node.clock.now())

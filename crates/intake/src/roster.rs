@@ -7,33 +7,48 @@ use axum::body::Body;
 use axum::routing::post;
 use axum::{Json, Router};
 use http::{HeaderMap, StatusCode};
-use larkspur_protocol::{RosterChange, Standing};
+use larkspur_protocol::{IntakeState, PeerStatus, RosterChange, Standing};
 use larkspur_runtime::Protocol;
 use larkspur_service::{CancellationToken, Verifier, check_city};
+use larkspur_types::Time;
 use tokio::time::sleep;
 
 use crate::machine::IntakeMachine;
 
 /// Takes a [`RosterChange`] or `null`, and gives each intake's status. The change is asked for until that shows it.
 pub const ROSTER_PATH: &str = "/intakes";
-/// Long enough for the command that removed an intake to hear from that intake that it is leaving.
+/// Long enough for the command that removed an intake to hear of that from it, and for one that has started on an old
+/// roster to hear that it has been added again.
 const NOTICE: Duration = Duration::from_secs(1);
 
 /// For the admin port.
 pub fn routes(protocol: Protocol<IntakeMachine>, verifier: Arc<Verifier>) -> Router {
     let change = async move |headers: HeaderMap, body: Body| {
         let change: Option<RosterChange> = verifier.signed_json(&headers, body).await?;
-        let call = protocol.call(move |machine, now| {
-            if let Some(change) = change {
-                check(&change, machine.core().roster().members[0].address.is_ipv4())?;
-                machine.change_roster(now, change)?;
-            }
-            anyhow::Ok(machine.core().status(now).intakes)
-        });
-        let intakes = call.await.ok_or((StatusCode::SERVICE_UNAVAILABLE, "this intake is busy".into()))?;
+        let call = protocol.call(move |machine, now| answer(machine, now, change));
+        let not_ready =
+            || (StatusCode::SERVICE_UNAVAILABLE, "this intake is not accepting purges".to_owned());
+        let intakes = call.await.flatten().ok_or_else(not_ready)?;
         intakes.map(Json).map_err(|error| (StatusCode::CONFLICT, error.to_string()))
     };
     Router::new().route(ROSTER_PATH, post(change))
+}
+
+/// `None` if another intake should be asked. One that is out of touch would refuse what the others can do.
+fn answer(
+    machine: &mut IntakeMachine,
+    now: Time,
+    change: Option<RosterChange>,
+) -> Option<anyhow::Result<Vec<PeerStatus>>> {
+    let status = machine.core().status(now);
+    let Some(change) = change else {
+        return (status.state != IntakeState::Unlisted).then_some(Ok(status.intakes));
+    };
+    (status.state == IntakeState::Accepting).then(|| {
+        check(&change, status.present().all(|intake| intake.address.is_ipv4()))?;
+        machine.change_roster(now, change)?;
+        Ok(status.intakes)
+    })
 }
 
 fn check(change: &RosterChange, is_ipv4: bool) -> anyhow::Result<()> {
@@ -47,16 +62,16 @@ fn check(change: &RosterChange, is_ipv4: bool) -> anyhow::Result<()> {
 
 /// A new intake is not listed either, until it has heard that it was added.
 pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: CancellationToken) {
-    let mut was_listed = false;
+    let (mut was_listed, mut was_out) = (false, false);
     loop {
         let standing = protocol.call(|machine, _| machine.core().standing()).await;
-        sleep(NOTICE).await;
-        match standing {
-            Some(Standing::Joining | Standing::Voting) => was_listed = true,
-            Some(Standing::Leaving) => break,
-            Some(Standing::Removed) if was_listed => break,
-            Some(Standing::Removed) | None => {}
+        let is_out = matches!(standing, Some(Standing::Leaving | Standing::Removed));
+        if was_listed && was_out && is_out {
+            break;
         }
+        was_listed |= standing.is_some_and(|standing| standing != Standing::Removed);
+        was_out = is_out;
+        sleep(NOTICE).await;
     }
     tracing::info!("this intake has been removed from the network, and stops");
     shutdown.cancel();

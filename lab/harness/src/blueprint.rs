@@ -17,6 +17,7 @@ use url::Url;
 
 use crate::cache::{Site, agent_settings};
 use crate::edges::Edges;
+use crate::intakes::Lineup;
 
 /// `service` is for both HTTP and the protocol's UDP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +58,8 @@ pub fn publisher_host(number: usize) -> String {
     format!("p{number}.example")
 }
 
+pub const SUCCESSOR_CONFIG: &str = "successor.toml";
+
 pub struct NodeFiles {
     pub config: PathBuf,
     pub successor_config: PathBuf,
@@ -74,6 +77,7 @@ pub struct Blueprint {
     /// An absolute path, where everything is written.
     pub folder: PathBuf,
     pub world: World,
+    pub lineup: Lineup,
     /// Of every node in the world.
     pub addresses: Vec<Addresses>,
     /// The machine that each node in the world says it is on.
@@ -101,7 +105,7 @@ impl Blueprint {
         let file = |name| self.folder.join(&self.world.nodes()[node].name).join(name);
         NodeFiles {
             config: file("config.toml"),
-            successor_config: file("successor.toml"),
+            successor_config: file(SUCCESSOR_CONFIG),
             secrets: self
                 .folder
                 .join(format!("{}.secrets.toml", city_in_name(&self.world.nodes()[node].name))),
@@ -121,8 +125,13 @@ impl Blueprint {
         }
     }
 
+    /// Whether the node is part of the cluster, and not a spare intake.
+    pub fn runs(&self, node: usize) -> bool {
+        self.world.nodes()[node].role == Role::Edge || self.lineup.present().contains_key(&node)
+    }
+
     fn intakes(&self) -> Vec<SocketAddr> {
-        self.addresses[..self.world.intakes().len()].iter().map(|intake| intake.service).collect()
+        self.lineup.present().keys().map(|&intake| self.addresses[intake].service).collect()
     }
 
     fn shields_of(&self, node: usize) -> Vec<SocketAddr> {
@@ -170,40 +179,44 @@ impl Blueprint {
         let nodes = self.addresses.iter().map(|addresses| addresses.service).collect();
         Map { world: self.world.clone(), addresses: nodes }.write(&map)?;
         Faults::default().write(&self.faults_path())?;
-        for &node in &self.local {
-            let paths = self.files(node);
-            let is_edge = self.world.nodes()[node].role == Role::Edge;
-            let shared = [if is_edge { &*paths.secrets } else { &*secrets }, &publishers, &map];
-            let listen = self.addresses[node].service;
-            let config = |udp| match self.world.nodes()[node].role {
-                Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
-                Role::Edge if self.edges.cache(node).is_some() => {
-                    self.config(node, udp, shared, agent_settings(self.publishers))
-                }
-                Role::Edge => {
-                    let urls = |addresses: Vec<SocketAddr>| -> Result<_, _> {
-                        addresses.iter().map(|address| format!("http://{address}").parse()).collect()
-                    };
-                    let (purge_intakes, shields) = (urls(self.intakes())?, urls(self.shields_of(node))?);
-                    let settings = larkspur_proxy::Settings {
-                        listen,
-                        purge_intakes,
-                        shields,
-                        data: Some(paths.data.clone()),
-                        ..Default::default()
-                    };
-                    self.config(node, udp, shared, settings)
-                }
-            };
-            let (config, successor_config) = (config(listen)?, config(self.addresses[node].successor())?);
-            fs::create_dir_all(&paths.data)
-                .and_then(|()| crate::disks::remove_folder(&paths.backups))
-                .and_then(|()| fs::write(&paths.config, config))
-                .and_then(|()| fs::write(&paths.successor_config, successor_config))
-                .with_context(|| format!("cannot write in {}", files::folder_of(&paths.config).display()))?;
-            if is_edge {
-                self.secrets().enrol(&city_in_name(&self.world.nodes()[node].name))?.write(&paths.secrets)?;
+        self.local.iter().filter(|&&node| self.runs(node)).try_for_each(|&node| self.write_node(node))
+    }
+
+    pub fn write_node(&self, node: usize) -> Result<()> {
+        let (secrets, publishers, map) =
+            (self.folder.join("secrets.toml"), self.publishers_path(), self.map_path());
+        let paths = self.files(node);
+        let is_edge = self.world.nodes()[node].role == Role::Edge;
+        let shared = [if is_edge { &*paths.secrets } else { &*secrets }, &publishers, &map];
+        let listen = self.addresses[node].service;
+        let config = |udp| match self.world.nodes()[node].role {
+            Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
+            Role::Edge if self.edges.cache(node).is_some() => {
+                self.config(node, udp, shared, agent_settings(self.publishers))
             }
+            Role::Edge => {
+                let urls = |addresses: Vec<SocketAddr>| -> Result<_, _> {
+                    addresses.iter().map(|address| format!("http://{address}").parse()).collect()
+                };
+                let (purge_intakes, shields) = (urls(self.intakes())?, urls(self.shields_of(node))?);
+                let settings = larkspur_proxy::Settings {
+                    listen,
+                    purge_intakes,
+                    shields,
+                    data: Some(paths.data.clone()),
+                    ..Default::default()
+                };
+                self.config(node, udp, shared, settings)
+            }
+        };
+        let (config, successor_config) = (config(listen)?, config(self.addresses[node].successor())?);
+        fs::create_dir_all(&paths.data)
+            .and_then(|()| crate::disks::remove_folder(&paths.backups))
+            .and_then(|()| fs::write(&paths.config, config))
+            .and_then(|()| fs::write(&paths.successor_config, successor_config))
+            .with_context(|| format!("cannot write in {}", files::folder_of(&paths.config).display()))?;
+        if is_edge {
+            self.secrets().enrol(&city_in_name(&self.world.nodes()[node].name))?.write(&paths.secrets)?;
         }
         Ok(())
     }
@@ -238,8 +251,10 @@ impl Blueprint {
     ) -> Result<String> {
         let (cities, details) = (self.world.cities(), &self.world.nodes()[node]);
         let city = &cities[details.city];
-        let intakes = self.world.intakes().iter().enumerate().map(|(intake, &city)| IntakeEntry {
-            city: cities[city].id.clone(),
+        let present = self.lineup.present();
+        let added = present.iter().filter(|(_, index)| index.is_some());
+        let intakes = self.lineup.founders.iter().map(|&intake| IntakeEntry {
+            city: cities[self.world.intakes()[intake]].id.clone(),
             address: if intake == node { udp } else { self.addresses[intake].service },
             name: None,
         });
@@ -258,6 +273,8 @@ impl Blueprint {
             secrets: secrets.to_owned(),
             publishers: publishers.to_owned(),
             threads: Some(if details.role == Role::Intake { self.intake_threads } else { 1 }),
+            index: present.get(&node).copied().flatten(),
+            seeds: added.map(|(&intake, _)| self.addresses[intake].service).collect(),
             protocol: self.tuning.clone(),
             lab: Some(lab.to_section()?),
             ..Config::new(udp, &city.id, intakes.collect(), role)

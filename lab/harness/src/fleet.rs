@@ -46,6 +46,9 @@ pub fn unsupported(fault: &Fault) -> Option<String> {
     if fault.stalls().is_some_and(|stalls| stalls.cores.is_some()) {
         return Some("only the simulator can limit a machine's `cores`".to_owned());
     }
+    if matches!(fault.kind, FaultKind::Node { action: NodeFault::Remove, .. }) {
+        return Some("on real processes, use `larkspur intakes remove` and `add`".to_owned());
+    }
     matches!(
         fault.kind,
         FaultKind::Node { action: DiskFull | Lie | SyncFailure | SlowDisk { .. } | SlowCpu { .. }, .. }
@@ -56,7 +59,7 @@ pub fn unsupported(fault: &Fault) -> Option<String> {
 impl Fleet {
     /// Writes the nodes' files, and starts none of them yet.
     pub fn new(blueprint: Blueprint) -> Result<Arc<Self>> {
-        check_memory(blueprint.local.len())?;
+        check_memory(blueprint.local.iter().filter(|&&node| blueprint.runs(node)).count())?;
         let sites = blueprint.local.iter().map(|&node| blueprint.site(node)).collect::<Result<Vec<_>>>()?;
         raise_open_file_limit()?;
         blueprint.write()?;
@@ -98,7 +101,8 @@ impl Fleet {
     /// Starts the chosen nodes, and waits until each edge is confirmed and each intake accepts purges.
     pub async fn start(&self, is_chosen: impl Fn(usize) -> bool) -> Result<()> {
         let client = Client::default();
-        let chosen = || self.orders.iter().filter(|(node, _)| is_chosen(**node));
+        let chosen =
+            || self.orders.iter().filter(|(node, _)| is_chosen(**node) && self.blueprint.runs(**node));
         for (_, orders) in chosen() {
             let _ = orders.send(Order::Start);
         }
@@ -124,6 +128,11 @@ impl Fleet {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn order(&self, node: usize, order: Order) {
+        // A supervisor is gone only once the cluster is stopping.
+        let _ = self.orders[&node].send(order);
     }
 
     /// Schedules each fault, with its victims, for its `at_ms` after `zero`, which is the same in every

@@ -1,6 +1,5 @@
 //! Gives a cluster the publishers that this run asks for, on top of those that an earlier run saved.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,14 +22,14 @@ pub async fn bring_up_to_date(fleet: &Arc<Fleet>) -> Result<()> {
 }
 
 /// For commands to these intakes.
-pub fn client_of(blueprint: &Blueprint, intakes: Range<usize>) -> Result<Intakes> {
+pub fn client_of(blueprint: &Blueprint, intakes: impl IntoIterator<Item = usize>) -> Result<Intakes> {
     let endpoint =
         |node: &Addresses| Endpoint { admin: format!("http://{}", node.admin), secrets: blueprint.secrets() };
-    Intakes::new(blueprint.addresses[intakes].iter().map(endpoint).collect())
+    Intakes::new(intakes.into_iter().map(|intake| endpoint(&blueprint.addresses[intake])).collect())
 }
 
 fn update(blueprint: &Blueprint) -> Result<()> {
-    let intakes = client_of(blueprint, 0..blueprint.world.intakes().len())?;
+    let intakes = client_of(blueprint, blueprint.lineup.present().into_keys())?;
     let read = || intakes.read()?.context("the intakes have stopped");
     let (version, PublishersFile { publishers: saved, .. }) = read()?;
     let wanted = (0..blueprint.publishers).map(|number| blueprint.publisher(number));

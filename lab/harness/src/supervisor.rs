@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::blueprint::NodeFiles;
+use crate::blueprint::{NodeFiles, SUCCESSOR_CONFIG};
 use crate::cache_process::CacheProcess;
 use crate::disks::{self, Backups};
 use crate::process;
@@ -35,6 +35,8 @@ pub enum Order {
     Start,
     Begin(NodeFault, Target),
     End(NodeFault, Target),
+    /// An intake has been removed. It stays down until the next `Start`, and loses its files.
+    Retire,
     Stop,
 }
 
@@ -46,6 +48,8 @@ pub enum State {
     },
     /// By a fault, or because the cluster is stopping.
     Down,
+    /// An intake that has been removed, and whose files are gone.
+    Retired,
     /// It ended unasked, or could not be started. It stays down until a fault restarts it.
     Failed(String),
 }
@@ -63,6 +67,7 @@ pub struct Supervisor {
     // Faults may overlap, so each kind is counted.
     outages: usize,
     pauses: usize,
+    is_retired: bool,
 }
 
 impl Supervisor {
@@ -75,7 +80,19 @@ impl Supervisor {
         (states, slot): (watch::Sender<Vec<State>>, usize),
     ) -> Self {
         let backups = keep_backups.then(|| Backups::new(files.data.clone(), files.backups.clone()));
-        Self { program, daemon, files, backups, states, slot, child: None, cache, outages: 0, pauses: 0 }
+        Self {
+            program,
+            daemon,
+            files,
+            backups,
+            states,
+            slot,
+            child: None,
+            cache,
+            outages: 0,
+            pauses: 0,
+            is_retired: false,
+        }
     }
 
     pub async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>) {
@@ -91,20 +108,41 @@ impl Supervisor {
                     Some(Order::Start) => self.start_all().await,
                     Some(Order::Begin(fault, target)) => self.begin(fault, target).await,
                     Some(Order::End(fault, target)) => self.end(fault, target).await,
+                    Some(Order::Retire) => self.retire().await,
                     Some(Order::Stop) | None => return self.stop_all().await,
                 },
                 Some(status) = async { self.child.as_mut()?.wait().await.ok() } => {
                     self.child = None;
-                    Err(anyhow::anyhow!("{status}; {}", self.last_words()))
+                    self.publish(State::Down);
+                    // An intake that has been removed stops by itself.
+                    match status.success() && self.daemon == "intake" {
+                        true => Ok(()),
+                        false => Err(anyhow::anyhow!("{status}; {}", self.last_words())),
+                    }
                 }
-                _ = backup_due.tick(), if self.backups.is_some() => {
+                _ = backup_due.tick(), if self.backups.is_some() && self.files.data.exists() => {
                     self.with_backups(|backups| backups.take(Instant::now())).await.context("copying its disk")
                 }
             };
         }
     }
 
+    async fn retire(&mut self) -> Result<()> {
+        self.is_retired = true;
+        self.stop(Signal::TERM).await;
+        if self.files.config.ends_with(SUCCESSOR_CONFIG) {
+            std::mem::swap(&mut self.files.config, &mut self.files.successor_config);
+        }
+        self.backups =
+            self.backups.take().map(|_| Backups::new(self.files.data.clone(), self.files.backups.clone()));
+        disks::empty_folder(&self.files.data)?;
+        std::fs::remove_file(&self.files.config)?;
+        self.publish(State::Retired);
+        Ok(())
+    }
+
     async fn start_all(&mut self) -> Result<()> {
+        self.is_retired = false;
         if let Some(cache) = &mut self.cache {
             cache.start().await?;
         }
@@ -160,7 +198,11 @@ impl Supervisor {
             return Ok(());
         }
         self.outages -= 1;
-        if self.outages == 0 { self.start().await } else { Ok(()) }
+        if self.outages == 0 && !self.is_retired && self.child.is_none() {
+            self.start().await
+        } else {
+            Ok(())
+        }
     }
 
     async fn start(&mut self) -> Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::routing::post;
-use axum::{Router, extract};
+use axum::{Json, Router, extract};
 use clap::ValueEnum;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
@@ -19,12 +19,14 @@ use larkspur_service::{Key, files};
 use larkspur_types::Time;
 use larkspur_world::{Fault, FaultKind, World};
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
 use url::Url;
 
 use crate::blueprint::{Addresses, Blueprint, RootKey, publisher_host, publisher_id};
 use crate::client::{self, Client};
 use crate::edges::{EdgeArgs, Edges};
 use crate::fleet::{Fleet, unsupported};
+use crate::intakes::{self, IntakeStep, Lineup};
 use crate::manifest::{self, Control, Manifest, NodeEntry, PublisherEntry};
 use crate::ports::Reservation;
 use crate::supervisor::{State, Target};
@@ -80,9 +82,17 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(args: &UpArgs) -> Result<Self> {
+        Self::start_with(args, |world, _| Ok((world.clone(), Lineup::fixed(world)))).await
+    }
+
+    async fn start_with(
+        args: &UpArgs,
+        line_up: fn(&World, &Path) -> Result<(World, Lineup)>,
+    ) -> Result<Self> {
         let (world, tuning) = (args.world()?, larkspur_scenario::tuning(&args.tune)?);
-        let ports = Reservation::new(world.nodes().len())?;
         let (folder, lock) = claim_folder(&args.dir)?;
+        let (world, lineup) = line_up(&world, &folder)?;
+        let ports = Reservation::new(world.nodes().len())?;
         let origin = match &args.origin {
             Some(origin) => origin.clone(),
             None => format!("http://{}", serve_on_loopback(origin::router()).await?).parse()?,
@@ -104,6 +114,7 @@ impl Cluster {
             edges: Edges::new(&args.edges, &world)?,
             folder,
             world,
+            lineup,
             origin,
             tuning,
         };
@@ -147,7 +158,7 @@ pub async fn apply_fault(fleet: &Fleet, json: &str, target: Target) -> Result<St
     if let Some(reason) = unsupported(&fault) {
         bail!(reason);
     }
-    let victims = world.victims(&fault, fastrand::u64(..))?;
+    let victims = world.victims_among(&fault, fastrand::u64(..), |node| fleet.blueprint.runs(node))?;
     let names: Vec<&str> = victims.iter().map(|&node| world.nodes()[node].name.as_str()).collect();
     let whom = match fault.kind {
         FaultKind::Link(_) => String::new(),
@@ -160,27 +171,37 @@ pub async fn apply_fault(fleet: &Fleet, json: &str, target: Target) -> Result<St
     Ok(format!("{} for {} ms{whom}", fault.name(), fault.for_ms))
 }
 
-async fn serve_control(fleet: Arc<Fleet>) -> Result<Control> {
+/// It tells `changed` when an intake has come or gone.
+async fn serve_control(fleet: Arc<Fleet>, changed: Arc<Notify>) -> Result<Control> {
     let token = fleet.blueprint.key.token("the operator");
     let expected = TokenHash::of(format!("Bearer {token}").as_bytes());
+    let check = move |headers: &HeaderMap| {
+        let is_known =
+            headers.get(AUTHORIZATION).map(|value| TokenHash::of(value.as_bytes())) == Some(expected);
+        is_known
+            .then_some(())
+            .ok_or((StatusCode::UNAUTHORIZED, "that is not this cluster's control token".to_owned()))
+    };
+    let refuse = |error: anyhow::Error| (StatusCode::BAD_REQUEST, format!("{error:#}"));
+    type Shared = extract::State<Arc<Fleet>>;
     let take_fault =
-        async move |extract::Path(target): extract::Path<String>, headers: HeaderMap, json: String| {
-            if headers.get(AUTHORIZATION).map(|value| TokenHash::of(value.as_bytes())) != Some(expected) {
-                return (StatusCode::UNAUTHORIZED, "that is not this cluster's control token".into());
-            }
-            let target = Target::from_str(&target, true).map_err(anyhow::Error::msg);
-            match async { apply_fault(&fleet, &json, target?).await }.await {
-                Ok(summary) => (StatusCode::OK, summary),
-                Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
-            }
+        async move |fleet: Shared, target: extract::Path<String>, headers: HeaderMap, json: String| {
+            check(&headers)?;
+            let target = Target::from_str(&target, true).map_err(anyhow::Error::msg).map_err(refuse)?;
+            apply_fault(&fleet, &json, target).await.map_err(refuse)
         };
-    Ok(Control {
-        address: serve_on_loopback(Router::new().route("/faults/{target}", post(take_fault))).await?,
-        token,
-    })
+    let take_step = async move |fleet: Shared, headers: HeaderMap, step: Json<(String, IntakeStep)>| {
+        check(&headers)?;
+        let Json((city, step)) = step;
+        let address = intakes::take_step(&fleet, &city, step).await.map_err(refuse)?;
+        changed.notify_one();
+        Ok::<_, (StatusCode, String)>(address.to_string())
+    };
+    let routes = Router::new().route("/faults/{target}", post(take_fault)).route("/intakes", post(take_step));
+    Ok(Control { address: serve_on_loopback(routes.with_state(fleet)).await?, token })
 }
 
-fn describe(blueprint: &Blueprint, control: Control) -> Manifest {
+fn describe(blueprint: &Blueprint, states: &[State], control: Control) -> Manifest {
     let name = |&node: &usize| blueprint.world.nodes()[node].name.clone();
     let node = |(number, (node, addresses)): (usize, (&larkspur_world::Node, &Addresses))| {
         let city = &blueprint.world.cities()[node.city];
@@ -191,7 +212,7 @@ fn describe(blueprint: &Blueprint, control: Control) -> Manifest {
             continent: city.continent,
             cache: blueprint.edges.cache(number).map(|cache| cache.name().into()),
             shields: blueprint.edges.shields_of(number).iter().map(name).collect(),
-            pid: None,
+            pid: if let State::Running { pid } = states[number] { Some(pid) } else { None },
             http: format!("http://{}", addresses.service),
             admin: format!("http://{}", addresses.admin),
         }
@@ -201,7 +222,15 @@ fn describe(blueprint: &Blueprint, control: Control) -> Manifest {
         PublisherEntry { token: blueprint.key.token(&id), host: publisher_host(number), id }
     };
     Manifest {
-        nodes: blueprint.world.nodes().iter().zip(&blueprint.addresses).enumerate().map(node).collect(),
+        nodes: blueprint
+            .world
+            .nodes()
+            .iter()
+            .zip(&blueprint.addresses)
+            .enumerate()
+            .filter(|&(node, _)| blueprint.runs(node))
+            .map(node)
+            .collect(),
         publishers: (0..blueprint.publishers).map(publisher).collect(),
         origin: blueprint.origin.as_str().trim_end_matches('/').into(),
         control,
@@ -211,7 +240,7 @@ fn describe(blueprint: &Blueprint, control: Control) -> Manifest {
 /// Runs a cluster until a signal asks it to stop.
 pub async fn up(args: UpArgs) -> Result<()> {
     let stop_requested = process::stop_requested()?;
-    let cluster = Cluster::start(&args).await?;
+    let cluster = Cluster::start_with(&args, Lineup::with_spares).await?;
     let outcome = tokio::select! {
         outcome = attend(&cluster.fleet, &args.dir) => outcome,
         () = stop_requested => Ok(()),
@@ -224,15 +253,14 @@ pub async fn up(args: UpArgs) -> Result<()> {
 
 /// Keeps `cluster.json` current, and tells of nodes that fail.
 async fn attend(fleet: &Arc<Fleet>, dir: &Path) -> Result<()> {
-    let mut manifest = describe(&fleet.blueprint, serve_control(Arc::clone(fleet)).await?);
+    let changed = Arc::new(Notify::new());
+    let control = serve_control(Arc::clone(fleet), Arc::clone(&changed)).await?;
     let mut states = fleet.states.clone();
     fleet.start(|_| true).await?;
     publishers::bring_up_to_date(fleet).await?;
     let (mut announced, mut reported) = (false, HashSet::new());
     loop {
-        for (node, state) in manifest.nodes.iter_mut().zip(states.borrow_and_update().iter()) {
-            node.pid = if let State::Running { pid } = *state { Some(pid) } else { None };
-        }
+        let manifest = describe(&fleet.blueprint, &states.borrow_and_update(), control.clone());
         manifest.write(dir)?;
         if !std::mem::replace(&mut announced, true) {
             announce(&manifest, dir);
@@ -240,7 +268,10 @@ async fn attend(fleet: &Arc<Fleet>, dir: &Path) -> Result<()> {
         let failures: HashSet<String> = fleet.failures().into_iter().collect();
         failures.difference(&reported).for_each(|failure| eprintln!("{failure}"));
         reported = failures;
-        states.changed().await?;
+        tokio::select! {
+            outcome = states.changed() => outcome?,
+            () = changed.notified() => {}
+        }
     }
 }
 
@@ -266,10 +297,14 @@ fn announce(manifest: &Manifest, dir: &Path) {
 
 /// Asks the cluster in `dir` to apply a fault, and gives its answer.
 pub async fn fault(dir: &Path, json: &str, target: Target) -> Result<String> {
+    command(dir, &format!("/faults/{target:?}"), json.into()).await
+}
+
+pub(crate) async fn command(dir: &Path, path: &str, json: String) -> Result<String> {
     let Control { address, token } = Manifest::read(dir)?.control;
-    let request = client::post_json(address, &format!("/faults/{target:?}"), &token);
-    let reply = (Client::default().send(request, json.to_owned().into(), client::PATIENCE).await)
-        .with_context(|| {
+    let request = client::post_json(address, path, &token);
+    let reply =
+        (Client::default().send(request, json.into(), client::PATIENCE).await).with_context(|| {
             format!("the cluster in {} does not answer: is `larkspur up` still running?", dir.display())
         })?;
     let answer = String::from_utf8_lossy(reply.body()).into_owned();

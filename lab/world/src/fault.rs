@@ -21,7 +21,7 @@ const MAX_CLOCK_PPM: f64 = 1e9;
 const MAX_MS: f64 = 3e12;
 
 const KINDS: &str = "loss, partition, delay, bandwidth, mtu, kill, wipe, rollback, pause, stalls, \
-                     clock_step, clock_rate, corrupt, replace, leave, disk_full, sync_failure, slow_disk, slow_cpu \
+                     clock_step, clock_rate, corrupt, replace, remove, leave, disk_full, sync_failure, slow_disk, slow_cpu \
                      and lie";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +95,8 @@ pub enum NodeFault {
     Corrupt,
     /// The machine is gone for good. Its successor has a new address and an empty disk.
     Replace,
+    /// An operator removes the intake, and afterwards adds it again with an empty disk.
+    Remove,
     /// A graceful shutdown, and a start afterwards.
     Leave,
     Pause,
@@ -202,6 +204,9 @@ impl Fault {
             }
             FaultKind::Node { action: NodeFault::Lie, victims } if victims.role != Some(Role::Edge) => {
                 Err(Error("only edges can lie: add `role = \"edge\"`".into()))
+            }
+            FaultKind::Node { action: NodeFault::Remove, victims } if victims.role != Some(Role::Intake) => {
+                Err(Error("only intakes can be removed: add `role = \"intake\"`".into()))
             }
             FaultKind::Node { victims: Victims { count: Some(_), percent: Some(_), .. }, .. } => {
                 Err(Error("give `count` or `percent`, not both".into()))

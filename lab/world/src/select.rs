@@ -44,9 +44,19 @@ impl World {
     /// The nodes that a fault strikes, in order; none for a fault of links. The same fault and seed always
     /// give the same nodes. A `count` beyond the matching nodes takes them all.
     pub fn victims(&self, fault: &Fault, seed: u64) -> Result<Vec<usize>> {
+        self.victims_among(fault, seed, |_| true)
+    }
+
+    /// The same, where only some of the world's nodes exist.
+    pub fn victims_among(
+        &self,
+        fault: &Fault,
+        seed: u64,
+        exists: impl Fn(usize) -> bool,
+    ) -> Result<Vec<usize>> {
         let FaultKind::Node { victims, .. } = &fault.kind else { return Ok(Vec::new()) };
         let mut nodes = self.select(&victims.place)?;
-        nodes.retain(|&node| victims.role.is_none_or(|role| role == self.nodes()[node].role));
+        nodes.retain(|&node| exists(node) && victims.role.is_none_or(|role| role == self.nodes()[node].role));
         // Only `stalls` knows of shared machines. To other faults each node is a machine.
         let group = fault.stalls().and_then(|stalls| stalls.group).unwrap_or(1);
         let mut machines = Vec::from_iter(nodes.iter().map(|&node| self.machine(node, group)));

@@ -4,6 +4,7 @@ mod files;
 mod forget;
 mod history;
 mod init;
+mod intakes;
 mod network;
 mod node;
 mod publisher;
@@ -34,6 +35,9 @@ pub enum Command {
     Publisher(publisher::Args<publisher::PublisherAction>),
     /// Add, list and revoke publishers' tokens. It waits until a change is in force on every node
     Token(publisher::Args<publisher::TokenAction>),
+    /// List, add, remove and move the intakes of a running network
+    #[command(subcommand)]
+    Intakes(intakes::Action),
     /// Enrol an edge, or revoke one
     #[command(subcommand)]
     Node(node::Action),
@@ -57,6 +61,7 @@ impl Command {
             Self::Forget(args) => forget::run(args)?,
             Self::Publisher(args) => return args.action.run(&args.network),
             Self::Token(args) => return args.action.run(&args.network),
+            Self::Intakes(action) => return intakes::run(action),
             Self::Node(action) => return action.run(),
             Self::Rekey { old, new } => files::rekey(&old, &new)?,
         }

@@ -89,6 +89,41 @@ fn an_intake_is_replaced_by_an_empty_machine_at_a_new_address() {
 }
 
 #[test]
+fn an_intake_is_added_by_hand_and_one_that_is_removed_stops() {
+    let site = Site::init(34);
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    let oslo = format!("oslo={}:7400", site.ip(4));
+    for (line, cause) in [
+        ("add oslo".to_owned(), "CITY=ADDRESS"),
+        ("add oslo=0.0.0.0:7400".to_owned(), "cannot send"),
+        ("add oslo=[::1]:7400".to_owned(), "all IPv4"),
+        (format!("add ={}:7400", site.ip(4)), "must have 1 to"),
+        (format!("add Tokyo={}:7400", site.ip(4)), "already"),
+        (format!("add oslo={}:7400", site.ip(0)), "already"),
+        (format!("move atlantis {oslo}"), "no intake in"),
+        ("remove atlantis".to_owned(), "no intake in"),
+    ] {
+        assert!(site.refused(&format!("intakes {line}")).contains(cause), "{line}");
+    }
+    let index = site.ok(&format!("intakes add {oslo} --no-wait"));
+    assert!(site.ok("intakes list").contains("joining"));
+    assert_eq!(site.run(&format!("intakes add {oslo} --timeout-s 1")).status.code(), Some(1));
+    let (new, old) = (site.ip(4), site.ip(1));
+    let config = format!(
+        "{index}\naddress = '{new}:7400'\ncity = 'oslo'\nadmin = '{new}:7401'\n\
+         [[intakes]]\ncity = 'tokyo'\naddress = '{old}:7400'\n[intake]\nlisten = '{new}:7402'\ndata = 'oslo'\n"
+    );
+    fs::write(site.path().join("intake-oslo.toml"), config).unwrap();
+    daemons.push(site.start("intake-oslo"));
+
+    site.ok(&format!("intakes move london {oslo}"));
+    eventually("the old intake stops", || daemons[0].0.try_wait().unwrap().is_some_and(|it| it.success()));
+    assert_eq!(site.purge(4, &token), 200);
+    eventually("it is no longer listed", || !site.ok("intakes list").contains("london"));
+}
+
+#[test]
 fn an_edge_with_another_list_of_intakes_goes_by_the_networks() {
     let site = Site::init(4);
     site.edit("edge-lima-1.toml", "tokyo", "osaka");
@@ -98,7 +133,7 @@ fn an_edge_with_another_list_of_intakes_goes_by_the_networks() {
 
 #[test]
 fn an_intake_with_another_list_of_intakes_has_no_vote() {
-    let site = Site::init(44);
+    let site = Site::init(33);
     site.edit("intake-london.toml", "tokyo", "osaka");
     let _daemons = NODES.map(|name| site.start(name));
     site.await_status(0, |status| status["uptime_s"].as_u64() >= Some(3));

@@ -135,6 +135,7 @@ async fn take_part(
     let plan = &stage.plan;
     let origin = origin::start(Arc::clone(&stage), number, team).await?;
     let fleet = started.insert(Fleet::new(Blueprint {
+        lineup: crate::intakes::Lineup::fixed(&plan.world),
         program: std::env::current_exe()?,
         world: plan.world.clone(),
         machines,

@@ -27,7 +27,7 @@ pub struct Operator {
     secrets: Option<PathBuf>,
     /// As an operator: ask the cluster that `larkspur up` runs in this folder
     #[arg(long, value_name = "FOLDER", conflicts_with = "admin", hide = !cfg!(feature = "lab"))]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
 }
 
 impl Operator {
