@@ -100,6 +100,11 @@ pub enum Input {
         bytes: Bytes,
     },
     Edit(TableEdit),
+    /// An operator wants that intake to be in the roster, or not.
+    ChangeRoster {
+        intake: usize,
+        is_wanted: bool,
+    },
     WriteTable(Box<TableBatch>),
     TableSynced,
     Install(Box<TableUpdate>),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use larkspur_log::{Error, Log, Options, TableStore};
 use larkspur_protocol::{
     Batch, Config, Intake, IntakeConfig, IntakeHost, IntakeState, Network, Positions, PurgeId, Read, Refusal,
-    TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
+    RosterChange, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::{Owner, Table, TokenTry};
@@ -19,6 +19,7 @@ use crate::admission::Admission;
 use crate::disk::{Disk, READ_NS};
 use crate::environment::{Host, Notice};
 use crate::event::{Input, Submission};
+use crate::network::address;
 use crate::operators::TableEdit;
 use crate::table;
 
@@ -26,10 +27,13 @@ const ROOM_CHECK_NS: u64 = 200_000_000;
 /// How long a request waits for the intake's table of tokens to be confirmed again.
 const TOKEN_PATIENCE: Duration = Duration::from_millis(500);
 
+const REMOVAL_NOTICE: Duration = Duration::from_secs(1);
+
 pub struct IntakeProcess {
     pub core: Intake,
     daemon: Daemon,
     store: TableStore,
+    started: Time,
     /// Requests that wait for that confirmation, each with its deadline.
     unauthorised: VecDeque<(Time, Submission)>,
 }
@@ -55,6 +59,7 @@ impl IntakeProcess {
     pub fn open(config: Config, now: Time, disk: &Disk, host: &mut Host) -> Result<Self, Error> {
         let index = host.nic.node as u8;
         let mut options = Options::new(index, config.intakes.len(), config.incarnation);
+        options.may_be_more = config.roster.is_unknown();
         if let Some(retention_us) = host.env.shared.plan.retention_us {
             options.retention = Duration::from_micros(retention_us as u64);
         }
@@ -76,6 +81,7 @@ impl IntakeProcess {
                 is_proposing: false,
             },
             store,
+            started: now,
             unauthorised: VecDeque::new(),
         })
     }
@@ -120,6 +126,18 @@ impl IntakeProcess {
             Input::Edit(edit) => {
                 offer(core, edit, &mut DiskHost { host, now, disk, daemon });
                 daemon.edits.push_back(edit);
+            }
+            Input::ChangeRoster { intake, is_wanted } => {
+                let world = &host.env.shared.plan.world;
+                let city = world.cities()[world.intakes()[intake]].id.clone();
+                let address = address(intake, host.env.intake_port(intake, host.env.now_ns));
+                let change = if is_wanted {
+                    RosterChange::Add { city, address }
+                } else {
+                    RosterChange::Remove { city }
+                };
+                // The operator asks again, whatever the answer.
+                _ = core.change_roster(now, change);
             }
             Input::WriteTable(batch) => match self.store.write(&batch) {
                 Ok(()) => {
@@ -184,6 +202,11 @@ impl IntakeProcess {
             }
         }
         core.poll(now, host)
+    }
+
+    /// As in the daemon, it first gives the others time to show it a newer roster.
+    pub fn is_removed(&self, now: Time) -> bool {
+        now - self.started > REMOVAL_NOTICE && self.core.standing() == Standing::Leaving
     }
 
     /// As in the daemon, the requests in progress get their answers first.

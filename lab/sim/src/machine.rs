@@ -21,6 +21,9 @@ use crate::process::{Kept, Process};
 /// A real timer is no finer than this, and it keeps a deadline in the past from stopping time.
 const TIMER_SLACK_NS: u64 = 20_000;
 
+/// An intake that has been removed stops by itself, and its supervisor starts it again after this.
+const RESTART_NS: u64 = 2_000_000_000;
+
 pub struct Machine {
     platform: Platform,
     process: Option<Process>,
@@ -41,6 +44,8 @@ pub struct Machine {
     share: Option<Share>,
     /// The process has been told to stop, and is handing over its duties.
     is_leaving: bool,
+    /// It is an intake that was added to the running network, so its config gives only its index.
+    pub was_added: bool,
     disk: Disk,
     /// When this machine replaced another, and so when its configuration was written.
     installed_ns: u64,
@@ -74,6 +79,7 @@ impl Machine {
             stall_ns: u64::MAX,
             share: None,
             is_leaving: false,
+            was_added: (plan.schedule.founders()..plan.world.intakes().len()).contains(&node),
             disk: Disk::default(),
             installed_ns: 0,
             exited: Vec::new(),
@@ -191,7 +197,12 @@ impl Machine {
         if let Some(share) = self.share {
             *host.env.cores.next_free_ns(share) = host.cpu.busy_until_ns;
         }
+        let is_removed = matches!(process, Process::Intake(intake) if intake.is_removed(now));
+        self.is_leaving |= is_removed;
         if self.is_leaving && process.hand_over(now) {
+            if is_removed {
+                self.schedule(now_ns + RESTART_NS, EventKind::Boot, env);
+            }
             return self.shut_down(NodeFault::Leave, env);
         }
         if !self.backlog.is_empty() {
@@ -226,13 +237,17 @@ impl Machine {
         };
         let member =
             |(intake, &city): (usize, &usize)| (world.cities()[city].id.clone(), intake_address(intake));
-        let roster = Roster::founding(world.intakes().iter().enumerate().map(member));
+        let founders = world.intakes().iter().enumerate().take(shared.plan.schedule.founders());
+        let (roster, seeds) = match self.was_added {
+            true => (Roster::unknown(node as u8), (0..world.intakes().len()).map(intake_address).collect()),
+            false => (Roster::founding(founders.map(member)), Vec::new()),
+        };
         let config = Config {
             address: address(node, self.platform.nic.port),
             city: City { name: city.id.clone(), location: Some((city.lat as f32, city.lon as f32)) },
             intakes: roster.addresses(),
             roster,
-            seeds: Vec::new(),
+            seeds,
             machine: shared.plan.machine(node) as u64,
             incarnation: env.random.u64(..),
             tuning: shared.plan.tuning.clone(),
@@ -322,6 +337,11 @@ impl Machine {
         self.faults.retain(|&(number, _)| number != fault);
         if action == NodeFault::Leave && self.is_leaving {
             self.shut_down(action, env);
+        }
+        if action == NodeFault::Remove {
+            self.shut_down(action, env);
+            self.disk.apply_fault(fault, NodeFault::Wipe, &mut env.random);
+            (self.was_added, self.installed_ns) = (true, env.now_ns);
         }
         let has_disk = self.platform.nic.node < env.shared.plan.world.intakes().len();
         if action == NodeFault::SyncFailure && has_disk {

@@ -1,4 +1,4 @@
-//! Clients that change the table of publishers, and one that keeps trying the revoked tokens.
+//! Clients that change the table of publishers or the intakes, and one that keeps trying the revoked tokens.
 //! They act between rounds, and reach every intake whatever the partitions.
 
 use std::ops::Range;
@@ -43,6 +43,7 @@ pub struct Operators<'plan> {
     /// The highest version that an intake has said is in force everywhere.
     done: u64,
     next_token_try_us: Micros,
+    next_roster_wish_us: Micros,
 }
 
 impl<'plan> Operators<'plan> {
@@ -59,7 +60,14 @@ impl<'plan> Operators<'plan> {
             done_us: None,
         };
         let records = plan.table.changes.iter().enumerate().map(record).collect();
-        Self { plan, operators: operators.collect(), records, done: 0, next_token_try_us: plan.start_us }
+        Self {
+            plan,
+            operators: operators.collect(),
+            records,
+            done: 0,
+            next_token_try_us: plan.start_us,
+            next_roster_wish_us: 0,
+        }
     }
 
     /// Whether the first table is in force everywhere.
@@ -92,12 +100,37 @@ impl<'plan> Operators<'plan> {
             post(at_ns, operator.intake, Input::Edit(operator.edit));
         }
 
+        self.send_roster_wishes(timebase, &round_ns, &mut post);
+
         let token_try_ns = timebase.true_ns(self.next_token_try_us);
         if token_try_ns < round_ns.end && table.revocations().next().is_some() {
             let at_ns = token_try_ns.max(round_ns.start);
             let started_us = timebase.harness_us(at_ns);
             (0..intakes).for_each(|intake| post(at_ns, intake, Input::TryTokens { started_us }));
             self.next_token_try_us = started_us + OPERATOR_GAP_US;
+        }
+    }
+
+    /// They are repeated for good, since one that is granted already changes nothing.
+    fn send_roster_wishes(
+        &mut self,
+        timebase: Timebase,
+        round_ns: &Range<u64>,
+        post: &mut impl FnMut(u64, usize, Input),
+    ) {
+        let (now_us, at_ns) = (self.next_roster_wish_us, timebase.true_ns(self.next_roster_wish_us));
+        if at_ns >= round_ns.end {
+            return;
+        }
+        self.next_roster_wish_us += OPERATOR_GAP_US;
+        let (faults, intakes) = (&self.plan.schedule.faults, self.plan.world.intakes().len());
+        for intake in 0..intakes {
+            let last =
+                faults.iter().rfind(|fault| fault.start_us <= now_us && fault.removed().contains(&intake));
+            if let Some(is_wanted) = last.map(|fault| fault.end_us <= now_us) {
+                let asked = (intake + 1 + (now_us as u64 * 1000 / TIMEOUT_NS) as usize) % intakes;
+                post(at_ns.max(round_ns.start), asked, Input::ChangeRoster { intake, is_wanted });
+            }
         }
     }
 

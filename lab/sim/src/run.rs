@@ -114,7 +114,8 @@ impl Run<'_> {
         while self.simulation.now_ns < nanos(LONGEST_WARM_UP_US) {
             self.step(u64::MAX, true)?;
             let now_ns = self.simulation.now_ns;
-            let mut statuses = self.simulation.machines().map(|machine| machine.status(now_ns));
+            let mut statuses =
+                self.simulation.machines().filter(|it| !it.was_added).map(|machine| machine.status(now_ns));
             if self.simulation.has_table()
                 && statuses.all(|status| status.is_some_and(|status| status.confirmation_age_ms.is_some()))
             {

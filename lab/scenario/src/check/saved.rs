@@ -23,7 +23,6 @@ fn describe(evidence: &Evidence, attempt: &Attempt) -> String {
 }
 
 fn on_enough_disks(evidence: &Evidence) -> Verdict {
-    let majority = evidence.plan.world.intakes().len() / 2 + 1;
     let mut verdict = Verdict::default();
     for attempt in &evidence.record.attempts {
         if let Outcome::Saved { synced_copies: Some(copies), arrived_us, .. } = attempt.outcome {
@@ -32,7 +31,8 @@ fn on_enough_disks(evidence: &Evidence) -> Verdict {
                 let schedule = &evidence.plan.schedule;
                 schedule.bad_disks(arrived_us).max(schedule.bad_disks(attempt.ended_us))
             };
-            let copies = usize::from(copies);
+            let (copies, majority) =
+                (usize::from(copies), evidence.plan.schedule.least_majority(attempt.ended_us.max(0)));
             verdict.examine(1, copies >= majority || copies + spoilt() >= majority, || {
                 format!("{} that {copies} disks had synced, not {majority}", describe(evidence, attempt))
             });

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use larkspur_protocol::MAX_INTAKES;
-use larkspur_world::{NodeFault, World, mix};
+use larkspur_world::{Fault, NodeFault, World, mix};
 use serde::Deserialize;
 
 use super::chaos_episodes::Episode;
@@ -37,6 +37,9 @@ pub(super) struct Chaos {
     episodes: Vec<u8>,
     #[serde(default)]
     episode_kinds: Vec<Episode>,
+    /// Whether intakes are also removed and added.
+    #[serde(default)]
+    changes_intakes: Vec<bool>,
     /// How many publishers the table starts with, and how many changes it gets.
     #[serde(default)]
     publishers: Vec<u32>,
@@ -100,13 +103,11 @@ impl Chaos {
         draw.random = Rng::with_seed(mix(args.seed, 0xe9150de));
         for _ in 0..draw.random.choice(&self.episodes).copied().unwrap_or(0) {
             let Some(episode) = draw.random.choice(&self.episode_kinds) else { break };
-            for _ in 0..EPISODE_TRIES {
-                let more = [faults.clone(), episode.draw(&mut draw)?].concat();
-                if is_allowed(&Schedule::new(&world, &more, args.seed)?) {
-                    faults = more;
-                    break;
-                }
-            }
+            add_episode(*episode, &mut draw, &mut faults, args.seed)?;
+        }
+        draw.random = Rng::with_seed(mix(args.seed, 0x2057e2));
+        if draw.random.choice(&self.changes_intakes) == Some(&true) {
+            add_episode(Episode::ChangeOfIntakes, &mut draw, &mut faults, args.seed)?;
         }
         let mut random = Rng::with_seed(mix(args.seed, 0x7ab1e));
         scenario.publishers = random.choice(&self.publishers).copied().unwrap_or(0);
@@ -122,6 +123,17 @@ impl Chaos {
         }
         Ok(world)
     }
+}
+
+fn add_episode(episode: Episode, draw: &mut Draw, faults: &mut Vec<Fault>, seed: u64) -> Result<()> {
+    for _ in 0..EPISODE_TRIES {
+        let more = [faults.clone(), episode.draw(draw)?].concat();
+        if is_allowed(&Schedule::new(draw.world, &more, seed)?) {
+            *faults = more;
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Besides sparing a majority of disks, it stops no process twice at once.

@@ -21,6 +21,8 @@ pub(super) enum Episode {
     BadTransit,
     /// Edges start while they are cut off.
     StartInSplit,
+    /// Some intakes are removed and added again. The last may be new to the network.
+    ChangeOfIntakes,
 }
 
 impl Episode {
@@ -39,6 +41,7 @@ impl Episode {
                 vec![degradation(draw, city, at_ms, &["loss", "delay", "slow_cpu", "bandwidth"])]
             }
             Self::StartInSplit => start_in_split(draw, at_ms),
+            Self::ChangeOfIntakes => change_of_intakes(draw, at_ms),
         };
         faults.iter().map(|fields| Ok(fields.to_string().parse()?)).collect()
     }
@@ -68,6 +71,23 @@ fn bare_majority(draw: &mut Draw, at_ms: f64) -> Vec<Value> {
         faults.push(timed(fields, at_ms + 1e3 + draw.between(1.0, 1e3), draw.between(300.0, 4e3)));
     }
     faults
+}
+
+fn change_of_intakes(draw: &mut Draw, at_ms: f64) -> Vec<Value> {
+    let count = draw.world.intakes().len();
+    let mut intakes = Vec::from_iter(0..count);
+    draw.random.shuffle(&mut intakes);
+    intakes.truncate(draw.random.usize(1..=((count - 1) / 2).max(1)));
+    let is_new = draw.random.bool();
+    if is_new && !intakes.contains(&(count - 1)) {
+        intakes[0] = count - 1;
+    }
+    let remove = |intake: usize| {
+        let at_ms = if is_new && intake == count - 1 { 0.0 } else { at_ms + draw.between(1.0, 3e3) };
+        let fields = json!({"fault": "remove", "where": draw.world.nodes()[intake].name, "role": "intake"});
+        timed(fields, at_ms, draw.between(1e3, (draw.load_ms - at_ms).max(1e3)))
+    };
+    intakes.into_iter().map(remove).collect()
 }
 
 fn rolling_restart(draw: &mut Draw, at_ms: f64) -> Vec<Value> {

@@ -308,7 +308,10 @@ impl Scenario {
             Ok((Wish { at_ms, ..wish.clone() }, world.nearest_intakes(city)[0]))
         };
         let wishes = self.changes.iter().map(resolve).collect::<Result<_>>()?;
-        Table::new(self.publishers, self.staleness_bounds_s.clone(), wishes)
+        // A roster is a version of the table, and never the first.
+        let changes_intakes =
+            self.faults.iter().any(|it| it.get("fault").and_then(|it| it.as_str()) == Some("remove"));
+        Table::new(self.publishers.max(changes_intakes.into()), self.staleness_bounds_s.clone(), wishes)
     }
 
     pub(crate) fn stretch_phases(&mut self, load_us: Micros) {

@@ -16,6 +16,8 @@ use crate::{Micros, SECOND};
 const JOIN_US: Micros = 2 * SECOND;
 /// A restarted intake counts as recovered once it has been able to reach enough others for this long.
 const RECOVERY_US: Micros = 3 * SECOND;
+/// The voters change no more often than this.
+const VOTER_CHANGE_US: Micros = 10 * SECOND;
 /// At this rate of its clock, an intake's reports come a second apart.
 const SILENT_RATE: f64 = 0.025;
 /// By when a bare majority must have founded an era. With the time for catching up, servers then serve from cache within a minute.
@@ -92,6 +94,13 @@ enum Recovery {
     DoneAt(Micros),
 }
 
+/// No smaller group of intakes can be a majority by then. The faults do not show when a removal is undone, so what is
+/// demanded takes a majority of all intakes, and only what is forbidden goes by this.
+pub(super) fn least_majority(intakes: usize, faults: &[ScheduledFault], at_us: Micros) -> usize {
+    let removed = faults.iter().filter(|fault| fault.start_us <= at_us).flat_map(ScheduledFault::removed);
+    (intakes - BTreeSet::from_iter(removed).len()) / 2 + 1
+}
+
 pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) -> Result<Connectivity> {
     let (nodes, intakes) = (world.nodes().len(), world.intakes().len());
     let majority = intakes / 2 + 1;
@@ -108,6 +117,10 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let mut waits: Vec<_> = (0..intakes).map(|intake| Wait::new(intake, &rates[intake], faults)).collect();
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
     let mut is_outdated = vec![false; intakes];
+    // One that is added again may have to wait for every other change, each way.
+    let removals = faults.iter().flat_map(ScheduledFault::removed).count() as Micros;
+    let mut votes_after_us = vec![0; intakes];
+    let mut is_empty = vec![false; intakes];
     let mut changes: BTreeSet<Micros> = faults
         .iter()
         .flat_map(|fault| {
@@ -158,13 +171,27 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         // An intake whose disk may have lost a change to the table founds no era until it has once recovered.
         for intake in 0..intakes {
             let harms = |fault: &ScheduledFault| {
-                use NodeFault::{Corrupt, Replace, Rollback, Wipe};
-                matches!(fault.action(), Some(Replace | Wipe | Rollback | Corrupt))
-                    && fault.start_us == now
-                    && fault.victims.contains(&intake)
+                fault.spoils_disk() && fault.start_us == now && fault.victims.contains(&intake)
             };
             is_outdated[intake] = faults.iter().any(harms) || is_outdated[intake] && !recovered[intake];
         }
+        for (intake, wait_us) in votes_after_us.iter_mut().enumerate() {
+            if faults.iter().any(|fault| fault.start_us == now && fault.removed().contains(&intake)) {
+                *wait_us = 2 * removals * VOTER_CHANGE_US;
+            } else if recovered[intake] {
+                *wait_us = 0;
+            }
+        }
+        // The product may find an old or damaged disk sound, but never an empty one.
+        for (intake, is_empty) in is_empty.iter_mut().enumerate() {
+            let empties = |fault: &ScheduledFault| {
+                matches!(fault.action(), Some(NodeFault::Wipe | NodeFault::Replace))
+                    && (fault.start_us..=fault.end_us).contains(&now)
+                    && fault.victims.contains(&intake)
+            };
+            *is_empty |= faults.iter().any(empties);
+        }
+        let least_majority = least_majority(intakes, faults, now);
         let is_sound = |intake: usize| !is_outdated[intake];
         let has_majority = |side| count(side, &|intake| recovered[intake]) >= majority;
         for intake in (0..intakes).filter(|&intake| !recovered[intake]) {
@@ -174,7 +201,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                     state
                 }
                 _ if has_majority(side) || count(side, &|_| true) == intakes => {
-                    Recovery::DoneAt(now + RECOVERY_US)
+                    Recovery::DoneAt(now + RECOVERY_US + votes_after_us[intake])
                 }
                 _ if !is_sound(intake) || count(side, &is_sound) < majority => Recovery::Waiting,
                 state @ Recovery::FoundingBy(_) => state,
@@ -209,9 +236,12 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         for (intake, wait) in waits.iter_mut().enumerate() {
             let side = || (0..intakes).filter(|&peer| is_near(&era_sides, intake, peer));
             let away = || (0..intakes).filter(|&peer| side().all(|near| near != peer));
+            // It may have recovered as soon as it could reach a majority of others.
+            is_empty[intake] &= halted[intake] || side().count() <= least_majority.min(intakes - 1);
             let is_stuck = !halted[intake]
                 && matches!(recovery[intake], Recovery::Waiting | Recovery::FoundingBy(_))
-                && side().count() >= majority
+                && !is_empty[intake]
+                && side().filter(|&peer| !is_empty[peer]).count() >= least_majority
                 && side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count() < majority;
             if is_stuck && let Some(span_us) = wait.extend(now..until, away().next().is_some()) {
                 result.foundings.push((intake, span_us));
@@ -227,7 +257,8 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             timeline.extend(now..until, if counts { standings[node] } else { Standing::Absent });
         }
         for (intake, timeline) in result.isolation.iter_mut().enumerate() {
-            if any_route[..intakes].iter().filter(|&&side| side == any_route[intake]).count() < majority {
+            if any_route[..intakes].iter().filter(|&&side| side == any_route[intake]).count() < least_majority
+            {
                 timeline.extend(now..until, Standing::Absent);
             }
         }

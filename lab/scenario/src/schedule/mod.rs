@@ -76,7 +76,8 @@ impl ScheduledFault {
     /// Whether its victims start afresh when it ends.
     pub fn restarts(&self) -> bool {
         self.action().is_some_and(|action| {
-            action.stops_process() || matches!(action, NodeFault::DiskFull | NodeFault::SyncFailure)
+            action.stops_process()
+                || matches!(action, NodeFault::DiskFull | NodeFault::SyncFailure | NodeFault::Remove)
         })
     }
 
@@ -102,6 +103,7 @@ impl ScheduledFault {
         match self.action() {
             Some(NodeFault::Leave) => self.start_us + hand_over_us..self.end_us,
             Some(NodeFault::Pause) => self.start_us..self.end_us,
+            Some(NodeFault::Remove) => self.start_us..self.start_us,
             Some(action) if self.restarts() && action != NodeFault::DiskFull => self.start_us..self.end_us,
             _ => self.start_us..self.start_us,
         }
@@ -117,7 +119,12 @@ impl ScheduledFault {
 
     pub(crate) fn spoils_disk(&self) -> bool {
         use NodeFault::*;
-        matches!(self.action(), Some(Wipe | Rollback | Corrupt | Replace))
+        matches!(self.action(), Some(Wipe | Rollback | Corrupt | Replace | Remove))
+    }
+
+    /// The intakes that it removes.
+    pub fn removed(&self) -> &[usize] {
+        if self.action() == Some(NodeFault::Remove) { &self.victims } else { &[] }
     }
 
     pub(crate) fn is_partition(&self) -> bool {
@@ -238,7 +245,20 @@ impl Schedule {
 
     /// It may hear a majority in turns, so every intake that is on its side at some time in the span counts.
     pub(crate) fn lacks_majority_throughout(&self, intake: usize, span: &Range<Micros>) -> bool {
-        2 * self.out_of_touch[intake].throughout(span).count_ones() as usize >= self.isolation.len()
+        let in_touch =
+            self.isolation.len() - self.out_of_touch[intake].throughout(span).count_ones() as usize;
+        in_touch < self.least_majority(span.end)
+    }
+
+    pub(crate) fn least_majority(&self, at_us: Micros) -> usize {
+        connectivity::least_majority(self.isolation.len(), &self.faults, at_us)
+    }
+
+    /// How many intakes the network begins with. If the last is removed from the very start, it was never one of them.
+    pub fn founders(&self) -> usize {
+        let last = self.isolation.len() - 1;
+        let is_late = |fault: &ScheduledFault| fault.start_us == 0 && fault.removed().contains(&last);
+        self.isolation.len() - usize::from(last > 0 && self.faults.iter().any(is_late))
     }
 
     pub(crate) fn is_split(&self, from_us: Micros, to_us: Micros) -> bool {
@@ -340,7 +360,9 @@ impl Schedule {
     /// Whether every intake's disk is full at some time in this span, and so may drop what was saved in it.
     /// An emptied disk counts too, if no other log need be whole by the time that its intake starts to copy.
     pub(crate) fn fills_every_disk(&self, span: &Range<Micros>) -> bool {
-        let empties = |it: &ScheduledFault| matches!(it.action(), Some(NodeFault::Wipe | NodeFault::Replace));
+        let empties = |it: &ScheduledFault| {
+            matches!(it.action(), Some(NodeFault::Wipe | NodeFault::Replace | NodeFault::Remove))
+        };
         let emptyings = self.faults.iter().filter(|it| empties(it) && span.contains(&it.end_us));
         emptyings.map(|it| it.end_us).chain([span.end]).any(|at_us| {
             let fills = |it: &ScheduledFault| it.fills_disk() && it.overlaps(span.start, at_us);

@@ -9,6 +9,7 @@ mod edges;
 mod liars;
 mod recovery;
 mod returns;
+mod rosters;
 mod scenarios;
 mod slow_moments;
 mod small_mtu;
