@@ -6,6 +6,7 @@
 #include "vtim.h"
 
 #define H_FORWARDED_HOST NAME("\021X-Forwarded-Host:")
+#define CACHE_LINE_BYTES 64
 
 struct reader {
     struct req *req;
@@ -72,10 +73,19 @@ static const struct vcf_return *discard(struct objcore *object) {
     return VCF_CONTINUE;
 }
 
+/* Finding the stamp walks the headers, which are seldom in the processor's cache. This has their misses overlap. */
+static void prefetch_headers(struct worker *worker, struct objcore *object) {
+    ssize_t length;
+    const char *headers = ObjGetAttr(worker, object, OA_HEADERS, &length);
+    for (ssize_t offset = 0; headers && offset < length; offset += CACHE_LINE_BYTES)
+        __builtin_prefetch(headers + offset);
+}
+
 static const struct vcf_return *judge_object(struct reader *reader, struct objcore *object) {
     /* This marker holds no content, and the first reply that may be cached replaces it. */
     if ((object->flags & (OC_F_HFM | OC_F_HFP)) == OC_F_HFM)
         return VCF_DEFAULT;
+    prefetch_headers(reader->req->wrk, object);
     larkspur_finding finding = larkspur_check(reader->gate, request_of(reader), stamp_of(reader->req->wrk, object));
     bool is_allowed = finding.verdict == LARKSPUR_SERVE || finding.is_newer;
     /* This one would keep the page out of the cache, long after the reason for it was purged. */

@@ -41,6 +41,7 @@ mod index;
 mod ledger;
 mod lineage;
 mod listing;
+mod mapping;
 mod note;
 mod per_core;
 mod recent;

@@ -14,7 +14,6 @@ use larkspur_clock::{Clock, FreezeWatch};
 use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::Holdings;
 use larkspur_types::{Fingerprint, Time};
-use memmap2::MmapRaw;
 use rustc_hash::FxBuildHasher;
 
 use crate::attendance::{Fault, Sockets};
@@ -22,6 +21,7 @@ use crate::hosts::{HostEntry, Hosts};
 use crate::index::{Counts, Index, Slot, WAYS};
 use crate::ledger::{Bucket, Ledger};
 use crate::lineage::{Lineage, random};
+use crate::mapping::Mapping;
 use crate::note::Note;
 use crate::recent::{Recent, RecentEntry};
 
@@ -141,7 +141,7 @@ impl Layout {
 }
 
 pub struct Region {
-    map: MmapRaw,
+    map: Mapping,
     slots: usize,
     pub inode: u64,
     freezes: FreezeWatch,
@@ -184,11 +184,12 @@ impl Region {
         // With holes, a full file system would kill the cache with SIGBUS.
         rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, file_bytes(slots) as u64)?;
         let region = Self {
-            map: MmapRaw::map_raw(file)?,
+            map: Mapping::of(file)?,
             slots,
             inode: file.metadata()?.ino(),
             freezes: FreezeWatch::new(Clock::default()),
         };
+        region.map.use_huge_pages();
         let header = region.header();
         header.nobody.iter().for_each(|word| word.store(random(), Relaxed));
         header.lineage.begin_epoch();
@@ -213,7 +214,7 @@ impl Region {
         let require = |holds: bool, or_else| holds.then_some(()).ok_or_else(|| io::Error::other(or_else));
         require(file.metadata()?.len() >= HEADER_BYTES as u64, "it is not an agent's gate")?;
         let mut region = Self {
-            map: MmapRaw::map_raw(&file)?,
+            map: Mapping::of(&file)?,
             slots: 0,
             inode: file.metadata()?.ino(),
             freezes: FreezeWatch::new(Clock::default()),
@@ -222,16 +223,18 @@ impl Region {
         require(header.magic.load(Acquire) == magic, "it is not the gate of an agent of this release")?;
         require(header.clock_id.load(Relaxed) == *CLOCK_ID, "it is from another boot or time namespace")?;
         let slots = header.slots.load(Relaxed) as u32 as usize;
-        require(slots >= 8 * WAYS && file_bytes(slots) == region.map.len(), "it has the wrong length")?;
+        require(slots >= 8 * WAYS && file_bytes(slots) == region.map.length(), "it has the wrong length")?;
         region.slots = slots;
         Ok(region)
     }
 
     /// `T` is made of atomics alone.
     fn array<T>(&self, offset: usize, length: usize) -> &[T] {
-        assert!(offset + length * size_of::<T>() <= self.map.len() && offset.is_multiple_of(align_of::<T>()));
+        assert!(
+            offset + length * size_of::<T>() <= self.map.length() && offset.is_multiple_of(align_of::<T>())
+        );
         // SAFETY: the range is mapped and aligned. Any bits are valid in atomics, whoever else writes them.
-        unsafe { std::slice::from_raw_parts(self.map.as_ptr().add(offset).cast(), length) }
+        unsafe { std::slice::from_raw_parts(self.map.start().add(offset).cast(), length) }
     }
 
     pub fn header(&self) -> &Header {
