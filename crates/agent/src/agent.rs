@@ -18,6 +18,7 @@ use prometheus_client::registry::Registry;
 use crate::cache_keys::{cache_keys, follow_keys};
 use crate::holdings::Holder;
 use crate::inquiries::{self, Look};
+use crate::late::LateEffects;
 use crate::machine::{Done, EdgeMachine, Effects};
 use crate::publishers;
 use crate::sink::Sink;
@@ -122,11 +123,17 @@ impl Agent {
         let bounds = Arc::clone(&vitals.bounds);
         let installer =
             self.start_installer(Arc::clone(&gate), Arc::clone(&holder), bounds, protocol.clone())?;
-        let reader = protocol.clone();
-        let spool = Spool::start(self.spool_folder.clone(), move |offset, bytes| {
-            reader.send(Done::SpoolRead { offset, bytes })
-        })?;
-        let effects = Effects { gate, holder, installer, spool, observer: self.node.observer.clone() };
+        let (bulk, observer) = (self.node.bulk.clone(), self.node.observer.clone());
+        let spool =
+            Spool::start(self.spool_folder.clone(), move |offset, bytes| bulk.end_spool_read(offset, bytes))?;
+        let late = LateEffects {
+            gate: Arc::clone(&gate),
+            holder: Arc::clone(&holder),
+            spool,
+            observer: observer.clone(),
+        };
+        self.node.chunk_host = Some(Box::new(late));
+        let effects = Effects { gate, holder, installer, observer };
         let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
         if let Some(roster) = self.node.remembered_roster.clone() {
             core.recall_roster(self.node.clock.now(), roster);
@@ -137,7 +144,7 @@ impl Agent {
                 vitals,
                 core,
                 effects,
-                calls: self.node.calls.clone(),
+                bulk: self.node.bulk.clone(),
                 freezes: FreezeWatch::new(self.node.clock.clone()),
             },
             admin,

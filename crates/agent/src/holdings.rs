@@ -21,13 +21,24 @@ pub trait Holder: Send + Sync {
         issued_by
     }
 
-    /// Call it whenever the edge may have applied or skipped frames.
+    /// The same for the chunk worker's frames, which [`Self::follow`] has said are expected.
+    fn expected(&self, mut issued_by: Time) -> Time {
+        self.update(&mut |holdings| issued_by = issued_by.max(holdings.date_floor()));
+        issued_by
+    }
+
+    /// Call it whenever the edge may have applied or skipped frames, and before its worker is briefed.
     fn follow(&self, edge: &Edge) {
         self.update(&mut |holdings| {
             let Some(streams) = edge.held() else { return };
             for (stream, held) in streams {
-                let above = held.above().iter().map(|span| (span.after.0, span.through.0));
-                holdings.hold(Source::Stream(stream), held.prefix().0, above);
+                let (source, applying) = (Source::Stream(stream), edge.applying(stream));
+                if applying > held.prefix() {
+                    holdings.hold_some(source, held.prefix().0, applying.max(held.highest()).0);
+                } else {
+                    let above = held.above().iter().map(|span| (span.after.0, span.through.0));
+                    holdings.hold(source, held.prefix().0, above);
+                }
             }
             holdings.settle();
         });

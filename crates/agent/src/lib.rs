@@ -28,6 +28,7 @@ mod daemon;
 mod figures;
 mod holdings;
 mod inquiries;
+mod late;
 mod listeners;
 mod machine;
 mod outline;

@@ -3,25 +3,22 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use larkspur_protocol::{
-    Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Network, Skip, SpoolJob, TableContent, TableHost,
-    TableUpdate,
+    Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate,
 };
 use larkspur_runtime::{FreezeWatch, Machine, Observer, Outbox, Report};
-use larkspur_service::{Calls, Installer};
+use larkspur_service::{Bulk, Installer};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
 use crate::holdings::Holder;
 use crate::sink::Sink;
-use crate::spool::Spool;
 use crate::vitals::Vitals;
 
 pub struct EdgeMachine {
     pub core: Edge,
     pub effects: Effects,
-    pub calls: Calls,
+    pub bulk: Bulk,
     pub vitals: Vitals,
     pub freezes: FreezeWatch,
 }
@@ -37,7 +34,6 @@ pub struct Effects {
     pub gate: Arc<dyn Sink>,
     pub holder: Arc<dyn Holder>,
     pub installer: Installer,
-    pub spool: Spool,
     pub observer: Option<Arc<dyn Observer>>,
 }
 
@@ -45,10 +41,6 @@ pub struct Effects {
 pub enum Done {
     /// With a snapshot, if the protocol asked for one.
     TableInstalled(Option<TableContent>),
-    SpoolRead {
-        offset: u64,
-        bytes: Bytes,
-    },
 }
 
 impl Effects {
@@ -68,9 +60,6 @@ impl Machine for EdgeMachine {
     type Command = Done;
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
-        if self.calls.take(message) {
-            return;
-        }
         self.watch_for_freeze(now, outbox);
         self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
         self.effects.holder.follow(&self.core);
@@ -82,18 +71,20 @@ impl Machine for EdgeMachine {
             Done::TableInstalled(snapshot) => {
                 self.core.handle_table_installed(now, snapshot, &mut Host(&self.effects, outbox));
             }
-            Done::SpoolRead { offset, bytes } => self.core.handle_spool_read(offset, bytes),
         }
     }
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         self.watch_for_freeze(now, outbox);
         self.vitals.check(now, &mut self.core, &*self.effects.gate);
+        for note in self.bulk.take_notes() {
+            self.core.handle_note(now, note, &mut Host(&self.effects, outbox));
+        }
         let due = self.core.poll(now, &mut Host(&self.effects, outbox));
         self.effects.holder.follow(&self.core);
         self.core.bookmark().inspect(|bookmark| self.effects.gate.set_bookmark(bookmark));
-        let calls_due = now + self.calls.send_due(outbox);
-        calls_due.min(due)
+        self.bulk.brief(|| self.core.take_brief());
+        due
     }
 
     fn events(&self) -> Option<&Events> {
@@ -130,14 +121,10 @@ impl TableHost for Host<'_> {
 impl EdgeHost for Host<'_> {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         let drop_by = self.0.holder.expect(&frame, dates.drop_by);
-        Dates { drop_by, ..dates }.apply(frame, |frame, issued_by| self.0.gate.apply(frame, issued_by));
+        self.0.gate.apply(&frame, Dates { drop_by, ..dates });
         if let Some(observer) = &self.0.observer {
             observer.applied(frame.stream, frame.position);
         }
-    }
-
-    fn use_spool(&mut self, job: SpoolJob) {
-        self.0.spool.submit(job);
     }
 
     fn invalidate_all(&mut self, cause: Skip) {

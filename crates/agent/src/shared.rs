@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use larkspur_keys::{Fingerprinter, Host};
-use larkspur_protocol::{Bookmark, FrameRef, Symptom};
+use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
 use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
-use larkspur_shm::Writer;
+use larkspur_shm::{Purger, Writer};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use crate::sink::Sink;
 pub struct Shared {
     /// The lock is among the agent's own threads. No cache ever takes it.
     pub writer: Mutex<Writer>,
+    purger: Purger,
     /// Fires if a host does not fit.
     pub overflow: CancellationToken,
     pub cache: Mutex<CacheState>,
@@ -41,6 +42,7 @@ impl Shared {
     pub fn new(writer: Writer, fingerprinter: Fingerprinter) -> Self {
         let deferred = Some(Publishers::default()).into();
         Self {
+            purger: writer.purger(),
             writer: writer.into(),
             overflow: CancellationToken::new(),
             cache: Mutex::default(),
@@ -91,7 +93,7 @@ impl Shared {
 
 impl Holder for Shared {
     fn update(&self, change: &mut dyn FnMut(&Holdings)) {
-        change(self.writer.lock().holdings());
+        change(self.purger.holdings());
     }
 
     /// The writer knows which version the gate's hosts follow, and that may be another.
@@ -99,8 +101,8 @@ impl Holder for Shared {
 }
 
 impl Sink for Shared {
-    fn apply(&self, frame: &FrameRef<'_>, issued_by: Time) {
-        self.writer.lock().apply(frame.purges(), issued_by);
+    fn apply(&self, frame: &FrameRef<'_>, dates: Dates) {
+        self.purger.apply(frame.purges(), dates.drop_by, dates.heard_by);
     }
 
     fn invalidate_all(&self) {

@@ -2,13 +2,14 @@
 
 use larkspur_gate::Gate;
 use larkspur_keys::Fingerprinter;
-use larkspur_protocol::{Bookmark, FrameRef, Symptom};
+use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
 use larkspur_publishers::Publishers;
 use larkspur_types::{STALENESS_BOUND, Time};
 
 /// The writing side of a gate, in this process or in shared memory.
 pub trait Sink: Send + Sync {
-    fn apply(&self, frame: &FrameRef<'_>, issued_by: Time);
+    /// Two threads call it, and neither must wait long for the other.
+    fn apply(&self, frame: &FrameRef<'_>, dates: Dates);
 
     fn invalidate_all(&self);
 
@@ -33,8 +34,8 @@ pub trait Sink: Send + Sync {
 }
 
 impl Sink for Gate {
-    fn apply(&self, frame: &FrameRef<'_>, issued_by: Time) {
-        Gate::apply(self, frame.purges(), issued_by);
+    fn apply(&self, frame: &FrameRef<'_>, dates: Dates) {
+        self.apply_late(frame.purges(), dates.drop_by, dates.heard_by);
     }
 
     fn invalidate_all(&self) {

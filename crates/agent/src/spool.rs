@@ -28,6 +28,7 @@ impl Spool {
         let unwritten_bytes = Arc::clone(&spool.unwritten_bytes);
         let mut scratch = Scratch { folder, file: None, has_warned: false };
         std::thread::Builder::new().name("spool".into()).spawn(move || {
+            larkspur_runtime::lower_priority();
             for job in queue {
                 match job {
                     SpoolJob::Write { offset, bytes } => {

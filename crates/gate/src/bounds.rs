@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
-use crate::index::{Index, Mark};
+use crate::index::Mark;
 use crate::rule::shortening;
 
 #[derive(Default)]
@@ -18,25 +18,23 @@ pub(crate) struct Bounds {
 }
 
 impl Bounds {
-    pub fn set(&mut self, index: &mut Index, key: Fingerprint, bound: Duration, now: Time) {
-        self.marks
-            .entry(key)
-            .or_insert_with(|| index.acquire(key))
-            .shorten(shortening(LEAST_STALENESS_BOUND));
+    pub fn set(&mut self, key: Fingerprint, bound: Duration, now: Time, acquire: impl FnOnce() -> Arc<Mark>) {
+        self.marks.entry(key).or_insert_with(acquire).shorten(shortening(LEAST_STALENESS_BOUND));
         self.waiting.insert(key, (now, bound));
     }
 
-    pub fn confirm(&mut self, index: &mut Index, as_of: Time) {
+    /// Returns the marks to release.
+    pub fn confirm(&mut self, as_of: Time) -> Vec<Arc<Mark>> {
+        let mut needless = Vec::new();
         for (key, (_, bound)) in self.waiting.extract_if(|_, (set_at, _)| *set_at < as_of) {
             self.marks[&key].shorten(shortening(bound));
-            if bound >= STALENESS_BOUND
-                && let Some(mark) = self.marks.remove(&key)
-            {
-                index.release(mark);
+            if bound >= STALENESS_BOUND {
+                needless.extend(self.marks.remove(&key));
             }
         }
         if self.waiting.is_empty() {
             self.waiting.shrink_to_fit();
         }
+        needless
     }
 }

@@ -30,24 +30,32 @@ impl Filter {
     }
 
     pub fn insert(&mut self, key: Fingerprint) {
-        let (word, bits) = self.place(key);
-        self.words[word] |= bits;
+        self.words[self.place(key)] |= bits(key);
         self.room -= 1;
     }
 
+    /// The one that says whether it may contain the key.
     #[inline]
-    pub fn may_contain(&self, key: Fingerprint) -> bool {
-        let (word, bits) = self.place(key);
-        self.words[word] & bits == bits
+    pub fn word(&self, key: Fingerprint) -> &u64 {
+        &self.words[self.place(key)]
     }
 
-    /// A fingerprint is a hash already. Its lowest nine bits have chosen the table.
     #[inline]
-    fn place(&self, key: Fingerprint) -> (usize, u64) {
-        let hash = key.to_bits();
-        let word = ((hash >> 32) * self.words.len() as u64) >> 32;
-        (word as usize, 1 << (hash >> 9 & 63) | 1 << (hash >> 15 & 63) | 1 << (hash >> 21 & 63))
+    pub fn admits(word: u64, key: Fingerprint) -> bool {
+        word & bits(key) == bits(key)
     }
+
+    #[inline]
+    fn place(&self, key: Fingerprint) -> usize {
+        (((key.to_bits() >> 32) * self.words.len() as u64) >> 32) as usize
+    }
+}
+
+/// A fingerprint is a hash already. Its lowest nine bits have chosen the table.
+#[inline]
+fn bits(key: Fingerprint) -> u64 {
+    let hash = key.to_bits();
+    1 << (hash >> 9 & 63) | 1 << (hash >> 15 & 63) | 1 << (hash >> 21 & 63)
 }
 
 #[cfg(test)]
@@ -64,7 +72,8 @@ mod tests {
             keys.push(key());
             filter.insert(keys[keys.len() - 1]);
         }
-        assert!(keys.len() >= 6000 && keys.iter().all(|&key| filter.may_contain(key)));
-        assert!((0..10_000).filter(|_| filter.may_contain(key())).count() < 300);
+        let may_contain = |key| Filter::admits(*filter.word(key), key);
+        assert!(keys.len() >= 6000 && keys.iter().all(|&key| may_contain(key)));
+        assert!((0..10_000).filter(|_| may_contain(key())).count() < 300);
     }
 }

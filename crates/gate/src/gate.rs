@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_types::{Fingerprint, Purge, Time};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::bounds::Bounds;
 use crate::index::{BATCH, Index, Mark};
@@ -16,7 +16,8 @@ const KEYS_PER_LOCK: usize = 64;
 
 /// One cache's gate. Clones share it. It starts unconfirmed.
 ///
-/// Hits take no lock. Applying a frame shares one with the start and end of a fetch and the drop of a copy.
+/// Hits take no lock. Applying a frame waits for the start and end of a fetch and the drop of a copy, but hardly
+/// for another frame, which a thread of low priority may be applying.
 #[derive(Clone, Default)]
 pub struct Gate(Arc<Shared>);
 
@@ -24,6 +25,8 @@ pub struct Gate(Arc<Shared>);
 struct Shared {
     standing: Standing,
     next_fetch: AtomicU64,
+    index: RwLock<Index>,
+    bounds: Mutex<Bounds>,
     state: Mutex<State>,
 }
 
@@ -37,9 +40,7 @@ struct Standing {
 
 #[derive(Default)]
 pub(crate) struct State {
-    pub index: Index,
     pub recent: Recent,
-    bounds: Bounds,
     /// When each fetch in flight began, and its number.
     in_flight: BTreeSet<(Time, u64)>,
 }
@@ -47,6 +48,17 @@ pub(crate) struct State {
 impl State {
     fn oldest_fetch(&self) -> Option<Time> {
         self.in_flight.first().map(|&(began, _)| began)
+    }
+
+    /// Keeps the purges for the fetches in flight that they may have overtaken.
+    fn remember(&mut self, purges: &[Purge], drop_by: Time, heard_by: Time) {
+        let Some(oldest) = self.oldest_fetch() else { return };
+        if oldest <= drop_by {
+            self.recent.remember(purges.iter().copied(), drop_by);
+        }
+        if oldest <= heard_by && drop_by < heard_by {
+            self.recent.remember(purges.iter().map(|purge| Purge::new(purge.fingerprint(), true)), heard_by);
+        }
     }
 
     /// Returns whether the fetch was in flight.
@@ -73,18 +85,19 @@ impl Gate {
     /// Kills each matching copy whose fetch began at or before `issued_by`, a local time no earlier
     /// than the purges were issued. Repeats and order make no difference.
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
-        let mut state = self.lock();
-        let is_needed_later = state.oldest_fetch().is_some_and(|began| began <= issued_by);
-        if !is_needed_later && state.index.keys() == 0 {
-            return;
-        }
+        self.apply_late(purges, issued_by, issued_by);
+    }
+
+    /// The same for purges that were probably issued by `drop_by`, and surely by `heard_by`. A copy from between the two
+    /// keeps its body, and is checked.
+    pub fn apply_late(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
         let mut purges = purges.into_iter().peekable();
         while purges.peek().is_some() {
             let batch: ArrayVec<Purge, BATCH> = purges.by_ref().take(BATCH).collect();
-            state.index.record(&batch, issued_by);
-            if is_needed_later {
-                state.recent.remember(batch.iter().copied(), issued_by);
-            }
+            // A fetch that ends indexes its keys and then looks at these. This does the reverse, so one sees the other.
+            self.lock().remember(&batch, drop_by, heard_by);
+            // Readers go ahead of a waiting writer, which may be waiting for a reader that is not running.
+            self.0.index.read_recursive().record(&batch, drop_by, heard_by);
         }
     }
 
@@ -97,8 +110,9 @@ impl Gate {
     pub fn confirm(&self, as_of: Time) {
         let until = crate::rule::confirmed_until(as_of);
         self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
-        let State { bounds, index, .. } = &mut *self.lock();
-        bounds.confirm(index, as_of);
+        for mark in self.0.bounds.lock().confirm(as_of) {
+            self.0.index.write().release(mark);
+        }
     }
 
     /// For when another process takes over the feeding of this gate.
@@ -112,8 +126,7 @@ impl Gate {
     /// The least bound holds until a confirmation from after `now`. A receipt may have counted an
     /// earlier confirmation as lapsed, under a lower bound that this cache never heard of.
     pub fn set_bound(&self, key: Fingerprint, bound: Duration, now: Time) {
-        let State { bounds, index, .. } = &mut *self.lock();
-        bounds.set(index, key, bound, now);
+        self.0.bounds.lock().set(key, bound, now, || self.0.index.write().acquire(key));
     }
 
     /// Under everyone's bound.
@@ -128,12 +141,9 @@ impl Gate {
     }
 
     pub fn usage(&self) -> Usage {
+        let indexed_keys = self.0.index.read().keys();
         let state = self.lock();
-        Usage {
-            indexed_keys: state.index.keys(),
-            fetches_in_flight: state.in_flight.len(),
-            recent_bytes: state.recent.bytes(),
-        }
+        Usage { indexed_keys, fetches_in_flight: state.in_flight.len(), recent_bytes: state.recent.bytes() }
     }
 
     /// The number that the next fetch will get.
@@ -163,8 +173,8 @@ impl Gate {
         keys.dedup();
         let mut marks = Vec::with_capacity(keys.len());
         for keys in keys.chunks(KEYS_PER_LOCK) {
-            let mut state = self.lock();
-            marks.extend(keys.iter().map(|&key| state.index.acquire(key)));
+            let mut index = self.0.index.write();
+            marks.extend(keys.iter().map(|&key| index.acquire(key)));
         }
         marks.into()
     }
@@ -172,8 +182,8 @@ impl Gate {
     pub(crate) fn release(&self, marks: Box<[Arc<Mark>]>) {
         let mut marks = marks.into_vec().into_iter();
         while marks.len() > 0 {
-            let mut state = self.lock();
-            marks.by_ref().take(KEYS_PER_LOCK).for_each(|mark| state.index.release(mark));
+            let mut index = self.0.index.write();
+            marks.by_ref().take(KEYS_PER_LOCK).for_each(|mark| index.release(mark));
         }
     }
 }

@@ -14,7 +14,8 @@ use crate::rule::Purged;
 /// A table moves all its entries when it grows, with the lock held. Many tables keep that pause short.
 const TABLES: usize = 256;
 
-pub(crate) const BATCH: usize = 64;
+/// A whole frame.
+pub(crate) const BATCH: usize = 160;
 
 /// When one key was last purged. Every copy that carries the key points here, so a purge is one write.
 pub(crate) struct Mark {
@@ -34,7 +35,7 @@ impl Mark {
     }
 }
 
-/// Marks are cloned and dropped only here, under the gate's lock, so their reference counts are exact.
+/// Marks are cloned and dropped only here, under its lock, so their reference counts are exact.
 #[derive(Default)]
 pub(crate) struct Index {
     /// Empty until the first key comes.
@@ -55,23 +56,29 @@ impl Index {
 
     /// Takes at most [`BATCH`] purges. An atomic write waits for memory on its own, so all the
     /// marks are found and read first, while those waits can overlap.
-    pub fn record(&self, purges: &[Purge], issued_by: Time) {
+    pub fn record(&self, purges: &[Purge], drop_by: Time, heard_by: Time) {
         if self.filters.is_empty() {
             return;
         }
-        let mut passed = [false; BATCH];
-        for (passed, purge) in passed.iter_mut().zip(purges) {
-            *passed = self.filters[table_of(purge.fingerprint())].may_contain(purge.fingerprint());
+        let filter = |purge: &Purge| &self.filters[table_of(purge.fingerprint())];
+        let places: ArrayVec<_, BATCH> = purges.iter().map(|it| filter(it).word(it.fingerprint())).collect();
+        // A loop that does nothing else has the most reads under way at once, which is three times as fast.
+        let mut words = [0; BATCH];
+        for (word, &&place) in words.iter_mut().zip(&places) {
+            *word = place;
         }
-        let passed = purges.iter().zip(passed).filter_map(|(purge, passed)| passed.then_some(purge));
+        let words = std::hint::black_box(&words);
+        let passed =
+            purges.iter().zip(words).filter(|&(purge, &word)| Filter::admits(word, purge.fingerprint()));
+        let passed = passed.map(|(purge, _)| purge);
         let find = |&purge: &Purge| {
             let key = purge.fingerprint();
             Some((purge, &**self.tables.get(table_of(key))?.get(&key)?))
         };
         let mut found: ArrayVec<_, BATCH> = passed.filter_map(find).collect();
-        found.retain(|(_, mark)| mark.purged.hard_before() <= issued_by);
+        found.retain(|(_, mark)| mark.purged.hard_before() <= drop_by.max(heard_by));
         for (purge, mark) in found {
-            mark.purged.record(purge, issued_by);
+            mark.purged.record_late(purge, drop_by, heard_by);
         }
     }
 

@@ -51,6 +51,14 @@ impl Purged {
         before.fetch_max(issued_by.as_nanos().saturating_add(1), Ordering::Release);
     }
 
+    /// The purge as it is at the first date, and as a soft one at the second.
+    pub fn record_late(&self, purge: Purge, drop_by: Time, heard_by: Time) {
+        self.record(purge, drop_by);
+        if drop_by < heard_by {
+            self.record(Purge::new(purge.fingerprint(), true), heard_by);
+        }
+    }
+
     /// For a checkpoint.
     pub fn words(&self) -> [&AtomicU64; 2] {
         [&self.hard_before, &self.soft_before]

@@ -175,7 +175,7 @@ impl Daemon {
                 intake,
                 disk,
                 table,
-                Services { recorder: recorder.clone(), calls: node.calls.clone(), census, health },
+                Services { recorder: recorder.clone(), bulk: node.bulk.clone(), census, health },
                 waiters,
                 Arc::clone(&admission.allowance),
                 node.clock.now(),

@@ -12,7 +12,7 @@ use larkspur_protocol::{
     TableUpdate, Terms,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
-use larkspur_service::{Calls, Installer, LivePublishers, table_content};
+use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
 use larkspur_types::{Purge, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -80,7 +80,7 @@ pub struct Table {
 /// What runs beside the protocol, and is kept informed by its thread.
 pub struct Services {
     pub recorder: Recorder,
-    pub calls: Calls,
+    pub bulk: Bulk,
     pub census: Arc<Census>,
     pub health: Arc<Health>,
 }
@@ -90,7 +90,7 @@ pub struct IntakeMachine {
     disk: Disk,
     table: Table,
     recorder: Recorder,
-    calls: Calls,
+    bulk: Bulk,
     unsettled: FxHashMap<u64, Ticket>,
     proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
@@ -118,7 +118,7 @@ impl IntakeMachine {
         intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, calls, census, health }: Services,
+        Services { recorder, bulk, census, health }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -128,7 +128,7 @@ impl IntakeMachine {
             disk,
             table,
             recorder,
-            calls,
+            bulk,
             unsettled: FxHashMap::default(),
             proposals: FxHashMap::default(),
             last_ticket: 0,
@@ -205,9 +205,6 @@ impl Machine for IntakeMachine {
     type Command = Command;
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
-        if self.calls.take(message) {
-            return;
-        }
         let (intake, mut host) = self.with_host(outbox);
         intake.handle_message(now, message, &mut host);
     }
@@ -242,9 +239,12 @@ impl Machine for IntakeMachine {
     }
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+        for note in self.bulk.take_notes() {
+            self.intake.handle_note(now, note);
+        }
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
-        let calls_due = now + self.calls.send_due(outbox);
+        self.bulk.brief(|| self.intake.take_brief());
         self.free_waiters(now);
         self.allowance.follow(&self.intake);
         if now >= self.next_state_check {
@@ -256,7 +256,7 @@ impl Machine for IntakeMachine {
                 self.log_state(now, &status);
             }
         }
-        calls_due.min(deadline.min(self.next_state_check))
+        deadline.min(self.next_state_check)
     }
 
     fn events(&self) -> Option<&Events> {

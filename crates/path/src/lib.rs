@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES};
+use larkspur_protocol::{BULK_MARKS, MAX_DATAGRAM_BYTES, TAG_BYTES};
 use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,7 @@ pub struct PathCounters {
 pub struct Paths {
     address: SocketAddr,
     incarnation: u64,
+    mark: u8,
     paths: FxHashMap<SocketAddr, Path>,
     last_swept: Time,
     /// Starts at random, so that the fragments of different senders never mix.
@@ -78,12 +79,18 @@ impl Paths {
         Self {
             address,
             incarnation,
+            mark: MARK,
             paths: FxHashMap::default(),
             last_swept: Time::ZERO,
             next_message: incarnation,
             reassembly: Reassembly::default(),
             counters: PathCounters::default(),
         }
+    }
+
+    /// Paths of its own for the bulk thread, whose probes and fragments reach that of the peer.
+    pub fn for_bulk(&self) -> Self {
+        Self { mark: *BULK_MARKS.end(), ..Self::new(self.address, self.incarnation) }
     }
 
     pub fn send(
@@ -142,7 +149,7 @@ impl Paths {
         self.counters.messages_fragmented += to.len() as u64;
         self.next_message = self.next_message.wrapping_add(1);
         fragments::split(self.next_message, message, limit, |fragment, bytes| {
-            let mut datagram = encode(&Packet::Fragment(fragment));
+            let mut datagram = encode(self.mark, &Packet::Fragment(fragment));
             datagram.extend_from_slice(bytes);
             wire(to, &datagram);
         });
@@ -150,7 +157,7 @@ impl Paths {
 
     fn probe(&mut self, now: Time, to: SocketAddr, size: Size, wire: &mut impl FnMut(&[SocketAddr], &[u8])) {
         let probe = Probe { to, size, incarnation: self.incarnation, sent: now };
-        let mut datagram = encode(&Packet::Probe { from: self.address, probe });
+        let mut datagram = encode(self.mark, &Packet::Probe { from: self.address, probe });
         if size == Size::Full {
             datagram.resize(FULL_BYTES, 0);
         }
@@ -167,12 +174,13 @@ impl Paths {
         wire: &mut impl FnMut(&[SocketAddr], &[u8]),
     ) -> Option<Cow<'a, [u8]>> {
         // What this layer cannot read goes up as well, to be counted as malformed.
-        let Some(Ok((packet, tail))) = datagram.strip_prefix(&[MARK]).map(postcard::take_from_bytes) else {
+        let Some(Ok((packet, tail))) = datagram.strip_prefix(&[self.mark]).map(postcard::take_from_bytes)
+        else {
             return Some(datagram.into());
         };
         match packet {
             Packet::Fragment(fragment) => return self.reassembly.add(fragment, tail).map(Cow::Owned),
-            Packet::Probe { from, probe } => wire(&[from], &encode(&Packet::Echo(probe))),
+            Packet::Probe { from, probe } => wire(&[from], &encode(self.mark, &Packet::Echo(probe))),
             Packet::Echo(Probe { to, size, incarnation, sent }) => {
                 if let Some(path) = self.paths.get_mut(&to).filter(|_| incarnation == self.incarnation) {
                     path.handle_echo(now, size, sent);
@@ -195,6 +203,6 @@ impl Paths {
     }
 }
 
-fn encode(packet: &Packet) -> Vec<u8> {
-    postcard::to_extend(&(MARK, packet), Vec::with_capacity(SMALL_BYTES)).expect("a Vec takes any write")
+fn encode(mark: u8, packet: &Packet) -> Vec<u8> {
+    postcard::to_extend(&(mark, packet), Vec::with_capacity(SMALL_BYTES)).expect("a Vec takes any write")
 }

@@ -1,6 +1,7 @@
 //! The size of a datagram, and the way out to the network.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 /// The largest UDP payload that a node sends. With its headers it fits the least MTU that IPv6 allows.
 pub const MAX_DATAGRAM_BYTES: usize = 1280 - 48;
@@ -14,6 +15,13 @@ pub const PATIENT_MARK: u8 = 0x83;
 
 pub fn is_patient(datagram: &[u8]) -> bool {
     datagram.first() == Some(&PATIENT_MARK)
+}
+
+/// Datagrams that begin with one of these are for the thread that does bulk work, and have a queue of their own.
+pub const BULK_MARKS: RangeInclusive<u8> = 0xc0..=0xdf;
+
+pub fn is_bulk(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|mark| BULK_MARKS.contains(mark))
 }
 
 pub trait Network {

@@ -95,6 +95,7 @@ impl<P: AsRef<[u8]>> Frame<P> {
     }
 
     /// The same purges, all soft.
+    #[cfg(feature = "liar")]
     pub(crate) fn softened(&self) -> Frame<Vec<u8>> {
         let purges = self.purges().map(|purge| Purge::new(purge.fingerprint(), true).to_bytes());
         self.with(Vec::from_iter(purges).into_flattened())

@@ -5,7 +5,7 @@ use larkspur_types::Time;
 use serde::Serialize;
 
 use crate::datagram::Network;
-use crate::disk::{Batch, Read, SpoolJob};
+use crate::disk::{Batch, Read};
 use crate::frame::{FrameRef, PurgeId};
 use crate::streams::Dates;
 use crate::table::{TableBatch, TableContent, TableRefusal, TableUpdate};
@@ -20,10 +20,8 @@ pub trait TableHost: Network {
 
 pub trait EdgeHost: TableHost {
     /// Kills each matching copy whose fetch began at or before `drop_by`, and has the origin check each that it last
-    /// vouched for at or before `heard_by`, as [`Dates::apply`] does. It must have taken effect when it returns.
+    /// vouched for at or before `heard_by`. It must have taken effect when it returns.
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates);
-
-    fn use_spool(&mut self, job: SpoolJob);
 
     /// Kills every copy and every fetch in flight, because frames are being skipped.
     fn invalidate_all(&mut self, cause: Skip);

@@ -44,8 +44,9 @@ mod trailer;
 mod wire;
 mod witness;
 
+pub use catch_up::{Brief, ChunkWorker, Note};
 pub use config::{City, Config, IntakeConfig, MAX_CITY_NAME_BYTES, Tuning};
-pub use datagram::{MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_patient};
+pub use datagram::{BULK_MARKS, MAX_DATAGRAM_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_bulk, is_patient};
 pub use disk::{Batch, ClockReading, EraMarks, Fence, Marks, Read, SpoolJob, Stored};
 pub use edge::Edge;
 pub use era::{Era, Home, Sender};

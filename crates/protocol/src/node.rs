@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::backpressure::Meter;
-use crate::catch_up::{CatchUp, Chunk};
+use crate::catch_up::{CatchUp, Delivery, Note};
 use crate::config::Config;
 use crate::contact::{Need, Source};
 use crate::context::Context;
@@ -241,19 +241,30 @@ impl Node {
                     self.cx.outbox.send_with_tail(from, &Body::TableParcel(parcel), &bytes, network);
                 }
             }
-            _ => {
-                if let Some(chunk) =
-                    self.catch_up.handle_message(now, message, &self.streams, &mut self.cx, network)
-                {
-                    self.accept_chunk(now, chunk);
-                }
-            }
+            _ => {}
         }
     }
 
-    fn accept_chunk(&mut self, now: Time, chunk: Chunk) {
+    pub fn handle_note(&mut self, now: Time, note: Note) {
+        if let Some(delivery) = self.catch_up.handle_note(now, note, &self.streams, &mut self.cx) {
+            self.accept_chunk(now, delivery);
+        }
+    }
+
+    fn accept_chunk(&mut self, now: Time, Delivery { chunk, runs, mut has_rest, .. }: Delivery) {
+        for run in runs {
+            if self.streams.accept_run(now, chunk.stream, run) {
+                self.cx.counters.frames_caught_up += run.span().len();
+                self.cx.counters.purges_received += run.purges;
+            } else {
+                has_rest = true;
+            }
+        }
         // Newest first, each true frame names the next, and so displaces any false one that is held in its place.
         let is_wary = self.streams.is_wary(now);
+        if !has_rest && !is_wary {
+            return;
+        }
         let again = if is_wary { chunk.frames().collect() } else { Vec::new() };
         for frame in chunk.frames().chain(again.into_iter().rev()) {
             self.cx.counters.frames_caught_up += u64::from(self.accept(now, frame, Via::Chunk));
@@ -383,7 +394,7 @@ impl Node {
         elapsed >= HOUSEKEEPING_INTERVAL
     }
 
-    /// Sends what is due, most urgent first: the push, then repairs, then catch-up. Returns when to call again.
+    /// Sends what is due, most urgent first: the push, then repairs. Returns when to call again.
     pub fn poll(
         &mut self,
         now: Time,
@@ -391,8 +402,8 @@ impl Node {
         network: &mut impl Network,
     ) -> Time {
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
-        let catch_up_due = self.catch_up.poll(now, pushed_bytes, &self.streams, &mut self.cx, network);
-        self.multicast.due().min(catch_up_due)
+        self.catch_up.notice_push(pushed_bytes);
+        self.multicast.due()
     }
 
     pub fn status(

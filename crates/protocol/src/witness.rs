@@ -60,6 +60,14 @@ impl Trial {
         Some(Self { witness, position, applied, first_short_goal: None, finding: Finding::Open })
     }
 
+    /// The frames up to these must pass through [`Self::hear_frame`].
+    pub fn reach(&self) -> Positions {
+        let stream = usize::from(self.witness.stream());
+        let mut reach = Positions::zero(stream + 1);
+        reach[stream] = self.applied.max(self.position.next());
+        reach
+    }
+
     /// Lowers the positions to resume from, so that the frame after the witness is read.
     pub fn hold_back(&self, positions: &mut Positions) {
         let place = &mut positions[usize::from(self.witness.stream())];

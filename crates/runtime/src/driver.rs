@@ -6,6 +6,7 @@ use larkspur_protocol::{EdgeKeys, Events, MAX_DATAGRAM_BYTES, is_patient};
 use larkspur_types::Time;
 
 use crate::batch::Inbox;
+use crate::bulk::BulkThread;
 use crate::outbox::{Outbox, Traffic};
 use crate::report::Report;
 use crate::rest::Rest;
@@ -46,13 +47,14 @@ pub struct Driver<M> {
     pub clock: Clock,
     pub(crate) outbox: Outbox,
     pub(crate) unsealed: tokio::sync::mpsc::Sender<Unsealed>,
+    pub(crate) bulk: Option<BulkThread>,
     pub(crate) rest: Rest,
 }
 
 impl<M: Machine> Driver<M> {
     pub fn traffic(&self) -> Traffic {
-        let Outbox { paths, wire } = &self.outbox;
-        Traffic { receive_drops: wire.socket.kernel_drops(), paths: paths.counters(), ..wire.traffic }
+        let own = Traffic { receive_drops: self.outbox.wire.socket.kernel_drops(), ..self.outbox.traffic() };
+        self.bulk.as_ref().map_or(own, |bulk| own.with(bulk.traffic()))
     }
 
     pub fn small_mtu_peers(&self) -> Vec<SocketAddr> {
@@ -64,66 +66,61 @@ impl<M: Machine> Driver<M> {
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {
+        if let Some(bulk) = &self.bulk {
+            bulk.set_keyring(keyring.clone());
+        }
         self.outbox.wire.keyring = keyring;
     }
 
     /// Takes one batch, so that a flood cannot hold up timers and commands.
     pub(crate) fn receive(&mut self, lane: Lane, inbox: &mut Inbox) {
-        self.outbox.wire.socket.receive(lane, inbox);
-        let real = boot_time();
+        let mut real = None;
+        self.outbox.receive(lane, inbox, &mut |outbox, _, datagram| {
+            let real = *real.get_or_insert_with(boot_time);
+            deliver(&mut self.machine, self.clock.at(real), real, datagram, outbox, &self.unsealed);
+        });
         if matches!(lane, Lane::Patient) && inbox.count > 0 {
+            let real = real.unwrap_or_else(boot_time);
             self.rest.took_patient_datagram(real, self.clock.at(real));
-        }
-        for (datagram, arrived) in inbox.datagrams() {
-            let datagram = match &mut self.outbox.wire.transport {
-                Some(transport) => {
-                    let age = arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default();
-                    transport.receive(boot_time() - age, datagram)
-                }
-                None => Some(datagram),
-            };
-            if let Some(datagram) = datagram {
-                self.deliver(real, datagram);
-            }
         }
     }
 
     pub(crate) fn deliver_delayed(&mut self) {
-        let real = boot_time();
-        while let Some(datagram) =
-            self.outbox.wire.transport.as_mut().and_then(|transport| transport.release_incoming(real))
-        {
-            if is_patient(&datagram) {
+        let mut real = None;
+        self.outbox.receive_delayed(&mut |outbox, _, datagram| {
+            let real = *real.get_or_insert_with(boot_time);
+            if is_patient(datagram) {
                 self.rest.took_patient_datagram(real, self.clock.at(real));
             }
-            self.deliver(real, &datagram);
-        }
-    }
-
-    fn deliver(&mut self, real: Time, datagram: &[u8]) {
-        let Outbox { paths, wire } = &mut self.outbox;
-        let opened = wire.keyring.open(datagram);
-        if datagram.first() == Some(&REKEYING_MARK) && datagram.len() <= MAX_DATAGRAM_BYTES {
-            let message = opened.unwrap_or(datagram).to_vec();
-            _ = self.unsealed.try_send(Unsealed { message, has_packet_key: opened.is_some() });
-            return;
-        }
-        let Some(opened) = opened else {
-            wire.traffic.datagrams_rejected += 1;
-            return;
-        };
-        wire.traffic.datagrams_received += 1;
-        wire.traffic.bytes_received += datagram.len() as u64;
-        if let Some(message) = paths.receive(real, opened, &mut |to, echo| wire.send(to, echo)) {
-            self.machine.handle_message(self.clock.at(real), &message, &mut self.outbox);
-        }
+            deliver(&mut self.machine, self.clock.at(real), real, datagram, outbox, &self.unsealed);
+        });
     }
 
     pub(crate) fn stop(mut self) {
+        if let Some(bulk) = &self.bulk {
+            bulk.stop();
+        }
         self.machine.stop(self.clock.now(), &mut self.outbox);
         if let Some(transport) = &mut self.outbox.wire.transport {
             transport.stop_holding();
         }
         self.outbox.wire.flush();
+    }
+}
+
+fn deliver(
+    machine: &mut impl Machine,
+    now: Time,
+    real: Time,
+    datagram: &[u8],
+    outbox: &mut Outbox,
+    unsealed: &tokio::sync::mpsc::Sender<Unsealed>,
+) {
+    if datagram.first() == Some(&REKEYING_MARK) && datagram.len() <= MAX_DATAGRAM_BYTES {
+        let opened = outbox.wire.keyring.open(datagram);
+        let message = opened.unwrap_or(datagram).to_vec();
+        _ = unsealed.try_send(Unsealed { message, has_packet_key: opened.is_some() });
+    } else if let Some(message) = outbox.open(real, datagram) {
+        machine.handle_message(now, &message, outbox);
     }
 }

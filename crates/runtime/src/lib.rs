@@ -3,6 +3,8 @@
 //! Test equipment reaches a node only through its [`Seams`].
 
 mod batch;
+mod bell;
+mod bulk;
 mod driver;
 mod event_log;
 mod mailbox;
@@ -16,6 +18,7 @@ mod thread;
 mod trains;
 
 pub use batch::{Batch, RECEIVE_BATCH};
+pub use bulk::{BulkMachine, BulkThread, lower_priority};
 pub use driver::{Driver, Machine};
 pub use larkspur_clock::{Clock, ClockSource, FreezeWatch, boot_time, process_cpu_ns, thread_cpu_ns};
 pub use mailbox::Protocol;

@@ -1,14 +1,13 @@
 //! How other threads reach the protocol thread.
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use larkspur_types::Time;
 use parking_lot::Mutex;
-use rustix::event::{EventfdFlags, eventfd};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use crate::bell::Bell;
 use crate::driver::{Driver, Machine};
 
 /// Most of a second at 80,000 commands a second. Past it, [`Protocol::try_send`] refuses.
@@ -40,7 +39,7 @@ struct Queue<M: Machine> {
 
 struct Mailbox<M: Machine> {
     queue: Mutex<Queue<M>>,
-    bell: OwnedFd,
+    bell: Bell,
     stopped: CancellationToken,
 }
 
@@ -64,8 +63,7 @@ impl<M: Machine> Protocol<M> {
     pub fn new() -> Self {
         Self(Arc::new(Mailbox {
             queue: Mutex::new(Queue { jobs: Vec::new(), sleep: Sleep::Awake, closed: false }),
-            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
-                .expect("a descriptor is free at the start"),
+            bell: Bell::new().expect("a descriptor is free at the start"),
             stopped: CancellationToken::new(),
         }))
     }
@@ -82,6 +80,11 @@ impl<M: Machine> Protocol<M> {
     /// Wakes the thread at once, and is never refused. The caller bounds how many it sends.
     pub fn send(&self, command: M::Command) {
         self.post(Job::Command(command), usize::MAX, Sleep::Nap);
+    }
+
+    /// Has the machine polled at once.
+    pub fn wake(&self) {
+        self.0.bell.ring();
     }
 
     /// Runs a short function on the thread. `None` means that the queue is full or the thread has stopped.
@@ -123,13 +126,12 @@ impl<M: Machine> Protocol<M> {
         if queue.sleep <= wakes_from {
             queue.sleep = Sleep::Awake;
             drop(queue);
-            // It fails only if the counter is full, and then the bell is ringing already.
-            let _ = rustix::io::write(&self.0.bell, &1u64.to_ne_bytes());
+            self.0.bell.ring();
         }
         None
     }
 
-    pub(crate) fn bell(&self) -> &OwnedFd {
+    pub(crate) fn bell(&self) -> &Bell {
         &self.0.bell
     }
 

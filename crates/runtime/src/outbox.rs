@@ -1,13 +1,16 @@
+use std::borrow::Cow;
 use std::net::SocketAddr;
+use std::time::SystemTime;
 
 use larkspur_path::{PathCounters, Paths};
 use larkspur_protocol::Network;
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Inbox};
 use crate::seal::Keyring;
 use crate::seams::Transport;
-use crate::socket::Socket;
+use crate::socket::{Lane, Socket};
 use larkspur_clock::boot_time;
 
 /// Totals since the process started. Bytes are of UDP payload.
@@ -31,6 +34,26 @@ pub struct Traffic {
     pub paths: PathCounters,
 }
 
+impl Traffic {
+    /// With the bulk thread's.
+    pub(crate) fn with(self, bulk: Self) -> Self {
+        Self {
+            datagrams_received: self.datagrams_received + bulk.datagrams_received,
+            bytes_received: self.bytes_received + bulk.bytes_received,
+            datagrams_sent: self.datagrams_sent + bulk.datagrams_sent,
+            bytes_sent: self.bytes_sent + bulk.bytes_sent,
+            trains_sent: self.trains_sent + bulk.trains_sent,
+            datagrams_rejected: self.datagrams_rejected + bulk.datagrams_rejected,
+            send_failures: self.send_failures + bulk.send_failures,
+            paths: PathCounters {
+                messages_fragmented: self.paths.messages_fragmented + bulk.paths.messages_fragmented,
+                mtu_probes_sent: self.paths.mtu_probes_sent + bulk.paths.mtu_probes_sent,
+            },
+            ..self
+        }
+    }
+}
+
 /// Fits messages to their paths and sends them, by the end of the loop's turn at the latest.
 pub struct Outbox {
     pub(crate) paths: Paths,
@@ -48,6 +71,54 @@ impl Outbox {
     pub fn send_unsealed(&mut self, to: SocketAddr, message: &[u8]) {
         self.wire.sealed = message.to_vec();
         self.wire.send_sealed(&[to]);
+    }
+
+    pub(crate) fn traffic(&self) -> Traffic {
+        Traffic { paths: self.paths.counters(), ..self.wire.traffic }
+    }
+
+    /// Takes one batch from the socket. `deliver` gets each datagram with when it reached the machine, if that is noted.
+    pub(crate) fn receive(
+        &mut self,
+        lane: Lane,
+        inbox: &mut Inbox,
+        deliver: &mut impl FnMut(&mut Self, Time, &[u8]),
+    ) {
+        self.wire.socket.receive(lane, inbox);
+        let (real, wall) = (boot_time(), SystemTime::now());
+        for (datagram, arrived) in inbox.datagrams() {
+            let came =
+                real - arrived.and_then(|arrived| wall.duration_since(arrived).ok()).unwrap_or_default();
+            let taken = match &mut self.wire.transport {
+                Some(transport) => transport.receive(came, datagram),
+                None => Some((came, datagram)),
+            };
+            if let Some((came, datagram)) = taken {
+                deliver(self, came, datagram);
+            }
+        }
+    }
+
+    /// The same for those that the transport has held back.
+    pub(crate) fn receive_delayed(&mut self, deliver: &mut impl FnMut(&mut Self, Time, &[u8])) {
+        let real = boot_time();
+        while let Some((came, datagram)) =
+            self.wire.transport.as_mut().and_then(|it| it.release_incoming(real))
+        {
+            deliver(self, came, &datagram);
+        }
+    }
+
+    /// The message that a datagram is or completes, if it is authentic.
+    pub(crate) fn open<'a>(&mut self, real: Time, datagram: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let Self { paths, wire } = self;
+        let Some(opened) = wire.keyring.open(datagram) else {
+            wire.traffic.datagrams_rejected += 1;
+            return None;
+        };
+        wire.traffic.datagrams_received += 1;
+        wire.traffic.bytes_received += datagram.len() as u64;
+        paths.receive(real, opened, &mut |to, echo| wire.send(to, echo))
     }
 }
 

@@ -1,6 +1,9 @@
 //! The authentication of datagrams.
 
-use aws_lc_rs::{constant_time, hmac};
+use std::sync::Arc;
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, Tag, UnboundKey};
+use aws_lc_rs::constant_time;
 use larkspur_protocol::TAG_BYTES;
 
 /// Begins the datagrams by which nodes get the packet key. They may lack a tag, and carry proofs of their own.
@@ -14,6 +17,7 @@ pub struct Unsealed {
 }
 
 /// The key that seals, and any others that are accepted while it is being replaced.
+#[derive(Clone)]
 pub struct Keyring {
     sealing: PacketKey,
     also_accepted: Vec<PacketKey>,
@@ -36,23 +40,31 @@ impl Keyring {
     }
 }
 
-/// Authenticates datagrams with HMAC-SHA256, cut to 128 bits. Replays are harmless, so it needs no nonces.
-struct PacketKey(hmac::Key);
+/// Authenticates datagrams with the tag of AES-GCM-SIV, which takes less than half the time of HMAC-SHA256. That mode
+/// stays sound when a nonce is repeated (RFC 8452), and replays are harmless, so all datagrams have the same one.
+#[derive(Clone)]
+struct PacketKey(Arc<LessSafeKey>);
 
 impl PacketKey {
     fn new(secret: &[u8; 32]) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, secret))
+        Self(
+            LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, secret).expect("the key has 256 bits")).into(),
+        )
+    }
+
+    fn tag(&self, message: &[u8]) -> Tag {
+        let nonce = Nonce::assume_unique_for_key([0; _]);
+        self.0.seal_in_place_separate_tag(nonce, Aad::from(message), &mut []).expect("a datagram is short")
     }
 
     fn seal(&self, message: &[u8], datagram: &mut Vec<u8>) {
         datagram.extend_from_slice(message);
-        datagram.extend_from_slice(&hmac::sign(&self.0, message).as_ref()[..TAG_BYTES]);
+        datagram.extend_from_slice(self.tag(message).as_ref());
     }
 
     fn open<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
         let (message, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        let expected = hmac::sign(&self.0, message);
-        constant_time::verify_slices_are_equal(&expected.as_ref()[..TAG_BYTES], tag).ok().map(|()| message)
+        constant_time::verify_slices_are_equal(self.tag(message).as_ref(), tag).ok().map(|()| message)
     }
 }
 

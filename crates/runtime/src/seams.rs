@@ -26,8 +26,12 @@ pub trait Transport: Send {
     /// Takes a datagram from the node. Copies that may leave at once go into `batch`.
     fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut Batch);
 
-    /// Takes a datagram that reached the socket at `arrived`, and returns what the node may have at once.
-    fn receive<'a>(&mut self, arrived: Time, datagram: &'a [u8]) -> Option<&'a [u8]>;
+    /// Takes a datagram that reached the socket at `arrived`, and returns what the node may have at once, with
+    /// when it was due.
+    fn receive<'a>(&mut self, arrived: Time, datagram: &'a [u8]) -> Option<(Time, &'a [u8])>;
+
+    /// Another on the same link, for the bulk thread.
+    fn for_bulk(&self) -> Box<dyn Transport>;
 
     /// Begins each turn of the loop.
     fn poll(&mut self, real: Time);
@@ -35,8 +39,8 @@ pub trait Transport: Send {
     /// Moves held datagrams that are due to leave into `batch`.
     fn release_outgoing(&mut self, real: Time, batch: &mut Batch);
 
-    /// The next held datagram that is due to arrive.
-    fn release_incoming(&mut self, real: Time) -> Option<Vec<u8>>;
+    /// The next held datagram that is due to arrive, with when.
+    fn release_incoming(&mut self, real: Time) -> Option<(Time, Vec<u8>)>;
 
     /// When the loop must next turn, at the latest. A resting thread is not woken for patient datagrams.
     fn deadline(&self, is_resting: bool) -> Time;

@@ -1,15 +1,16 @@
 //! A non-blocking UDP port that moves many datagrams in each system call.
 //!
 //! The kernel sorts what arrives into two lanes by its first byte, so that a resting thread can be woken by
-//! prompt datagrams alone.
+//! prompt datagrams alone. A third is the bulk thread's.
 
 use std::ffi::c_int;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr::null_mut;
+use std::sync::Arc;
 
-use larkspur_protocol::PATIENT_MARK;
+use larkspur_protocol::{BULK_MARKS, PATIENT_MARK};
 use socket2::{Domain, Type};
 
 use crate::batch::{Batch, Inbox, RECEIVE_BATCH, header_for};
@@ -21,47 +22,63 @@ pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
 pub(crate) enum Lane {
     Prompt,
     Patient,
+    Bulk,
 }
 
-/// One socket for each [`Lane`], on the same port. The first one sends.
-pub struct Socket([socket2::Socket; 2]);
+/// One socket for each [`Lane`], on the same port. Clones share them.
+#[derive(Clone)]
+pub struct Socket {
+    lanes: Arc<[socket2::Socket; 3]>,
+    /// Each thread has a buffer of its own to send from.
+    sender: Lane,
+}
 
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let open = || socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None);
-        let [prompt, patient] = [open()?, open()?];
+        let [prompt, patient, bulk] = [open()?, open()?, open()?];
         // It asks to share the port only once it has it, so a port that another node holds is still refused.
         prompt.bind(&address.into())?;
-        for socket in [&prompt, &patient] {
+        for socket in [&prompt, &patient, &bulk] {
             socket.set_recv_buffer_size(WANTED_BUFFER_BYTES)?;
             socket.set_reuse_port(true)?;
         }
-        patient.bind(&prompt.local_addr()?)?;
+        for socket in [&patient, &bulk] {
+            socket.bind(&prompt.local_addr()?)?;
+        }
         sort_into_lanes(&prompt)?;
-        set_option(&prompt, libc::SOL_UDP, libc::UDP_GRO, 1)?;
-        prompt.set_send_buffer_size(WANTED_BUFFER_BYTES)?;
-        // "Don't fragment" on every IPv4 packet, whatever ICMP has said. By default Linux leaves it off a train,
-        // so probes that left as one would cross a path on which single datagrams are lost.
-        set_option(&prompt, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
-        Ok(Self([prompt, patient]))
+        for socket in [&prompt, &bulk] {
+            set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)?;
+            socket.set_send_buffer_size(WANTED_BUFFER_BYTES)?;
+            // "Don't fragment" on every IPv4 packet, whatever ICMP has said. By default Linux leaves it off a train,
+            // so probes that left as one would cross a path on which single datagrams are lost.
+            set_option(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        }
+        let socket = Self { lanes: Arc::new([prompt, patient, bulk]), sender: Lane::Prompt };
+        socket.note_arrival_times(Lane::Bulk)?;
+        Ok(socket)
     }
 
-    pub(crate) fn note_arrival_times(&self) -> io::Result<()> {
-        self.0.iter().try_for_each(|socket| set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1))
+    pub(crate) fn for_bulk(&self) -> Self {
+        Self { sender: Lane::Bulk, ..self.clone() }
+    }
+
+    pub(crate) fn note_arrival_times(&self, lane: Lane) -> io::Result<()> {
+        set_option(&self.lanes[lane as usize], libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
     }
 
     pub(crate) fn lane(&self, lane: Lane) -> BorrowedFd<'_> {
-        self.0[lane as usize].as_fd()
+        self.lanes[lane as usize].as_fd()
     }
 
     /// Linux reports twice what it granted, the rest being for its own records.
     pub fn receive_buffer_bytes(&self) -> usize {
-        self.0[0].recv_buffer_size().unwrap_or(0) / 2
+        self.lanes[0].recv_buffer_size().unwrap_or(0) / 2
     }
 
     /// How many datagrams the kernel has dropped for want of room in a receive buffer.
     pub fn kernel_drops(&self) -> u64 {
-        self.0.iter().map(drops).sum()
+        self.lanes.iter().map(drops).sum()
     }
 
     /// Fills `inbox` with what is waiting, which may be nothing.
@@ -88,8 +105,9 @@ impl Socket {
         while done < headers.len() {
             let rest = &mut headers[done..];
             // SAFETY: the caller vouches for the headers.
-            let sent =
-                unsafe { libc::sendmmsg(self.0[0].as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0) };
+            let sent = unsafe {
+                libc::sendmmsg(self.lane(self.sender).as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0)
+            };
             if sent > 0 {
                 done += sent as usize;
                 continue;
@@ -127,13 +145,15 @@ fn set_option<T>(socket: &socket2::Socket, level: c_int, name: c_int, value: T) 
 
 /// The program sees a datagram's payload, and returns a socket's place in the order of binding.
 fn sort_into_lanes(socket: &socket2::Socket) -> io::Result<()> {
-    let step =
-        |code: u32, k, skip_if_true| libc::sock_filter { code: code as u16, jt: skip_if_true, jf: 0, k };
+    let step = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
     let mut steps = [
-        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, 0),
-        step(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, PATIENT_MARK.into(), 1),
-        step(libc::BPF_RET | libc::BPF_K, Lane::Prompt as u32, 0),
-        step(libc::BPF_RET | libc::BPF_K, Lane::Patient as u32, 0),
+        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, 0, 0),
+        step(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, PATIENT_MARK.into(), 4, 0),
+        step(libc::BPF_JMP | libc::BPF_JGT | libc::BPF_K, (*BULK_MARKS.end()).into(), 1, 0),
+        step(libc::BPF_JMP | libc::BPF_JGE | libc::BPF_K, (*BULK_MARKS.start()).into(), 1, 0),
+        step(libc::BPF_RET | libc::BPF_K, Lane::Prompt as u32, 0, 0),
+        step(libc::BPF_RET | libc::BPF_K, Lane::Bulk as u32, 0, 0),
+        step(libc::BPF_RET | libc::BPF_K, Lane::Patient as u32, 0, 0),
     ];
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
@@ -160,7 +180,7 @@ mod tests {
     use super::*;
 
     fn address_of(socket: &Socket) -> SocketAddr {
-        socket.0[0].local_addr().unwrap().as_socket().unwrap()
+        socket.lanes[0].local_addr().unwrap().as_socket().unwrap()
     }
 
     #[test]
@@ -168,21 +188,28 @@ mod tests {
         let socket = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let mut inbox = Inbox::new();
         // Without the program, each sender's port would hash to one lane.
-        for (lane, datagram) in
-            [(Lane::Patient, [PATIENT_MARK, 1]), (Lane::Prompt, [1, PATIENT_MARK])].repeat(20)
+        for (lane, datagram) in [
+            (Lane::Patient, [PATIENT_MARK, 1]),
+            (Lane::Prompt, [BULK_MARKS.start() - 1, PATIENT_MARK]),
+            (Lane::Prompt, [BULK_MARKS.end() + 1, 1]),
+            (Lane::Bulk, [*BULK_MARKS.start(), 1]),
+            (Lane::Bulk, [*BULK_MARKS.end(), 1]),
+        ]
+        .repeat(20)
         {
             UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&datagram, address_of(&socket)).unwrap();
             let source = PollFd::from_borrowed_fd(socket.lane(lane), PollFlags::IN);
             poll(&mut [source], Some(&Timespec { tv_sec: 10, tv_nsec: 0 })).unwrap();
             socket.receive(lane, &mut inbox);
-            assert_eq!(inbox.datagrams().collect::<Vec<_>>(), [(&datagram[..], None)]);
+            let taken = inbox.datagrams().map(|(bytes, arrived)| (bytes, arrived.is_some()));
+            assert_eq!(Vec::from_iter(taken), [(&datagram[..], matches!(lane, Lane::Bulk))]);
         }
     }
 
     #[test]
     fn a_train_is_received_in_one_piece_and_cut_up_again() {
         let [sender, receiver] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
-        receiver.note_arrival_times().unwrap();
+        receiver.note_arrival_times(Lane::Prompt).unwrap();
         let (mut batch, mut inbox) = (Batch::default(), Inbox::new());
         for pieces in [&[0..3, 3..6, 6..8][..], &[0..5, 5..8]] {
             batch.bytes.extend(0..8);
@@ -214,7 +241,7 @@ mod tests {
         receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
         let sender = Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         // Without checksums the kernel refuses trains, as it does on a route through IPsec.
-        set_option(&sender.0[0], libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
+        set_option(&sender.lanes[0], libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
 
         let mut batch = Batch::default();
         batch.bytes.extend(0..9);

@@ -9,6 +9,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
 use crate::batch::{Inbox, RECEIVE_BATCH};
+use crate::bulk::BulkThread;
 use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
 use crate::mailbox::{Job, Protocol, Sleep};
@@ -20,7 +21,7 @@ use crate::socket::{Lane, Socket};
 use larkspur_clock::boot_time;
 
 /// The kernel's timers stop while the machine is suspended, so no sleep is left to run for long.
-const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
 /// Ends the daemon however the thread ends, even by a panic.
 struct Closer<M: Machine>(Protocol<M>, CancellationToken);
@@ -40,24 +41,27 @@ pub struct Wiring {
     pub unsealed: tokio::sync::mpsc::Sender<Unsealed>,
     pub paths: Paths,
     pub seams: Seams,
+    /// [`BulkThread::spawn`] sets it.
+    pub bulk: Option<BulkThread>,
 }
 
 /// Starts the thread, which runs until [`Protocol::stop`] and then cancels `shutdown`.
 pub fn spawn<M: Machine>(
     protocol: Protocol<M>,
     machine: M,
-    Wiring { socket, keyring, unsealed, paths, seams }: Wiring,
+    Wiring { socket, keyring, unsealed, paths, seams, bulk }: Wiring,
     shutdown: CancellationToken,
 ) -> std::io::Result<()> {
     let Seams { clock, transport, observer, .. } = seams;
     if transport.is_some() {
-        socket.note_arrival_times()?;
+        socket.note_arrival_times(Lane::Prompt)?;
+        socket.note_arrival_times(Lane::Patient)?;
     }
     let thread = std::thread::Builder::new().name("protocol".into());
     let work = move || {
         let closer = Closer(protocol, shutdown);
         let outbox = Outbox { paths, wire: Wire::new(socket, keyring, transport) };
-        run(Driver { machine, clock, outbox, unsealed, rest: Rest::default() }, &closer.0);
+        run(Driver { machine, clock, outbox, unsealed, bulk, rest: Rest::default() }, &closer.0);
         observer.inspect(|observer| observer.flush());
     };
     thread.spawn(work).map(drop)
@@ -131,7 +135,7 @@ fn wait<M: Machine>(driver: &Driver<M>, protocol: &Protocol<M>, deadline: Time) 
     let _ = poll(watched, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));
     let [rung, prompt, patient] = sources.map(|source| !source.revents().is_empty());
     if rung {
-        let _ = rustix::io::read(protocol.bell(), &mut [0; 8]);
+        protocol.bell().silence();
     }
     Ready { prompt, patient: patient || is_resting }
 }

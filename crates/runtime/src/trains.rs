@@ -11,6 +11,7 @@ const LONGEST_TRAIN: usize = 44;
 const TRAINS_IN_A_BATCH: usize = 64;
 const DATAGRAMS_IN_A_BATCH: usize = 256;
 
+#[derive(Clone)]
 pub(crate) struct Train {
     pub to: SocketAddr,
     pub segment_bytes: usize,
@@ -19,7 +20,7 @@ pub(crate) struct Train {
 }
 
 /// The trains of one batch. Each peer's datagrams keep their order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Trains {
     pub(crate) all: Vec<Train>,
     datagrams: usize,

@@ -75,7 +75,7 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
 }
 
 /// Tells when a file has been edited, replaced or removed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Watch {
     pub path: PathBuf,
     seen: Option<[i64; 4]>,

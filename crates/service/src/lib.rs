@@ -1,6 +1,7 @@
 //! What makes a protocol thread into a daemon: its config, secrets, publishers, HTTP and TLS, and the admin port.
 
 mod admin;
+mod bulk;
 mod cache_keys;
 mod calls;
 mod config;
@@ -22,6 +23,7 @@ pub mod tls;
 pub mod workers;
 
 pub use admin::{Admin, Status, Verifier, sign};
+pub use bulk::{Bulk, ChunkHost};
 pub use cache_keys::{CacheKeys, sender_key};
 pub use calls::Calls;
 pub use config::{Config, RoleSettings, check_city};

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use larkspur_path::Paths;
-use larkspur_protocol::{City, Roster, SignedRoster};
+use larkspur_protocol::{ChunkWorker, City, Roster, SignedRoster};
 use larkspur_runtime::{
-    Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
+    BulkThread, Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use prometheus_client::registry::Registry;
@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::admin::{METRIC_PREFIX, Port};
+use crate::bulk::{Bulk, ChunkHost, Work};
 use crate::calls::Calls;
 use crate::files::Watch;
 use crate::memory::Memory;
@@ -39,8 +40,11 @@ pub struct Node {
     pub clock: Clock,
     /// As in [`Config::name`]. A header can carry it as it is.
     pub name: String,
-    /// The role's [`Machine`] must pass messages to and from it.
+    /// The role's [`Machine`] must pass briefs to it, and take its notes.
+    pub bulk: Bulk,
     pub calls: Calls,
+    /// An edge sets it before it runs.
+    pub chunk_host: Option<Box<dyn ChunkHost>>,
     pub questions: Questions,
     pub keys: watch::Receiver<KeysInForce>,
     pub protocol: larkspur_protocol::Config,
@@ -62,6 +66,7 @@ pub struct Node {
 
 struct Idle {
     wiring: Wiring,
+    work: Work,
     reloader: Reloader,
     rekeying: rekeying::Parts,
     admin: TcpListener,
@@ -89,6 +94,7 @@ impl Node {
             keyring: keys.borrow().keyring(),
             unsealed,
             seams,
+            bulk: None,
         };
         let reloader = Reloader { file: secrets_file, keys: keys.clone(), error: watch::Sender::default() };
         let publishers = LivePublishers::default();
@@ -114,7 +120,10 @@ impl Node {
         for warning in &config.warnings {
             tracing::warn!(warning, "this intake's address must be learned from other nodes");
         }
-        let calls = Calls::new(config.address);
+        let thread = BulkThread::new()?;
+        let calls = Calls::new(config.address, thread.clone());
+        let (work, bulk) =
+            Work::new(ChunkWorker::new(&protocol), calls.clone(), wiring.seams.clock.clone(), thread);
         Ok(Self {
             name: config.name.clone().unwrap_or_else(|| default_name(config, &secrets)),
             questions: Questions {
@@ -123,6 +132,8 @@ impl Node {
                 publishers: publishers.clone(),
             },
             calls,
+            bulk,
+            chunk_host: None,
             keys: keys.subscribe(),
             clock: wiring.seams.clock.clone(),
             protocol,
@@ -133,11 +144,11 @@ impl Node {
             shutdown,
             observer: wiring.seams.observer.clone(),
             registry: Registry::with_prefix(METRIC_PREFIX),
-            idle: Some(Idle { wiring, reloader, rekeying, admin }),
+            idle: Some(Idle { wiring, work, reloader, rekeying, admin }),
         })
     }
 
-    /// Starts the protocol thread and the admin port, which run until [`Protocol::stop`].
+    /// Starts the protocol thread, the bulk thread and the admin port, which run until [`Protocol::stop`].
     /// Metrics must be registered by now.
     pub fn run<M: Machine>(&mut self, machine: M, admin: Admin) -> Result<Protocol<M>> {
         self.run_with(Protocol::new(), machine, admin)
@@ -150,8 +161,11 @@ impl Node {
         machine: M,
         admin: Admin,
     ) -> Result<Protocol<M>> {
-        let Idle { wiring, reloader, rekeying, admin: listener } =
+        let Idle { mut wiring, mut work, reloader, rekeying, admin: listener } =
             self.idle.take().context("this node is already running")?;
+        let woken = protocol.clone();
+        (work.host, work.wake_protocol) = (self.chunk_host.take(), Box::new(move || woken.wake()));
+        self.bulk.thread.spawn(work, &mut wiring, self.shutdown.clone())?;
         larkspur_runtime::spawn(protocol.clone(), machine, wiring, self.shutdown.clone())?;
         let port = Port {
             protocol: protocol.clone(),
@@ -167,8 +181,6 @@ impl Node {
             shutdown: self.shutdown.clone(),
         };
         tokio::spawn(port.serve(listener));
-        let calls = wake_for_calls(self.calls.clone(), protocol.clone());
-        tokio::spawn(protocol.stopped().run_until_cancelled_owned(calls));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(reloader.run(protocol.clone())));
         let rekeyer = Rekeyer::new(rekeying, protocol.clone());
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(rekeyer.run()));
@@ -246,13 +258,6 @@ fn on_signals() -> Result<CancellationToken> {
         token.cancel();
     });
     Ok(shutdown)
-}
-
-async fn wake_for_calls<M: Machine>(calls: Calls, protocol: Protocol<M>) {
-    loop {
-        calls.news().await;
-        protocol.call(|_, _| ()).await;
-    }
 }
 
 async fn log_readiness<M: Machine>(protocol: Protocol<M>) {

@@ -104,7 +104,7 @@ mod tests {
     impl Network for Tap {
         fn send(&mut self, _: &[SocketAddr], message: &[u8]) {
             self.datagrams.lock().push(message.to_vec());
-            assert!(self.to.take(message));
+            self.to.take(Duration::ZERO, message);
         }
     }
 
@@ -129,7 +129,11 @@ mod tests {
         let key = Key::generate();
         let keys = NodeKeys { credentials, enrolled_as: None, fingerprint_key: key, first_packet_key: key };
         let (_, keys) = watch::channel(KeysInForce::new(keys, key));
-        Questions { calls: Calls::new(address), keys, publishers: LivePublishers::default() }
+        Questions {
+            calls: Calls::new(address, larkspur_runtime::BulkThread::new().unwrap()),
+            keys,
+            publishers: LivePublishers::default(),
+        }
     }
 
     fn addresses() -> [SocketAddr; 2] {

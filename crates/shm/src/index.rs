@@ -115,10 +115,10 @@ impl<'a> Index<'a> {
     }
 
     /// Two workers can index one key at once, so it may be in several slots.
-    pub fn record(self, purge: Purge, issued_by: Time) {
+    pub fn record(self, purge: Purge, drop_by: Time, heard_by: Time) {
         for slot in places(purge.fingerprint(), self.slots.len()).map(|place| &self.slots[place]) {
             if holds(slot.tenant.load(SeqCst), purge.fingerprint()) {
-                slot.purged.record(purge, issued_by);
+                slot.purged.record_late(purge, drop_by, heard_by);
             }
         }
     }

@@ -51,14 +51,19 @@ impl<'a> Ledger<'a> {
     pub fn record(self, key: Fingerprint, issued_by: Time) {
         let units = (issued_by.as_nanos() / UNIT_NS + 1).min(u64::MAX >> KEY_BITS);
         let (new, bucket) = (units << KEY_BITS | key.to_bits() >> 1 & KEY_MASK, self.bucket(key));
-        let entries = bucket.entries.iter().map(|place| (place, place.load(Relaxed)));
-        let (place, old) =
-            entries.min_by_key(|&(_, old)| (!has_key(old, key), old)).expect("a bucket has entries");
-        if !has_key(old, key) {
-            // First, so that a reader who misses the entry sees this.
-            bucket.forgotten.store(bucket.forgotten.load(Relaxed).max(old.min(new)), Release);
+        loop {
+            let entries = bucket.entries.iter().map(|place| (place, place.load(Relaxed)));
+            let (place, old) =
+                entries.min_by_key(|&(_, old)| (!has_key(old, key), old)).expect("a bucket has entries");
+            if !has_key(old, key) && bucket.forgotten.load(Acquire) < old.min(new) {
+                // First, so that a reader who misses the entry sees this.
+                bucket.forgotten.fetch_max(old.min(new), Release);
+            }
+            // Two of the agent's threads may be at it.
+            if new <= old || place.compare_exchange(old, new, Release, Relaxed).is_ok() {
+                return;
+            }
         }
-        place.store(old.max(new), Release);
     }
 
     /// Says that purges dated before `now` may be left out.

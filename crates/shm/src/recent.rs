@@ -1,7 +1,7 @@
 //! A ring of the latest purges, since a fetch learns its tags only from the reply. Only the agent writes it.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicU64, fence};
 
 use larkspur_types::{Purge, Time};
 
@@ -32,7 +32,12 @@ impl Recent<'_> {
         let number = self.end();
         self.entry(number).purge.store(u64::from_le_bytes(purge.to_bytes()), Release);
         self.entry(number).issued_by.store(issued_by.as_nanos(), Release);
-        self.count.store(number + 1, SeqCst);
+        self.count.store(number + 1, Release);
+    }
+
+    /// Call it between pushing purges and looking for their keys. A fetch that ends does the reverse, so one sees the other.
+    pub fn publish(self) {
+        fence(SeqCst);
     }
 
     /// The purges from number `start` on that are wanted, or `None` if any has been overwritten.

@@ -14,18 +14,16 @@ use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::{Holdings, Source, TierKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
 
 use crate::attendance::Attendance;
 use crate::checkpoint::{Checkpoints, Commit, Saved};
+use crate::purger::Purger;
 use crate::region::{Header, Layout, Region};
-
-/// Purges whose slots are read together. They stay well within a first-level cache.
-const BATCH: usize = 16;
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
     region: Arc<Region>,
+    purger: Purger,
     /// Bounds that wait for a confirmation, each with the time at which it was set.
     waiting: FxHashMap<Fingerprint, (Time, Duration)>,
     is_retired: bool,
@@ -83,12 +81,20 @@ impl Writer {
         let Header { holdings, bookmark, .. } = region.header();
         holdings.expect(Source::Table, bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
-        Ok((Self { region, waiting, is_retired: false, file: File::open(path)?, _lock: lock }, inheritance))
+        let purger = Purger::new(Arc::clone(&region));
+        Ok((
+            Self { region, purger, waiting, is_retired: false, file: File::open(path)?, _lock: lock },
+            inheritance,
+        ))
     }
 
     /// As `larkspur_gate::Gate::apply`.
     pub fn apply(&mut self, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
-        apply(&self.region, purges, issued_by);
+        self.purger.apply(purges, issued_by, issued_by);
+    }
+
+    pub fn purger(&self) -> Purger {
+        self.purger.clone()
     }
 
     /// Kills every copy and every fetch in flight, and drops the bookmark.
@@ -160,7 +166,7 @@ impl Writer {
             return false;
         };
         self.waiting.remove(&tenure);
-        entry.assign(tenure, owner, source, || end_tenure(&self.region, tenure));
+        entry.assign(tenure, owner, source, || end_tenure(&self.purger, tenure));
         true
     }
 
@@ -168,7 +174,7 @@ impl Writer {
         let tenure = self.region.tenure_key(host);
         self.waiting.remove(&tenure);
         if let Some(entry) = self.region.hosts().find(tenure) {
-            entry.free(|| end_tenure(&self.region, tenure));
+            entry.free(|| end_tenure(&self.purger, tenure));
         }
     }
 
@@ -179,7 +185,7 @@ impl Writer {
             if let Some((tenure, is_leaving)) = entry.tenant()
                 && (is_leaving || !kept.contains(&tenure))
             {
-                entry.free(|| end_tenure(&self.region, tenure));
+                entry.free(|| end_tenure(&self.purger, tenure));
             }
         }
     }
@@ -194,7 +200,7 @@ impl Writer {
     }
 
     pub fn holdings(&self) -> &Holdings {
-        &self.region.header().holdings
+        self.purger.holdings()
     }
 
     /// Until then the cache neither uses a shield nor is one.
@@ -272,22 +278,7 @@ fn inherit(
     }
 }
 
-fn apply(region: &Region, purges: impl IntoIterator<Item = Purge>, issued_by: Time) {
-    let (recent, index, ledger) = (region.recent(), region.index(), region.ledger());
-    let issued_by = region.lineage().purge_time(issued_by);
-    let mut purges = purges.into_iter().peekable();
-    while purges.peek().is_some() {
-        let batch: SmallVec<[Purge; BATCH]> = purges.by_ref().take(BATCH).collect();
-        batch.iter().for_each(|&purge| recent.push(purge, issued_by));
-        index.warm_keys(batch.iter().map(|purge| purge.fingerprint()));
-        ledger.warm(batch.iter().map(|purge| purge.fingerprint()));
-        for &purge in &batch {
-            index.record(purge, issued_by);
-            ledger.record(purge.fingerprint(), issued_by);
-        }
-    }
-}
-
-fn end_tenure(region: &Region, tenure: Fingerprint) {
-    apply(region, [Purge::new(tenure, false)], boot_time());
+fn end_tenure(purger: &Purger, tenure: Fingerprint) {
+    let now = boot_time();
+    purger.apply([Purge::new(tenure, false)], now, now);
 }

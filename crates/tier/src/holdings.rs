@@ -90,6 +90,14 @@ impl Holdings {
         set(&held.hash, hash.unwrap_or(0));
     }
 
+    /// The same while any position up to `highest` may be taking effect, on another thread.
+    pub fn hold_some(&self, source: Source, prefix: u64, highest: u64) {
+        let held = self.held(source);
+        set(&held.hash, 0);
+        set(&held.highest, highest);
+        set(&held.prefix, prefix);
+    }
+
     /// Call it before the cache is emptied in order to skip positions. No shield can then serve this cache until
     /// [`Self::settle`], which follows [`Self::hold`] for every stream.
     pub fn unsettle(&self) {

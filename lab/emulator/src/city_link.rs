@@ -3,6 +3,7 @@
 //! A queue's whole state is one time on the machine's clock, so it fits one shared word.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
@@ -19,6 +20,7 @@ pub(crate) enum Direction {
     In,
 }
 
+#[derive(Clone)]
 pub(crate) struct CityLink {
     queues: SharedWords,
     city: usize,
@@ -36,8 +38,12 @@ impl CityLink {
 
     /// As [`Queue::admit`].
     pub fn admit(&self, direction: Direction, now_ns: u64, bytes: usize, mbit_s: f64) -> Option<u64> {
-        let free_at_ns = &self.queues[self.city * CITY_WORDS + direction as usize];
-        let admit = |free_at_ns| Queue::busy_until(free_at_ns).admit(now_ns, bytes, mbit_s);
-        free_at_ns.try_update(Relaxed, Relaxed, admit).ok().and_then(admit)
+        admit(&self.queues[self.city * CITY_WORDS + direction as usize], now_ns, bytes, mbit_s)
     }
+}
+
+/// As [`Queue::admit`], for a queue that threads share.
+pub(crate) fn admit(free_at_ns: &AtomicU64, now_ns: u64, bytes: usize, mbit_s: f64) -> Option<u64> {
+    let admit = |free_at_ns| Queue::busy_until(free_at_ns).admit(now_ns, bytes, mbit_s);
+    free_at_ns.try_update(Relaxed, Relaxed, admit).ok().and_then(admit)
 }

@@ -7,6 +7,7 @@ const MAX_HELD_BYTES: usize = 64 << 20;
 const OVERHEAD_BYTES: usize = 100;
 
 /// Datagrams that wait for their time, each with a label. Those with the same time keep their order.
+#[derive(Clone)]
 pub struct DelayLine<L> {
     held: BTreeMap<(Time, u64), (L, Vec<u8>)>,
     pushed: u64,

@@ -60,6 +60,7 @@ pub enum Count {
     BytesReceived,
 }
 
+#[derive(Clone)]
 pub struct Gauges(SharedWords);
 
 impl Gauges {

@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::PATIENT_MARK;
-
 const BYTES: usize = 10;
 const STAMP: std::ops::Range<usize> = 6..BYTES;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Header {
-    /// It chooses the receiver's lane.
-    pub is_patient: bool,
+    /// The first byte, which chooses the receiver's lane.
+    pub lane: u8,
     pub crosses_cities: bool,
     pub crosses_machines: bool,
     /// What is left of the link's delay.
@@ -21,7 +19,7 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn write(self, bytes: &mut Vec<u8>) {
-        bytes.push(if self.is_patient { PATIENT_MARK } else { 0 });
+        bytes.push(self.lane);
         bytes.push(u8::from(self.crosses_cities) | u8::from(self.crosses_machines) << 1);
         let delay_us = u32::try_from(self.delay.as_nanos().div_ceil(1000)).unwrap_or(u32::MAX);
         bytes.extend_from_slice(&delay_us.to_le_bytes());
@@ -36,7 +34,7 @@ impl Header {
     pub fn split(datagram: &[u8]) -> Option<(Self, &[u8])> {
         let (&[lane, flags, a, b, c, d, stamp @ ..], rest) = datagram.split_first_chunk::<BYTES>()?;
         let header = Self {
-            is_patient: lane == PATIENT_MARK,
+            lane,
             crosses_cities: flags & 1 != 0,
             crosses_machines: flags & 2 != 0,
             delay: Duration::from_micros(u32::from_le_bytes([a, b, c, d]).into()),

@@ -3,21 +3,24 @@
 //! The sender decides each datagram's fate. One for another city or another machine leaves at once, with its
 //! delay in a header, and waits in the receiver: so it outlives its sender, and its real transit can count toward
 //! that delay. It takes the patient lane if its delay outlasts a rest, so that a busy receiver is woken only when
-//! it is due. Any other waits in the sender, where a single wake-up serves a relay's whole fan-out.
+//! it is due. Any other waits in the sender, where a single wake-up serves a relay's whole fan-out. The bulk thread's
+//! never do, since it may not run again for a long time.
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_protocol::{BEAT, is_patient};
+use larkspur_protocol::{BEAT, PATIENT_MARK, is_bulk, is_patient};
 use larkspur_runtime::{Batch, Transport, boot_time};
 use larkspur_service::files::Watch;
 use larkspur_types::Time;
-use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, Queue, ms_to_ns};
+use larkspur_world::{Fault, HEADER_BYTES, LINK_MBIT_S, Links, ms_to_ns};
 use rustc_hash::FxHashMap;
 
-use crate::city_link::{CityLink, Direction};
+use crate::city_link::{CityLink, Direction, admit};
 use crate::config::LabConfig;
 use crate::delay_line::DelayLine;
 use crate::gauges::{Count, Gauges, Lag};
@@ -42,11 +45,19 @@ const SEGMENT_TIME: Duration = Duration::from_micros(1);
 /// that it does not do when deployed, and break its trains up. So a run leaves with its last, up to this much late.
 const RUN_WAIT: Duration = Duration::from_micros(500);
 
+/// A network card gathers a stream of datagrams for about so long before it interrupts.
+const BULK_WAIT: Duration = Duration::from_micros(500);
+
+#[derive(Clone)]
 enum Stage {
     BeforeCityQueue,
-    Last,
+    /// It entered the city's queue so much after it was due to.
+    Last {
+        lateness: Duration,
+    },
 }
 
+#[derive(Clone)]
 pub(crate) struct EmulatedLinks {
     /// This node's place in the world.
     pub node: usize,
@@ -64,7 +75,9 @@ pub(crate) struct EmulatedLinks {
     faults_file: Watch,
     next_follow: Time,
     random: fastrand::Rng,
-    own_link: Queue,
+    /// When it is free. Both threads send on it.
+    own_link: Arc<AtomicU64>,
+    is_for_bulk: bool,
     city_link: CityLink,
     outgoing: DelayLine<SocketAddr>,
     /// What is coming in, by whether it wakes a resting thread.
@@ -98,7 +111,8 @@ impl EmulatedLinks {
             faults_file,
             next_follow: Time::ZERO,
             random: fastrand::Rng::new(),
-            own_link: Queue::default(),
+            own_link: Arc::default(),
+            is_for_bulk: false,
             city_link: CityLink::open(map, world.nodes()[node].city, world.cities().len())?,
             outgoing: DelayLine::new(),
             prompt: DelayLine::new(),
@@ -125,7 +139,7 @@ impl EmulatedLinks {
     }
 
     fn delay(&mut self, real: Time, to: usize, wide: bool, bytes: usize) -> Option<Duration> {
-        let mut sent_ns = self.own_link.admit(real.as_nanos(), bytes, LINK_MBIT_S)?;
+        let mut sent_ns = admit(&self.own_link, real.as_nanos(), bytes, LINK_MBIT_S)?;
         if wide {
             // Both queues are entered now, because a shared queue must see time in order.
             sent_ns = sent_ns.max(self.city_link.admit(
@@ -142,7 +156,12 @@ impl EmulatedLinks {
 
     fn enqueue(&mut self, batch: &mut Batch, to: SocketAddr, datagram: &[u8], header: Header) {
         let start = batch.bytes.len();
-        Header { is_patient: is_patient(datagram) || header.delay > BEAT, ..header }.write(&mut batch.bytes);
+        let lane = match datagram {
+            [mark, ..] if is_bulk(datagram) => *mark,
+            _ if is_patient(datagram) || header.delay > BEAT => PATIENT_MARK,
+            _ => 0,
+        };
+        Header { lane, ..header }.write(&mut batch.bytes);
         batch.bytes.extend_from_slice(datagram);
         batch.push(to, start..batch.bytes.len());
         if header.crosses_machines {
@@ -168,13 +187,20 @@ impl EmulatedLinks {
         } else {
             (Lag::TransitInCity, Lag::UnabsorbedInCity)
         };
-        self.gauges.note(whole, transit);
-        self.gauges.note(rest, unabsorbed);
+        self.note(whole, transit);
+        self.note(rest, unabsorbed);
         left
     }
 
+    /// The gauges show what the machines add to the push.
+    fn note(&self, lag: Lag, length: Duration) {
+        if !self.is_for_bulk {
+            self.gauges.note(lag, length);
+        }
+    }
+
     fn note_taken(&self, datagram: &[u8], late: Duration) {
-        self.gauges.note(if is_patient(datagram) { Lag::Resting } else { Lag::Waking }, late);
+        self.note(if is_patient(datagram) { Lag::Resting } else { Lag::Waking }, late);
     }
 
     fn incoming(&mut self, datagram: &[u8]) -> &mut DelayLine<Stage> {
@@ -187,6 +213,10 @@ impl EmulatedLinks {
 }
 
 impl Transport for EmulatedLinks {
+    fn for_bulk(&self) -> Box<dyn Transport> {
+        Box::new(Self { is_for_bulk: true, random: fastrand::Rng::new(), ..self.clone() })
+    }
+
     /// Takes up changes to the schedule.
     fn poll(&mut self, real: Time) {
         if real < self.next_follow {
@@ -202,6 +232,9 @@ impl Transport for EmulatedLinks {
     }
 
     fn deadline(&self, is_resting: bool) -> Time {
+        if self.is_for_bulk {
+            return self.prompt.deadline() + BULK_WAIT;
+        }
         let patient = if is_resting { Time::NEVER } else { self.patient.deadline() };
         let run_ends = self.outgoing.last_deadline().min(self.outgoing.deadline() + RUN_WAIT);
         run_ends.min(self.prompt.deadline()).min(patient)
@@ -222,7 +255,7 @@ impl Transport for EmulatedLinks {
                 wide,
                 datagram.len() + usize::from(peer.is_ipv6()) * IPV6_EXTRA_BYTES,
             ) {
-                Some(delay) if wide || (crosses_machines && self.absorb_transit) => {
+                Some(delay) if wide || self.is_for_bulk || (crosses_machines && self.absorb_transit) => {
                     let header =
                         Header { crosses_cities: wide, crosses_machines, delay, ..Header::default() };
                     self.enqueue(batch, peer, datagram, header);
@@ -253,8 +286,8 @@ impl Transport for EmulatedLinks {
     }
 
     /// The datagram without its header, unless it has yet to wait.
-    fn receive<'a>(&mut self, arrived: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
-        let Some((header, datagram)) = Header::split(datagram) else { return Some(datagram) };
+    fn receive<'a>(&mut self, arrived: Time, datagram: &'a [u8]) -> Option<(Time, &'a [u8])> {
+        let Some((header, datagram)) = Header::split(datagram) else { return Some((arrived, datagram)) };
         let mut due = arrived + header.delay;
         if header.crosses_machines {
             self.gauges.count(Count::BytesReceived, datagram.len());
@@ -263,23 +296,28 @@ impl Transport for EmulatedLinks {
         let real = boot_time();
         if !header.crosses_cities && due <= real {
             self.note_taken(datagram, real - due);
-            return Some(datagram);
+            return Some((due, datagram));
         }
-        let stage = if header.crosses_cities { Stage::BeforeCityQueue } else { Stage::Last };
+        let stage = if header.crosses_cities {
+            Stage::BeforeCityQueue
+        } else {
+            Stage::Last { lateness: Duration::ZERO }
+        };
         self.incoming(datagram).push(due, stage, datagram.to_vec());
         None
     }
 
-    fn release_incoming(&mut self, real: Time) -> Option<Vec<u8>> {
+    fn release_incoming(&mut self, real: Time) -> Option<(Time, Vec<u8>)> {
         loop {
             let is_patient_first = self.patient.deadline() <= self.prompt.deadline();
             let line = if is_patient_first { &mut self.patient } else { &mut self.prompt };
             let (due, stage, datagram) = line.pop(real)?;
-            if let Stage::Last = stage {
+            if let Stage::Last { lateness } = stage {
                 self.note_taken(&datagram, real - due);
-                return Some(datagram);
+                return Some((due - lateness, datagram));
             }
             let entered_ns = due.as_nanos().max(real.as_nanos().saturating_sub(LONGEST_BACKDATING_NS));
+            let lateness = Time::from_nanos(entered_ns) - due;
             match self
                 .city_link
                 .admit(Direction::In, entered_ns, datagram.len(), self.city_mbit_s(due))
@@ -287,9 +325,9 @@ impl Transport for EmulatedLinks {
             {
                 Some(through) if through <= real => {
                     self.note_taken(&datagram, real - due);
-                    return Some(datagram);
+                    return Some((through - lateness, datagram));
                 }
-                Some(through) => self.incoming(&datagram).push(through, Stage::Last, datagram),
+                Some(through) => self.incoming(&datagram).push(through, Stage::Last { lateness }, datagram),
                 None => {}
             }
         }

@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::ops::Deref;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use anyhow::{Context, Result};
 use memmap2::MmapRaw;
 
-pub(crate) struct SharedWords(MmapRaw);
+#[derive(Clone)]
+pub(crate) struct SharedWords(Arc<MmapRaw>);
 
 impl SharedWords {
     /// Words that the file lacks are zero.
@@ -18,7 +20,7 @@ impl SharedWords {
             file.set_len((words * size_of::<u64>()) as u64)?;
             MmapRaw::map_raw(&file)
         };
-        open().map(Self).with_context(|| format!("cannot open {}", path.display()))
+        open().map(|map| Self(map.into())).with_context(|| format!("cannot open {}", path.display()))
     }
 }
 

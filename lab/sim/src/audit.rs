@@ -75,20 +75,24 @@ pub struct CacheAudit {
     pub emptied_ns: u64,
     /// Its latest confirmation, on its own clock.
     pub confirmed_as_of: Time,
-    /// For each stream, in runs with liars. An edge that has been lied to may apply a frame again.
+    /// For each stream. An edge that has been lied to may apply a frame again, and so may a chunk worker that has yet
+    /// to hear that repair has brought it.
     pub applied: [SpanSet; MAX_INTAKES],
 }
 
 impl CacheAudit {
     /// Checks a frame as it is applied. Only one that is already acknowledged can show a broken promise.
-    pub fn judge(&mut self, frame: &FrameRef, dates: Dates, Host { env, nic, clock, .. }: &mut Host) {
-        if env.shared.has_liars {
-            let applied = &mut self.applied[usize::from(frame.stream)];
-            if applied.contains(Span::at(frame.position)) {
-                return;
-            }
-            applied.insert(Span::at(frame.position));
+    pub fn judge(
+        &mut self,
+        frame: &FrameRef,
+        dates: Dates,
+        Host { env, nic, clock, is_bulk, .. }: &mut Host,
+    ) {
+        let applied = &mut self.applied[usize::from(frame.stream)];
+        if (env.shared.has_liars || *is_bulk) && applied.contains(Span::at(frame.position)) {
+            return;
         }
+        applied.insert(Span::at(frame.position));
         let (plan, frames, timebase, now_ns) =
             (env.shared.plan, env.shared.acknowledged.read(), env.timebase, env.now_ns);
         let Some(entry) = frames.find(frame).filter(|entry| entry.arrived_ns > self.emptied_ns) else {

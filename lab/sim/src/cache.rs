@@ -89,7 +89,7 @@ impl Cache {
         }
         let is_misdated = is_late && host.has_bug(Bug::DatePurgesEarly);
         let error = if is_misdated { Duration::from_secs(5) } else { Duration::ZERO };
-        dates.apply(*frame, |frame, issued_by| self.gate.apply(frame.purges(), issued_by - error));
+        self.gate.apply_late(frame.purges(), dates.drop_by - error, dates.heard_by - error);
         if is_true {
             self.audit.judge(frame, dates, host);
         }

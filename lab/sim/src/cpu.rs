@@ -19,6 +19,9 @@ pub const REQUEST_NS: u64 = 5_000;
 
 /// Putting a chunk together, and checking it.
 pub const CHECKSUM_BYTES_PER_NS: u64 = 4;
+/// Dating and hashing a frame of a chunk.
+pub const FRAME_NS: u64 = 200;
+pub const HASH_BYTES_PER_NS: u64 = 2;
 /// Looking for a purge in a gate whose keys are too many for the processor's caches.
 pub const FULL_GATE_NS: u64 = 15;
 
@@ -27,6 +30,7 @@ const USUAL_SLOWNESS: std::ops::Range<f64> = 0.7..1.3;
 const LAGGARD_SLOWNESS: std::ops::Range<f64> = 1.3..2.5;
 const LAGGARD_CHANCE: f64 = 0.05;
 
+#[derive(Clone)]
 pub struct Cpu {
     slowness: f64,
     /// What its share of a machine's cores multiplies costs by as well.

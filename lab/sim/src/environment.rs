@@ -120,6 +120,9 @@ pub struct Platform {
     pub cpu: Cpu,
     /// Each process starts with new ones.
     pub paths: Paths,
+    /// The bulk thread's.
+    pub bulk_cpu: Cpu,
+    pub bulk_paths: Paths,
     pub clock: Clock,
     /// Counts the processes that have run here.
     pub process_number: u32,
@@ -128,8 +131,13 @@ pub struct Platform {
 impl Platform {
     #[inline]
     pub fn host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
-        let Self { nic, cpu, paths, clock, process_number } = self;
-        Host { env, nic, cpu, paths, clock, process_number: *process_number }
+        let Self { nic, cpu, paths, clock, process_number, .. } = self;
+        Host { env, nic, cpu, paths, clock, is_bulk: false, process_number: *process_number }
+    }
+
+    pub fn bulk_host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
+        let Self { nic, bulk_cpu: cpu, bulk_paths: paths, clock, process_number, .. } = self;
+        Host { env, nic, cpu, paths, clock, is_bulk: true, process_number: *process_number }
     }
 }
 
@@ -140,6 +148,8 @@ pub struct Host<'a, 'run> {
     pub cpu: &'a mut Cpu,
     pub paths: &'a mut Paths,
     pub clock: &'a Clock,
+    /// Which of its threads this is.
+    pub is_bulk: bool,
     pub process_number: u32,
 }
 

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_protocol::{PurgeId, Read, TableBatch, TableUpdate};
+use larkspur_protocol::{Note, PurgeId, Read, TableBatch, TableUpdate};
 use larkspur_scenario::{Micros, Owner};
 use larkspur_types::Purge;
 use larkspur_world::NodeFault;
@@ -49,6 +49,7 @@ pub enum EventKind {
         message: Arc<[u8]>,
     },
     Timer,
+    BulkTimer,
     Boot,
     /// A stall begins or ends.
     Stall,
@@ -95,6 +96,9 @@ pub enum Input {
     },
     Synced,
     DiskRead(Read),
+    /// From the bulk thread.
+    Note(Box<Note>),
+    /// For the bulk thread.
     SpoolRead {
         offset: u64,
         bytes: Bytes,

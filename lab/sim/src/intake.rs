@@ -122,6 +122,7 @@ impl IntakeProcess {
                     None => core.handle_disk_failure(),
                 },
             },
+            Input::Note(note) => core.handle_note(now, *note),
             Input::DiskRead(read) => core.handle_read(now, read, daemon.log.reader().read(read)),
             Input::Edit(edit) => {
                 offer(core, edit, &mut DiskHost { host, now, disk, daemon });

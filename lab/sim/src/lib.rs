@@ -7,6 +7,7 @@ mod admission;
 mod audit;
 mod backlog;
 mod bug;
+mod bulk;
 mod cache;
 mod city;
 mod clock;

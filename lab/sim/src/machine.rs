@@ -1,12 +1,13 @@
 //! One node's machine: its processor, clock, network interface and disk, the process on it, and what faults do to them.
 
 use larkspur_path::Paths;
-use larkspur_protocol::{City, Config, Events, Liar, NodeStatus, Roster, is_patient};
+use larkspur_protocol::{ChunkWorker, City, Config, Events, Liar, NodeStatus, Roster, is_bulk, is_patient};
 use larkspur_runtime::Rest;
 use larkspur_types::Time;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, Stalls, clock_rate, mix};
 
 use crate::backlog::{Backlog, socket_bytes};
+use crate::bulk::BulkThread;
 use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::cores::Share;
@@ -35,6 +36,10 @@ pub struct Machine {
     due_ns: u64,
     /// When the timer event fires, which may be sooner. Timer events at other times are stale, and ignored.
     timer_ns: u64,
+    /// It runs with the process, and has a timer like the protocol thread's.
+    bulk: Option<Box<BulkThread>>,
+    bulk_due_ns: u64,
+    bulk_timer_ns: u64,
     rest: Rest,
     faults: Vec<(u32, NodeFault)>,
     is_paused: bool,
@@ -59,12 +64,15 @@ impl Machine {
         let is_agent = plan.world.nodes()[node].role == Role::Edge
             && mix(mix(plan.seed, 0xa9e47), node as u64) % 100 < plan.agents_percent().into();
         env.record.agents.extend(is_agent.then_some(node));
+        let cpu = Cpu::new(&mut env.random);
         Self {
             is_agent,
             kept: None,
             platform: Platform {
                 nic: Nic::new(node),
-                cpu: Cpu::new(&mut env.random),
+                bulk_cpu: cpu.clone(),
+                bulk_paths: Paths::new(address(node, FIRST_PORT), 0),
+                cpu,
                 paths: Paths::new(address(node, FIRST_PORT), 0),
                 clock: Clock::new(0, &mut env.random),
                 process_number: 0,
@@ -73,6 +81,9 @@ impl Machine {
             backlog: Backlog::default(),
             due_ns: u64::MAX,
             timer_ns: u64::MAX,
+            bulk: None,
+            bulk_due_ns: u64::MAX,
+            bulk_timer_ns: u64::MAX,
             rest: Rest::default(),
             faults: Vec::new(),
             is_paused: false,
@@ -101,13 +112,20 @@ impl Machine {
                 self.timer_ns = u64::MAX;
                 self.wake_at(self.due_ns, env);
             }
+            EventKind::BulkTimer if env.now_ns == self.bulk_timer_ns => {
+                self.bulk_timer_ns = u64::MAX;
+                self.wake_bulk_at(self.bulk_due_ns, env);
+            }
             EventKind::Input(input) => self.deliver(input, env),
             EventKind::Completion { process_number, input }
                 if process_number == self.platform.process_number =>
             {
                 self.deliver(input, env)
             }
-            EventKind::Arrival { .. } | EventKind::Timer | EventKind::Completion { .. } => {}
+            EventKind::Arrival { .. }
+            | EventKind::Timer
+            | EventKind::BulkTimer
+            | EventKind::Completion { .. } => {}
             EventKind::Stall => self.follow_faults(env),
             EventKind::Boot => self.start(env),
             EventKind::FaultStart { fault, action } => self.begin_fault(fault, action, env),
@@ -126,10 +144,14 @@ impl Machine {
             let now = self.platform.clock.read(env.now_ns);
             return process.handle(now, input, &self.disk, &mut self.platform.host(env));
         }
+        if matches!(input, Input::SpoolRead { .. }) || matches!(&input, Input::Message(it) if is_bulk(it)) {
+            return self.deliver_to_bulk(input, env);
+        }
         let (bytes, traffic) = (socket_bytes(&input), &mut self.platform.nic.traffic);
         let at_ns = match &input {
             Input::Admitted(_) => self.rest.commands_wait_until.as_nanos(),
             Input::Message(datagram) if is_patient(datagram) => self.rest.datagrams_wait_until.as_nanos(),
+            Input::Note(note) if !note.is_urgent() => u64::MAX,
             _ => env.now_ns,
         };
         if !self.backlog.push(input) {
@@ -139,6 +161,42 @@ impl Machine {
         traffic.datagrams_received += u64::from(bytes > 0);
         traffic.bytes_received += bytes as u64;
         self.wake_at(at_ns, env);
+    }
+
+    fn deliver_to_bulk(&mut self, input: Input, env: &mut Environment) {
+        let Some(bulk) = &mut self.bulk else { return };
+        let (bytes, traffic) = (socket_bytes(&input), &mut self.platform.nic.traffic);
+        match input {
+            Input::SpoolRead { offset, bytes } => bulk.end_spool_read(offset, bytes),
+            Input::Message(datagram) if bulk.push(self.platform.clock.read(env.now_ns), datagram.clone()) => {
+                traffic.datagrams_received += 1;
+                traffic.bytes_received += bytes as u64;
+            }
+            _ => traffic.queue_drops += 1,
+        }
+        self.wake_bulk_at(env.now_ns, env);
+    }
+
+    fn wake_bulk_at(&mut self, at_ns: u64, env: &mut Environment) {
+        let Some((bulk, process)) = self.bulk.as_mut().zip(self.process.as_mut()) else { return };
+        self.bulk_due_ns = self.bulk_due_ns.min(at_ns).max(self.platform.bulk_cpu.busy_until_ns);
+        if self.is_paused {
+            return;
+        }
+        if self.bulk_due_ns <= env.now_ns {
+            let (now_ns, host) = (env.now_ns, &mut self.platform.bulk_host(env));
+            // It waits for a shared core, and gives that up whenever a protocol thread wants it.
+            host.cpu.begin_turn(
+                self.share.map_or(now_ns, |share| now_ns.max(*host.env.cores.next_free_ns(share))),
+            );
+            let deadline = bulk.run_turn(process, &self.disk, host);
+            let timer_ns = if deadline == Time::NEVER { u64::MAX } else { host.clock.reaches(deadline) };
+            self.bulk_due_ns = timer_ns.max(host.cpu.busy_until_ns).max(now_ns + TIMER_SLACK_NS);
+        }
+        if self.bulk_due_ns < self.bulk_timer_ns {
+            self.bulk_timer_ns = self.bulk_due_ns;
+            self.schedule(self.bulk_timer_ns, EventKind::BulkTimer, env);
+        }
     }
 
     fn refuse(&mut self, input: Input, env: &mut Environment) {
@@ -205,6 +263,14 @@ impl Machine {
             }
             return self.shut_down(NodeFault::Leave, env);
         }
+        let mut is_briefed = false;
+        while let Some((brief, bulk)) = process.take_brief().zip(self.bulk.as_mut()) {
+            bulk.brief(now, brief);
+            is_briefed = true;
+        }
+        if is_briefed {
+            self.wake_bulk_at(self.platform.cpu.busy_until_ns, env);
+        }
         if !self.backlog.is_empty() {
             self.wake_at(now_ns, env);
             return;
@@ -254,6 +320,9 @@ impl Machine {
             credentials: crate::keys::credentials(node, world.nodes()[node].role),
         };
         self.platform.paths = Paths::new(config.address, config.incarnation);
+        self.platform.bulk_paths = self.platform.paths.for_bulk();
+        self.bulk =
+            Some(Box::new(BulkThread::new(ChunkWorker::new(&config).sharing_chunks(env.payloads.clone()))));
         self.process = match world.nodes()[node].role {
             Role::Edge => {
                 let is_read = shared.plan.readers.servers.binary_search(&node).is_ok();
@@ -297,6 +366,7 @@ impl Machine {
         self.kept = process.stop(graceful && !self.is_paused, host);
         self.platform.process_number += 1;
         (self.due_ns, self.timer_ns) = (u64::MAX, u64::MAX);
+        (self.bulk, self.bulk_due_ns, self.bulk_timer_ns) = (None, u64::MAX, u64::MAX);
         self.backlog.take_all().into_iter().for_each(|input| self.refuse(input, env));
     }
 
@@ -366,14 +436,18 @@ impl Machine {
         };
         self.share = actions.clone().filter_map(share).min_by(|a, b| a.cores.total_cmp(&b.cores));
         self.platform.cpu.slowdown = self.share.map_or(1.0, Share::slowdown);
+        self.platform.bulk_cpu.slowdown = self.platform.cpu.slowdown;
         let ppm = |action| if let NodeFault::ClockRate { ppm } = action { Some(ppm) } else { None };
         let rate = actions.filter_map(ppm).map(clock_rate).reduce(|a, b| a * b);
         let is_stalled = self.follow_stalls(env);
         let pauses = is_stalled || self.has_fault(|action| action == NodeFault::Pause);
         let was_paused = std::mem::replace(&mut self.is_paused, pauses);
         if self.platform.clock.set_rate(env.now_ns, rate) {
-            // The timer was set for the old rate.
+            // The timers were set for the old rate.
             self.wake_at(env.now_ns + TIMER_SLACK_NS, env);
+            self.wake_bulk_at(env.now_ns + TIMER_SLACK_NS, env);
+        } else if was_paused && !pauses {
+            self.wake_bulk_at(self.bulk_due_ns, env);
         }
         if was_paused && !pauses && self.has_fault(is_stalls) {
             self.wake_at(env.now_ns, env);

@@ -3,20 +3,18 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use larkspur_protocol::{
-    Bookmark, Config, Dates, Edge, EdgeHost, Events, FrameRef, Liar, Network, NodeStatus, Skip, SpoolJob,
+    Bookmark, Brief, Config, Dates, Edge, EdgeHost, Events, FrameRef, Liar, Network, NodeStatus, Skip,
     TableHost, TableUpdate,
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::Micros;
 use larkspur_types::{HARMLESS_FREEZE, Time};
-use rustc_hash::FxHashMap;
 
 use crate::Bug;
 use crate::cache::Cache;
-use crate::cpu::{CHECKSUM_BYTES_PER_NS, FULL_GATE_NS};
-use crate::disk::{Disk, READ_NS};
+use crate::cpu::{FRAME_NS, FULL_GATE_NS, HASH_BYTES_PER_NS};
+use crate::disk::Disk;
 use crate::environment::Host;
 use crate::event::Input;
 use crate::intake::IntakeProcess;
@@ -45,9 +43,6 @@ struct Server {
     bookmark: Option<Bookmark>,
     /// A new edge may skip ahead several times. The last skip before it is confirmed counts as its start.
     skipped_us: Option<Micros>,
-    /// Chunks by their offsets, and whether the disk takes more.
-    spool: FxHashMap<u64, Bytes>,
-    has_room: bool,
     liar: Option<Liar>,
 }
 
@@ -62,14 +57,7 @@ impl Process {
     pub fn edge(config: Config, now: Time, Kept { cache, bookmark }: Kept, payloads: Arc<Payloads>) -> Self {
         Self::Edge(Box::new(EdgeProcess {
             core: Edge::resume(config, now, bookmark.clone()).sharing_payloads(payloads),
-            server: Server {
-                cache,
-                bookmark,
-                skipped_us: None,
-                spool: FxHashMap::default(),
-                has_room: true,
-                liar: None,
-            },
+            server: Server { cache, bookmark, skipped_us: None, liar: None },
             table: Publishers::default(),
             wall_offset_ns: None,
         }))
@@ -86,11 +74,29 @@ impl Process {
     #[inline]
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
         match self {
-            Self::Edge(edge) => {
-                edge.server.has_room = !disk.is_full;
-                edge.poll(now, host)
-            }
+            Self::Edge(edge) => edge.poll(now, host),
             Self::Intake(intake) => intake.poll(now, disk, host),
+        }
+    }
+
+    pub fn take_brief(&mut self) -> Option<Brief> {
+        match self {
+            Self::Edge(edge) => edge.core.take_brief(),
+            Self::Intake(intake) => intake.core.take_brief(),
+        }
+    }
+
+    /// For the bulk thread, as is [`Self::send`].
+    pub fn apply_late(&mut self, frame: FrameRef<'_>, dates: Dates, host: &mut Host) {
+        let Self::Edge(edge) = self else { unreachable!("an intake's worker applies nothing") };
+        host.cpu.charge(host.env.now_ns, FRAME_NS + frame.payload.0.len() as u64 / HASH_BYTES_PER_NS);
+        CacheHost { host, server: &mut edge.server }.apply(frame, dates);
+    }
+
+    pub fn send(&mut self, to: &[SocketAddr], message: &[u8], host: &mut Host) {
+        match self {
+            Self::Edge(edge) => CacheHost { host, server: &mut edge.server }.send(to, message),
+            Self::Intake(_) => host.send(to, message),
         }
     }
 
@@ -186,7 +192,9 @@ impl EdgeProcess {
             (Input::Read(read), Some(cache)) => cache.read(now, read, &self.table, host),
             (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
             (Input::Gathered { read }, Some(cache)) => cache.handle_gathered(now, read, host),
-            (Input::SpoolRead { offset, bytes }, _) => self.core.handle_spool_read(offset, bytes),
+            (Input::Note(note), _) => {
+                self.core.handle_note(now, *note, &mut CacheHost { host, server: &mut self.server });
+            }
             (Input::Install(update), cache) => {
                 let old = self.table.clone();
                 let snapshot = table::install(&mut self.table, &update, host);
@@ -235,21 +243,6 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         }
         if is_true {
             self.host.applied(&frame);
-        }
-    }
-
-    fn use_spool(&mut self, job: SpoolJob) {
-        match job {
-            SpoolJob::Write { offset, bytes } => {
-                self.host.cpu.charge(self.host.env.now_ns, bytes.len() as u64 / CHECKSUM_BYTES_PER_NS);
-                self.server.spool.extend(self.server.has_room.then_some((offset, bytes)));
-            }
-            SpoolJob::Read { offset, .. } => {
-                let bytes = self.server.spool.get(&offset).cloned().unwrap_or_default();
-                let read_ns = self.host.env.random.u64(READ_NS);
-                self.host.complete(read_ns, Input::SpoolRead { offset, bytes });
-            }
-            SpoolJob::Clear => self.server.spool = FxHashMap::default(),
         }
     }
 

@@ -26,7 +26,6 @@ pub struct Thief {
 
 /// Says what it is told to, under the packet key.
 struct Mouthpiece {
-    calls: Calls,
     heard: std::sync::Arc<Mutex<Vec<Vec<u8>>>>,
     status: larkspur_protocol::NodeStatus,
 }
@@ -35,17 +34,15 @@ impl Machine for Mouthpiece {
     type Command = (SocketAddr, Vec<u8>);
 
     fn handle_message(&mut self, _: Time, message: &[u8], _: &mut Outbox) {
-        if !self.calls.take(message) {
-            self.heard.lock().push(message.to_vec());
-        }
+        self.heard.lock().push(message.to_vec());
     }
 
     fn handle_command(&mut self, _: Time, (to, message): Self::Command, outbox: &mut Outbox) {
         outbox.send(&[to], &message);
     }
 
-    fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
-        now + self.calls.send_due(outbox)
+    fn poll(&mut self, _: Time, _: &mut Outbox) -> Time {
+        Time::NEVER
     }
 
     fn report(&self, _: Time) -> Report {
@@ -70,7 +67,7 @@ impl Thief {
         let (node, protocol) = runtime.block_on(async {
             let mut node = Node::start(&config, Default::default()).unwrap();
             let status = serde_json::from_value(status).unwrap();
-            let machine = Mouthpiece { calls: node.calls.clone(), heard: heard.clone(), status };
+            let machine = Mouthpiece { heard: heard.clone(), status };
             let protocol = node.run(machine, Admin::default()).unwrap();
             (node, protocol)
         });

@@ -8,43 +8,53 @@ use super::link::Link;
 use super::messages::{Blob, Fetch, Limits, Piece};
 use super::pace::Pace;
 use super::transfer::Transfer;
-use crate::timing::{BULK_BURST, SOURCE_SILENT_AFTER};
+use crate::timing::{BULK_BURST, ROUND_TRIPS_KEPT_FOR};
 
 /// No further transfer begins while those under way take more. It lets an ocean be crossed at about 500 Mbit/s.
 const MOST_OPEN_BYTES: usize = 16 << 20;
+/// A thinner link is flooded for the first round trip, and a wider one is filled after three.
+const FIRST_BYTES_PER_S: f32 = 4e6;
 
 /// The blobs that a node is fetching.
 pub struct Downloads<Name> {
     limits: Limits,
     links: BTreeMap<SocketAddr, Link<Name>>,
+    most_bytes_per_s: f32,
+    /// For all sources together, which could otherwise swamp this node's link.
     pace: Pace,
     /// The source that was asked last, so that they take turns.
     last_asked: Option<SocketAddr>,
     next_transfer: u32,
     given_up: Vec<Name>,
+    /// The last that was given up. If its name is begun again, another source can finish it.
+    set_aside: Option<Transfer<Name>>,
 }
 
-impl<Name: Clone> Downloads<Name> {
+impl<Name: Clone + PartialEq> Downloads<Name> {
     /// `seed` is random, so that pieces for an earlier process are not mistaken.
     pub fn new(limits: Limits, mbit_s: u32, seed: u64) -> Self {
+        let most_bytes_per_s = mbit_s as f32 * 125_000.0;
         Self {
             limits,
+            most_bytes_per_s,
             links: BTreeMap::new(),
-            pace: Pace::new(mbit_s),
+            pace: Pace::new(Time::ZERO, most_bytes_per_s, most_bytes_per_s),
             last_asked: None,
             next_transfer: seed as u32,
             given_up: Vec::new(),
+            set_aside: None,
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.links.values().flat_map(Link::transfers).map(Transfer::pieces).sum::<usize>()
-            * self.limits.piece_bytes
+        let transfers = self.links.values().flat_map(Link::transfers).chain(&self.set_aside);
+        transfers.map(Transfer::pieces).sum::<usize>() * self.limits.piece_bytes
     }
 
     /// Of the transfers that are under way.
-    pub fn pieces_come(&self) -> usize {
-        self.links.values().flat_map(Link::transfers).map(Transfer::pieces_come).sum()
+    pub fn pieces_come(&self, counts: impl Fn(&Name) -> bool) -> usize {
+        let transfers = self.links.values().flat_map(Link::transfers);
+        transfers.filter(|transfer| counts(&transfer.name)).map(Transfer::pieces_come).sum()
     }
 
     /// How many more bytes of blobs it may begin.
@@ -52,7 +62,7 @@ impl<Name: Clone> Downloads<Name> {
         MOST_OPEN_BYTES.saturating_sub(self.bytes())
     }
 
-    /// Whether all that is under way from this source has been asked for, and its window has room for more.
+    /// Whether all that is under way from this source has been asked for, and it has room for more.
     pub fn is_idle(&self, source: SocketAddr) -> bool {
         self.links.get(&source).is_none_or(Link::is_idle)
     }
@@ -69,28 +79,35 @@ impl<Name: Clone> Downloads<Name> {
         let pieces = likely_bytes.div_ceil(self.limits.piece_bytes).max(1) as u32;
         self.next_transfer = self.next_transfer.wrapping_add(1);
         if self.links.is_empty() {
-            self.pace.restart(now);
+            // The link may have changed since it was last used.
+            self.pace = Pace::new(now, FIRST_BYTES_PER_S, self.most_bytes_per_s);
         }
-        let link = self.links.entry(source).or_insert_with(|| Link::new(now, round_trip));
-        link.begin(self.next_transfer, Transfer::new(name, pieces));
+        let link = self
+            .links
+            .entry(source)
+            .or_insert_with(|| Link::new(now, round_trip, self.limits, self.most_bytes_per_s));
+        let resumed = self.set_aside.take_if(|transfer| transfer.name == name).map(Transfer::resumed);
+        link.begin(self.next_transfer, resumed.unwrap_or_else(|| Transfer::new(name, pieces)));
     }
 
     /// Gives up the other transfers.
     pub fn retain(&mut self, is_wanted: impl Fn(&Name) -> bool) {
+        self.set_aside.take_if(|transfer| !is_wanted(&transfer.name));
         for link in self.links.values_mut() {
             link.retain(&is_wanted);
         }
     }
 
     /// Returns the transfer that this piece ends, with its blob unless the source lacks that.
+    /// The nearer `came` is to when the piece reached the machine, the less a busy processor looks like a queue.
     pub fn handle_piece(
         &mut self,
-        now: Time,
+        came: Time,
         from: SocketAddr,
         piece: &Piece,
         bytes: &[u8],
     ) -> Option<(Name, Option<Blob>)> {
-        self.links.get_mut(&from)?.handle_piece(now, piece, bytes, self.limits)
+        self.links.get_mut(&from)?.handle_piece(came, piece, bytes)
     }
 
     /// A transfer whose source has fallen silent.
@@ -100,22 +117,22 @@ impl<Name: Clone> Downloads<Name> {
 
     /// Sends the requests that are due, and returns when to call again.
     pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, &Fetch<Name>)) -> Time {
-        self.links.retain(|&source, link| {
-            let is_answering = link.review(now, &mut self.pace, &mut |fetch| send(source, fetch));
-            if !is_answering {
-                self.given_up.extend(link.transfers().map(|transfer| transfer.name.clone()));
-            }
-            is_answering
-                && (link.transfers().next().is_some() || now - link.last_active < 4 * SOURCE_SILENT_AFTER)
-        });
+        if self.links.is_empty() {
+            return Time::NEVER;
+        }
+        let is_silent = |&source: &SocketAddr, link: &mut Link<Name>| {
+            !link.review(now, &mut self.pace, &mut |fetch| send(source, fetch))
+        };
+        for transfer in self.links.extract_if(.., is_silent).flat_map(|(_, link)| link.into_transfers()) {
+            self.given_up.push(transfer.name.clone());
+            self.set_aside = Some(transfer);
+        }
+        self.links
+            .retain(|_, it| it.transfers().next().is_some() || now - it.last_active < ROUND_TRIPS_KEPT_FOR);
         while self.pace.ready_at() <= now
             && let Some((source, link)) = next_turn(now, &mut self.links, self.last_asked)
         {
-            let pieces =
-                link.ask_next(now, self.pace.burst_bytes() / self.limits.piece_bytes, &mut |fetch| {
-                    send(source, fetch)
-                });
-            self.pace.spend(now, pieces * self.limits.piece_bytes);
+            link.ask_next(now, &mut self.pace, &mut |fetch| send(source, fetch));
             self.last_asked = Some(source);
         }
         // Waiting a little beyond the time lets several requests share a turn of the loop.

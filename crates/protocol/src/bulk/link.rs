@@ -8,31 +8,25 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::messages::{
-    Blob, Fetch, Indexes, Limits, MOST_COPIES, PIECES_IN_A_FETCH, Piece, Ticket, stamp_us,
-};
-use super::pace::{Answer, Pace};
+use super::messages::{Blob, Fetch, Indexes, Limits, MOST_COPIES, PIECES_IN_A_FETCH, Piece, Ticket};
+use super::pace::{Answer, Delay, Pace};
 use super::transfer::{Progress, Transfer};
-use super::window::{Sample, Window};
-use crate::timing::{BULK_BURST, LONGEST_ROUND_TRIP_ALLOWANCE, PROBE_AFTER, SOURCE_SILENT_AFTER};
+use crate::timing::{
+    LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, PROBE_AFTER, ROUND_TRIPS_KEPT_FOR, SOURCE_SILENT_AFTER,
+    TARGET_QUEUEING,
+};
 
 /// A source that ignores so many is given up, after about half a second and as many round trips. They are counted and
 /// not timed, so that a reader that was paused does not blame its source.
 const MOST_PROBES: u8 = 8;
+const LEAST_ON_ORDER: usize = 3 * PIECES_IN_A_FETCH;
 
 struct Request {
     ticket: Ticket,
     indexes: Indexes,
     tries: u8,
-    sent: Time,
-    copies: usize,
-    /// How many pieces the source has sent for it, and how many have come.
-    pieces_sent: usize,
-    pieces_come: usize,
-    /// How long the first piece queued on its way, which was not behind the rest.
-    way_back: Duration,
-    /// Of the last piece to come.
-    sample: Option<Sample>,
+    /// It counts one copy of each piece, since the request may end before the rest have come.
+    answer: Answer,
     /// When its last piece came, or a piece that was sent later.
     answered: Time,
 }
@@ -46,9 +40,13 @@ pub(super) struct Link<Name> {
     next_request: u32,
     /// The pieces of the requests that have not been answered.
     on_order: usize,
-    window: Window,
-    /// A whole window at once would overflow the queue of a thin link.
-    paced_until: Time,
+    /// A source that is slow or dead holds up no more.
+    most_on_order: usize,
+    limits: Limits,
+    pace: Pace,
+    /// Of the path alone: the least that is known, and the least of late with its time.
+    least_round_trip: Duration,
+    recent_round_trip: (Duration, Time),
     /// Smoothed, and with the wait at the source.
     round_trip: Duration,
     /// When a piece last came, or the present wait began.
@@ -57,15 +55,21 @@ pub(super) struct Link<Name> {
 }
 
 impl<Name: Clone> Link<Name> {
-    pub fn new(now: Time, round_trip: Duration) -> Self {
+    pub fn new(now: Time, round_trip: Duration, limits: Limits, most_bytes_per_s: f32) -> Self {
+        let in_flight = round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE) + TARGET_QUEUEING;
+        let most_on_order = (most_bytes_per_s / 4.0 * in_flight.as_secs_f32()) as usize / limits.piece_bytes;
         Self {
             transfers: BTreeMap::new(),
             requests: VecDeque::new(),
             answered: 0,
             next_request: 0,
             on_order: 0,
-            window: Window::new(now, round_trip),
-            paced_until: now,
+            most_on_order: most_on_order.max(LEAST_ON_ORDER),
+            limits,
+            // The reader's pace for all its sources holds it back at first.
+            pace: Pace::new(now, most_bytes_per_s, most_bytes_per_s),
+            least_round_trip: round_trip,
+            recent_round_trip: (Duration::MAX, now),
             round_trip: round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE),
             last_active: now,
             probes: 0,
@@ -84,22 +88,18 @@ impl<Name: Clone> Link<Name> {
         self.transfers.retain(|_, transfer| is_wanted(&transfer.name));
     }
 
-    /// Requests are as large as they can be, except that a small window is spread over several.
-    fn request_pieces(&self) -> usize {
-        self.window
-            .pieces()
-            .div_ceil(if self.window.is_in_city() { 2 } else { 8 })
-            .clamp(2, PIECES_IN_A_FETCH)
+    pub fn into_transfers(self) -> impl Iterator<Item = Transfer<Name>> {
+        self.transfers.into_values()
     }
 
     fn has_room(&self) -> bool {
-        self.on_order + self.request_pieces() <= self.window.pieces()
+        self.on_order + PIECES_IN_A_FETCH <= self.most_on_order
     }
 
     /// When it can send its next request, unless a piece must come first.
     pub fn next_ask(&self) -> Time {
         let can_ask = self.has_room() && self.transfers().any(Transfer::has_pieces_to_ask_for);
-        if can_ask { self.paced_until - BULK_BURST } else { Time::NEVER }
+        if can_ask { self.pace.ready_at() } else { Time::NEVER }
     }
 
     /// Whether a new transfer would be next in line.
@@ -108,16 +108,10 @@ impl<Name: Clone> Link<Name> {
     }
 
     /// Returns the transfer that this piece ends, with its blob unless it has failed.
-    pub fn handle_piece(
-        &mut self,
-        now: Time,
-        piece: &Piece,
-        bytes: &[u8],
-        limits: Limits,
-    ) -> Option<(Name, Option<Blob>)> {
-        self.notice_answer(now, piece, limits);
+    pub fn handle_piece(&mut self, came: Time, piece: &Piece, bytes: &[u8]) -> Option<(Name, Option<Blob>)> {
+        self.notice_answer(came, piece);
         let number = piece.ticket.transfer;
-        let blob = match self.transfers.get_mut(&number)?.add(piece.label, piece.index, bytes, limits) {
+        let blob = match self.transfers.get_mut(&number)?.add(piece.label, piece.index, bytes, self.limits) {
             Progress::Underway => return None,
             Progress::Complete(blob) => Some(blob),
             Progress::Failed => None,
@@ -125,28 +119,46 @@ impl<Name: Clone> Link<Name> {
         Some((self.transfers.remove(&number)?.name, blob))
     }
 
-    fn notice_answer(&mut self, now: Time, piece: &Piece, limits: Limits) {
+    fn notice_answer(&mut self, came: Time, piece: &Piece) {
         let first = self.next_request.wrapping_sub(self.requests.len() as u32);
         let place = piece.ticket.request.wrapping_sub(first) as usize;
-        let Some(request) = self.requests.get_mut(place).filter(|it| it.ticket == piece.ticket) else {
-            return;
-        };
-        (self.last_active, self.probes) = (now, 0);
-        let sample =
-            Sample { round_trip: now - request.sent, way_back_us: stamp_us(now).wrapping_sub(piece.sent_us) };
-        if request.sample.replace(sample).is_none() {
-            self.round_trip = (self.round_trip * 3 + sample.round_trip.min(SOURCE_SILENT_AFTER)) / 4;
-            request.way_back = self.window.way_back_queueing(sample);
+        let Some(request) = self.requests.get(place).filter(|it| it.ticket == piece.ticket) else { return };
+        (self.last_active, self.probes) = (self.last_active.max(came), 0);
+        let pieces = piece.label.map_or(0, |label| label.pieces(self.limits.piece_bytes));
+        let sent = request.indexes.iter().filter(|&&index| index < pieces);
+        let is_last = sent.clone().next_back().is_none_or(|&last| last == piece.index);
+        // Later pieces have queued behind the first.
+        if request.answer.delay.is_none() {
+            let pieces_sent = sent.count();
+            let (in_all, waited) =
+                (came - request.answer.asked, Duration::from_micros(piece.waited_us.into()));
+            self.round_trip = (self.round_trip * 3 + in_all.min(SOURCE_SILENT_AFTER)) / 4;
+            let delay = Some(self.delay(came, in_all.saturating_sub(waited)));
+            let answer = &mut self.requests[place].answer;
+            (answer.delay, answer.pieces_sent) = (delay, pieces_sent);
+            self.follow_wait(waited, pieces_sent);
         }
-        let pieces = piece.label.map_or(0, |label| label.pieces(limits.piece_bytes));
-        let is_last =
-            request.indexes.iter().rfind(|&&index| index < pieces).is_none_or(|&it| it == piece.index);
-        if request.pieces_come == 0 {
-            request.pieces_sent =
-                request.copies * request.indexes.iter().filter(|&&index| index < pieces).count();
+        let answer = &mut self.requests[place].answer;
+        answer.pieces_come = (answer.pieces_come + 1).min(answer.pieces_sent);
+        self.count_answered(came, place + usize::from(is_last));
+    }
+
+    /// Keeps the source busy, but with no long line of requests, in which lost pieces and urgent blobs would wait too.
+    fn follow_wait(&mut self, waited: Duration, pieces: usize) {
+        if waited > ORDER_INTERVAL {
+            self.most_on_order = self.most_on_order.saturating_sub(pieces / 2).max(LEAST_ON_ORDER);
+        } else if 2 * self.on_order > self.most_on_order {
+            self.most_on_order += pieces;
         }
-        request.pieces_come += 1;
-        self.count_answered(now, place + usize::from(is_last));
+    }
+
+    fn delay(&mut self, now: Time, round_trip: Duration) -> Delay {
+        let (recent, measured) = self.recent_round_trip;
+        if round_trip <= recent || now - measured > ROUND_TRIPS_KEPT_FOR {
+            self.recent_round_trip = (round_trip, now);
+        }
+        self.least_round_trip = self.least_round_trip.min(round_trip);
+        Delay { grown: round_trip - self.recent_round_trip.0, standing: round_trip - self.least_round_trip }
     }
 
     /// The source has sent all that it will for so many of the requests.
@@ -156,9 +168,6 @@ impl<Name: Clone> Link<Name> {
             request.answered = now;
             self.on_order -= request.indexes.len();
             self.answered += 1;
-            if let Some(sample) = request.sample {
-                self.window.measure(now, sample);
-            }
         }
     }
 
@@ -179,18 +188,13 @@ impl<Name: Clone> Link<Name> {
     }
 
     /// Finds the pieces that are lost, and probes a silent source. Returns false if that has been given up.
-    pub fn review(&mut self, now: Time, pace: &mut Pace, send: &mut impl FnMut(&Fetch<Name>)) -> bool {
+    pub fn review(&mut self, now: Time, whole: &mut Pace, send: &mut impl FnMut(&Fetch<Name>)) -> bool {
         while self.next_loss() <= now
             && let Some(request) = self.requests.pop_front()
         {
             self.answered -= 1;
-            if let Some(sample) = request.sample {
-                let Request { way_back, pieces_sent, pieces_come, .. } = request;
-                pace.measure(
-                    now,
-                    Answer { way_back, in_all: self.window.excess(sample), pieces_sent, pieces_come },
-                );
-            }
+            whole.measure(now, request.answer);
+            self.pace.measure(now, request.answer);
             if let Some(transfer) = self.transfers.get_mut(&request.ticket.transfer) {
                 transfer.end_request(request.indexes, request.tries);
             }
@@ -204,7 +208,7 @@ impl<Name: Clone> Link<Name> {
         true
     }
 
-    /// Asks again for a few of the oldest pieces, whatever the window says.
+    /// Asks again for a few of the oldest pieces, whatever the pace says.
     fn probe(&mut self, now: Time, send: &mut impl FnMut(&Fetch<Name>)) {
         let lacking = self.requests.range(self.answered..).find_map(|request| {
             let transfer = self.transfers.get(&request.ticket.transfer)?;
@@ -222,30 +226,27 @@ impl<Name: Clone> Link<Name> {
         }
     }
 
-    /// Sends the next request, for about so many pieces at `most`, and returns how many pieces it should bring.
-    pub fn ask_next(&mut self, now: Time, most: usize, send: &mut impl FnMut(&Fetch<Name>)) -> usize {
-        let most = most.clamp(2, self.request_pieces());
+    /// Sends the next request, and charges both paces for it.
+    pub fn ask_next(&mut self, now: Time, whole: &mut Pace, send: &mut impl FnMut(&Fetch<Name>)) {
+        let burst = self.pace.burst_bytes().min(whole.burst_bytes()) / self.limits.piece_bytes;
         let Some((&number, transfer)) = self.transfers.iter_mut().find(|(_, it)| it.has_pieces_to_ask_for())
         else {
-            return 0;
+            return;
         };
-        let (indexes, tries) = transfer.take_request(most);
+        let (indexes, tries) = transfer.take_request(burst.max(1));
         if indexes.is_empty() {
-            return 0;
+            return;
         }
         if self.on_order == 0 {
             self.last_active = now;
         }
-        self.paced_until = self.paced_until.max(now) + self.window.time_for(indexes.len());
-        let pieces = self.ask(now, number, indexes, tries, send);
-        if 2 * self.on_order > self.window.pieces() {
-            self.window.notice_use();
-        }
-        pieces
+        let bytes = self.ask(now, number, indexes, tries, send);
+        self.pace.spend(now, bytes);
+        whole.spend(now, bytes);
     }
 
     /// Pieces that have been lost again and again are sent several times at once. Otherwise the last of a blob
-    /// would take many round trips.
+    /// would take many round trips. Returns how many bytes it has asked for.
     fn ask(
         &mut self,
         now: Time,
@@ -256,29 +257,24 @@ impl<Name: Clone> Link<Name> {
     ) -> usize {
         let ticket = Ticket { transfer, request: self.next_request };
         self.next_request = self.next_request.wrapping_add(1);
-        let room = self.window.pieces() / indexes.len();
+        let room = self.pace.burst_bytes() / self.limits.piece_bytes / indexes.len();
         let copies = (1_usize << tries.saturating_sub(1).min(MOST_COPIES.ilog2() as u8)).min(room).max(1);
         let fetch =
             Fetch { name: self.transfers[&transfer].name.clone(), ticket, copies: copies as u8, indexes };
         // Between cities a lost request costs far more than a second one does.
-        for _ in 0..copies + usize::from(!self.window.is_in_city()) {
+        for _ in 0..copies + usize::from(self.least_round_trip > TARGET_QUEUEING / 2) {
             send(&fetch);
         }
         let Fetch { indexes, .. } = fetch;
         self.on_order += indexes.len();
-        let pieces = copies * indexes.len();
+        let (pieces_sent, piece_bytes) = (indexes.len(), self.limits.piece_bytes);
         self.requests.push_back(Request {
             ticket,
             indexes,
             tries,
-            sent: now,
-            copies,
-            pieces_sent: 0,
-            pieces_come: 0,
-            way_back: Duration::ZERO,
-            sample: None,
+            answer: Answer { asked: now, delay: None, pieces_sent, pieces_come: 0, piece_bytes },
             answered: Time::NEVER,
         });
-        pieces
+        copies * pieces_sent * piece_bytes
     }
 }

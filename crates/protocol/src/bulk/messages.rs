@@ -116,11 +116,7 @@ pub struct Piece {
     pub label: Option<Label>,
     #[serde(with = "postcard::fixint::le")]
     pub index: u32,
-    /// On the source's clock, and of use only in differences.
+    /// How long the request was at the source, which is no part of the path's delay.
     #[serde(with = "postcard::fixint::le")]
-    pub sent_us: u32,
-}
-
-pub(super) fn stamp_us(now: larkspur_types::Time) -> u32 {
-    (now.as_nanos() / 1000) as u32
+    pub waited_us: u32,
 }

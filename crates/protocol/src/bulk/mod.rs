@@ -1,6 +1,6 @@
 //! The one transport for whatever is larger than a datagram: chunks, tables and calls.
 //!
-//! A reader fetches a named [`Blob`] in pieces, and asks again for those that were lost. It alone keeps a window and
+//! A reader fetches a named [`Blob`] in pieces, and asks again for those that were lost. It alone keeps a pace and
 //! timers. A source only answers requests in turn, within its rate, so a slow or dead reader delays nobody else.
 //!
 //! Neither end sends anything itself. Its user names the blobs, and carries each [`Fetch`] and [`Piece`].
@@ -13,7 +13,6 @@ mod pace;
 mod tests;
 mod transfer;
 mod uploads;
-mod window;
 
 pub use downloads::Downloads;
 pub use messages::{Blob, Content, Fetch, Label, Limits, Piece, Ticket};

@@ -1,70 +1,97 @@
+//! Congestion control: how fast a reader asks. It has one pace for each source, and one for all of them together.
+//!
+//! Loss alone means nothing, since a link that loses a tenth may be idle. Nor does one late answer, since a machine may
+//! have stalled. Only a queue makes a streak of them late, and only behind a queue does loss count.
+//!
+//! | Answers | The next pace |
+//! |---|---|
+//! | A streak is later than they lately were, or much of it is lost: a queue | A little less than what came |
+//! | A streak is only later than the path allowed before: it may be longer now | A little more |
+//! | Enough have been on time | Four times as much, or a little more while it is near where it last met a queue |
+//!
+//! A busy host's network stack has queues that no reader can drain, and they look just the same until one overflows.
+//! So delay alone slows a reader only to a floor, and each overflow lowers that.
+
 use std::time::Duration;
 
 use larkspur_types::{Time, TokenBucket};
 
-use crate::timing::{BULK_BURST, ORDER_INTERVAL, TARGET_QUEUEING};
+use crate::timing::{BULK_BURST, TARGET_QUEUEING};
 
-/// Delay alone slows a node no further, since it may be a busy machine's. 100 MB then take under 30 s.
-const FIRST_BYTES_PER_S: f32 = 4e6;
+/// Enough to notice that a link has been mended.
 const LEAST_BYTES_PER_S: f32 = 16e3;
+/// 100 MB then take 12 s.
+const FLOOR_BYTES_PER_S: f32 = 8e6;
+/// So many late answers in a row are no accident.
+const LEAST_STREAK: usize = 4;
+/// What "a little" multiplies or divides by.
+const STEP: f32 = 1.25;
+/// Far from any queue that it has met. Each leap takes a round trip.
+const LEAP: f32 = 4.0;
 
-/// How the answer to one request came, of which at least a piece did.
+/// How one request was answered.
+#[derive(Clone, Copy)]
 pub(super) struct Answer {
-    /// How long it waited on its way from the source, and in all.
-    pub way_back: Duration,
-    pub in_all: Duration,
+    pub asked: Time,
+    /// `None` if no piece came.
+    pub delay: Option<Delay>,
     pub pieces_sent: usize,
     pub pieces_come: usize,
+    pub piece_bytes: usize,
 }
 
-/// How fast a node asks for pieces, from all its sources together.
-///
-/// Their windows cannot see each other, and together could swamp this node's link or processor. The push would wait
-/// behind them there, so the pace falls while most answers are late.
+/// How much longer a round trip took than the least of late, and than the least that is known.
+#[derive(Clone, Copy)]
+pub(super) struct Delay {
+    pub grown: Duration,
+    pub standing: Duration,
+}
+
 pub(super) struct Pace {
     bucket: TokenBucket,
     bytes_per_s: f32,
     most_bytes_per_s: f32,
-    /// The most that has come in any round of this download.
-    best_bytes_per_s: f32,
-    round: Round,
+    /// About what came when it last met a queue.
+    safe_bytes_per_s: f32,
+    floor_bytes_per_s: f32,
+    /// Earlier requests say nothing of the present pace.
+    changed: Time,
+    /// On time, since then.
+    answered_bytes: usize,
+    streak: Streak,
 }
 
+/// Since the last answer that was on time.
 #[derive(Default)]
-struct Round {
-    began: Time,
-    asked_bytes: usize,
+struct Streak {
+    first_asked: Option<Time>,
     answers: usize,
-    late: usize,
-    queued: usize,
+    /// Those behind a queue that has grown.
+    behind_growth: usize,
     pieces_sent: usize,
     pieces_come: usize,
 }
 
 impl Pace {
-    pub fn new(mbit_s: u32) -> Self {
-        let (bucket, round) = Default::default();
+    pub fn new(now: Time, bytes_per_s: f32, most_bytes_per_s: f32) -> Self {
         let mut pace = Self {
-            bucket,
+            bucket: TokenBucket::default(),
             bytes_per_s: 0.0,
-            most_bytes_per_s: mbit_s as f32 * 125_000.0,
-            best_bytes_per_s: 0.0,
-            round,
+            most_bytes_per_s,
+            safe_bytes_per_s: 0.0,
+            floor_bytes_per_s: FLOOR_BYTES_PER_S,
+            changed: now,
+            answered_bytes: 0,
+            streak: Streak::default(),
         };
-        pace.set(FIRST_BYTES_PER_S);
+        pace.set(now, bytes_per_s);
         pace
     }
 
-    fn set(&mut self, bytes_per_s: f32) {
+    fn set(&mut self, now: Time, bytes_per_s: f32) {
         self.bytes_per_s = bytes_per_s.max(LEAST_BYTES_PER_S).min(self.most_bytes_per_s);
         self.bucket.set_rate(self.bytes_per_s as u64, BULK_BURST);
-    }
-
-    /// The link may have changed since it was last used.
-    pub fn restart(&mut self, now: Time) {
-        self.set(self.bytes_per_s.min(FIRST_BYTES_PER_S));
-        self.best_bytes_per_s = 0.0;
-        self.round = Round { began: now, ..Round::default() };
+        (self.changed, self.answered_bytes) = (now, 0);
     }
 
     pub fn ready_at(&self) -> Time {
@@ -73,44 +100,63 @@ impl Pace {
 
     /// So many bytes make a burst that the link can queue.
     pub fn burst_bytes(&self) -> usize {
-        (self.bytes_per_s * 2.0 * TARGET_QUEUEING.as_secs_f32()) as usize
+        (self.bytes_per_s * TARGET_QUEUEING.as_secs_f32()) as usize
     }
 
     pub fn spend(&mut self, now: Time, bytes: usize) {
         self.bucket.spend(now, bytes);
-        self.round.asked_bytes += bytes;
     }
 
     pub fn measure(&mut self, now: Time, answer: Answer) {
-        let round = &mut self.round;
-        round.answers += 1;
-        round.late += usize::from(answer.way_back > TARGET_QUEUEING);
-        round.queued += usize::from(answer.in_all > 2 * TARGET_QUEUEING);
-        round.pieces_sent += answer.pieces_sent;
-        round.pieces_come += answer.pieces_come;
-        if now - round.began >= ORDER_INTERVAL {
-            let round = std::mem::replace(round, Round { began: now, ..Round::default() });
-            self.review(now, &round);
+        if answer.asked < self.changed {
+            return;
+        }
+        let streak = &mut self.streak;
+        let Some(delay) = answer.delay else {
+            // It may be the request that was lost.
+            streak.pieces_sent += 1;
+            return;
+        };
+        streak.pieces_sent += answer.pieces_sent;
+        streak.pieces_come += answer.pieces_come;
+        if delay.grown.max(delay.standing) <= TARGET_QUEUEING {
+            self.streak = Streak::default();
+            let step = if self.bytes_per_s < 2.0 * self.safe_bytes_per_s { STEP.sqrt() } else { LEAP };
+            // By then a pace that is one step too high would have built a queue.
+            let is_proven = self.answered_bytes as f32 * (step.min(STEP) - 1.0) >= self.burst_bytes() as f32;
+            if is_proven && self.bytes_per_s < self.most_bytes_per_s {
+                self.set(now, self.bytes_per_s * step);
+                self.floor_bytes_per_s = self.floor_bytes_per_s.max(self.bytes_per_s / (2.0 * LEAP));
+                self.floor_bytes_per_s = self.floor_bytes_per_s.min(FLOOR_BYTES_PER_S);
+            } else {
+                self.answered_bytes += answer.pieces_sent * answer.piece_bytes;
+            }
+            return;
+        }
+        streak.answers += 1;
+        streak.behind_growth += usize::from(delay.grown > TARGET_QUEUEING);
+        let lasted = answer.asked - *streak.first_asked.get_or_insert(answer.asked);
+        if streak.answers >= LEAST_STREAK && lasted >= TARGET_QUEUEING {
+            self.follow_queue(now);
         }
     }
 
-    fn review(&mut self, now: Time, round: &Round) {
-        let used = round.asked_bytes as f32 / (now - round.began).as_secs_f32();
-        let (pace, is_most) = (self.bytes_per_s, |count| 2 * count > round.answers);
-        let share_come = round.pieces_come as f32 / round.pieces_sent.max(1) as f32;
-        self.best_bytes_per_s = self.best_bytes_per_s.max(used * share_come);
-        if is_most(round.queued) && share_come < 0.3 && self.best_bytes_per_s < FIRST_BYTES_PER_S {
-            // Heavy loss behind a queue is a thin link that overflows, unless the link has shown that it is not thin.
-            self.set(used.min(pace) * share_come * 0.7);
-        } else if is_most(round.late) || is_most(round.queued) && pace < FIRST_BYTES_PER_S {
-            let slower = 0.85 * used.clamp(pace / 2.0, pace);
-            self.set(if pace < FIRST_BYTES_PER_S { slower } else { slower.max(FIRST_BYTES_PER_S) });
-        } else if used > pace / 2.0 {
-            let is_clear = 8 * round.late <= round.answers && pace >= FIRST_BYTES_PER_S;
-            // A thin link may have been mended, and a pace that had collapsed would take seconds to creep back.
-            let is_flawless = round.late == 0 && round.queued == 0 && round.pieces_come == round.pieces_sent;
-            self.set(pace * if is_clear || is_flawless { 2.0 } else { 1.2 });
+    fn follow_queue(&mut self, now: Time) {
+        let streak = std::mem::take(&mut self.streak);
+        let share_come = streak.pieces_come as f32 / streak.pieces_sent.max(1) as f32;
+        let come = self.bytes_per_s * share_come;
+        // A few pieces more or less are chance.
+        let overflows = (streak.pieces_come + LEAST_STREAK) as f32 * STEP < streak.pieces_sent as f32;
+        if overflows {
+            self.floor_bytes_per_s = self.floor_bytes_per_s.min(come / 2.0);
         }
+        if !overflows && streak.behind_growth < streak.answers {
+            return self.set(now, self.bytes_per_s * STEP);
+        }
+        self.set(now, (come / STEP).max(self.floor_bytes_per_s.min(self.bytes_per_s)));
+        // While a queue drains the pace falls below what the link can carry.
+        self.safe_bytes_per_s =
+            if overflows { come } else { (self.safe_bytes_per_s / STEP).clamp(come, 2.0 * come) };
     }
 }
 
@@ -118,32 +164,40 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// How many kB it asks for in the third second. `trouble` gives each millisecond's delay, and the share that comes.
-    fn kilobytes(trouble: impl Fn(u32) -> (u32, usize)) -> usize {
-        let (mut pace, mut kilobytes) = (Pace::new(800), 0);
+    /// How many kB it asks for in the third second. For each millisecond, `trouble` gives how much the delay has grown,
+    /// how much stands, and how many pieces in ten come.
+    fn kilobytes(trouble: impl Fn(u32) -> (u64, u64, usize)) -> usize {
+        let (mut pace, mut kilobytes) = (Pace::new(Time::ZERO, 1e7, 1e8), 0);
         for step in 0..3000 {
             let now = Time::ZERO + Duration::from_millis(1) * step;
+            let mut pieces_sent = 0;
             while pace.ready_at() <= now {
+                pieces_sent += 10;
                 pace.spend(now, 1000);
                 kilobytes += usize::from(step >= 2000);
             }
-            let (delay_ms, pieces_come) = trouble(step);
-            let delay = Duration::from_millis(delay_ms.into());
-            pace.measure(now, Answer { way_back: delay, in_all: delay, pieces_sent: 10, pieces_come });
+            let (grown_ms, standing_ms, tenths) = trouble(step);
+            let [grown, standing] = [grown_ms, standing_ms].map(Duration::from_millis);
+            let delay = Some(Delay { grown, standing });
+            if pieces_sent > 0 {
+                let pieces_come = pieces_sent * tenths / 10;
+                pace.measure(now, Answer { asked: now, delay, pieces_sent, pieces_come, piece_bytes: 100 });
+            }
         }
         kilobytes
     }
 
     #[test]
-    fn loss_alone_and_late_moments_do_not_slow_it() {
-        assert!(kilobytes(|_| (0, 2)) >= 99_000);
-        assert!(kilobytes(|step| (if step % 3 == 0 { 30 } else { 0 }, 9)) >= 99_000);
-        assert!(kilobytes(|step| (if step < 200 { 30 } else { 0 }, 9)) >= 99_000);
+    fn loss_alone_late_moments_and_a_longer_path_do_not_slow_it() {
+        assert!(kilobytes(|_| (0, 0, 2)) >= 99_000);
+        assert!(kilobytes(|step| if step % 8 == 0 { (0, 0, 9) } else { (30, 30, 9) }) >= 99_000);
+        assert!(kilobytes(|_| (0, 30, 9)) >= 99_000);
     }
 
     #[test]
-    fn lasting_delay_slows_it_and_a_queue_that_overflows_nearly_stops_it() {
-        assert!((3900..4100).contains(&kilobytes(|step| (if step > 500 { 30 } else { 0 }, 9))));
-        assert!((10..20).contains(&kilobytes(|_| (30, 2))));
+    fn a_queue_that_it_cannot_drain_slows_it_and_one_that_overflows_nearly_stops_it_until_that_is_gone() {
+        assert!((7900..8100).contains(&kilobytes(|_| (30, 30, 9))));
+        assert!(kilobytes(|_| (0, 30, 5)) < 20);
+        assert!(kilobytes(|step| if step < 500 { (30, 30, 2) } else { (0, 0, 9) }) >= 99_000);
     }
 }

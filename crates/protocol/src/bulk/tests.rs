@@ -25,7 +25,10 @@ struct Pair {
     uploads: Uploads<u8>,
     packets: BTreeMap<(Time, usize), Packet>,
     link_free: Time,
+    /// Each end is frozen for a fifth of the time, in turn.
+    stalls: bool,
     pieces_sent: usize,
+    pieces_carried: usize,
     fetches_sent: usize,
     ended: Option<Option<Blob>>,
 }
@@ -54,7 +57,9 @@ impl Pair {
             uploads: Uploads::new(LIMITS.piece_bytes, 1000),
             packets: BTreeMap::new(),
             link_free: Time::ZERO,
+            stalls: false,
             pieces_sent: 0,
+            pieces_carried: 0,
             fetches_sent: 0,
             ended: None,
         }
@@ -64,25 +69,40 @@ impl Pair {
         self.now = self.now + STEP;
         let (now, delay) = (self.now, Duration::from_millis(20));
         while let Some(due) = self.packets.first_entry().filter(|entry| entry.key().0 <= now) {
+            let came = due.key().0;
             match due.remove() {
                 _ if self.random.u8(..100) < self.loss_percent => {}
-                Packet::Fetch(fetch) => self.uploads.handle_fetch(now, source(), fetch),
+                Packet::Fetch(fetch) => self.uploads.handle_fetch(came, source(), fetch),
                 Packet::Piece(piece, bytes) => {
-                    if let Some((_, blob)) = self.downloads.handle_piece(now, source(), &piece, &bytes) {
+                    if let Some((_, blob)) = self.downloads.handle_piece(came, source(), &piece, &bytes) {
                         self.ended = Some(blob);
                     }
                 }
             }
         }
+        let phase = (now - Time::ZERO).as_millis() / 40 % 5;
+        if !self.stalls || phase != 0 {
+            self.poll_reader(now, delay);
+        }
+        if !self.stalls || phase != 2 {
+            self.poll_source(now, delay);
+        }
+    }
+
+    fn poll_reader(&mut self, now: Time, delay: Duration) {
         self.downloads.poll(now, |_, fetch| {
             self.fetches_sent += 1;
             self.packets
                 .insert((now + delay, usize::MAX / 2 + self.fetches_sent), Packet::Fetch(fetch.clone()));
         });
+    }
+
+    fn poll_source(&mut self, now: Time, delay: Duration) {
         let find = |_: &u8| self.blob.clone().map_or(Stock::Missing, |blob| Stock::Ready(blob.into()));
         self.uploads.poll(now, find, |_, _, piece, bytes| {
             self.pieces_sent += 1;
             if self.link_free - now < Duration::from_millis(50) {
+                self.pieces_carried += 1;
                 self.link_free = self.link_free.max(now) + self.piece_time;
                 self.packets
                     .insert((self.link_free + delay, self.pieces_sent), Packet::Piece(piece, bytes.into()));
@@ -123,6 +143,48 @@ fn a_thin_link_is_used_but_not_flooded() {
     assert!(pair.pieces_sent < 6000, "{} pieces", pair.pieces_sent);
 }
 
+/// The share of the link that it fills over ten seconds, and how much it offers for each piece that the link carries.
+fn load_on(mut pair: Pair, piece_time: Duration) -> (f32, f32) {
+    let run = |pair: &mut Pair, seconds| {
+        let end = pair.now + Duration::from_secs(seconds);
+        while pair.now < end {
+            if pair.downloads.is_idle(source()) {
+                pair.downloads.begin(pair.now, 7, source(), Duration::from_millis(40), 200_000);
+            }
+            pair.step();
+        }
+    };
+    run(&mut pair, 1);
+    pair.piece_time = piece_time;
+    run(&mut pair, 2);
+    (pair.pieces_sent, pair.pieces_carried) = (0, 0);
+    run(&mut pair, 10);
+    let carried = pair.pieces_carried as f32;
+    (carried * piece_time.as_secs_f32() / 10.0, pair.pieces_sent as f32 / carried)
+}
+
+#[test]
+fn a_link_that_thins_midway_is_used_but_not_flooded_at_any_rate_and_with_loss() {
+    for (piece_us, loss_percent) in [(100, 0), (100, 10), (400, 10), (2000, 0), (2000, 10), (10_000, 10)] {
+        let (used, offered) = load_on(Pair::new(200_000, loss_percent), Duration::from_micros(piece_us));
+        assert!(
+            used > 0.6 && offered < 1.25,
+            "{piece_us} µs, {loss_percent}%: used {used}, offered {offered}"
+        );
+    }
+}
+
+#[test]
+fn hosts_that_stall_cost_little_more_than_their_stalls() {
+    let used = |stalls| {
+        let pair = Pair { stalls, downloads: Downloads::new(LIMITS, 80, 0), ..Pair::new(200_000, 10) };
+        let piece_time = pair.piece_time;
+        load_on(pair, piece_time).0
+    };
+    let (steady, stalling) = (used(false), used(true));
+    assert!(stalling > steady / 2.0, "{stalling} against {steady}");
+}
+
 #[test]
 fn a_transfer_fails_if_its_source_lacks_the_blob_changes_it_or_dies() {
     let troubles: [fn(&mut Pair); 3] = [
@@ -137,6 +199,23 @@ fn a_transfer_fails_if_its_source_lacks_the_blob_changes_it_or_dies() {
         }
         trouble(&mut pair);
         assert!(pair.finish().is_none() && pair.now - Time::ZERO < Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn another_source_finishes_a_transfer_if_it_has_the_same_content_and_begins_again_if_not() {
+    for (seed, pieces) in [(1, 1500..2100), (2, 5000..7100)] {
+        let mut pair = Pair::new(5_000_000, 0);
+        while pair.downloads.pieces_come(|_| true) < 3000 {
+            pair.step();
+        }
+        pair.loss_percent = 100;
+        assert!(pair.finish().is_none());
+        (pair.loss_percent, pair.pieces_sent, pair.blob) = (0, 0, Some(blob(5_000_000, seed)));
+        pair.packets.clear();
+        pair.downloads.begin(pair.now, 7, source(), Duration::from_millis(40), 20_000);
+        assert_eq!(pair.finish().unwrap().bytes, blob(5_000_000, seed).bytes);
+        assert!(pieces.contains(&pair.pieces_sent), "{} pieces", pair.pieces_sent);
     }
 }
 
@@ -163,7 +242,7 @@ fn the_push_slows_uploads_but_cannot_stop_them() {
     let mut pair = Pair::new(1_000_000, 0);
     while pair.ended.is_none() {
         assert!(pair.now - Time::ZERO < Duration::from_secs(20));
-        pair.uploads.make_way(pair.now, 20_000);
+        pair.uploads.make_way(u64::MAX);
         pair.step();
     }
 }

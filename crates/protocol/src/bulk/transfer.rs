@@ -15,6 +15,8 @@ pub(super) struct Transfer<Name> {
     lost: Vec<u32>,
     /// How often the unluckiest of those has been asked for.
     tries: u8,
+    /// The pieces so far are another source's, and this one has yet to show that it has the same content.
+    is_inherited: bool,
 }
 
 pub(super) enum Progress {
@@ -27,7 +29,24 @@ pub(super) enum Progress {
 impl<Name> Transfer<Name> {
     pub fn new(name: Name, pieces: u32) -> Self {
         let (bytes, received, lost) = Default::default();
-        Self { name, label: None, pieces, bytes, received, missing: 0, unasked: 0, lost, tries: 0 }
+        Self {
+            name,
+            label: None,
+            pieces,
+            bytes,
+            received,
+            missing: 0,
+            unasked: 0,
+            lost,
+            tries: 0,
+            is_inherited: false,
+        }
+    }
+
+    /// For another source.
+    pub fn resumed(self) -> Self {
+        let lost = Vec::from_iter((0..self.unasked).filter(|&index| self.lacks(index)));
+        Self { lost, tries: 0, is_inherited: true, ..self }
     }
 
     pub fn pieces(&self) -> usize {
@@ -46,7 +65,7 @@ impl<Name> Transfer<Name> {
         !self.lost.is_empty() || self.unasked < self.pieces
     }
 
-    /// Lost pieces come first. Also returns how often they have been asked for.
+    /// Lost pieces come first. Also returns how often they have been asked for, if the blob waits only for such.
     pub fn take_request(&mut self, most: usize) -> (Indexes, u8) {
         let most = most.min(PIECES_IN_A_FETCH);
         if self.lost.is_empty() {
@@ -56,7 +75,8 @@ impl<Name> Transfer<Name> {
         }
         let mut indexes = Indexes::from_iter(self.lost.drain(..most.min(self.lost.len())));
         indexes.retain(|index| self.lacks(*index));
-        (indexes, if self.lost.is_empty() { std::mem::take(&mut self.tries) } else { self.tries })
+        let tries = if self.lost.is_empty() { std::mem::take(&mut self.tries) } else { self.tries };
+        (indexes, if self.unasked < self.pieces { 0 } else { tries })
     }
 
     /// No more of the answer to this request will come.
@@ -72,6 +92,9 @@ impl<Name> Transfer<Name> {
         let Some(label) = label.filter(|label| label.length as usize <= limits.blob_bytes) else {
             return Progress::Failed;
         };
+        if std::mem::take(&mut self.is_inherited) && self.label != Some(label) {
+            (self.label, self.unasked, self.lost) = (None, 0, Vec::new());
+        }
         if self.label.is_none() {
             self.label = Some(label);
             self.pieces = label.pieces(limits.piece_bytes);

@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 
 use larkspur_types::{Time, TokenBucket};
 
-use super::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket, stamp_us};
+use super::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket};
 use crate::timing::{BULK_BURST, SOURCE_SILENT_AFTER};
 
 /// Further requests are ignored, like lost ones.
@@ -28,16 +28,25 @@ pub struct Uploads<Name> {
     waiting: usize,
     /// The latest requests, each of which may come again.
     latest: VecDeque<(SocketAddr, Ticket)>,
+    most_bytes_per_s: u64,
     pace: TokenBucket,
 }
 
 impl<Name> Uploads<Name> {
     pub fn new(piece_bytes: usize, mbit_s: u32) -> Self {
-        let pace = TokenBucket::with_mbit_s(mbit_s, BULK_BURST);
-        Self { piece_bytes, readers: VecDeque::new(), waiting: 0, latest: VecDeque::new(), pace }
+        let most_bytes_per_s = u64::from(mbit_s) * 125_000;
+        let pace = TokenBucket::new(most_bytes_per_s, BULK_BURST);
+        Self {
+            piece_bytes,
+            readers: VecDeque::new(),
+            waiting: 0,
+            latest: VecDeque::new(),
+            most_bytes_per_s,
+            pace,
+        }
     }
 
-    pub fn handle_fetch(&mut self, now: Time, from: SocketAddr, fetch: Fetch<Name>) {
+    pub fn handle_fetch(&mut self, came: Time, from: SocketAddr, fetch: Fetch<Name>) {
         if self.waiting == MOST_WAITING || self.latest.contains(&(from, fetch.ticket)) {
             return;
         }
@@ -45,16 +54,15 @@ impl<Name> Uploads<Name> {
         self.latest.truncate(4 * usize::from(MOST_COPIES));
         self.waiting += 1;
         match self.readers.iter_mut().find(|(reader, _)| *reader == from) {
-            Some((_, requests)) => requests.push_back((now, fetch)),
-            None => self.readers.push_back((from, [(now, fetch)].into())),
+            Some((_, requests)) => requests.push_back((came, fetch)),
+            None => self.readers.push_back((from, [(came, fetch)].into())),
         }
     }
 
     /// The push shares the link, and comes first. It can slow the uploads, but not stop them.
-    pub fn make_way(&mut self, now: Time, pushed_bytes: usize) {
-        if self.waiting > 0 && self.pace.is_ready(now + BULK_BURST) {
-            self.pace.spend(now, pushed_bytes);
-        }
+    pub fn make_way(&mut self, pushed_bytes_per_s: u64) {
+        let left = self.most_bytes_per_s.saturating_sub(pushed_bytes_per_s);
+        self.pace.set_rate(left.max(self.most_bytes_per_s / 8), BULK_BURST);
     }
 
     /// Answers one request of each reader in turn, while the rate allows. Returns when to call again.
@@ -73,7 +81,7 @@ impl<Name> Uploads<Name> {
             let (came, fetch) = &requests[0];
             let is_abandoned = now - *came > 2 * SOURCE_SILENT_AFTER;
             let is_done = is_abandoned
-                || self.answer(now, fetch, find(&fetch.name), |piece, bytes| {
+                || self.answer(now, *came, fetch, find(&fetch.name), |piece, bytes| {
                     send(reader, &fetch.name, piece, bytes)
                 });
             if is_done {
@@ -92,11 +100,13 @@ impl<Name> Uploads<Name> {
     fn answer(
         &mut self,
         now: Time,
+        came: Time,
         fetch: &Fetch<Name>,
         stock: Stock,
         mut send: impl FnMut(Piece, &[u8]),
     ) -> bool {
-        let piece = Piece { ticket: fetch.ticket, label: None, index: 0, sent_us: stamp_us(now) };
+        let waited_us = (now - came).as_micros() as u32;
+        let piece = Piece { ticket: fetch.ticket, label: None, index: 0, waited_us };
         let copies = fetch.copies.clamp(1, MOST_COPIES);
         match stock {
             Stock::Coming => return false,

@@ -3,12 +3,11 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::event::Event;
-use crate::frame::CHUNK_FRAMES;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::span::Span;
 use crate::streams::{LONG_GAP_FRAMES, Streams};
 use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, GOAL_KEPT_FOR, LAST_RESORT_AFTER, TICK};
-use crate::wire::{ChunkName, Nonce};
+use crate::wire::Nonce;
 
 /// Decides when a node is far enough behind to read chunks, and when that leads nowhere.
 #[derive(Default)]
@@ -50,22 +49,6 @@ impl Backlog {
     /// The goal, if chunks are being read towards it.
     pub fn target(&self) -> Option<&Positions> {
         self.catching_up_since.and(self.goal())
-    }
-
-    /// The first position that is lacking in each chunk, in order.
-    pub(super) fn names(&self, streams: &Streams) -> impl Iterator<Item = ChunkName> {
-        let gaps = self.target().into_iter().flat_map(|goal| gaps(streams, goal));
-        let names = gaps.flat_map(|(stream, gap)| {
-            // Only the frame that opens an epoch says where the one before it ended.
-            let first = gap.after.next().max(Position::new(gap.through.epoch(), 0));
-            let next = move |name: &ChunkName| {
-                let position = Position(name.whole().after.0.checked_add(CHUNK_FRAMES + 1)?);
-                (position <= gap.through).then_some(ChunkName { stream, position })
-            };
-            std::iter::successors(Some(ChunkName { stream, position: first }), next)
-        });
-        let mut last = None;
-        names.filter(move |name| last.replace(name.first()) != Some(name.first()))
     }
 
     /// Whether some stream lacks more than pull repair would fetch. A gap that spans a change of epoch counts as vast.

@@ -17,6 +17,10 @@ use crate::wire::{ChunkName, ChunkOffer};
 /// So many chunks are on order at once. Each comes by a route of its own, so they must cover the slowest route's delay.
 pub(super) const MOST_ORDERS: usize = 2048;
 
+/// The word that a chunk has come can be lost, and so can its source, so every order is reviewed now and then. That costs
+/// time for each, and one late chunk holds nothing up while there are more than this many others.
+const MANY_ORDERS: usize = 256;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Unplaced,
@@ -26,6 +30,8 @@ enum Stage {
     /// The source has it, and the download waits its turn.
     Offered(SocketAddr),
     Fetching(SocketAddr),
+    /// Until the orders are renewed.
+    Fulfilled,
 }
 
 struct Order {
@@ -77,6 +83,8 @@ pub(super) struct Orders {
     /// The size of each stream's last chunk.
     likely_bytes: [usize; MAX_INTAKES],
     rounds: u32,
+    /// [`Sources::changes`] when it last chose them all.
+    sources_seen: u32,
     /// Rounds since a chunk last came.
     idle_rounds: u32,
     /// It has given up waiting for some source since then.
@@ -94,11 +102,28 @@ impl Orders {
             .is_some_and(|it| it.name == name && matches!(it.stage, Stage::Fetching(_)))
     }
 
-    /// Begins a round. `wanted` are all the names that are wanted now, each with how many have relayed the order.
+    /// Returns whether to [`Self::renew`] the orders in this one.
+    pub fn begin_round(&mut self) -> bool {
+        self.rounds += 1;
+        self.idle_rounds += 1;
+        if ORDER_INTERVAL * self.idle_rounds > CHUNK_AWAITED_FOR {
+            self.stop_waiting();
+        }
+        self.all.len() <= MANY_ORDERS || self.reminds()
+    }
+
+    fn reminds(&self) -> bool {
+        self.rounds.is_multiple_of(if self.all.len() <= MANY_ORDERS { 4 } else { 8 })
+    }
+
+    /// `wanted` are all the names that are wanted now, each with how many have relayed the order.
     pub fn renew(&mut self, wanted: impl Iterator<Item = (ChunkName, u8)>) {
         let mut before = std::mem::take(&mut self.all);
         for (name, relays) in wanted {
             self.all.entry(name.first()).or_insert_with(|| match before.remove(&name.first()) {
+                Some(order) if order.name == name && order.stage == Stage::Fulfilled => {
+                    Order { stage: Stage::Unplaced, relays, ..order }
+                }
                 Some(order) if order.name == name || matches!(order.stage, Stage::Fetching(_)) => {
                     Order { relays, ..order }
                 }
@@ -107,12 +132,6 @@ impl Orders {
         }
         if self.all.is_empty() {
             *self = Self::default();
-            return;
-        }
-        self.rounds += 1;
-        self.idle_rounds += 1;
-        if ORDER_INTERVAL * self.idle_rounds > CHUNK_AWAITED_FOR {
-            self.stop_waiting();
         }
     }
 
@@ -126,20 +145,30 @@ impl Orders {
         }
     }
 
-    /// Chooses sources, and returns the orders to send. At the start of a round it reviews all that are not being fetched.
+    /// Chooses sources, and returns the orders to send. At the start of a round it repeats those without an answer.
     pub fn place(&mut self, is_new_round: bool, sources: &Sources, waiters: &Waiters) -> Vec<Batch> {
         let mut batches = BTreeMap::<_, Vec<ChunkName>>::new();
-        // The word that a chunk has come can be lost, and so can its source.
-        let reminds = self.rounds.is_multiple_of(4);
+        let reminds = self.reminds();
         let silent =
             Vec::from_iter(self.suppliers.iter().filter(|(_, it)| it.is_silent()).map(|(&it, _)| it));
         if is_new_round {
-            self.offered.clear();
-            self.unplaced = self.all.keys().copied().collect();
+            let reviews_all =
+                reminds || std::mem::replace(&mut self.sources_seen, sources.changes) != sources.changes;
+            let is_due = |order: &Order| match order.stage {
+                Stage::Unplaced | Stage::Placed(_) => true,
+                Stage::Awaited(source) | Stage::Offered(source) => {
+                    reviews_all || silent.contains(&source) || order.passed.contains(&source)
+                }
+                Stage::Fetching(_) | Stage::Fulfilled => false,
+            };
+            self.unplaced = self.all.iter().filter(|(_, order)| is_due(order)).map(|(&key, _)| key).collect();
             batches.extend(silent.iter().map(|&source| ((source, None), Vec::new())));
         }
         for key in std::mem::take(&mut self.unplaced) {
-            let Some(order) = self.all.get_mut(&key).filter(|it| !matches!(it.stage, Stage::Fetching(_)))
+            let Some(order) = self
+                .all
+                .get_mut(&key)
+                .filter(|it| !matches!(it.stage, Stage::Fetching(_) | Stage::Fulfilled))
             else {
                 continue;
             };
@@ -152,7 +181,9 @@ impl Orders {
             let reader = (order.relays == 0).then(|| sources.choose_reader(order.name, is_passed)).flatten();
             match reader.or_else(|| sources.choose_further(order.name, order.insists, is_passed)) {
                 Some(source) if order.stage == Stage::Offered(source) => {
-                    self.offered.entry(source).or_default().insert((!waiters.awaits(key), key));
+                    if waiters.awaits(key) {
+                        self.offered.entry(source).or_default().insert((false, key));
+                    }
                 }
                 Some(source) if order.stage == Stage::Awaited(source) && !reminds => {}
                 Some(source) => {
@@ -233,6 +264,7 @@ impl Orders {
         downloads: &mut Downloads<ChunkName>,
     ) -> bool {
         let (mut has_begun, mut has_memory) = (false, None);
+        self.offered.retain(|_, line| !line.is_empty());
         for (&source, line) in &mut self.offered {
             while !line.is_empty()
                 && downloads.is_idle(source)
@@ -254,9 +286,9 @@ impl Orders {
     }
 
     pub fn fulfil(&mut self, name: ChunkName, chunk: &Chunk) {
-        // The next round drops the order, unless the chunk had a false frame there, or one that writes it off.
+        // Renewal drops the order, unless the chunk had a false frame there, or one that writes it off.
         if let Some(order) = self.all.get_mut(&name.first())
-            && let Stage::Fetching(source) = std::mem::replace(&mut order.stage, Stage::Unplaced)
+            && let Stage::Fetching(source) = std::mem::replace(&mut order.stage, Stage::Fulfilled)
         {
             order.passed.push(source);
         }

@@ -4,21 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use larkspur_credentials::MacKey;
 use larkspur_types::Time;
 
+use super::brief::View;
 use super::chunk::Chunk;
 use crate::bulk::{Blob, Label, Stock};
-use crate::disk::{Read, SpoolJob};
+use crate::disk::SpoolJob;
 use crate::frame::Frame;
-use crate::position::{Position, Positions};
-use crate::span::Span;
-use crate::streams::Streams;
+use crate::position::Position;
 use crate::timing::CHUNKS_KEPT_FOR;
 use crate::wire::ChunkName;
 
 /// About a sixth of a second at full speed. Most chunks are passed on within that.
-const MEMORY_BYTES: usize = 12 << 20;
+pub(super) const MEMORY_BYTES: usize = 12 << 20;
 /// A spool takes no more. That is about an hour of 40,000 purges a second.
 const SPOOL_BYTES: u64 = 1 << 30;
 /// No further read of a disk begins while so many are under way.
@@ -34,57 +32,35 @@ struct Entry {
     owed: Vec<SocketAddr>,
 }
 
+#[derive(Default)]
 pub(super) struct Shelf {
     /// By the last name of each. None lies within another.
     entries: BTreeMap<ChunkName, Entry>,
     /// The last name and the size of each chunk in memory, oldest first.
     in_memory: VecDeque<(ChunkName, usize)>,
     memory_bytes: usize,
-    /// On an intake: its log has dropped the frames up to here.
-    discarded: Option<Positions>,
-    /// On an intake: the intake key.
-    key: Option<MacKey>,
-    /// The names that are being read from a disk, and where from, if that is the spool.
+    /// The names that are being read, and where from, if that is the spool.
     reading: Vec<(ChunkName, Option<u64>)>,
-    /// When the log last failed to supply each.
+    /// When the node last failed to supply each.
     unreadable: BTreeMap<ChunkName, Time>,
+    /// The same for earlier failures, after which it may be tried again.
+    suspect: BTreeMap<ChunkName, Time>,
+    has_spool: bool,
     /// A feeder is where latecomers turn, so it keeps every chunk. A member keeps those that it owes.
     pub spools_all: bool,
     spool_end: u64,
     pub spool_jobs: VecDeque<SpoolJob>,
-    pub log_reads: VecDeque<Read>,
+    /// What to ask the node for.
+    pub reads: Vec<ChunkName>,
 }
 
 impl Shelf {
-    pub fn new(discarded: Option<Positions>, key: Option<MacKey>) -> Self {
-        let (entries, in_memory, reading, unreadable, spool_jobs, log_reads) = Default::default();
-        Self {
-            entries,
-            in_memory,
-            memory_bytes: 0,
-            discarded,
-            key,
-            reading,
-            unreadable,
-            spools_all: false,
-            spool_end: 0,
-            spool_jobs,
-            log_reads,
-        }
+    pub fn new(has_spool: bool) -> Self {
+        Self { has_spool, ..Self::default() }
     }
 
     pub fn bytes(&self) -> usize {
         self.memory_bytes + self.entries.len() * size_of::<(ChunkName, Entry)>()
-    }
-
-    pub fn discarded(&self) -> Option<&Positions> {
-        self.discarded.as_ref()
-    }
-
-    pub fn notice_discarded(&mut self, through: &Positions) {
-        if let Some(discarded) = &mut self.discarded {
-            discarded.raise_to(through);
-        }
     }
 
     fn entry(&self, name: ChunkName) -> Option<(ChunkName, &Entry)> {
@@ -92,47 +68,30 @@ impl Shelf {
         (last.stream == name.stream && entry.after < name.position).then_some((last, entry))
     }
 
-    pub fn in_memory(&self, name: ChunkName) -> Option<Chunk> {
-        let (last, entry) = self.entry(name)?;
-        let blob = Blob { label: entry.label, bytes: entry.in_memory.clone()? };
-        Some(Chunk { stream: name.stream, span: Span { after: entry.after, through: last.position }, blob })
-    }
-
     /// Whether [`Self::find`] is likely to succeed.
-    pub fn has(&self, name: ChunkName, streams: &Streams) -> bool {
-        self.entry(name).is_some() || is_in_history(name, streams) || self.is_in_log(name, streams)
+    pub fn has(&self, name: ChunkName, view: &View) -> bool {
+        self.entry(name).is_some() || view.keeps(name) && !self.unreadable.contains_key(&name)
     }
 
-    fn is_in_log(&self, name: ChunkName, streams: &Streams) -> bool {
-        self.discarded.as_ref().is_some_and(|discarded| discarded[usize::from(name.stream)] < name.position)
-            && streams.get(name.stream).held.contains(name.span())
-            && !self.unreadable.contains_key(&name)
-    }
-
-    /// Begins to read the chunk if it is only on a disk.
-    pub fn find(&mut self, name: ChunkName, streams: &Streams) -> Stock {
-        if let Some(chunk) = self.in_memory(name) {
-            return Stock::Ready(chunk.blob.into());
-        }
-        if let Some((last, &Entry { label, spooled_at: Some(offset), .. })) = self.entry(name) {
-            if self.begin_read(last, Some(offset)) {
-                self.spool_jobs.push_back(SpoolJob::Read { offset, length: label.length as usize });
+    /// Begins to read the chunk if it is not in memory.
+    pub fn find(&mut self, name: ChunkName, view: &View) -> Stock {
+        match self.entry(name) {
+            Some((_, Entry { label, in_memory: Some(bytes), .. })) => {
+                return Stock::Ready(Blob { label: *label, bytes: bytes.clone() }.into());
             }
-            return Stock::Coming;
+            Some((last, &Entry { label, spooled_at: Some(offset), .. })) => {
+                if self.begin_read(last, Some(offset)) {
+                    self.spool_jobs.push_back(SpoolJob::Read { offset, length: label.length as usize });
+                }
+            }
+            _ if !self.has(name, view) => return Stock::Missing,
+            _ => {
+                if self.begin_read(name, None) {
+                    self.reads.push(name);
+                }
+            }
         }
-        // The history may hold only the end of a chunk that the log has whole.
-        let is_in_log = self.is_in_log(name, streams);
-        let history = &streams.get(name.stream).history;
-        if (!is_in_log || history.floor() <= name.whole().after)
-            && let Some(chunk) = Chunk::cut(name, history.overlapping(name.whole()), self.key.as_ref())
-        {
-            self.keep(&chunk);
-            return Stock::Ready(chunk.blob.into());
-        }
-        if is_in_log && self.begin_read(name, None) {
-            self.log_reads.push_back(Read { stream: name.stream, span: name.whole() });
-        }
-        if is_in_log { Stock::Coming } else { Stock::Missing }
+        Stock::Coming
     }
 
     fn begin_read(&mut self, name: ChunkName, offset: Option<u64>) -> bool {
@@ -183,7 +142,7 @@ impl Shelf {
 
     fn evict(&mut self, last: ChunkName) {
         let Some(entry) = self.entries.get_mut(&last) else { return };
-        let is_wanted = self.discarded.is_none() && (self.spools_all || !entry.owed.is_empty());
+        let is_wanted = self.has_spool && (self.spools_all || !entry.owed.is_empty());
         if let Some(bytes) = entry.in_memory.take()
             && is_wanted
             && entry.spooled_at.is_none()
@@ -210,38 +169,30 @@ impl Shelf {
         }
     }
 
-    /// Returns the name that the log should have held and did not, if any.
-    pub fn handle_log_read(
-        &mut self,
-        now: Time,
-        read: Read,
-        frames: &[Frame],
-        streams: &Streams,
-    ) -> Option<ChunkName> {
-        let is_read =
-            |(name, _): &mut (ChunkName, _)| name.stream == read.stream && name.whole() == read.span;
-        let (name, _) = self.reading.extract_if(.., is_read).next()?;
-        // The newest frames may not be on the disk yet.
-        let recent = streams.get(read.stream).history.overlapping(read.span);
-        let mut frames = Vec::from_iter(frames.iter().chain(recent));
+    /// Returns whether the frames hold the name's position.
+    pub fn handle_read(&mut self, now: Time, name: ChunkName, mut frames: Vec<Frame>, view: &View) -> bool {
+        self.reading.retain(|&read| read != (name, None));
         frames.sort_by_key(|frame| frame.position);
-        if let Some(chunk) = Chunk::cut(name, frames, self.key.as_ref()) {
-            self.keep(&chunk);
-            return None;
+        let chunk = Chunk::cut(name, &frames, view.key.as_ref());
+        match &chunk {
+            Some(chunk) => self.keep(chunk),
+            None => _ = self.unreadable.insert(name, now),
         }
-        self.is_in_log(name, streams).then(|| {
-            self.unreadable.insert(name, now);
-            name
-        })
+        chunk.is_some()
     }
 
-    /// What the log has lately failed to supply, and so should come from a peer.
+    /// What the node has lately failed to supply. An intake fetches that from a peer.
     pub fn unreadable(&self) -> impl Iterator<Item = ChunkName> {
         self.unreadable.keys().copied()
     }
 
+    pub fn is_suspect(&self, name: ChunkName) -> bool {
+        self.suspect.contains_key(&name) && self.entry(name).is_none()
+    }
+
     pub fn expire(&mut self, now: Time) {
-        self.unreadable.retain(|_, failed| now - *failed < CHUNKS_KEPT_FOR / 2);
+        self.suspect.extend(self.unreadable.extract_if(.., |_, failed| now - *failed >= CHUNKS_KEPT_FOR / 2));
+        self.suspect.retain(|_, failed| now - *failed < 2 * CHUNKS_KEPT_FOR);
     }
 
     pub fn clear(&mut self) {
@@ -250,8 +201,4 @@ impl Shelf {
             self.spool_jobs.push_back(SpoolJob::Clear);
         }
     }
-}
-
-fn is_in_history(name: ChunkName, streams: &Streams) -> bool {
-    streams.get(name.stream).history.overlapping(name.span()).next().is_some()
 }

@@ -39,8 +39,10 @@ pub(crate) struct Surroundings {
 pub(super) struct Sources {
     own: SocketAddr,
     has_log: bool,
-    /// The node has been lied to, so it asks its peers only when no log will do.
+    /// The node asks its peers only when no log will do.
     pub prefers_logs: bool,
+    /// Counts the times that its neighbours have changed.
+    pub changes: u32,
     around: Surroundings,
     /// Who has lately said that it is reading, or has been named by a feeder.
     heard: BTreeMap<SocketAddr, (Time, Reading)>,
@@ -56,7 +58,18 @@ pub(super) struct Sources {
 impl Sources {
     pub fn new(own: SocketAddr, has_log: bool) -> Self {
         let (around, heard, readers, feeders, logs, least_round_trips) = Default::default();
-        Self { own, has_log, prefers_logs: false, around, heard, readers, feeders, logs, least_round_trips }
+        Self {
+            own,
+            has_log,
+            prefers_logs: false,
+            changes: 0,
+            around,
+            heard,
+            readers,
+            feeders,
+            logs,
+            least_round_trips,
+        }
     }
 
     pub fn is_site(&self) -> bool {
@@ -73,10 +86,6 @@ impl Sources {
 
     pub fn is_intake(&self, address: SocketAddr) -> bool {
         self.around.intakes.contains(&address) || self.logs.iter().any(|log| log.address == address)
-    }
-
-    pub fn has_readers(&self) -> bool {
-        !self.heard.is_empty()
     }
 
     pub fn knows_logs(&self) -> bool {
@@ -126,6 +135,8 @@ impl Sources {
 
     pub fn review(&mut self, now: Time, mut around: Surroundings) {
         self.heard.retain(|_, (heard, _)| now - *heard < SOURCE_SILENT_AFTER);
+        let count = |sources: &Self| sources.readers.iter().map(Vec::len).sum::<usize>() + sources.logs.len();
+        let before = count(self);
         if let Some(sites) = &mut around.sites {
             let unlisted = around.feeders.iter().filter(|&&it| sites.iter().all(|site| site.address != it));
             let unlisted =
@@ -166,6 +177,7 @@ impl Sources {
             self.feeders.clone_from(&around.feeders);
         }
         self.around = around;
+        self.changes += u32::from(count(self) != before);
     }
 
     fn log(&self, intake: Source) -> Log {

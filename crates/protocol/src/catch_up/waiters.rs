@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_types::Time;
 
@@ -11,6 +12,8 @@ const MOST_WAITERS: usize = 1 << 15;
 
 struct Waiter {
     reader: SocketAddr,
+    /// When it first and last ordered.
+    since: Time,
     ordered: Time,
     /// As in its order.
     relays: Option<u8>,
@@ -25,21 +28,22 @@ pub(super) struct Waiters {
 }
 
 impl Waiters {
-    pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
-    }
-
     /// One that finds no room is not told when the chunk comes, and learns of that from its next order.
     pub fn add(&mut self, now: Time, name: ChunkName, reader: SocketAddr, relays: Option<u8>) {
-        let waiter = Waiter { reader, ordered: now, relays };
+        let waiter = Waiter { reader, since: now, ordered: now, relays };
         if let Some(known) =
             self.all.get_mut(&name).and_then(|all| all.iter_mut().find(|it| it.reader == reader))
         {
-            *known = waiter;
+            *known = Waiter { since: known.since, ..waiter };
         } else if self.count < MOST_WAITERS {
             self.all.entry(name).or_default().push(waiter);
             self.count += 1;
         }
+    }
+
+    pub fn waited(&self, now: Time, name: ChunkName, reader: SocketAddr) -> Duration {
+        let waiter = self.all.get(&name).and_then(|all| all.iter().find(|it| it.reader == reader));
+        waiter.map_or(Duration::ZERO, |waiter| now - waiter.since)
     }
 
     pub fn of_chunk(&self, name: ChunkName) -> impl Iterator<Item = SocketAddr> {
@@ -65,7 +69,7 @@ impl Waiters {
 
     pub fn expire(&mut self, now: Time) {
         self.all.retain(|_, waiters| {
-            waiters.retain(|waiter| now - waiter.ordered < SOURCE_SILENT_AFTER);
+            waiters.retain(|waiter| now - waiter.ordered < 2 * SOURCE_SILENT_AFTER);
             !waiters.is_empty()
         });
         self.count = self.all.values().map(Vec::len).sum();

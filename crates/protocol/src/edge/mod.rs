@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_types::Time;
 
-use crate::catch_up::Surroundings;
+use crate::catch_up::{Brief, Note, Surroundings};
 use crate::config::Config;
 use crate::contact::Source;
 use crate::courier::{self, Courier, Schedule};
@@ -59,6 +59,8 @@ impl Edge {
     /// For a cache that has kept its copies, with the [`Self::bookmark`] of an earlier process.
     pub fn resume(config: Config, now: Time, bookmark: Option<Bookmark>) -> Self {
         let mut node = Node::new(config, None, now);
+        let trial = bookmark.as_ref().and_then(Trial::of);
+        node.catch_up.reserved = trial.as_ref().map(Trial::reach).unwrap_or_default();
         Self {
             city: Membership::new(now, &node.cx),
             schedule: Schedule::new(now),
@@ -67,7 +69,7 @@ impl Edge {
             started: None,
             emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
             landmark: Landmark::of(bookmark.as_ref()),
-            trial: bookmark.as_ref().and_then(Trial::of),
+            trial,
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             next_poll: Time::NEVER,
@@ -77,7 +79,6 @@ impl Edge {
     }
 
     pub fn sharing_payloads(mut self, pool: std::sync::Arc<dyn crate::PayloadPool>) -> Self {
-        self.node.catch_up.share_chunks(pool.clone());
         self.node.streams.share_payloads(pool);
         self
     }
@@ -136,6 +137,18 @@ impl Edge {
         self.adopt_confirmation(now, host);
     }
 
+    /// From its [`crate::ChunkWorker`].
+    pub fn handle_note(&mut self, now: Time, note: Note, host: &mut impl EdgeHost) {
+        self.node.handle_note(now, note);
+        self.apply_arrivals(now, host);
+        self.adopt_confirmation(now, host);
+    }
+
+    /// For its [`crate::ChunkWorker`]. Take them after each poll.
+    pub fn take_brief(&mut self) -> Option<Brief> {
+        self.node.catch_up.take_brief()
+    }
+
     fn take_parcel(
         &mut self,
         now: Time,
@@ -159,11 +172,6 @@ impl Edge {
         self.node.handle_table_installed(now, snapshot);
         self.node.spread_table(host);
         self.adopt_confirmation(now, host);
-    }
-
-    /// Ends a [`crate::SpoolJob::Read`].
-    pub fn handle_spool_read(&mut self, offset: u64, bytes: Bytes) {
-        self.node.catch_up.handle_spool_read(offset, bytes);
     }
 
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, host: &mut impl EdgeHost) {
@@ -223,9 +231,6 @@ impl Edge {
         }
         let (node, city) = (&mut self.node, &self.city);
         let node_due = node.poll(now, |need, tries| city.repair_source(now, need, tries), host);
-        while let Some(job) = node.catch_up.take_spool_job() {
-            host.use_spool(job);
-        }
         let table_due = node.table.poll(now, |to, outgoing| {
             let (body, tail) = Body::of_table(outgoing);
             node.cx.counters.table_bytes_sent += tail.len() as u64;
@@ -253,7 +258,7 @@ impl Edge {
         }
         self.send_asks(now, host);
         self.ask_for_lease(now, host);
-        self.tick_catch_up(now, host);
+        self.tick_catch_up(now);
         let keeps_long = self.city.is_in_line();
         self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });
     }
@@ -267,7 +272,7 @@ impl Edge {
         self.node.cx.set_edge_keys(keys);
     }
 
-    fn tick_catch_up(&mut self, now: Time, host: &mut impl EdgeHost) {
+    fn tick_catch_up(&mut self, now: Time) {
         let (node, city) = (&mut self.node, &self.city);
         let around = |config: &Config| Surroundings {
             feeders: city.feeders().iter().copied().filter(|&feeder| feeder != config.address).collect(),
@@ -277,7 +282,7 @@ impl Edge {
                 None => config.present_intakes().collect(),
             },
         };
-        node.catch_up.tick(now, around, &node.streams, &mut node.cx, host);
+        node.catch_up.tick(now, around, &node.streams, &node.cx);
     }
 
     pub fn status(&self, now: Time) -> NodeStatus {

@@ -157,6 +157,12 @@ impl Edge {
         is_known.then(|| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
     }
 
+    /// Its chunk worker may apply frames up to here before [`Self::held`] shows them. This rises before the brief that
+    /// allows it is taken.
+    pub fn applying(&self, stream: u8) -> crate::Position {
+        self.node.catch_up.applying(stream)
+    }
+
     /// Where a later process may resume, for a cache that keeps all that it has been told so far.
     pub fn bookmark(&self) -> Option<Bookmark> {
         let is_known = matches!(self.start, Start::Settled) && !self.awaits_era();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_wait};
 
 use crate::backpressure::Capacity;
-use crate::catch_up::Surroundings;
+use crate::catch_up::{Brief, Note, Surroundings};
 use crate::config::{Config, IntakeConfig};
 use crate::courier::{self, GOODBYES};
 use crate::datagram::Network;
@@ -264,10 +264,21 @@ impl Intake {
     }
 
     /// `frames` may be in any order, with duplicates. Damaged ones are left out, and fetched from peers.
-    pub fn handle_read(&mut self, now: Time, read: Read, frames: Vec<Frame>) {
-        if let Some(name) = self.node.catch_up.handle_log_read(now, read, &frames, &self.node.streams) {
+    pub fn handle_read(&mut self, _now: Time, read: Read, frames: Vec<Frame>) {
+        self.node.catch_up.handle_log_read(read, frames, &self.node.streams);
+    }
+
+    /// From its [`crate::ChunkWorker`].
+    pub fn handle_note(&mut self, now: Time, note: Note) {
+        self.node.handle_note(now, note);
+        if let Some(name) = self.node.catch_up.take_unreadable() {
             self.replication.notice_damage(now, name, &self.node.streams);
         }
+    }
+
+    /// For its [`crate::ChunkWorker`]. Take them after each poll.
+    pub fn take_brief(&mut self) -> Option<Brief> {
+        self.node.catch_up.take_brief()
     }
 
     /// Does what is due, and returns when to call again.
@@ -341,7 +352,7 @@ impl Intake {
             sites: Some(overlay.sites(now)),
             intakes: overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
         };
-        node.catch_up.tick(now, around, &node.streams, &mut node.cx, host);
+        node.catch_up.tick(now, around, &node.streams, &node.cx);
         // An acknowledgement waits for this intake's vote, and beside a short round trip a beat is long.
         let is_near = |index| {
             overlay

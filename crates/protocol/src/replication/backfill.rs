@@ -105,7 +105,7 @@ impl Backfill {
     pub fn mend_damage(&mut self, now: Time, quorum: &Quorum, catch_up: &CatchUp, writer: &mut Writer) {
         let can_ask_around = quorum.makes_majority(quorum.in_touch(now).map(|report| report.index));
         self.damaged.retain_mut(|damaged| {
-            if let Some(chunk) = catch_up.in_memory(damaged.name) {
+            if let Some(chunk) = catch_up.replacement(damaged.name) {
                 chunk.frames().for_each(|frame| writer.add(frame.owned()));
                 return false;
             }

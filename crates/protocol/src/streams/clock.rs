@@ -13,7 +13,7 @@ const DRIFT_DIVISOR: i64 = 2000;
 
 /// What a node knows of the clock with which an intake stamps its frames. A new epoch's clock goes on from the
 /// estimate of the last one's, so one offset serves for that epoch's frames and all earlier ones.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct StreamClock {
     /// `None` until an intake has told of the clock.
     offset: Option<Offset>,

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::frame::FrameRef;
 use crate::position::Position;
 use crate::timing::DATING_MARGIN;
 
@@ -30,18 +29,10 @@ impl Dates {
     pub(super) fn new(now: Time, age: Duration, heard_by: Time) -> Self {
         Self { drop_by: heard_by.min(now - age.saturating_sub(DATING_MARGIN)), heard_by }
     }
-
-    /// Gives `gate` the purges as they are, and again as soft ones for the copies from between the dates.
-    pub fn apply(self, frame: FrameRef<'_>, mut gate: impl FnMut(&FrameRef<'_>, Time)) {
-        gate(&frame, self.drop_by);
-        if self.drop_by < self.heard_by {
-            gate(&frame.softened().borrowed(), self.heard_by);
-        }
-    }
 }
 
 /// When an intake first named each of some positions that this node lacked. Their frames existed by then.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Mentions(VecDeque<(Position, Time)>);
 
 impl Mentions {
@@ -63,38 +54,25 @@ impl Mentions {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_types::{Fingerprint, Purge};
-
     use super::*;
-    use crate::frame::{Frame, Payload};
 
     fn at(seconds: u64) -> Time {
         Time::ZERO + Duration::from_secs(seconds)
     }
 
-    /// Whether each purge that the gate is given is soft, and its time.
-    fn applied(age: Duration, heard_by: Time) -> Vec<(bool, Time)> {
-        let purge = Purge::new(Fingerprint::from_hash(6), false);
-        let payload = Payload(&purge.to_bytes());
-        let frame = Frame { stream: 0, position: Position(1), skipped: 0, stamp_us: 0, payload };
-        let mut applied = Vec::new();
-        Dates::new(at(100), age, heard_by).apply(frame, |frame, time| {
-            assert!(frame.purges().all(|it| it.fingerprint() == purge.fingerprint()));
-            applied.extend(frame.purges().map(|it| (it.is_soft(), time)));
-        });
-        applied
-    }
-
     #[test]
-    fn a_prompt_purge_is_applied_once_and_a_late_one_again_as_a_soft_one() {
-        assert_eq!(applied(DATING_MARGIN, at(100)), [(false, at(100))]);
-        let late = applied(Duration::from_secs(60), at(90));
-        assert_eq!(late, [(false, at(40) + DATING_MARGIN), (true, at(90))]);
+    fn a_prompt_purge_has_one_date_and_a_late_one_two() {
+        assert_eq!(
+            Dates::new(at(100), DATING_MARGIN, at(100)),
+            Dates { drop_by: at(100), heard_by: at(100) }
+        );
+        let late = Dates::new(at(100), Duration::from_secs(60), at(90));
+        assert_eq!(late, Dates { drop_by: at(40) + DATING_MARGIN, heard_by: at(90) });
     }
 
     #[test]
     fn no_clock_drops_a_body_that_was_fetched_after_the_frame_was_heard_of() {
-        assert_eq!(applied(Duration::ZERO, at(90)), [(false, at(90))]);
+        assert_eq!(Dates::new(at(100), Duration::ZERO, at(90)), Dates { drop_by: at(90), heard_by: at(90) });
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod clock;
 mod dates;
 mod history;
 mod proof;
+mod runs;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use crate::trailer::Tip;
 use crate::wire::{Claim, Claims, Digest, StreamDigest, StreamTime, Vouch};
 pub use dates::Dates;
 use history::History;
+pub(crate) use runs::{Dater, Run};
 pub(crate) use stream::{Arrival, Check, Stream};
 
 const MAX_HISTORY_BYTES: usize = 32 << 20;
@@ -75,6 +77,11 @@ impl Streams {
     /// `None` if the frame is not new, or is false.
     pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, check: Check) -> Option<Arrival> {
         self.streams[usize::from(frame.stream)].accept(now, frame, check, self.pool.as_deref())
+    }
+
+    /// Returns false if its frames must be offered one by one.
+    pub fn accept_run(&mut self, now: Time, stream: u8, run: Run) -> bool {
+        self.streams[usize::from(stream)].accept_run(now, run)
     }
 
     /// Counts everything up to these positions as proven, without having it.

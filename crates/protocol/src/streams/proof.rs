@@ -14,6 +14,7 @@ use std::ops::RangeBounds;
 
 use larkspur_types::Time;
 
+use super::runs::Run;
 use crate::frame::{CHUNK_FRAMES, FrameRef};
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
@@ -81,6 +82,11 @@ impl Proof {
     /// If this frame is true, then all up to it have been applied.
     pub fn claim(&self) -> Option<Tip> {
         self.claim
+    }
+
+    /// The last position that an intake has vouched for.
+    pub(super) fn vouched(&self) -> Position {
+        self.vouched
     }
 
     /// How many frames have been shown to be false.
@@ -169,7 +175,17 @@ impl Proof {
         is_fresh: bool,
         is_in_chunk: bool,
     ) -> Reception {
-        let mut doubted = Doubted { after: frame.span().after, follows: frame.follows(), came: now };
+        let doubted = Doubted { after: frame.span().after, follows: frame.follows(), came: now };
+        self.doubt(doubted, tip, !is_fresh && frame.skipped == 0, is_in_chunk)
+    }
+
+    pub(super) fn receive_run(&mut self, now: Time, Run { after, follows, tip, .. }: Run) -> Reception {
+        debug_assert!(tip.position <= self.vouched, "a later vouch could name a frame inside the run");
+        self.doubt(Doubted { after, follows, came: now }, tip, true, true)
+    }
+
+    fn doubt(&mut self, mut doubted: Doubted, tip: Tip, may_join_run: bool, is_in_chunk: bool) -> Reception {
+        let (now, span) = (doubted.came, Span { after: doubted.after, through: tip.position });
         if let Some(&link) = self.wanted.get(&tip.position) {
             if link != tip.link {
                 self.notice_lies(now, 1);
@@ -186,16 +202,15 @@ impl Proof {
             return Reception::Known;
         }
         let is_crowded = self.doubted.range(Tip::all_at(tip.position)).count() >= MAX_RIVALS;
-        if is_crowded || self.is_wary(now) && !is_in_chunk && !self.is_plausible(frame.span()) {
+        if is_crowded || self.is_wary(now) && !is_in_chunk && !self.is_plausible(span) {
             return Reception::Refused;
         }
         if self.doubted.len() >= MAX_UNSETTLED {
             self.forget(.., |_, _| true);
         }
         // No later vouch will name a frame inside such a run.
-        if !is_fresh
+        if may_join_run
             && tip.position <= self.vouched
-            && frame.skipped == 0
             && !doubted.after.0.is_multiple_of(CHUNK_FRAMES)
             && let Some(link) = doubted.follows
             && let Some(run) = self.doubted.remove(&Tip { position: doubted.after, link })

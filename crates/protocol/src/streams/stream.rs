@@ -9,6 +9,7 @@ use super::clock::StreamClock;
 use super::dates::{Dates, Mentions};
 use super::history::History;
 use super::proof::{Proof, Reception};
+use super::runs::{Dater, Run};
 use crate::disk::Stored;
 use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, LINK_BYTES, Payload, PayloadPool};
 use crate::position::Position;
@@ -139,6 +140,23 @@ impl Stream {
             self.history.raise_floor(frame.position);
         }
         (reception == Reception::New).then_some(Arrival { frame, dates, is_fresh, overtook })
+    }
+
+    /// For an edge's chunk worker.
+    pub fn dater(&self, after: Position) -> Dater {
+        let through = Position(self.proof.vouched().0.saturating_sub(CHUNK_FRAMES));
+        Dater { clock: self.clock.clone(), mentions: self.mentions.clone(), after, through }
+    }
+
+    pub(super) fn accept_run(&mut self, now: Time, run: Run) -> bool {
+        let is_new = self.held.within(run.span()).next().is_none() && self.held.above().len() < MAX_HOLES;
+        let is_taken = is_new && self.proof.receive_run(now, run) == Reception::New;
+        if is_taken {
+            self.held.insert(run.span());
+            self.history.raise_floor(run.tip.position);
+        }
+        self.drop_forgotten();
+        is_taken
     }
 
     fn drop_forgotten(&mut self) {

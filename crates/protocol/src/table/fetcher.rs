@@ -129,7 +129,7 @@ impl Fetcher {
         let session = session?;
         session.stage = Stage::Fetching(announced);
         let round_trip = session.lead.source.round_trip;
-        self.downloads.retain(|_| false);
+        self.downloads.retain(|&unfinished| unfinished == parcel);
         self.downloads.begin(now, parcel, from, round_trip, (parcel.bytes as usize).min(LIMITS.blob_bytes));
         None
     }
@@ -161,8 +161,7 @@ impl Fetcher {
         {
             session.stage = Stage::Due;
         }
-        let is_fetching = matches!(self.session, Some(Session { stage: Stage::Fetching(_), .. }));
-        self.downloads.retain(|_| is_fetching);
+        self.downloads.retain(|parcel| self.session.is_some() && parcel.is_of_use(held));
         let downloads_due = self.downloads.poll(now, |to, fetch| send(to, Outgoing::Fetch(fetch)));
         let is_overdue = self.session.as_ref().is_some_and(|session| session.gives_up_at() <= now);
         if self.downloads.take_given_up().is_some() || is_overdue {

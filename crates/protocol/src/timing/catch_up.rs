@@ -24,7 +24,7 @@ pub(crate) const CHUNK_AWAITED_FOR: Duration = secs(3);
 pub(crate) const PROBE_AFTER: Duration = ms(4);
 /// No more than this much of a bulk transfer goes out in one go, so fresh frames never queue long behind it.
 pub(crate) const BULK_BURST: Duration = ms(2);
-/// Queueing beyond this shrinks a reader's window.
+/// Queueing beyond this slows a reader.
 pub(crate) const TARGET_QUEUEING: Duration = ms(8);
 
 fits!(ORDER_INTERVAL.saturating_mul(8) => SOURCE_SILENT_AFTER);

@@ -267,7 +267,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let (entry, frame) = (encoded(Bases::default().entry(FRAME, false)), encoded(FRAME));
     let name = ChunkName { stream: 1, position: SPAN.through };
     let ticket = Ticket { transfer: 4, request: 300 };
-    let piece = Piece { ticket, label: Some(Label { length: 3000, checksum: 9 }), index: 2, sent_us: 55 };
+    let piece = Piece { ticket, label: Some(Label { length: 3000, checksum: 9 }), index: 2, waited_us: 55 };
     let bundles = [("chunk_piece", Body::ChunkPiece(piece), frame)];
     let logs = [Log { address: address(0), round_trip_ms: 80 }].into_iter().collect();
     let order = ChunkOrder {
@@ -400,11 +400,8 @@ fn a_kind_without_golden_bytes_is_a_later_releases_and_not_malformed() {
 fn fields_that_a_later_release_appends_leave_every_message_as_it_was() {
     for (name, body, tail) in messages() {
         for appended in [encoded(7u8), encoded((u64::MAX, vec![NONCE; 20]))] {
-            assert_eq!(
-                understood(&message(&body, &appended, &tail)),
-                Ok(message(&body, &[], &tail)),
-                "{name}"
-            );
+            let plain = Outbox::new(address(1)).encode_as(false, &body, &tail).to_vec();
+            assert_eq!(understood(&message(&body, &appended, &tail)), Ok(plain), "{name}");
         }
     }
 }

@@ -4,7 +4,7 @@
 //! version | sender | era | kind | the kind's fields | length | appended fields | tail of raw bytes
 //! ```
 //!
-//! The top bit of the version marks a message as patient.
+//! The top bit of the version marks a message as patient, and the top two as one for the chunk worker.
 //!
 //! Releases with the same version run side by side, so a later one changes the wire only in these ways:
 //!
@@ -19,11 +19,12 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::datagram::PATIENT_MARK;
+use crate::datagram::{BULK_MARKS, PATIENT_MARK};
 use crate::era::Era;
 
 const VERSION: u8 = 3;
 const _: () = assert!(PATIENT_MARK == VERSION | 0x80);
+pub(super) const CHUNK_MARK: u8 = VERSION | *BULK_MARKS.start();
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Undecodable {
@@ -52,7 +53,9 @@ impl<Body: Serialize> Envelope<'_, Body> {
 
 impl<'a, Body: Deserialize<'a>> Envelope<'a, Body> {
     pub fn decode(bytes: &'a [u8], is_known: impl Fn(&Body) -> bool) -> Result<Self, Undecodable> {
-        let [VERSION | PATIENT_MARK, bytes @ ..] = bytes else { return Err(Undecodable::Malformed) };
+        let [VERSION | PATIENT_MARK | CHUNK_MARK, bytes @ ..] = bytes else {
+            return Err(Undecodable::Malformed);
+        };
         let ((from, era, body), rest) =
             postcard::take_from_bytes(bytes).map_err(|_| Undecodable::Malformed)?;
         if !is_known(&body) {

@@ -197,6 +197,18 @@ impl Body {
         }
     }
 
+    pub(super) fn is_about_chunks(&self) -> bool {
+        matches!(
+            self,
+            Self::Reading(_)
+                | Self::ChunkSources(_)
+                | Self::ChunkOrder(_)
+                | Self::ChunkOffer(_)
+                | Self::ChunkFetch(_)
+                | Self::ChunkPiece(_)
+        )
+    }
+
     fn fits(&self, intakes: usize) -> bool {
         let exists = |stream: u8| usize::from(stream) < intakes;
         match self {

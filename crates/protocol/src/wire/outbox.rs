@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 
 use larkspur_credentials::IntakeKeys;
 
-use super::envelope::Envelope;
+use super::envelope::{CHUNK_MARK, Envelope};
 use super::intakes_only::prove;
 use super::message::Body;
 use super::packer::FramePacker;
@@ -49,7 +49,9 @@ impl Outbox {
         if let Some(keys) = self.intake_keys.as_ref().filter(|_| body.is_between_intakes()) {
             prove(&mut self.bytes, keys);
         }
-        if is_patient {
+        if body.is_about_chunks() {
+            self.bytes[0] = CHUNK_MARK;
+        } else if is_patient {
             self.bytes[0] = PATIENT_MARK;
         }
         &self.bytes

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use larkspur_protocol::Position;
 use larkspur_protocol::bulk::{Blob, Fetch, Label, Piece};
+use larkspur_protocol::{BULK_MARKS, Position};
 use serde::Serialize;
 
 use crate::network::kind::{CHUNK_FETCH, CHUNK_OFFER, CHUNK_ORDER, CHUNK_PIECE, CHUNK_SOURCES, READING};
@@ -49,7 +49,7 @@ fn piece(random: &mut Rng, fetch: Fetch<Name>) -> Vec<u8> {
         ticket: fetch.ticket,
         label: Some(Label { length, ..label }).filter(|_| random.u8(..8) > 0),
         index: random.choice([0, 0, 0, 400, u32::MAX]).unwrap(),
-        sent_us: random.u32(..),
+        waited_us: random.u32(..),
     };
     [body((CHUNK_PIECE, piece)), bytes].concat()
 }
@@ -89,8 +89,10 @@ fn made_up_catch_up_causes_no_panic() {
         net.add_city::<3>("north");
         net.run_with_purges(ms(100), 0, ms(10));
         net.checks_promises = false;
-        let header =
-            |packet: &Packet| packet.bytes[..packet.bytes.len() - packet.fields().len() - 1].to_vec();
+        let header = |packet: &Packet| {
+            let mark = packet.bytes[0] | BULK_MARKS.start();
+            [&[mark], &packet.bytes[1..packet.bytes.len() - packet.fields().len() - 1]].concat()
+        };
         let usual = net.record(|net| net.run(ms(300)));
         let headers =
             Vec::from_iter(net.ids().map(|node| header(usual.iter().find(|it| it.from == node).unwrap())));

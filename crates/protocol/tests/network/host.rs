@@ -59,6 +59,15 @@ impl Host {
         self.told.push((self.now, told));
     }
 
+    pub(super) fn use_spool(&mut self, job: SpoolJob) {
+        match (job, &mut self.spool) {
+            (SpoolJob::Read { offset, .. }, _) => self.spool_reads.push(offset),
+            (SpoolJob::Write { offset, bytes }, Some(spool)) => _ = spool.insert(offset, bytes),
+            (SpoolJob::Clear, Some(spool)) => spool.clear(),
+            (_, None) => {}
+        }
+    }
+
     /// The time of the newest confirmation.
     pub fn confirmed(&self) -> Option<Time> {
         self.told.iter().rev().find_map(|(_, told)| match told {
@@ -97,15 +106,6 @@ impl TableHost for Host {
 impl EdgeHost for Host {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         self.note(Told::Apply { frame: frame.owned(), dates });
-    }
-
-    fn use_spool(&mut self, job: SpoolJob) {
-        match (job, &mut self.spool) {
-            (SpoolJob::Read { offset, .. }, _) => self.spool_reads.push(offset),
-            (SpoolJob::Write { offset, bytes }, Some(spool)) => _ = spool.insert(offset, bytes),
-            (SpoolJob::Clear, Some(spool)) => spool.clear(),
-            (_, None) => {}
-        }
     }
 
     fn invalidate_all(&mut self, cause: Skip) {

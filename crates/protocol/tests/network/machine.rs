@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_protocol::{Bookmark, Config, Edge, Intake, IntakeConfig};
+use larkspur_protocol::{Bookmark, ChunkWorker, Config, Edge, EdgeHost, Intake, IntakeConfig, is_bulk};
 use larkspur_types::Time;
 
 use super::clock::Clock;
@@ -21,6 +21,8 @@ pub struct Machine {
     pub is_paused: bool,
     pub(super) clock: Clock,
     pub(super) process: Process,
+    worker: ChunkWorker,
+    worker_due: Time,
     pub(super) inbox: Vec<Vec<u8>>,
     /// When the process asked to be polled, or zero after any input.
     pub(super) due: Time,
@@ -37,6 +39,8 @@ impl Machine {
     ) -> Self {
         Self {
             host: Host::new(Disk::empty(config.intakes.len()), now),
+            worker: ChunkWorker::new(&config),
+            worker_due: Time::NEVER,
             config,
             intake_config,
             is_paused: false,
@@ -99,6 +103,7 @@ impl Machine {
         (self.is_paused, self.due, self.reviewed) = (false, Time::ZERO, 0);
         self.inbox.clear();
         let (config, now) = (self.config.clone(), self.now());
+        (self.worker, self.worker_due) = (ChunkWorker::new(&config), Time::NEVER);
         self.process = match self.intake_config {
             Some(intake_config) => Process::Intake(Box::new(Intake::new(
                 config,
@@ -113,6 +118,10 @@ impl Machine {
 
     pub(super) fn receive(&mut self, message: &[u8]) {
         let now = self.now();
+        if is_bulk(message) && self.is_running() {
+            self.worker_due = Time::ZERO;
+            return self.worker.handle_message(now, message, &mut self.host);
+        }
         self.due = Time::ZERO;
         match &mut self.process {
             Process::Intake(intake) => intake.handle_message(now, message, &mut self.host),
@@ -145,15 +154,43 @@ impl Machine {
             };
             assert!(self.due >= now, "a deadline in the past would make the driver spin");
         }
+        self.step_worker(now);
+    }
+
+    /// The node answers its notes in the next step.
+    fn step_worker(&mut self, now: Time) {
+        while let Some(brief) = match &mut self.process {
+            Process::Intake(intake) => intake.take_brief(),
+            Process::Edge(edge) => edge.take_brief(),
+            Process::Stopped => return,
+        } {
+            self.worker.handle_brief(now, brief);
+            self.worker_due = Time::ZERO;
+        }
+        if self.worker_due > now {
+            return;
+        }
+        self.worker.deliver(now, |frame, dates| self.host.apply(frame, dates));
+        self.worker_due = self.worker.poll(now, &mut self.host);
+        assert!(self.worker_due >= now, "a deadline in the past would make the driver spin");
+        while let Some(job) = self.worker.take_spool_job() {
+            self.host.use_spool(job);
+        }
+        while let Some(note) = self.worker.take_note() {
+            self.due = Time::ZERO;
+            match &mut self.process {
+                Process::Intake(intake) => intake.handle_note(now, note),
+                Process::Edge(edge) => edge.handle_note(now, note, &mut self.host),
+                Process::Stopped => {}
+            }
+        }
     }
 
     fn finish_disk_work(&mut self) {
-        if let Process::Edge(edge) = &mut self.process {
-            for offset in self.host.spool_reads.drain(..) {
-                self.due = Time::ZERO;
-                let bytes = self.host.spool.as_ref().and_then(|spool| spool.get(&offset));
-                edge.handle_spool_read(offset, bytes.cloned().unwrap_or_default());
-            }
+        for offset in self.host.spool_reads.drain(..) {
+            self.worker_due = Time::ZERO;
+            let bytes = self.host.spool.as_ref().and_then(|spool| spool.get(&offset));
+            self.worker.handle_spool_read(offset, bytes.cloned().unwrap_or_default());
         }
         let now = self.now();
         let (Process::Intake(intake), disk) = (&mut self.process, &mut self.host.disk) else { return };

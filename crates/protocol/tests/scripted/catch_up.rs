@@ -120,9 +120,10 @@ fn retention_that_ends_inside_a_chunk_costs_the_cache_only_if_the_edge_lacks_a_f
 
 #[test]
 fn a_source_that_gets_nothing_for_itself_takes_the_last_resort_on_time() {
-    let (mut net, edges) = far_cities(2, Tuning::default());
+    let (mut net, edges) = far_cities(2, Tuning { catch_up_mbit_s: 1, ..thin() });
     let [relay, reader] = edges[..] else { unreachable!() };
-    // The reader lacks 4 MB that only the relay can fetch, and both lack one frame that no message will bring.
+    // The reader lacks 4 MB that only the relay can fetch, which takes over half a minute. Both lack one frame that no
+    // message will bring.
     miss_a_minute(&mut net, &[reader]);
     net.isolate(&[reader]);
     net.run(secs(61));
@@ -134,8 +135,10 @@ fn a_source_that_gets_nothing_for_itself_takes_the_last_resort_on_time() {
     });
     net.with_intake(1, |intake, now, host| intake.submit(now, u64::MAX, &[marker], host));
     let took = net.run_until(secs(60), |net| !net[relay].host.last_resorts().is_empty());
-    assert!(net.status(relay).counters.catch_up_bytes_sent > 3 << 20, "the script has missed its aim");
     assert!(took < secs(27), "{took:?}");
+    let pieces = pieces_during(&mut net, |net| net.run(secs(2)));
+    assert!(net.status(relay).counters.catch_up_bytes_sent > 1 << 20, "the script has missed its aim");
+    assert!(pieces.keys().any(|&(from, to)| from < 3 && to == relay), "the relaying has ended: {pieces:?}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Questions and answers between nodes, for people rather than for purges: the history, and `larkspur explain`.
 //!
-//! They use the protocol's socket and packet keys, so they need no port of their own. Long ones go by
+//! They use the protocol's port and packet keys, so they need no port of their own. Long ones go by
 //! the bulk transport, too slowly to crowd out the push. A question must change nothing, since it can be replayed.
 
 mod packet;
@@ -13,10 +13,10 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use larkspur_protocol::Network;
+use larkspur_runtime::BulkThread;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use self::packet::{MARK, Packet};
@@ -34,20 +34,20 @@ struct Shared {
     handler: OnceLock<Handler>,
     /// Where the handler runs.
     runtime: Handle,
-    /// There is something for the protocol thread to send.
-    news: Notify,
+    /// It does the sending.
+    thread: BulkThread,
     started: Instant,
 }
 
 impl Calls {
     /// Call it inside a Tokio runtime.
-    pub(crate) fn new(address: SocketAddr) -> Self {
+    pub(crate) fn new(address: SocketAddr, thread: BulkThread) -> Self {
         Self(Arc::new(Shared {
             address,
             switchboard: Mutex::new(Switchboard::new(address)),
             handler: OnceLock::new(),
             runtime: Handle::current(),
-            news: Notify::new(),
+            thread,
             started: Instant::now(),
         }))
     }
@@ -64,25 +64,28 @@ impl Calls {
         self.0.handler.get_or_init(|| Box::new(move |question| handler(question).boxed()));
     }
 
-    /// For [`larkspur_runtime::Machine::handle_message`]. Returns whether the message was a call's.
-    pub fn take(&self, message: &[u8]) -> bool {
+    pub(crate) fn is_call(message: &[u8]) -> bool {
+        message.first() == Some(&MARK)
+    }
+
+    /// The message has `waited` on this machine.
+    pub(crate) fn take(&self, waited: Duration, message: &[u8]) {
         if let Some((packet, tail)) = Packet::decode(message)
-            && let Some(question) = self.0.switchboard.lock().handle_packet(self.now(), packet, tail)
+            && let Some(question) = self.0.switchboard.lock().handle_packet(self.now() - waited, packet, tail)
         {
             self.0.runtime.spawn(self.clone().serve(question));
         }
-        message.first() == Some(&MARK)
     }
 
     async fn serve(self, Question { call, bytes, abandoned }: Question) -> Option<()> {
         let answer = abandoned.run_until_cancelled(self.0.handler.get()?(bytes)).await?;
         self.0.switchboard.lock().answer(call, answer.into());
-        self.0.news.notify_one();
+        self.0.thread.wake();
         Some(())
     }
 
-    /// For [`larkspur_runtime::Machine::poll`]. Returns how soon to call again.
-    pub fn send_due(&self, network: &mut impl Network) -> Duration {
+    /// Returns how soon to call again.
+    pub(crate) fn send_due(&self, network: &mut impl Network) -> Duration {
         let now = self.now();
         self.0.switchboard.lock().poll(now, network) - now
     }
@@ -93,13 +96,8 @@ impl Calls {
             return timeout(patience, self.0.handler.get()?(question)).await.ok();
         }
         let answer = self.0.switchboard.lock().ask(self.now(), to, question.into(), patience);
-        self.0.news.notify_one();
+        self.0.thread.wake();
         answer.await.ok()
-    }
-
-    /// Waits until the protocol thread should be woken.
-    pub(crate) async fn news(&self) {
-        self.0.news.notified().await;
     }
 }
 
@@ -113,14 +111,17 @@ mod tests {
 
     const URL: &[u8] = b"https://shop.example/private";
 
-    /// Loses every third datagram, and counts them all.
-    struct Link(Calls, Arc<AtomicUsize>);
+    /// Loses every third datagram, and counts the bytes of them all.
+    struct Link(Calls, Arc<AtomicUsize>, usize);
 
     impl Network for Link {
         fn send(&mut self, _: &[SocketAddr], message: &[u8]) {
             assert!(message.len() + TAG_BYTES <= MAX_DATAGRAM_BYTES);
-            if !self.1.fetch_add(1, Ordering::Relaxed).is_multiple_of(3) {
-                assert!(self.0.take(message));
+            self.1.fetch_add(message.len() + TAG_BYTES, Ordering::Relaxed);
+            self.2 += 1;
+            if !self.2.is_multiple_of(3) {
+                assert!(Calls::is_call(message));
+                self.0.take(Duration::ZERO, message);
             }
         }
     }
@@ -129,10 +130,10 @@ mod tests {
     fn pair(sent: &Arc<AtomicUsize>) -> (Calls, SocketAddr) {
         let addresses: [SocketAddr; 2] =
             ["[2001:db8::1]:65535", "[2001:db8::2]:65535"].map(|text| text.parse().unwrap());
-        let [caller, callee] = addresses.map(Calls::new);
+        let [caller, callee] = addresses.map(|address| Calls::new(address, BulkThread::new().unwrap()));
         callee.answer_with(async |question| question.repeat(10));
         for (own, other) in [(&caller, &callee), (&callee, &caller)] {
-            let (own, mut link) = (own.clone(), Link(other.clone(), Arc::clone(sent)));
+            let (own, mut link) = (own.clone(), Link(other.clone(), Arc::clone(sent), 0));
             tokio::spawn(async move {
                 loop {
                     own.send_due(&mut link);
@@ -149,7 +150,7 @@ mod tests {
         let (caller, callee) = pair(&sent);
         let long = URL.repeat(4_000);
         assert_eq!(caller.call(callee, long.clone(), Duration::from_secs(9)).await, Some(long.repeat(10)));
-        assert!(sent.load(Ordering::Relaxed) as f64 <= 800.0 * began.elapsed().as_secs_f64());
+        assert!(sent.load(Ordering::Relaxed) as f64 <= 8e6 / 8.0 * began.elapsed().as_secs_f64());
         assert_eq!(caller.call(callee, Vec::new(), Duration::from_secs(9)).await, Some(Vec::new()));
     }
 

@@ -6,8 +6,8 @@ use larkspur_protocol::Network;
 use larkspur_protocol::bulk::{Fetch, Limits, Piece};
 use serde::{Deserialize, Serialize};
 
-/// No version of the protocol begins a message with it.
-pub const MARK: u8 = 0xfe;
+/// One of the bulk thread's marks that no version of the protocol has.
+pub const MARK: u8 = 0xde;
 /// With all that goes round it, a piece fits one datagram.
 pub const LIMITS: Limits = Limits { piece_bytes: 1120, blob_bytes: 4600 << 10 };
 

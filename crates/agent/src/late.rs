@@ -1,0 +1,31 @@
+//! What the chunk worker does to an edge, on the bulk thread.
+
+use std::sync::Arc;
+
+use larkspur_protocol::{Dates, FrameRef, SpoolJob};
+use larkspur_runtime::Observer;
+use larkspur_service::ChunkHost;
+
+use crate::holdings::Holder;
+use crate::sink::Sink;
+use crate::spool::Spool;
+
+pub struct LateEffects {
+    pub gate: Arc<dyn Sink>,
+    pub holder: Arc<dyn Holder>,
+    pub spool: Spool,
+    pub observer: Option<Arc<dyn Observer>>,
+}
+
+impl ChunkHost for LateEffects {
+    fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
+        self.gate.apply(&frame, Dates { drop_by: self.holder.expected(dates.drop_by), ..dates });
+        if let Some(observer) = &self.observer {
+            observer.applied(frame.stream, frame.position);
+        }
+    }
+
+    fn use_spool(&mut self, job: SpoolJob) {
+        self.spool.submit(job);
+    }
+}

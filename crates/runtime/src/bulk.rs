@@ -1,0 +1,142 @@
+//! The bulk thread. It has a queue of its own on the node's port, and runs when the protocol thread has no use for a core.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use larkspur_clock::{Clock, boot_time};
+use larkspur_types::Time;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio_util::sync::CancellationToken;
+
+use crate::batch::{Inbox, RECEIVE_BATCH};
+use crate::bell::Bell;
+use crate::outbox::{Outbox, Traffic, Wire};
+use crate::seal::Keyring;
+use crate::socket::Lane;
+use crate::thread::{LONGEST_SLEEP, Wiring};
+
+/// Beside a thread that never sleeps it still gets a tenth of a core, which is enough to catch up within the promise.
+const NICENESS: i32 = 10;
+
+/// What runs on the thread. No method may block.
+pub trait BulkMachine: Send + 'static {
+    /// `message` is authentic, and reached the machine at about `came`.
+    fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut Outbox);
+
+    /// Called after each batch of messages, after [`BulkThread::wake`], and at the time that it last returned.
+    fn poll(&mut self, outbox: &mut Outbox) -> Time;
+}
+
+/// A handle on the thread. Clones share it.
+#[derive(Clone)]
+pub struct BulkThread(Arc<Shared>);
+
+struct Shared {
+    bell: Bell,
+    stop: CancellationToken,
+    desk: Mutex<Desk>,
+}
+
+/// What the two threads leave for each other.
+#[derive(Default)]
+struct Desk {
+    new_keyring: Option<Keyring>,
+    traffic: Traffic,
+}
+
+/// Makes the calling thread give way to the node's others.
+pub fn lower_priority() {
+    // Linux keeps this for each thread, and lets any process raise its own.
+    _ = rustix::process::nice(NICENESS);
+}
+
+impl BulkThread {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(Arc::new(Shared {
+            bell: Bell::new()?,
+            stop: CancellationToken::new(),
+            desk: Mutex::default(),
+        })))
+    }
+
+    pub fn wake(&self) {
+        self.0.bell.ring();
+    }
+
+    /// Starts it beside the protocol thread that `wiring` is for. It ends with that one, and then cancels `shutdown`.
+    pub fn spawn(
+        &self,
+        machine: impl BulkMachine,
+        wiring: &mut Wiring,
+        shutdown: CancellationToken,
+    ) -> io::Result<()> {
+        let transport = wiring.seams.transport.as_ref().map(|transport| transport.for_bulk());
+        let (socket, keyring) = (wiring.socket.for_bulk(), wiring.keyring.clone());
+        let (paths, clock) = (wiring.paths.for_bulk(), wiring.seams.clock.clone());
+        let thread = wiring.bulk.insert(self.clone()).clone();
+        let work = move || {
+            let _closer = shutdown.drop_guard();
+            lower_priority();
+            thread.run(machine, &clock, Outbox { paths, wire: Wire::new(socket, keyring, transport) });
+        };
+        std::thread::Builder::new().name("bulk".into()).spawn(work).map(drop)
+    }
+
+    pub(crate) fn stop(&self) {
+        self.0.stop.cancel();
+        self.wake();
+    }
+
+    pub(crate) fn set_keyring(&self, keyring: Keyring) {
+        self.0.desk.lock().new_keyring = Some(keyring);
+    }
+
+    pub(crate) fn traffic(&self) -> Traffic {
+        self.0.desk.lock().traffic
+    }
+
+    fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: Outbox) {
+        let mut inbox = Inbox::new();
+        while !self.0.stop.is_cancelled() {
+            self.visit_desk(&mut outbox);
+            if let Some(transport) = &mut outbox.wire.transport {
+                transport.poll(boot_time());
+            }
+            let mut deliver = |outbox: &mut Outbox, came: Time, datagram: &[u8]| {
+                if let Some(message) = outbox.open(came, datagram) {
+                    machine.handle_message(clock.at(came), &message, outbox);
+                }
+            };
+            outbox.receive(Lane::Bulk, &mut inbox, &mut deliver);
+            outbox.receive_delayed(&mut deliver);
+            let deadline = machine.poll(&mut outbox);
+            outbox.wire.flush();
+            if inbox.count < RECEIVE_BATCH {
+                self.wait(&outbox.wire, clock, deadline);
+            }
+        }
+    }
+
+    fn visit_desk(&self, outbox: &mut Outbox) {
+        let (traffic, mut desk) = (outbox.traffic(), self.0.desk.lock());
+        desk.traffic = traffic;
+        if let Some(keyring) = desk.new_keyring.take() {
+            outbox.wire.keyring = keyring;
+        }
+    }
+
+    fn wait(&self, wire: &Wire, clock: &Clock, deadline: Time) {
+        let real = boot_time();
+        let held = wire.transport.as_ref().map_or(Time::NEVER, |transport| transport.deadline(false));
+        let timeout = LONGEST_SLEEP.min(clock.sleep_for(real, deadline)).min(held - real);
+        let mut sources = [self.0.bell.as_fd(), wire.socket.lane(Lane::Bulk)]
+            .map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
+        // An interruption is one more early wake-up.
+        _ = poll(&mut sources, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));
+        if !sources[0].revents().is_empty() {
+            self.0.bell.silence();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What runs on the bulk thread: the chunk worker and the calls.
+
+use std::sync::Arc;
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use larkspur_protocol::{Brief, ChunkWorker, Dates, FrameRef, Note, SpoolJob};
+use larkspur_runtime::{BulkMachine, BulkThread, Clock, Outbox};
+use larkspur_types::Time;
+use parking_lot::Mutex;
+
+use crate::calls::Calls;
+
+/// An edge's part in the chunk worker's work. An intake has none.
+pub trait ChunkHost: Send {
+    /// As [`larkspur_protocol::EdgeHost::apply`].
+    fn apply(&mut self, frame: FrameRef<'_>, dates: Dates);
+
+    fn use_spool(&mut self, job: SpoolJob);
+}
+
+enum Input {
+    Brief(Brief),
+    SpoolRead { offset: u64, bytes: Bytes },
+}
+
+/// How other threads reach the chunk worker. Neither queue has a lock, which the worker might hold while it is not running.
+#[derive(Clone)]
+pub struct Bulk {
+    pub(crate) thread: BulkThread,
+    inputs: mpsc::Sender<Input>,
+    /// Only the protocol thread takes this lock.
+    notes: Arc<Mutex<mpsc::Receiver<Note>>>,
+}
+
+impl Bulk {
+    /// For the start of the role's poll.
+    pub fn take_notes(&self) -> Vec<Note> {
+        self.notes.lock().try_iter().collect()
+    }
+
+    /// For its end.
+    pub fn brief(&self, take: impl FnMut() -> Option<Brief>) {
+        for brief in std::iter::from_fn(take) {
+            self.send(Input::Brief(brief));
+        }
+    }
+
+    /// Ends a [`SpoolJob::Read`].
+    pub fn end_spool_read(&self, offset: u64, bytes: Bytes) {
+        self.send(Input::SpoolRead { offset, bytes });
+    }
+
+    fn send(&self, input: Input) {
+        // It fails only once the thread has stopped.
+        _ = self.inputs.send(input);
+        self.thread.wake();
+    }
+}
+
+pub(crate) struct Work {
+    worker: ChunkWorker,
+    calls: Calls,
+    clock: Clock,
+    inputs: mpsc::Receiver<Input>,
+    notes: mpsc::Sender<Note>,
+    pub host: Option<Box<dyn ChunkHost>>,
+    pub wake_protocol: Box<dyn Fn() + Send>,
+}
+
+impl Work {
+    pub fn new(worker: ChunkWorker, calls: Calls, clock: Clock, thread: BulkThread) -> (Self, Bulk) {
+        let ((input_sender, inputs), (notes, note_receiver)) = (mpsc::channel(), mpsc::channel());
+        let bulk = Bulk { thread, inputs: input_sender, notes: Arc::new(Mutex::new(note_receiver)) };
+        (Self { worker, calls, clock, inputs, notes, host: None, wake_protocol: Box::new(|| ()) }, bulk)
+    }
+}
+
+impl BulkMachine for Work {
+    fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut Outbox) {
+        if Calls::is_call(message) {
+            self.calls.take(self.clock.now() - came, message);
+        } else {
+            self.worker.handle_message(came, message, outbox);
+        }
+    }
+
+    fn poll(&mut self, outbox: &mut Outbox) -> Time {
+        let Self { worker, host, clock, .. } = self;
+        for input in self.inputs.try_iter() {
+            match input {
+                Input::Brief(brief) => worker.handle_brief(clock.now(), brief),
+                Input::SpoolRead { offset, bytes } => worker.handle_spool_read(offset, bytes),
+            }
+        }
+        worker.deliver(clock.now(), |frame, dates| {
+            host.as_mut()
+                .expect("a node that has its worker apply frames has a host for it")
+                .apply(frame, dates);
+        });
+        let now = clock.now();
+        let due = worker.poll(now, outbox).min(now + self.calls.send_due(outbox));
+        while let Some((job, host)) = worker.take_spool_job().zip(host.as_mut()) {
+            host.use_spool(job);
+        }
+        let mut is_urgent = false;
+        while let Some(note) = worker.take_note() {
+            is_urgent |= note.is_urgent();
+            _ = self.notes.send(note);
+        }
+        if is_urgent {
+            (self.wake_protocol)();
+        }
+        due
+    }
+}
