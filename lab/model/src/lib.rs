@@ -1,4 +1,4 @@
-//! Models of how intakes save, open epochs, recover and confirm, of [`leases`], and of the table of
+//! Models of how intakes save, open epochs, recover and confirm, of [`leases`], of [`rosters`], and of the table of
 //! [`publishers`]. README.md says what they cover.
 
 mod bounds;
@@ -15,6 +15,7 @@ pub mod publishers;
 #[path = "../../../crates/protocol/src/replication/quorum/mod.rs"]
 #[allow(dead_code, reason = "the model has no use for its timeouts")]
 mod quorum;
+pub mod rosters;
 mod sampler;
 mod state;
 mod stream;
