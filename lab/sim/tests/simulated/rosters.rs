@@ -23,6 +23,13 @@ fn an_intake_joins_and_another_leaves_and_returns_at_no_cost_to_anyone() {
 }
 
 #[test]
+fn the_shortest_lease_outlasts_a_change_of_voters() {
+    let trial = five(25).bounds_s(&[2, 2, 2]).intakes("remove", 0.0..3.0, &["tokyo"]);
+    let run = trial.intakes("remove", 6.0..25.0, &["washington"]).run();
+    run.is_safe().passes(&["fast", "not-hiding", "receipt-time"]).hits(0.0..25.0, &["all"]);
+}
+
+#[test]
 fn two_of_the_three_that_remain_are_a_majority() {
     let trial = five(40).intakes("remove", 1.0..40.0, &["london", "tokyo"]).intakes(
         "kill",
