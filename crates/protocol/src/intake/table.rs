@@ -212,6 +212,7 @@ impl TableDuties {
             let quorum = replication.quorum();
             let is_silent = |&index: &u8| {
                 quorum.latest(index).is_none_or(|&(_, heard)| now - heard > INTAKE_OVERDUE_AFTER)
+                    || replication.is_overdue(now, index, overlay)
             };
             let voting = Voting {
                 index: replication.index(),

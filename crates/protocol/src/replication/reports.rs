@@ -137,7 +137,7 @@ impl Replication {
     }
 
     /// The overlay takes a second to give up on a path that has been cut, which is most of the shortest lease.
-    fn is_overdue(&self, now: Time, index: u8, overlay: &Overlay) -> bool {
+    pub fn is_overdue(&self, now: Time, index: u8, overlay: &Overlay) -> bool {
         let direct = overlay.source(now, overlay.intake_address(index));
         let echo = self.quorum.latest(index).and_then(|(report, _)| report.echo);
         direct

@@ -292,6 +292,17 @@ fn nobody_sits_out_the_turn_of_a_leader_that_has_fallen_silent() {
 }
 
 #[test]
+fn nor_that_of_a_leader_that_is_heard_but_hears_nobody() {
+    let mut net = Net::new(3);
+    net.run(secs(1));
+    net.drop_if(|packet| packet.to == 0);
+    net.propose(0, b"a");
+    net.run(ms(20));
+    let ticket = net.propose(1, b"b");
+    net.run_until(ms(300), |net| net.table_outcome(ticket) == Some(Ok(1)));
+}
+
+#[test]
 fn nobody_sits_out_the_turn_of_a_loser_that_does_not_try_again() {
     let mut net = Net::new(3);
     let [outbid, _] = [net.propose(0, b"a"), net.propose(2, b"b")];
