@@ -28,9 +28,8 @@ impl Intake {
         {
             self.node.vouch_for_roster(&chosen);
         }
-        if self.node.signed_roster().is_none()
-            && (self.roster().version > 0 || self.replication.is_recovered())
-        {
+        let is_tried = self.replication.has_ever_recovered() && !self.roster().is_unknown();
+        if self.node.signed_roster().is_none() && (self.roster().version > 0 || is_tried) {
             self.node.vouch_for_roster(&self.roster().clone());
         }
         self.follow_roster(now, network);

@@ -154,6 +154,11 @@ impl Replication {
         self.quorum.phase() == Phase::Recovered
     }
 
+    /// On this disk, as far as anyone knows.
+    pub fn has_ever_recovered(&self) -> bool {
+        !self.mileages.is_outdated(self.index)
+    }
+
     pub fn is_held_elsewhere(&self) -> bool {
         self.claimer.is_held_elsewhere()
     }

@@ -195,7 +195,10 @@ fn a_wiped_intake_learns_the_roster_again_whatever_its_config_says() {
 #[test]
 fn one_of_the_first_intakes_can_be_replaced_by_a_machine_that_knows_only_its_index() {
     let mut net = Net::new(3);
+    net.run(ms(100));
     net.crash(1);
+    // Even while no other has recovered.
+    [0, 2].into_iter().for_each(|intake| net.restart(intake));
     let successor = net.add_newcomer(1, "intake-1", 0);
     net.settle();
     [0, 2, successor].into_iter().for_each(|intake| net.restart(intake));
