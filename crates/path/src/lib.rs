@@ -27,7 +27,6 @@ const MARK: u8 = 0xff;
 /// More than a head's members and all other cities together. Further peers are always sent fragments.
 const MAX_PATHS: usize = 16_384;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 enum Packet {
@@ -107,7 +106,7 @@ impl Paths {
         if message.len() > MAX_MESSAGE_BYTES {
             return;
         }
-        if now - self.last_swept >= SWEEP_INTERVAL {
+        if now - self.last_swept >= FORGET_AFTER {
             self.last_swept = now;
             self.paths.retain(|_, path| path.idle(now) < FORGET_AFTER);
         }

@@ -36,6 +36,7 @@ fn receive(paths: &mut Paths, datagram: &[u8]) -> Option<Vec<u8>> {
 struct Network {
     nodes: [Paths; 3],
     now: Time,
+    one_way: Duration,
     mtu: usize,
     loss: f64,
     random: Rng,
@@ -53,13 +54,21 @@ struct Tally {
 impl Network {
     fn new(mtu: usize, loss: f64) -> Self {
         let nodes = [0, 1, 2].map(|node| Paths::new(address(node), u64::from(node) << 40));
-        Self { nodes, now: Time::ZERO, mtu, loss, random: Rng::with_seed(1), in_flight: VecDeque::new() }
+        Self {
+            nodes,
+            now: Time::ZERO,
+            one_way: ONE_WAY,
+            mtu,
+            loss,
+            random: Rng::with_seed(1),
+            in_flight: VecDeque::new(),
+        }
     }
 
     /// Sends so many full messages, one in each interval, and waits for the last to arrive.
     fn run(&mut self, messages: u64, every_ms: u64) -> Tally {
         let (message, mut tally) = (message(FULL_BYTES), Tally::default());
-        for ms in 0..=messages * every_ms + ONE_WAY.as_millis() as u64 {
+        for ms in 0..=messages * every_ms + self.one_way.as_millis() as u64 {
             self.now = self.now + Duration::from_millis(1);
             let (now, mut sent) = (self.now, Vec::new());
             let mut post = |from: usize, to: &[SocketAddr], datagram: &[u8]| {
@@ -81,7 +90,7 @@ impl Network {
                 tally.datagrams[from.max(to)] += 1;
                 let is_lost = datagram.len() + TAG_BYTES + 48 > self.mtu || self.random.f64() < self.loss;
                 if from.max(to) != 1 || !is_lost {
-                    self.in_flight.push_back((now + ONE_WAY, to, datagram));
+                    self.in_flight.push_back((now + self.one_way, to, datagram));
                 }
             }
             tally.ever_reported |= !self.nodes[0].small_mtu_peers().is_empty();
@@ -168,12 +177,14 @@ fn a_path_that_shrinks_while_idle_loses_nothing() {
 }
 
 #[test]
-fn a_steady_flow_that_pauses_while_its_path_shrinks_loses_nothing() {
-    let mut network = Network::new(1500, 0.0);
-    network.run(1000, 2);
-    network.run(1, 80);
-    network.mtu = 1000;
-    assert_eq!(network.run(100, 2).messages[1], 100);
+fn a_long_busy_path_that_shrinks_is_noticed_in_under_three_round_trips() {
+    let mut network = Network { one_way: Duration::from_millis(120), ..Network::new(1500, 0.0) };
+    for phase in 0..8 {
+        network.mtu = 1500;
+        network.run(2000 + 30 * phase, 1);
+        network.mtu = 1000;
+        assert!(network.run(1000, 1).messages[1] >= 400);
+    }
 }
 
 #[test]
@@ -190,6 +201,16 @@ fn ordinary_loss_is_not_taken_for_a_small_mtu() {
         assert!(tally.datagrams[1] < 53_000 && !tally.ever_reported, "{loss}: {tally:?}");
         assert!(tally.messages[1] as f64 > 49_500.0 * (1.0 - loss), "{loss}: {tally:?}");
     }
+}
+
+#[test]
+fn a_full_queue_is_not_taken_for_a_small_mtu() {
+    let mut network = Network::new(1500, 0.0);
+    network.run(1000, 2);
+    (network.one_way, network.loss) = (2 * ONE_WAY, 0.4);
+    let before = network.nodes[0].counters().messages_fragmented;
+    network.run(50_000, 2);
+    assert_eq!(network.nodes[0].counters().messages_fragmented, before);
 }
 
 #[test]
