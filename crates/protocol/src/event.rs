@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::host::Skip;
 use crate::position::Position;
 use crate::status::IntakeState;
+use crate::wire::LinkState;
 
 /// A reader that falls further behind than this is told how many it has missed.
 const KEPT_EVENTS: usize = 128;
@@ -35,10 +36,8 @@ pub enum Event {
         parent: Option<SocketAddr>,
         cause: RouteCause,
     },
-    /// What a feeder or an intake makes of its own link to other cities. Others route around one that is impaired.
     LinkChanged {
-        is_impaired: bool,
-        is_thin: bool,
+        link: LinkState,
     },
     /// The edge takes asks for leases to this intake from now on.
     IntakeChosen {

@@ -75,3 +75,4 @@ pub use table::{
 };
 pub use timing::{BEAT, next_beat};
 pub use trailer::{Link, Tip};
+pub use wire::LinkState;

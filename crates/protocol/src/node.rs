@@ -232,7 +232,7 @@ impl Node {
                 self.multicast.notice_repair(now, from, repaired);
             }
             Body::Pull(pull) => {
-                self.multicast.handle_pull(now, (from, &pull), &self.streams, &mut self.cx, network)
+                self.multicast.handle_pull(now, from, &pull, &self.streams, &mut self.cx, network)
             }
             Body::TableFetch(fetch) => self.table.handle_fetch(now, from, *fetch),
             Body::TableRequest(request) if !request.wants_secrets => {
@@ -364,6 +364,9 @@ impl Node {
             table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),
             placement,
+            advice: overlay
+                .zip(ask.profile.as_ref())
+                .and_then(|(overlay, asker)| overlay.advice_for(asker.site())),
         };
         self.send_digest(from, &Body::Answer(Box::new(answer)), network);
         if let Some(overlay) = overlay.filter(|_| ask.wants_peers) {

@@ -94,9 +94,7 @@ fn write((event, skipped): (Event, u64)) {
             info!(topic, is_feeder, skipped, "the city's feeders have changed")
         }
         Event::EdgeJoined { edge } => info!(topic, %edge, skipped, "an edge has joined through this node"),
-        Event::LinkChanged { is_impaired, is_thin } => {
-            info!(topic, skipped, is_impaired, is_thin, "the link to other cities has changed")
-        }
+        Event::LinkChanged { link } => info!(topic, skipped, ?link, "the link to other cities has changed"),
         Event::RouteChanged { stream, parent, cause } => {
             info!(
                 topic,

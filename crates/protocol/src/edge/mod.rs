@@ -251,7 +251,7 @@ impl Edge {
         self.city.review(now, &mut self.node.cx, host);
         self.node.multicast.expect_spacings(self.city.spacings());
         self.review_queueing(now, host);
-        self.node.multicast.follow_link(now, self.city.overlay());
+        self.node.multicast.follow_link(self.city.overlay());
         if let Some(overlay) = self.city.overlay_mut() {
             overlay.revise(now, |stream| self.node.multicast.is_urgent(stream), &mut self.node.cx);
             overlay.send_links(now, &mut self.node.cx, host);

@@ -117,7 +117,7 @@ impl Intake {
             Body::Sightings(sightings) => self.handle_sightings(now, sightings),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
-            Body::Links(links) => overlay.handle_links((from, &links), &mut node.cx, host),
+            Body::Links(links) => overlay.handle_links(&links),
             Body::Advice(advice) => overlay.handle_advice(advice),
             Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
             Body::Forward { intake, hops_left } => {
@@ -143,9 +143,6 @@ impl Intake {
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, network: &mut impl Network) {
         self.table.hear_rumour(now, ask);
         self.overlay.hear_ask(now, from, ask);
-        if let Some(profile) = &ask.profile {
-            self.overlay.repeat_advice(from, profile, &mut self.node.cx, network);
-        }
         if let Some(index) = ask.profile.as_ref().and_then(Profile::intake) {
             self.replication.hear_of(now, index, from);
         }

@@ -69,8 +69,8 @@ impl Multicast {
     }
 
     /// Spares a feeder's link to other cities if that is full.
-    pub fn follow_link(&mut self, now: Time, overlay: Option<&Overlay>) {
-        self.push.feeds_cities = !overlay.is_some_and(|overlay| overlay.has_just_filled(now));
+    pub fn follow_link(&mut self, overlay: Option<&Overlay>) {
+        self.push.feeds_cities = !overlay.is_some_and(Overlay::is_thin);
         if overlay.is_some_and(Overlay::is_overflowing) {
             self.puller.back_off();
         }
@@ -105,12 +105,13 @@ impl Multicast {
     pub fn handle_pull(
         &mut self,
         now: Time,
-        pull: (SocketAddr, &Pull),
+        asker: SocketAddr,
+        pull: &Pull,
         streams: &Streams,
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        self.responder.answer(now, pull, streams, cx, network);
+        self.responder.answer(now, asker, pull, streams, cx, network);
     }
 
     /// Sends the pushes and then the pulls that are due, and returns how many bytes it pushed. `repair_source`

@@ -24,7 +24,8 @@ impl Responder {
     pub fn answer(
         &mut self,
         now: Time,
-        (asker, pull): (SocketAddr, &Pull),
+        asker: SocketAddr,
+        pull: &Pull,
         streams: &Streams,
         cx: &mut Context,
         network: &mut impl Network,

@@ -4,21 +4,16 @@ use std::time::Duration;
 
 use super::units::{Cadence, fits, ms, secs};
 
+/// A peer that matters at this moment is asked in every gossip round, and this soon again if it does not answer.
 pub(crate) const WIDE_RETRY: Duration = ms(40);
-pub(crate) const ASK_INTAKE: Cadence = Cadence { interval: ms(200), retry: ms(80) };
 /// For an intake, an advised parent, a parent whose pushes show that it is alive, or a peer that is being measured.
 /// Any other is asked when its turn comes, one in each gossip round, so the cost does not grow with the fleet.
 pub(crate) const ASK_CALMLY: Cadence = Cadence { interval: secs(1), retry: ms(200) };
-/// After a change of routes or peers, a node watches its parents, its neighbours and the intakes closely.
-pub(crate) const ALERT_FOR: Duration = secs(2);
 /// No route is taken from a peer that has not been heard for this long.
 pub(crate) const PEER_STALE_AFTER: Duration = secs(3);
 /// A node stays subscribed to a parent that it has dropped, so that the change leaves no gap.
 pub(crate) const PARENT_LINGERS_FOR: Duration = ms(400);
-/// How often each feeder and intake tells every intake some of its round trips, and is given advice in return.
-/// The longer time is for when all is well.
-pub(crate) const LINKS_INTERVAL: Duration = ms(400);
-pub(crate) const CALM_LINKS_INTERVAL: Duration = secs(2);
+/// How often each feeder and intake tells the intakes some of its round trips, and each intake plans its tree.
 pub(crate) const PLAN_INTERVAL: Duration = secs(1);
 /// An answer or a frame that takes this much longer than the quickest has met a queue, jitter or a stall.
 pub(crate) const LATE_AFTER: Duration = ms(20);
@@ -28,8 +23,6 @@ pub(crate) const LONGEST_QUEUE: Duration = ms(250);
 pub(crate) const FULL_AFTER: Duration = ms(60);
 /// A feeder whose link has filled sheds its copies for this long, unless the load falls.
 pub(crate) const THIN_FOR: Duration = secs(20);
-/// At first it also feeds no other city, while those turn elsewhere.
-pub(crate) const THIN_MUTE_FOR: Duration = secs(1);
 /// The more sites there are, the longer the direct push waits, so that it takes as many datagrams in any fleet.
 pub(crate) const DIRECT_SPACING_FOR_A_SITE: Duration = ms(1);
 

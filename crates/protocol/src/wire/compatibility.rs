@@ -92,7 +92,7 @@ fn profile(role: OverlayRole) -> Option<Profile> {
         city: CityId::of(&city()),
         role,
         routes: [Some(route), None].into_iter().collect(),
-        is_impaired: true,
+        link: crate::LinkState::Impaired,
         is_one_machine: false,
     })
 }
@@ -130,6 +130,7 @@ fn answer(placement: Placement) -> Body {
         table: 21,
         profile: profile(OverlayRole::Intake { index: 1, epoch: 4 }),
         placement: Some(placement),
+        advice: Some(Advice { stream: 1, parents: Default::default() }),
     }))
 }
 

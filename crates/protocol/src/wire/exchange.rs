@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::city::{CityId, MemberReport, Placement};
 use super::digest::Digest;
-use super::plan::Site;
+use super::plan::{Advice, Site};
 use super::subscription::{Subscription, Way};
 use crate::position::PerIntake;
 
@@ -58,6 +58,8 @@ pub(crate) struct Answer {
     pub table: u64,
     pub profile: Option<Profile>,
     pub placement: Option<Placement>,
+    /// From an intake to a feeder or another intake.
+    pub advice: Option<Advice>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,10 +67,21 @@ pub(crate) struct Profile {
     pub city: CityId,
     pub role: OverlayRole,
     pub routes: PerIntake<Option<Route>>,
-    /// Its own link is lossy, jittery or thin.
-    pub is_impaired: bool,
+    pub link: LinkState,
     /// One stalled machine would stop all that passes through its site.
     pub is_one_machine: bool,
+}
+
+/// What a feeder or an intake makes of its own link to other cities, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkState {
+    #[default]
+    Sound,
+    /// Many answers are lost or late, so other cities route round it.
+    Impaired,
+    /// It has room for each frame only once. An intake's is never called so, since acknowledgements wait for it.
+    Thin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +123,7 @@ impl Answer {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))
+            && self.advice.as_ref().is_none_or(|advice| usize::from(advice.stream) < intakes)
             && !matches!(&self.placement, Some(Placement::View(view)) if !view.fits(intakes))
     }
 }

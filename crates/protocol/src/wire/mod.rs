@@ -27,6 +27,7 @@ pub(crate) use chunks::{
 pub(crate) use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, Neighbours, Placement};
 pub(crate) use digest::{Digest, StreamDigest};
 pub(crate) use envelope::{Undecodable, append};
+pub use exchange::LinkState;
 pub(crate) use exchange::{Answer, Ask, MAX_TRANSIT_CITIES, Nonce, OverlayRole, Profile, Pulse, Rank, Route};
 pub(crate) use frames::{Pushed, chunk_frames, pushed_frames};
 pub(crate) use intakes_only::proven_tail;

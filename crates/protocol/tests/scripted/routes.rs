@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{Event, EventCursor, Tuning};
+use larkspur_protocol::{Event, EventCursor, LinkState, Tuning};
 
 use crate::network::{Fate, Net, NodeId, Packet, address, kind, ms, secs};
 
@@ -133,7 +133,7 @@ fn a_far_longer_path_is_not_taken_for_a_queue_even_with_loss() {
     net.run(secs(3));
     for head in far {
         let mut events = net[head].edge().unwrap().events().read(&mut EventCursor::default()).1;
-        assert!(!events.any(|(_, it)| matches!(it, Event::LinkChanged { is_thin: true, .. })));
+        assert!(!events.any(|(_, it)| matches!(it, Event::LinkChanged { link: LinkState::Thin })));
     }
 }
 

@@ -19,7 +19,7 @@ use super::overlay::Overlay;
 use crate::context::Context;
 use crate::event::Event;
 use crate::status::Role;
-use crate::wire::{CityView, MemberReport, OverlayRole, Profile, Rank, Spacing};
+use crate::wire::{CityView, LinkState, MemberReport, OverlayRole, Profile, Rank, Spacing};
 use contacts::Contacts;
 use lag::Lag;
 use roster::{HEAD, Roster};
@@ -123,7 +123,7 @@ impl Membership {
         // Other cities turn elsewhere at once, and need not wait until another has taken over.
         if self.is_leaving {
             profile.routes.fill(None);
-            profile.is_impaired = true;
+            profile.link = profile.link.max(LinkState::Impaired);
         }
         Some(profile)
     }

@@ -10,8 +10,6 @@ use std::collections::BinaryHeap;
 use super::tree::{Graph, ROOT, Tree};
 use crate::timing::AIM;
 
-/// Sites beyond this percentile of distance decide how late the slowest purges are.
-const FARTHEST_PERCENTILE: usize = 92;
 /// How many faster parents each site tries.
 const SWAPS_TRIED: usize = 4;
 
@@ -32,7 +30,7 @@ enum Stage {
 }
 
 pub(super) struct Builder {
-    pub graph: Graph,
+    graph: Graph,
     pub tree: Tree,
     pub fan_out: FanOut,
     stage: Stage,
@@ -72,9 +70,11 @@ impl Builder {
         }
     }
 
-    /// The sites that the tree reaches, without the root.
-    pub fn fed(&self) -> impl Iterator<Item = usize> {
-        self.order.iter().copied().skip(1)
+    /// The mean delay that a tree gives the sites that can be reached, by their weights.
+    pub fn mean_delay_us(&self, tree: &Tree) -> u64 {
+        let fed = || self.order.iter().skip(1).map(|&site| (site, self.weights[site]));
+        let total_us: u64 = fed().map(|(site, weight)| weight * tree.delay_us(&self.graph, site)).sum();
+        total_us / fed().map(|(_, weight)| weight).sum::<u64>().max(1)
     }
 
     /// Does work in proportion to the number of sites. Returns whether the tree is complete.
@@ -135,15 +135,7 @@ impl Builder {
     }
 
     fn weigh(&mut self) {
-        let far_us = self.costs_us[self.order[self.order.len() * FARTHEST_PERCENTILE / 100]].unwrap_or(0);
-        // The farthest sites weigh seven times as much as near ones. Near the promise, one outweighs a continent.
-        let weight = |cost_us: &Option<u32>| {
-            let cost_us = cost_us.unwrap_or(0);
-            let share = u64::from(cost_us.min(far_us)) * 100 / u64::from(far_us.max(1));
-            let over_aim_ms = u64::from(cost_us / 1000).saturating_sub(AIM.as_millis() as u64).min(30);
-            160 + share.pow(6) / 100_u64.pow(6).div_ceil(1000) + over_aim_ms.pow(3)
-        };
-        self.weights = self.costs_us.iter().map(weight).collect();
+        self.weights = self.costs_us.iter().map(|cost_us| weight(cost_us.unwrap_or(0))).collect();
         for (child, parent) in self.tree.first.iter().enumerate() {
             if let Some(parent) = *parent {
                 self.children[parent].push(child);
@@ -270,6 +262,13 @@ impl Builder {
         self.tree.second[child] = Some(parent);
         true
     }
+}
+
+/// A site at the aim weighs seven times as much as a near one. Near the promise, one outweighs a continent.
+fn weight(cost_us: u32) -> u64 {
+    let (cost_ms, aim_ms) = (u64::from(cost_us / 1000), AIM.as_millis() as u64);
+    let over_aim_ms = cost_ms.saturating_sub(aim_ms).min(30);
+    160 + 1000 * cost_ms.min(aim_ms).pow(6) / aim_ms.pow(6) + over_aim_ms.pow(3)
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Which other cities a feeder or an intake asks, how often, and what it learns from them.
 //!
-//! While all is well it asks at a low rate that does not depend on the number of cities. A change puts it on alert.
+//! It asks often only those on whom a route hangs at this moment, so the cost does not grow with the number of cities.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use larkspur_types::Time;
 
 use super::{Overlay, Turn};
 use crate::config::Tuning;
-use crate::timing::{ALERT_FOR, ASK_CALMLY, ASK_INTAKE, Cadence, TICK, WIDE_RETRY};
-use crate::wire::{Answer, Ask, OverlayRole, Profile};
+use crate::timing::{ASK_CALMLY, Cadence, TICK, WIDE_RETRY};
+use crate::wire::{Answer, Ask, LinkState, OverlayRole, Profile};
 
 const PEERS_IN_A_LIST: usize = 64;
 
@@ -40,7 +40,11 @@ impl Overlay {
         if let Some(profile) = &profile {
             self.place(now, from, profile);
         }
+        if let Some(advice) = &answer.advice {
+            self.handle_advice(advice.clone());
+        }
         let is_other_site = profile.as_ref().is_some_and(|profile| !self.is_fellow_feeder(profile));
+        let is_thin = self.is_thin();
         let Some(peer) = self.peers.all.get_mut(&from) else { return };
         let was_known = peer.known_profile(now).is_some();
         if let Some(profile) = &profile {
@@ -48,15 +52,15 @@ impl Overlay {
             if is_other_site {
                 (self.has_heard_others, self.silent_ticks) = (true, 0);
             }
-            if !was_known {
-                self.alert_until = now + ALERT_FOR;
+            if !was_known || !peer.subscription.is_empty() {
+                self.next_choice = now;
             }
             if profile.city != self.city {
                 self.health.hear(now, &peer.contact, asked);
             }
         }
         // The queue of a full link says nothing of the distance, and routes that followed it would only add to it.
-        let is_queued = self.link.is_thin && peer.contact.has_answered();
+        let is_queued = (is_thin || peer.link() == LinkState::Thin) && peer.contact.has_answered();
         let asked_unqueued = if is_queued { now - peer.contact.round_trip() } else { asked };
         peer.contact.answered(now, asked_unqueued, answer.pulse);
         peer.news_since.take_if(|since| *since <= asked);
@@ -86,15 +90,12 @@ impl Overlay {
     pub fn turns(&mut self, now: Time, tuning: &Tuning) -> Vec<Turn> {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         let round = Duration::from_millis(tuning.gossip_ms);
-        // On a thin link the asks would crowd out the frames that they watch over.
-        let is_thin = self.link.is_thin;
-        let prompt = Cadence { interval: round, retry: WIDE_RETRY };
-        let close = if is_thin { ASK_INTAKE } else { prompt };
+        let closely = Cadence { interval: round, retry: WIDE_RETRY };
         if self.next_round <= now && !self.is_overflowing() {
             self.next_round = now + round.saturating_sub(TICK / 2);
             self.begin_round(now - round);
         }
-        let is_alert = now < self.alert_until && !is_thin;
+        let is_thin = self.is_thin();
         let (mut turns, intakes) = (Vec::new(), self.peers.intake_addresses());
         for (&address, peer) in &mut self.peers.all {
             let profile = peer.known_profile(now);
@@ -103,19 +104,25 @@ impl Overlay {
                 .is_some_and(|it| self.advice.iter().any(|advice| advice.parents.contains(&it.site())));
             let is_intake = intakes.contains(&address);
             let is_parent = !peer.subscription.is_empty();
-            let has_room = !is_thin && !peer.is_impaired();
             let is_pushing = now - peer.pushed <= round;
             let is_first = || self.choices.iter().any(|choice| choice.parents.first() == Some(&address));
-            let cadence = match () {
-                () if peer.news_since.is_some() && is_pushing => prompt,
-                () if is_parent && !is_pushing && (is_alert || !is_known || is_first()) => close,
-                () if peer.news_since.is_some() && is_known => close,
-                () if is_alert && has_room && self.peers.neighbours.contains(&address) => close,
-                // Intakes send their reports round a peer that does not answer, and so must know at once.
-                () if is_intake && (is_alert || !is_known || self.own_stream.is_some()) => ASK_INTAKE,
-                () if is_intake || is_parent || is_advised => ASK_CALMLY,
-                () if is_known && has_room && !peer.contact.is_measured() => ASK_CALMLY,
-                () => Cadence { interval: Duration::MAX, ..ASK_CALMLY },
+            let has_news = peer.news_since.is_some();
+            let is_silent_parent = is_parent && !is_pushing && (!is_known || is_first());
+            // Intakes send their reports round a peer that does not answer, and so must know at once.
+            let is_watched_intake = is_intake && (!is_known || self.own_stream.is_some());
+            let is_wanted = has_news && (is_known || is_pushing) || is_silent_parent || is_watched_intake;
+            // On a thin link asks would crowd out the frames.
+            let has_room = !is_thin && peer.link() != LinkState::Thin;
+            let is_unmeasured = is_known && !peer.contact.is_measured() && has_room;
+            let cadence = if is_wanted && has_room {
+                closely
+            } else if has_news && is_pushing && peer.link() != LinkState::Thin {
+                // It is the push that fills the link, and the answer has a queue to get through.
+                Cadence { retry: round, ..closely }
+            } else if is_wanted || is_intake || is_parent || is_advised || is_unmeasured {
+                ASK_CALMLY
+            } else {
+                Cadence { interval: Duration::MAX, ..ASK_CALMLY }
             };
             if peer.contact.take_turn(now, cadence) {
                 // An intake that comes back into reach knows everyone who came back with it.

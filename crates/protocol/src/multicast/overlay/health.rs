@@ -10,7 +10,8 @@ use larkspur_types::Time;
 
 use crate::backpressure::Queue;
 use crate::contact::Contact;
-use crate::timing::{FULL_AFTER, LATE_AFTER, LONGEST_QUEUE, THIN_FOR, THIN_MUTE_FOR};
+use crate::timing::{FULL_AFTER, LATE_AFTER, LONGEST_QUEUE, THIN_FOR};
+use crate::wire::LinkState;
 
 /// The shares of lost and of late answers are averages over about so many.
 const ANSWERS_AVERAGED: f32 = 32.0;
@@ -97,9 +98,14 @@ impl Health {
         }
     }
 
-    /// Whether there is room for each frame only once.
-    pub fn is_thin(&self, now: Time) -> bool {
-        self.thin.as_ref().is_some_and(|thin| thin.contains(&now))
+    pub fn state(&self, now: Time) -> LinkState {
+        if self.thin.as_ref().is_some_and(|thin| thin.contains(&now)) {
+            LinkState::Thin
+        } else if self.lost.is_bad || now < self.late_until {
+            LinkState::Impaired
+        } else {
+            LinkState::Sound
+        }
     }
 
     pub fn is_lossy(&self) -> bool {
@@ -108,15 +114,6 @@ impl Health {
 
     pub fn queue(&self) -> Duration {
         self.queue
-    }
-
-    pub fn has_just_filled(&self, now: Time) -> bool {
-        self.thin.as_ref().is_some_and(|thin| now < thin.end.min(thin.start + THIN_MUTE_FOR))
-    }
-
-    /// Whether other cities should route around this one.
-    pub fn is_impaired(&self, now: Time) -> bool {
-        self.lost.is_bad || now < self.late_until || self.is_thin(now)
     }
 
     /// Each way, if both lose alike.

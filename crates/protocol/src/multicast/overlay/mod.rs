@@ -24,7 +24,7 @@ use crate::contact::Source;
 use crate::position::{PerIntake, widen};
 use crate::timing::{BEAT, FEEDER_ISOLATED_AFTER, TICK};
 use crate::wire::{
-    Advice, CityId, CityView, MemberReport, Neighbours, Profile, Site, Spacing, Subscription, Way,
+    Advice, CityId, CityView, LinkState, MemberReport, Neighbours, Profile, Site, Spacing, Subscription, Way,
 };
 use health::Health;
 use peers::Peers;
@@ -50,14 +50,6 @@ impl Turn {
     }
 }
 
-/// The verdict on this node's own link.
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Link {
-    is_impaired: bool,
-    /// An intake never sheds copies, since acknowledgements wait for every frame to reach it.
-    is_thin: bool,
-}
-
 pub(crate) struct Overlay {
     city: CityId,
     /// The stream that starts here, at an intake.
@@ -67,7 +59,7 @@ pub(crate) struct Overlay {
     peers: Peers,
     health: Health,
     /// As last announced.
-    link: Link,
+    link: LinkState,
     choices: PerIntake<Choice>,
     /// For each stream, the last first parent that was at the advised site.
     planned_parents: PerIntake<Option<SocketAddr>>,
@@ -80,7 +72,6 @@ pub(crate) struct Overlay {
     links_sent: usize,
     /// Joiners that were told to be head, so that those who come just after are sent to them.
     designated: BTreeMap<CityId, (SocketAddr, Time)>,
-    alert_until: Time,
     next_choice: Time,
     next_round: Time,
     /// Whether to ask the next peer whom it knows.
@@ -100,7 +91,7 @@ impl Overlay {
             is_one_machine: true,
             peers: Peers::new(now, config),
             health: Health::default(),
-            link: Link::default(),
+            link: LinkState::Sound,
             choices: config.intakes.iter().map(|_| Choice::default()).collect(),
             planned_parents: config.intakes.iter().map(|_| None).collect(),
             city_spacings: config.intakes.iter().map(|_| Spacing::new(BEAT)).collect(),
@@ -109,7 +100,6 @@ impl Overlay {
             links_sent_at: Time::ZERO,
             links_sent: 0,
             designated: BTreeMap::new(),
-            alert_until: now,
             next_choice: now,
             next_round: now,
             wants_list: true,
@@ -201,9 +191,8 @@ impl Overlay {
         !self.health.queue().is_zero()
     }
 
-    /// The news that its link is full must get out, and what this node pushes to other cities would crowd it out.
-    pub fn has_just_filled(&self, now: Time) -> bool {
-        self.health.has_just_filled(now)
+    pub fn is_thin(&self) -> bool {
+        self.link == LinkState::Thin
     }
 
     pub fn is_lossy(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::config::Config;
 use crate::contact::Contact;
 use crate::position::{MAX_INTAKES, PerIntake, widen};
 use crate::timing::{PARENT_LINGERS_FOR, PEER_STALE_AFTER, TREE_OUTLASTS_SPLIT_FOR};
-use crate::wire::{CityId, NEIGHBOURS, Neighbours, Profile, Site, Subscription};
+use crate::wire::{CityId, LinkState, NEIGHBOURS, Neighbours, Profile, Site, Subscription};
 
 /// Further addresses are ignored until some are forgotten.
 pub(super) const MAX_PEERS: usize = 4096;
@@ -43,18 +43,21 @@ impl Peer {
 
     /// A dropped parent lingers, so that the change leaves no gap, unless either end's link is in trouble.
     pub fn is_wanted(&self, now: Time, stream: u8, is_own_link_thin: bool) -> bool {
-        let lingers = !is_own_link_thin && !self.is_impaired();
+        let lingers = !is_own_link_thin && self.link() == LinkState::Sound;
         self.chosen[usize::from(stream)]
             .is_some_and(|at| at == now || lingers && now - at < PARENT_LINGERS_FOR)
     }
 
-    pub fn is_impaired(&self) -> bool {
-        self.profile.as_ref().is_some_and(|profile| profile.is_impaired)
+    pub fn link(&self) -> LinkState {
+        self.profile.as_ref().map_or(LinkState::Sound, |profile| profile.link)
     }
 
+    /// A thin peer hears the news with the next ask, or all who turn from it at once would fill its link again.
     pub fn tell(&mut self, now: Time) {
         self.news_since = Some(now);
-        self.contact.ask_soon();
+        if self.link() != LinkState::Thin {
+            self.contact.ask_soon();
+        }
     }
 }
 

@@ -7,15 +7,13 @@ use larkspur_types::Time;
 
 use super::builder::{Builder, FanOut};
 use super::tree::{Graph, ROOT, Tree};
-use crate::timing::{AIM, PEER_STALE_AFTER, PLAN_INTERVAL};
-use crate::wire::{Advice, Links, Profile, Site, WAYS};
+use crate::timing::{LATE_AFTER, PEER_STALE_AFTER, PLAN_INTERVAL};
+use crate::wire::{Advice, LinkState, Links, Profile, Site, WAYS};
 
 /// Further sites get no advice, and choose by speed alone.
 const MAX_SITES: usize = 1024;
-/// A new tree must save one part in so many of the delay, or noise would keep every route changing.
-const LEAST_GAIN: u64 = 50;
-/// Or it must be no worse, and save so much for a site that is near the promise.
-const LEAST_FAR_GAIN_US: u32 = 2000;
+/// A new tree must save one part in so many of the sites' mean delay, or noise would keep every route changing.
+const LEAST_GAIN: u64 = 200;
 /// Each tick takes as many of the builder's steps as visit about so many sites.
 const VISITS_IN_A_TICK: usize = 30_000;
 
@@ -24,7 +22,7 @@ const VISITS_IN_A_TICK: usize = 30_000;
 struct Word {
     from: SocketAddr,
     came: Time,
-    is_impaired: bool,
+    link: LinkState,
 }
 
 pub(super) struct Planner {
@@ -60,20 +58,19 @@ impl Planner {
     /// A site has asked this intake something.
     pub fn notice(&mut self, now: Time, from: SocketAddr, profile: &Profile) {
         if let Some(index) = self.index(profile.site()) {
-            let word = Word { from, came: now, is_impaired: profile.is_impaired };
+            let word = Word { from, came: now, link: profile.link };
             self.heard[index][usize::from(profile.way().index)] = Some(word);
             self.graph.vertices[index].is_one_machine = profile.is_one_machine;
         }
     }
 
-    pub fn hear(&mut self, links: &Links) -> Option<Advice> {
-        let sender = self.index(links.site)?;
+    pub fn hear(&mut self, links: &Links) {
+        let Some(sender) = self.index(links.site) else { return };
         for &(site, distance) in &links.distances {
             if let Some(peer) = self.index(site) {
                 self.graph.link(sender, peer, distance);
             }
         }
-        self.advice(sender)
     }
 
     pub fn advice_for(&self, site: Site) -> Option<Advice> {
@@ -88,15 +85,17 @@ impl Planner {
     }
 
     /// Works on the next plan for a moment. Returns every site's advice if it has adopted one.
-    pub fn revise(&mut self, now: Time, fan_out: FanOut) -> Vec<(SocketAddr, Advice)> {
+    pub fn revise(&mut self, now: Time, children: usize, link: LinkState) -> Vec<(SocketAddr, Advice)> {
+        let root = if link == LinkState::Sound { children } else { children / 2 };
+        let fan_out = FanOut { root, others: children };
         if self.builder.is_none() && (self.next_plan <= now || fan_out != self.fan_out) {
             self.next_plan = now + PLAN_INTERVAL;
             for (site, (vertex, heard)) in self.graph.vertices.iter_mut().zip(&self.heard).enumerate() {
-                let mut words =
-                    heard.iter().flatten().filter(|word| now - word.came < PEER_STALE_AFTER).peekable();
-                vertex.is_live = site == ROOT || words.peek().is_some();
+                let words = heard.iter().flatten().filter(|word| now - word.came < PEER_STALE_AFTER);
                 // One feeder alone may only be short of processor time.
-                vertex.is_impaired = site != ROOT && words.all(|word| word.is_impaired);
+                let link = words.map(|word| word.link).min();
+                vertex.is_live = site == ROOT || link.is_some();
+                vertex.link = link.unwrap_or_default();
             }
             self.builder = Some(Builder::new(self.graph.clone(), fan_out));
         }
@@ -104,19 +103,10 @@ impl Planner {
         let Some(built) = self.builder.take_if(|builder| (0..steps).any(|_| builder.step())) else {
             return Vec::new();
         };
-        let [new_us, old_us] = [&built.tree, &self.tree].map(|tree| tree.total_us(&built.graph, built.fed()));
-        let helps_far_site = built.fed().any(|site| {
-            let [new_us, old_us] = [&built.tree, &self.tree].map(|tree| tree.cost_us(&built.graph, site));
-            old_us > new_us.map(|new_us| new_us.max(AIM.as_micros() as u32) + LEAST_FAR_GAIN_US)
-        });
-        // Round trips over an intake's bad link are mostly its queue, and much of each new plan would be lost there.
-        let is_link_bad = built.fan_out.root < built.fan_out.others;
-        let least_gain_us = match () {
-            () if is_link_bad => new_us / 2,
-            () if helps_far_site => 0,
-            () => new_us / LEAST_GAIN,
-        };
-        if new_us + least_gain_us >= old_us && built.fan_out == self.fan_out {
+        let [new_us, old_us] = [&built.tree, &self.tree].map(|tree| built.mean_delay_us(tree));
+        // An intake's own bad link blurs every round trip to it.
+        let blur_us = if link == LinkState::Sound { 0 } else { LATE_AFTER.as_micros() as u64 };
+        if new_us + new_us / LEAST_GAIN + blur_us >= old_us && built.fan_out == self.fan_out {
             return Vec::new();
         }
         (self.fan_out, self.tree) = (built.fan_out, built.tree);
@@ -151,14 +141,14 @@ mod tests {
                     city: site(from).city,
                     role: OverlayRole::Feeder { way: Way::ONLY, rank: None },
                     routes: Default::default(),
-                    is_impaired: false,
+                    link: LinkState::Sound,
                     is_one_machine: false,
                 };
                 planner.notice(now, ([127, 0, 0, 1], from).into(), &profile);
                 let distances = vec![(site(to), Distance::new(Duration::from_millis(2 * ms)))];
                 planner.hear(&Links { site: site(from), distances });
             }
-            planner.revise(now, FanOut { root: 20, others: 20 })
+            planner.revise(now, 20, LinkState::Sound)
         };
         let near = (1..20).flat_map(|number| [(number, 0, 50), (number, number % 19 + 1, 1)]);
         assert_eq!(plan_with(near.chain([1, 2].map(|via| (20, via, one_way_ms - 48))).collect()).len(), 20);

@@ -5,14 +5,12 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 
-use crate::wire::{CityId, Profile, Route, Site, Way};
+use crate::wire::{CityId, LinkState, Profile, Route, Site, Way};
 
 pub(super) const MAX_PARENTS: usize = 4;
 
 /// What a hop costs beyond the wire, in batching and risk.
 pub(super) const HOP_US: u32 = 1000;
-/// A rival must be this much better than a present parent, or noise would keep swapping them.
-const HYSTERESIS_US: u32 = 700;
 /// Added to the cost of a route through a site at which one stalled machine would stop both ways.
 pub(super) const ONE_MACHINE_US: u32 = 5000;
 /// A feeder stays on its own way unless the other is this much faster. Otherwise both would follow the same parent.
@@ -24,9 +22,14 @@ const ADVICE_US: u32 = 20_000;
 /// Added to the cost of a hop from an impaired city. It outweighs any advice.
 const IMPAIRED_US: u32 = 4 * ADVICE_US;
 
-/// An impaired city pays none, since its own link may be what ails its peers, and then all routes are alike.
-pub(super) fn toll_us(parent_is_impaired: bool, child_is_impaired: bool) -> u32 {
-    if parent_is_impaired && !child_is_impaired { IMPAIRED_US } else { 0 }
+/// What it costs to be fed over a link that is worse than the child's own. A child's own link may be what ails its
+/// peers, and then all routes are alike. A thin parent feeds nobody who is better off.
+pub(super) fn toll_us(parent: LinkState, child: LinkState) -> Option<u32> {
+    match parent {
+        _ if parent <= child => Some(0),
+        LinkState::Thin => None,
+        _ => Some(IMPAIRED_US),
+    }
 }
 
 pub(super) fn handicap_us(own: Way, parent: &Profile) -> u32 {
@@ -57,14 +60,7 @@ pub(super) struct Choice {
 }
 
 impl Choice {
-    pub fn revise(
-        &self,
-        stream: u8,
-        city: CityId,
-        parents: usize,
-        advised: &[Site],
-        candidates: &[Candidate],
-    ) -> Self {
+    pub fn new(stream: u8, city: CityId, parents: usize, advised: &[Site], candidates: &[Candidate]) -> Self {
         let mut offers: Vec<(&Candidate, &Route, u32)> = candidates
             .iter()
             .filter_map(|candidate| {
@@ -81,11 +77,9 @@ impl Choice {
             let advised = advised.get(choice.parents.len());
             let is_first = choice.parents.is_empty();
             let advice_us = if is_first { ADVICE_US } else { 3 * ADVICE_US };
-            let present = if is_first { self.parents.get(..1).unwrap_or(&[]) } else { &self.parents };
             let score = |&(candidate, _, cost_us): &(&Candidate, &Route, u32)| {
                 u64::from(cost_us)
                     + u64::from(candidate.handicap_us)
-                    + u64::from(HYSTERESIS_US) * u64::from(!present.contains(&candidate.address))
                     + u64::from(advice_us) * u64::from(advised != Some(&candidate.profile.site()))
             };
             let Some((best, route, cost_us)) = offers.iter().copied().min_by_key(score) else { break };
@@ -124,7 +118,7 @@ mod tests {
             city: city(name),
             role: OverlayRole::Feeder { way: Way::ONLY, rank: None },
             routes,
-            is_impaired: false,
+            link: LinkState::Sound,
             is_one_machine: false,
         }
     }
@@ -140,12 +134,7 @@ mod tests {
                 handicap_us: 0,
             })
             .collect();
-        Choice::default()
-            .revise(0, city("here"), 2, &[], &candidates)
-            .parents
-            .iter()
-            .map(SocketAddr::port)
-            .collect()
+        Choice::new(0, city("here"), 2, &[], &candidates).parents.iter().map(SocketAddr::port).collect()
     }
 
     #[test]

@@ -8,7 +8,7 @@ use super::Overlay;
 use super::peers::{MAX_PEERS, Peer};
 use crate::contact::{Contact, Need, Source};
 use crate::timing::HEAD_DESIGNATED_FOR;
-use crate::wire::{CityId, Join, OverlayRole, Rank};
+use crate::wire::{CityId, Join, LinkState, OverlayRole, Rank};
 
 impl Overlay {
     /// The other heads of a city.
@@ -25,12 +25,12 @@ impl Overlay {
     pub fn direct_sites(&self) -> Vec<SocketAddr> {
         let takes_it = |peer: &&Peer| match &peer.profile {
             Some(profile) => {
-                !profile.is_impaired && !matches!(profile.role, OverlayRole::Feeder { rank: None, .. })
+                profile.link != LinkState::Thin
+                    && !matches!(profile.role, OverlayRole::Feeder { rank: None, .. })
             }
             None => !peer.contact.has_answered(),
         };
-        let peers = self.peers.all.values().filter(|_| !self.link.is_impaired);
-        peers.filter(takes_it).map(|peer| peer.contact.address).collect()
+        self.peers.all.values().filter(takes_it).map(|peer| peer.contact.address).collect()
     }
 
     /// The head that a joiner should follow, which is the joiner itself if its city has none.

@@ -6,17 +6,15 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_types::Time;
 
+use super::Overlay;
 use super::peers::Peer;
 use super::routes::{Candidate, Choice, ONE_MACHINE_US, handicap_us, toll_us, usable_route};
-use super::{Link, Overlay};
 use crate::config::Tuning;
 use crate::context::Context;
 use crate::event::{Event, RouteCause};
 use crate::position::PerIntake;
-use crate::timing::{
-    ALERT_FOR, BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, URGENT_SPACING,
-};
-use crate::wire::{Feed, OverlayRole, Profile, Route, Spacing, Subscription};
+use crate::timing::{BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, URGENT_SPACING};
+use crate::wire::{Advice, Feed, LinkState, OverlayRole, Profile, Route, Spacing, Subscription};
 
 impl Overlay {
     pub fn parents(&self, stream: u8) -> &[SocketAddr] {
@@ -40,7 +38,7 @@ impl Overlay {
             city: self.city,
             role,
             routes: routes.collect(),
-            is_impaired: self.link.is_impaired,
+            link: self.link,
             is_one_machine: self.is_one_machine,
         }
     }
@@ -53,22 +51,19 @@ impl Overlay {
     /// Chooses parents afresh if it is time, and works out what to ask of each. `is_urgent` says whether a city
     /// that this node feeds wants a stream at once.
     pub fn revise(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool, cx: &mut Context) {
-        let link = Link { is_impaired: self.health.is_impaired(now), is_thin: self.health.is_thin(now) };
+        let link = self.health.state(now);
         let mut firsts = self.choices.iter().filter_map(|choice| choice.parents.first());
         let has_lost_parent = firsts.any(|&parent| self.reach(now, parent).is_none());
-        if self.alert_until <= now && now < self.next_choice && link == self.link && !has_lost_parent {
+        if now < self.next_choice && link == self.link && !has_lost_parent {
             return;
         }
         self.next_choice = now + HOUSEKEEPING_INTERVAL;
         if std::mem::replace(&mut self.link, link) != link {
-            cx.events.emit(now, Event::LinkChanged { is_impaired: link.is_impaired, is_thin: link.is_thin });
-            // A link that has filled has no room for that, and its children will ask why their pushes have stopped.
-            if !link.is_thin {
-                self.tell_children(now);
-            }
+            cx.events.emit(now, Event::LinkChanged { link });
+            self.tell_children(now);
         }
         self.peers.review(now, self.city);
-        let choices = self.choose(now, if self.link.is_thin { 1 } else { cx.tuning().parents.max(1).into() });
+        let choices = self.choose(now, if self.is_thin() { 1 } else { cx.tuning().parents.max(1).into() });
         self.announce(now, &choices, cx);
         self.city_spacings = choices.iter().map(|choice| city_spacing(choice, cx.tuning())).collect();
         self.choices = choices;
@@ -81,27 +76,27 @@ impl Overlay {
     fn choose(&self, now: Time, parents: usize) -> PerIntake<Choice> {
         let candidates: Vec<_> = (self.peers.live(now))
             .filter(|(_, profile)| !self.is_fellow_feeder(profile))
-            .map(|(contact, profile)| Candidate {
-                address: contact.address,
-                profile,
-                one_way_us: u32::try_from(contact.round_trip().as_micros() / 2).unwrap_or(u32::MAX),
-                toll_us: toll_us(profile.is_impaired, self.link.is_impaired),
-                handicap_us: handicap_us(self.way, profile),
+            .filter_map(|(contact, profile)| {
+                Some(Candidate {
+                    address: contact.address,
+                    profile,
+                    one_way_us: u32::try_from(contact.round_trip().as_micros() / 2).unwrap_or(u32::MAX),
+                    toll_us: toll_us(profile.link, self.link)?,
+                    handicap_us: handicap_us(self.way, profile),
+                })
             })
             .collect();
-        let choose = |(stream, choice): (u8, &Choice)| match self.own_stream == Some(stream) {
-            true => Choice::default(),
-            false => {
-                // A thin link has no room for two parents at once, so a change would leave a gap.
-                let first = choice.parents.first().filter(|_| self.link.is_thin);
-                let kept = first.and_then(|&parent| self.reach(now, parent));
-                let kept = kept.filter(|(_, it)| !it.is_impaired).map(|(_, profile)| [profile.site()]);
-                let advised =
-                    kept.as_ref().map_or(&self.advice[usize::from(stream)].parents[..], |kept| kept);
-                choice.revise(stream, self.city, parents, advised, &candidates)
+        let choose = |(stream, advice): (u8, &Advice)| {
+            // A thin link has no room for two parents at once, so a change would leave a gap.
+            let first = self.parents(stream).first().filter(|_| self.is_thin());
+            let kept = first.and_then(|&parent| self.reach(now, parent)).map(|(_, profile)| [profile.site()]);
+            let advised = kept.as_ref().map_or(&advice.parents[..], |kept| kept);
+            match self.own_stream == Some(stream) {
+                true => Choice::default(),
+                false => Choice::new(stream, self.city, parents, advised, &candidates),
             }
         };
-        (0..).zip(&self.choices).map(choose).collect()
+        (0..).zip(&self.advice).map(choose).collect()
     }
 
     /// Logs each change of route.
@@ -116,14 +111,14 @@ impl Overlay {
                 cx.events.emit(now, Event::RouteChanged { stream, parent, cause });
             }
         }
-        if has_news {
+        // The children of a thin feeder have been told to leave.
+        if has_news && !self.is_thin() {
             self.tell_children(now);
         }
     }
 
     /// The cities that this one feeds seldom ask.
     pub fn tell_children(&mut self, now: Time) {
-        self.alert_until = now + ALERT_FOR;
         self.peers.all.values_mut().filter(|peer| peer.is_child).for_each(|child| child.tell(now));
     }
 
@@ -151,7 +146,7 @@ impl Overlay {
             *planned = choice.parents.first().copied().filter(is_planned).or(planned.filter(is_planned));
             let is_cut_off = |address: &SocketAddr| {
                 let peer = &self.peers.all[address];
-                !peer.is_impaired()
+                peer.link() == LinkState::Sound
                     && peer.live_profile(now).is_none_or(|it| usable_route(it, stream, self.city).is_none())
             };
             for parent in choice.parents.iter().copied().chain(planned.filter(is_cut_off)) {
@@ -161,7 +156,7 @@ impl Overlay {
     }
 
     fn renew_subscriptions(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool) {
-        let is_thin = self.link.is_thin;
+        let is_thin = self.is_thin();
         let backup = Feed { spacing: Spacing::new(BACKUP_SPACING), has_parity: false };
         let first = |stream: u8| {
             let is_far = self.city_spacings[usize::from(stream)].duration() <= URGENT_SPACING;

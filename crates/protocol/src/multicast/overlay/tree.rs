@@ -1,7 +1,7 @@
 //! The measured links between sites, and one stream's tree over them.
 
 use super::routes::{HOP_US, ONE_MACHINE_US, toll_us};
-use crate::wire::{Distance, MAX_TRANSIT_CITIES, Site};
+use crate::wire::{Distance, LinkState, MAX_TRANSIT_CITIES, Site};
 
 /// The index of the intake whose stream it is.
 pub(super) const ROOT: usize = 0;
@@ -12,7 +12,7 @@ const UNFED_US: u32 = 5_000_000;
 pub(super) struct Vertex {
     pub site: Site,
     pub is_live: bool,
-    pub is_impaired: bool,
+    pub link: LinkState,
     pub is_one_machine: bool,
 }
 
@@ -32,7 +32,7 @@ impl Graph {
         self.vertices.push(Vertex {
             site,
             is_live: true,
-            is_impaired: false,
+            link: LinkState::Sound,
             is_one_machine: site.is_intake,
         });
         self.distances.iter_mut().for_each(|row| row.push(Distance::UNREACHABLE));
@@ -53,8 +53,7 @@ impl Graph {
     pub fn hop_us(&self, parent: usize, child: usize) -> Option<u32> {
         let (from, to) = (self.vertices[parent], self.vertices[child]);
         let one_way_us = self.distances[child][parent].one_way_us().filter(|_| from.is_live && to.is_live)?;
-        let transit_us =
-            toll_us(from.is_impaired, to.is_impaired) + ONE_MACHINE_US * u32::from(from.is_one_machine);
+        let transit_us = toll_us(from.link, to.link)? + ONE_MACHINE_US * u32::from(from.is_one_machine);
         Some(one_way_us + HOP_US + if self.share_city(parent, ROOT) { 0 } else { transit_us })
     }
 }
@@ -78,14 +77,13 @@ impl Tree {
         self.route(site).map(|site| graph.hop_us((*self.first.get(site)?)?, site)).sum()
     }
 
-    /// The sum of these sites' delays, in which a second parent counts for little and a missing one for much.
-    pub fn total_us(&self, graph: &Graph, sites: impl Iterator<Item = usize>) -> u64 {
+    /// A site's delay, in which a second parent counts for little and a missing one for much.
+    pub fn delay_us(&self, graph: &Graph, site: usize) -> u64 {
         let or_unfed = |cost_us: Option<u32>| u64::from(cost_us.unwrap_or(UNFED_US).min(UNFED_US));
-        let second_us = |site: usize| {
-            let parent = (*self.second.get(site)?)?;
-            Some(self.cost_us(graph, parent)? + graph.hop_us(parent, site)?)
-        };
-        sites.map(|site| or_unfed(self.cost_us(graph, site)) + or_unfed(second_us(site)) / 4).sum()
+        let second = self.second.get(site).copied().flatten();
+        let second_us =
+            second.and_then(|parent| Some(self.cost_us(graph, parent)? + graph.hop_us(parent, site)?));
+        or_unfed(self.cost_us(graph, site)) + or_unfed(second_us) / 4
     }
 
     /// Whether routes allow `parent` to feed `child`, and through it `below` further levels.
