@@ -105,6 +105,8 @@ fn an_edge_that_is_a_little_behind_gets_changes_and_one_that_is_far_behind_a_sna
         for _ in 0..30 {
             net.acknowledged_change(0, &text(bytes));
         }
+        // Until they are trimmed, a source that has fetched all the changes gives those.
+        net.run(secs(62));
         net.heal();
         net.run_until(secs(2), |net| net.all_have(31));
         assert_eq!(net.table(edge).snapshots_installed - before, snapshots);
