@@ -4,13 +4,10 @@
 //! A frame's link does. A bookmark therefore names one frame of its landmark, and the edge reads that stream again
 //! from there, until an intake or the next frame shows which frame this network has in that place.
 
-use larkspur_types::Time;
-
 use crate::frame::FrameRef;
 use crate::position::{Position, Positions};
 use crate::start::Bookmark;
 use crate::streams::Streams;
-use crate::timing::BOOKMARK_DOUBTED_FOR;
 use crate::trailer::Link;
 use crate::wire::Vouch;
 
@@ -48,7 +45,6 @@ pub(crate) struct Trial {
     position: Position,
     /// How far the cache has applied the witness's stream.
     applied: Position,
-    first_short_goal: Option<Time>,
     pub finding: Finding,
 }
 
@@ -57,7 +53,7 @@ impl Trial {
         let witness = bookmark.witness?;
         let stream = usize::from(witness.stream());
         let (position, applied) = (*bookmark.landmark.get(stream)?, *bookmark.positions.get(stream)?);
-        Some(Self { witness, position, applied, first_short_goal: None, finding: Finding::Open })
+        Some(Self { witness, position, applied, finding: Finding::Open })
     }
 
     /// The frames up to these must pass through [`Self::hear_frame`].
@@ -79,27 +75,26 @@ impl Trial {
         if frame.stream != self.witness.stream() {
             return true;
         }
-        let after = frame.span().after;
+        let (after, opening) = (frame.span().after, Position::new(self.position.epoch(), 0));
         if self.finding == Finding::Open && after == self.position {
             self.compare(frame.follows());
-        } else if self.finding == Finding::Open && after < self.position && self.position < frame.position {
+        } else if self.finding == Finding::Open
+            && after < opening
+            && opening < self.position
+            && self.position < frame.position
+        {
+            // The witness itself may never have been saved, and be written off. Its epoch's opening was.
             self.finding = Finding::Refuted;
         }
         frame.position > self.applied
     }
 
-    /// Returns whether a lease for these positions could take effect before there is a finding.
-    pub fn hear_vouch(&mut self, now: Time, vouch: &Vouch) -> bool {
-        let Some(vouch) = vouch.0.get(usize::from(self.witness.stream())) else { return false };
-        if self.finding != Finding::Open || vouch.position > self.position {
-            return false;
-        }
-        if vouch.position == self.position {
+    pub fn hear_vouch(&mut self, vouch: &Vouch) {
+        let vouch = vouch.0.get(usize::from(self.witness.stream()));
+        if let Some(vouch) = vouch.filter(|it| self.finding == Finding::Open && it.position == self.position)
+        {
             self.compare(vouch.link);
-        } else if now - *self.first_short_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {
-            self.finding = Finding::Refuted;
         }
-        self.finding == Finding::Open
     }
 
     /// There is no link if the logs have discarded the frame, and then they are too old to have begun again.

@@ -182,16 +182,14 @@ impl Edge {
             self.handle_lost_time(now, host);
         }
         self.node.streams.hear_vouch(asked, now, &vouch);
-        let is_bookmark_in_doubt = self.try_bookmark(now, &vouch, host);
+        self.try_bookmark(now, &vouch, host);
         self.review_bookmark(now, &demand.positions, true, host);
         self.node.catch_up.set_goal(now, asked, demand.positions.clone());
         self.node.catch_up.hear_clock(now, intake, clock);
         if self.schedule.hear_answer(asked) && (grant.date.is_some() || self.wants(now) == Wants::Goal) {
             self.schedule.hear_grant(now, intake, courier, &self.feeders());
         }
-        if let Some(date) =
-            grant.date.filter(|&date| date <= now && !self.start.is_resuming() && !is_bookmark_in_doubt)
-        {
+        if let Some(date) = grant.date.filter(|&date| date <= now && !self.start.is_resuming()) {
             if !matches!(self.start, Start::Settled) {
                 self.start_from(now, &demand.positions, host);
             }

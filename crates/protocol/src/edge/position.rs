@@ -44,11 +44,11 @@ impl Edge {
         self.drop_refuted_bookmark(now, host);
     }
 
-    /// Returns whether a lease that comes with this vouch must be passed over.
-    pub(super) fn try_bookmark(&mut self, now: Time, vouch: &Vouch, host: &mut impl EdgeHost) -> bool {
-        let is_in_doubt = self.trial.as_mut().is_some_and(|trial| trial.hear_vouch(now, vouch));
+    pub(super) fn try_bookmark(&mut self, now: Time, vouch: &Vouch, host: &mut impl EdgeHost) {
+        if let Some(trial) = &mut self.trial {
+            trial.hear_vouch(vouch);
+        }
         self.drop_refuted_bookmark(now, host);
-        is_in_doubt
     }
 
     /// Whatever the edge has skipped so far was sealed before this. A new era empties the cache anyway.

@@ -103,7 +103,7 @@ fn a_bookmark_that_the_network_has_never_reached_is_dropped() {
 
 #[test]
 fn so_is_one_whose_positions_the_network_has_used_for_other_frames() {
-    for (before, after, is_restarted) in [(5, 5, false), (5, 50, false), (50, 200, false), (50, 10, true)] {
+    for (before, after, is_restarted) in [(5, 5, false), (5, 50, false), (50, 200, false), (10, 50, true)] {
         let mut other = Net::new(3);
         let [edge] = other.add_city("north");
         other.run_with_purges(ms(20 * before), 1, ms(20));
