@@ -69,6 +69,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [stolen-edge](stolen-edge.md) | Give each edge its own keys, and let the intakes revoke it. | |
+| [demands-name-frames](demands-name-frames.md) | A child names its frames by their hashes, so no liar can make a shield meet a demand falsely. | |
 | [true-frames](true-frames.md) | Each frame names the hash of the one before, so no relay can pass off a false one. | |
 
 ## The intake and its API

@@ -17,7 +17,7 @@ No such rule can be sound. Between two answers a clock that is fast enough looks
 | **End a wait only on other nodes' clocks** | Chosen. It is the rule that every other intake already had |
 
 **What it costs.** While the only intake hears no edge at all, a receipt that must outwait a lease stays open. So does a change to the publishers after a restart. It ends at the first
-reading of an edge that had been heard before, or 8.7 s after that of a new one. `receipt-time` leaves those out, and `receipt` no longer excuses the only intake's clock.
+reading of an edge that had been heard before, or 8.7 s after that of a new one. `receipt-time` counts from then, and `receipt` no longer excuses the only intake's clock.
 
 Without the fallback a wait has to outlive its witnesses, since all 16 that are kept may be in one city. A new peer now inherits the samples of the one that was heard last, so any number can time
 a wait in turn, where two could. A silent one makes room after 0.5 s, where it was kept for 10. `horizon` went from 15 lines with five cases to two.

@@ -56,7 +56,6 @@ With one liar among 32 servers, p95 was 121 ms if it fed nobody, and 180 to 250 
 
 ## What is left
 
-A shield answers a child's demand by the frames that have come, proven or not. So a liar that feeds a shield can get an old page into a child. Waiting for the proof would add
-about 0.4 s to every fetch through a shield. The mend is for a demand to carry the child's claim, and for the shield to keep its recent links in shared memory.
+Shields once counted unproven frames. [Demands name frames](demands-name-frames.md) has the mend.
 
 Frames from older logs name nothing, so an edge that missed some cannot prove them, and empties its cache.

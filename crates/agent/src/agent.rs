@@ -165,7 +165,7 @@ impl Agent {
         Installer::start(
             live.clone(),
             move |old, new| {
-                expecting.update(&mut |holdings| _ = holdings.expect(Source::Table, new.version()));
+                expecting.update(&mut |holdings| holdings.expect_through(Source::Table, new.version()));
                 gate.prepare(&fingerprinter, old, new, clock.now());
                 Bounds::follow(&bounds, old, new);
                 if new.rewinds(old) {

@@ -1,10 +1,16 @@
 //! Keeps the cache told of which purges it has applied, which is what an edge and its shield compare.
 
-use larkspur_protocol::{Edge, FrameRef, MAX_INTAKES};
-use larkspur_tier::{Holdings, MAX_STREAMS, Source};
+use larkspur_protocol::{Edge, Holding, LinkedRun, MAX_INTAKES, MAX_LINKED_RUNS, Tip};
+use larkspur_tier::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
 use larkspur_types::Time;
 
-const _: () = assert!(MAX_INTAKES <= MAX_STREAMS);
+const _: () = assert!(MAX_INTAKES <= MAX_STREAMS && MAX_LINKED_RUNS <= MAX_RUNS);
+
+fn run(LinkedRun { after, through, link }: LinkedRun) -> Run {
+    // One that is too long to say stands for everything before it.
+    let length = after.and_then(|after| u32::try_from(through.0 - after.0).ok());
+    Run { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) }
+}
 
 /// Has the holdings, in this process or in shared memory.
 pub trait Holder: Send + Sync {
@@ -13,32 +19,28 @@ pub trait Holder: Send + Sync {
     /// This version of the table is in force in this process.
     fn installed(&self, version: u64);
 
-    /// Call it before the frame is applied. Returns the date to give its purges.
-    fn expect(&self, frame: &FrameRef<'_>, mut issued_by: Time) -> Time {
-        self.update(&mut |holdings| {
-            issued_by = issued_by.max(holdings.expect(Source::Stream(frame.stream), frame.position.0));
+    /// Call it before the stream's new frames are applied.
+    fn expect(&self, stream: u8, holding: Option<Holding<'_>>) {
+        self.update(&mut |holdings| match holding {
+            Some(holding) => holdings.expect(Source::Stream(stream), holding.runs().into_iter().map(run)),
+            None => holdings.unsettle(),
         });
-        issued_by
     }
 
-    /// The same for the chunk worker's frames, which [`Self::follow`] has said are expected.
-    fn expected(&self, mut issued_by: Time) -> Time {
+    /// The date to give the purges of a frame that is expected.
+    fn date(&self, mut issued_by: Time) -> Time {
         self.update(&mut |holdings| issued_by = issued_by.max(holdings.date_floor()));
         issued_by
     }
 
     /// Call it whenever the edge may have applied or skipped frames, and before its worker is briefed.
     fn follow(&self, edge: &Edge) {
+        let frame = |Tip { position, link }| Run { position: position.0, link: link.0, length: 0 };
         self.update(&mut |holdings| {
-            let Some(streams) = edge.held() else { return };
+            let Some(streams) = edge.held() else { return holdings.unsettle() };
             for (stream, held) in streams {
-                let (source, applying) = (Source::Stream(stream), edge.applying(stream));
-                if applying > held.prefix() {
-                    holdings.hold_some(source, held.prefix().0, applying.max(held.highest()).0);
-                } else {
-                    let above = held.above().iter().map(|span| (span.after.0, span.through.0));
-                    holdings.hold(source, held.prefix().0, above);
-                }
+                let runs = held.runs().into_iter().map(run);
+                holdings.hold(Source::Stream(stream), held.proven().0, held.chain().map(frame), runs);
             }
             holdings.settle();
         });
@@ -51,6 +53,6 @@ impl Holder for Holdings {
     }
 
     fn installed(&self, version: u64) {
-        self.hold(Source::Table, version, []);
+        self.hold_through(Source::Table, version);
     }
 }

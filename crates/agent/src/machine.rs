@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_protocol::{
-    Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Network, Skip, TableContent, TableHost, TableUpdate,
+    Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, Skip, TableContent, TableHost,
+    TableUpdate,
 };
 use larkspur_runtime::{FreezeWatch, Machine, Observer, Outbox, Report};
 use larkspur_service::{Bulk, Installer};
@@ -119,8 +120,12 @@ impl TableHost for Host<'_> {
 }
 
 impl EdgeHost for Host<'_> {
+    fn expect(&mut self, stream: u8, holding: Option<Holding<'_>>) {
+        self.0.holder.expect(stream, holding);
+    }
+
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
-        let drop_by = self.0.holder.expect(&frame, dates.drop_by);
+        let drop_by = self.0.holder.date(dates.drop_by);
         self.0.gate.apply(&frame, Dates { drop_by, ..dates });
         if let Some(observer) = &self.0.observer {
             observer.applied(frame.stream, frame.position);

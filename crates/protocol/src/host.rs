@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::datagram::Network;
 use crate::disk::{Batch, Read};
 use crate::frame::{FrameRef, PurgeId};
-use crate::streams::Dates;
+use crate::streams::{Dates, Holding};
 use crate::table::{TableBatch, TableContent, TableRefusal, TableUpdate};
 
 pub const MAX_REQUEST_PURGES: usize = 10_000;
@@ -19,6 +19,10 @@ pub trait TableHost: Network {
 }
 
 pub trait EdgeHost: TableHost {
+    /// Frames of this stream are about to be applied, and are in the `holding` already. There is none while
+    /// [`crate::Edge::held`] has none. Only a cache that has shields need know.
+    fn expect(&mut self, _stream: u8, _holding: Option<Holding<'_>>) {}
+
     /// Kills each matching copy whose fetch began at or before `drop_by`, and has the origin check each that it last
     /// vouched for at or before `heard_by`. It must have taken effect when it returns.
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates);

@@ -68,7 +68,7 @@ pub use start::Bookmark;
 pub use status::{
     CityStatus, ClockDisagreement, Counters, IntakeState, IntakeStatus, NodeStatus, PeerStatus, Receipt, Role,
 };
-pub use streams::Dates;
+pub use streams::{Dates, Holding, LinkedRun, MAX_LINKED_RUNS};
 pub use symptom::Symptom;
 pub use table::{
     MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,

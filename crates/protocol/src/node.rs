@@ -170,6 +170,13 @@ impl Node {
         Progress { positions: self.streams.prefixes(), table: self.table.installed() }
     }
 
+    /// The streams that have arrivals.
+    pub fn arriving(&self) -> impl Iterator<Item = u8> {
+        self.arrivals
+            .chunk_by(|one, next| one.frame.stream == next.frame.stream)
+            .map(|run| run[0].frame.stream)
+    }
+
     pub fn take_arrivals(&mut self) -> impl Iterator<Item = Arrival> {
         self.arrivals.drain(..)
     }

@@ -19,7 +19,7 @@ use crate::position::Position;
 
 /// The start of a frame's SHA-256.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Link(pub(crate) [u8; LINK_BYTES]);
+pub struct Link(pub [u8; LINK_BYTES]);
 
 /// Names one frame of a stream, and through it all that the frame follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

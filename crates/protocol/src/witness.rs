@@ -70,6 +70,14 @@ impl Trial {
         *place = self.position.min(*place);
     }
 
+    /// Whether the cache has frames that this process has yet to read again.
+    pub fn is_behind_cache(&self, streams: &Streams) -> bool {
+        let mut streams = streams.iter();
+        streams.any(|(number, stream)| {
+            number == self.witness.stream() && stream.proof.proven().prefix() < self.applied
+        })
+    }
+
     /// Returns whether the frame is new to the cache. Applying it again would cost the copies that were fetched since.
     pub fn hear_frame(&mut self, frame: FrameRef<'_>) -> bool {
         if frame.stream != self.witness.stream() {

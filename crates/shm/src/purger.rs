@@ -54,6 +54,6 @@ impl Purger {
     }
 
     pub fn holdings(&self) -> &Holdings {
-        &self.region.header().holdings
+        self.region.holdings()
     }
 }

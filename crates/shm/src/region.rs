@@ -1,4 +1,4 @@
-//! The shared file: a header, the recent purges, the hosts, the index and the ledger, in that order.
+//! The shared file: a header, the recent purges, the hosts, the index, the ledger and the holdings, in that order.
 
 use std::fs::{self, File};
 use std::hash::BuildHasher;
@@ -27,7 +27,7 @@ use crate::recent::{Recent, RecentEntry};
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
 const MAGIC: u64 = u64::from_le_bytes(*b"larkspr3");
-/// Release 0.2.0's file is the same but for the ledger, and the end of the header.
+/// Release 0.2.0's file is the same but for the ledger, the holdings and the end of the header.
 const MAGIC_WITHOUT_LEDGER: u64 = u64::from_le_bytes(*b"larkspr2");
 const HEADER_BYTES: usize = 4096;
 
@@ -58,7 +58,6 @@ pub struct Header {
     recent_count: CacheLine<AtomicU64>,
     counts: CacheLine<Counts>,
     pub bookmark: Bookmark,
-    pub holdings: Holdings,
     /// The one that signs. Keys are zero until the agent has set them.
     tier_key: SharedKey,
     /// Not zero once a child has come. From then on stamps list their keys.
@@ -173,8 +172,13 @@ fn ledger_buckets(slots: usize) -> usize {
     slots / 8
 }
 
+fn holdings_offset(slots: usize) -> usize {
+    (ledger_offset(slots) + ledger_buckets(slots) * size_of::<Bucket>())
+        .next_multiple_of(align_of::<Holdings>())
+}
+
 fn file_bytes(slots: usize) -> usize {
-    ledger_offset(slots) + ledger_buckets(slots) * size_of::<Bucket>()
+    holdings_offset(slots) + size_of::<Holdings>()
 }
 
 impl Region {
@@ -257,6 +261,10 @@ impl Region {
     pub fn ledger(&self) -> Ledger<'_> {
         let buckets = self.array(ledger_offset(self.slots), ledger_buckets(self.slots));
         Ledger { buckets, opened: &self.header().ledger_opened }
+    }
+
+    pub fn holdings(&self) -> &Holdings {
+        &self.array(holdings_offset(self.slots), 1)[0]
     }
 
     pub fn nobody(&self) -> PublisherKeys {

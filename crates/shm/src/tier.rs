@@ -35,7 +35,7 @@ impl Gate {
                 let clean_for = region.lineage().time(fetch.began) - clean_from.unwrap_or_default();
                 Spellings { keys, clean_for }
             };
-            Some(self.member(region)?.demand(&region.header().holdings, fetch.began, &owners, spellings))
+            Some(self.member(region)?.demand(region.holdings(), fetch.began, &owners, spellings))
         };
         // There are two tiers at most.
         fetch
@@ -66,7 +66,7 @@ impl Gate {
             (_, None) => Standing::Refused(Refusal::Behind),
             (Ok(demand), Some(region)) => {
                 let is_confirmed = !region.confirmed_for(now).is_zero();
-                demand.standing(&region.header().holdings, is_confirmed, now - child.arrived)
+                demand.standing(region.holdings(), is_confirmed, now - child.arrived)
             }
         }
     }

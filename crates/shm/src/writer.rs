@@ -18,7 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::attendance::Attendance;
 use crate::checkpoint::{Checkpoints, Commit, Saved};
 use crate::purger::Purger;
-use crate::region::{Header, Layout, Region};
+use crate::region::{Layout, Region};
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
@@ -78,8 +78,7 @@ impl Writer {
             fs::rename(draft, path)?;
             (region, inheritance)
         };
-        let Header { holdings, bookmark, .. } = region.header();
-        holdings.expect(Source::Table, bookmark.table.load(Relaxed));
+        region.holdings().expect_through(Source::Table, region.header().bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
         let purger = Purger::new(Arc::clone(&region));
         Ok((
@@ -120,7 +119,7 @@ impl Writer {
 
     pub fn set_table_version(&mut self, version: u64) {
         self.region.header().bookmark.table.store(version, Relaxed);
-        self.holdings().hold(Source::Table, version, []);
+        self.holdings().hold_through(Source::Table, version);
     }
 
     pub fn checkpoints(&self, path: PathBuf) -> Checkpoints {

@@ -6,7 +6,7 @@ use larkspur_gate::validators::Trust;
 use larkspur_types::{Fingerprint, Time};
 use siphasher::sip::SipHasher24;
 
-use crate::holdings::{Holdings, Wanted};
+use crate::holdings::{Holdings, Run};
 use crate::words;
 
 pub const DEMAND_HEADER: &str = "larkspur-demand";
@@ -55,7 +55,8 @@ pub struct Member {
 pub struct Demand {
     signature: u64,
     sender: u64,
-    wanted: Vec<Wanted>,
+    /// For each source.
+    wanted: Vec<Vec<Run>>,
     spellings: Spellings,
     /// On the shield's clock. The child has none.
     arrived: Time,
@@ -180,9 +181,14 @@ impl Member {
         if sender == self.id {
             return Err(Refusal::Loop);
         }
-        let (wanted, keys) =
-            rest.split_at_checked(2 * usize::from(sources as u8)).ok_or(Refusal::Unsigned)?;
-        let wanted = wanted.as_chunks().0.iter().map(|&[highest, hash]| Wanted { highest, hash }).collect();
+        let (mut wanted, mut keys) = (Vec::new(), rest);
+        for _ in 0..sources as u8 {
+            let (&count, rest) = keys.split_first().ok_or(Refusal::Unsigned)?;
+            let (runs, rest) =
+                rest.split_at_checked(Run::WORDS * usize::from(count as u8)).ok_or(Refusal::Unsigned)?;
+            wanted.push(runs.as_chunks().0.iter().copied().map(Run::from_words).collect());
+            keys = rest;
+        }
         let spellings = Spellings { keys: fingerprints(keys), clean_for: Duration::from_nanos(clean_for_ns) };
         Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new() })
     }
@@ -210,7 +216,9 @@ impl Demand {
     }
 
     fn signed_words(&self) -> Vec<u64> {
-        let wanted = self.wanted.iter().flat_map(|wanted| [wanted.highest, wanted.hash]);
+        let wanted = self.wanted.iter().flat_map(|runs| {
+            [runs.len() as u64].into_iter().chain(runs.iter().flat_map(|run| run.to_words()))
+        });
         let keys = self.keys().iter().map(|key| key.to_bits());
         [self.sender, nanos(self.spellings.clean_for), self.wanted.len() as u64]
             .into_iter()

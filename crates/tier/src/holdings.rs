@@ -1,21 +1,67 @@
 //! Which purges a server has applied. Its agent writes this, and its cache reads it without a lock.
+//!
+//! Any relay may have given either side a false frame in the place of a true one. So a child names its frames by
+//! their links, each of which stands for all that came before, and a shield counts positions only once they are proven.
 
-use std::hash::Hasher;
+use std::iter::{empty, once};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use larkspur_types::Time;
-use siphasher::sip::SipHasher13;
 
 pub const MAX_STREAMS: usize = 13;
-/// A stream with more is being caught up, and no other server holds quite the same.
-const MAX_HASHED_SPANS: usize = 16;
+pub const MAX_RUNS: usize = 4;
+/// Over a second of the busiest stream. A child that lags by more asks for frames that the shield has proven.
+const RECENT_LINKS: usize = 1024;
+/// The agent rewrites a few words, so a reader that keeps meeting it has met one that is stopped.
+const READ_TRIES: usize = 64;
 
-/// The table's versions count as the positions of one more stream.
+/// The table's versions count as the positions of one more stream, in which all are proven.
 #[derive(Clone, Copy)]
 pub enum Source {
     Table,
     Stream(u8),
+}
+
+/// Frames that each name the one before.
+#[derive(Clone, Copy, Default)]
+pub struct Run {
+    /// Of the last frame.
+    pub position: u64,
+    /// The last frame's hash. Zero if the server cannot name it, and then only a proof of the position will do.
+    pub link: [u8; 12],
+    /// How many positions it covers. Zero if it stands for all from the stream's beginning.
+    pub length: u32,
+}
+
+impl Run {
+    pub(crate) const WORDS: usize = 3;
+
+    fn through(position: u64) -> Self {
+        Self { position, ..Self::default() }
+    }
+
+    pub(crate) fn to_words(self) -> [u64; Self::WORDS] {
+        let mut bytes = [0; 16];
+        bytes[..12].copy_from_slice(&self.link);
+        bytes[12..].copy_from_slice(&self.length.to_le_bytes());
+        let both = u128::from_le_bytes(bytes);
+        [self.position, both as u64, (both >> 64) as u64]
+    }
+
+    pub(crate) fn from_words([position, low, high]: [u64; Self::WORDS]) -> Self {
+        let bytes = (u128::from(high) << 64 | u128::from(low)).to_le_bytes();
+        Self { position, link: std::array::from_fn(|place| bytes[place]), length: (high >> 32) as u32 }
+    }
+
+    fn link_words(self) -> [u64; 2] {
+        let [_, low, high] = Self { length: 0, ..self }.to_words();
+        [low, high]
+    }
+
+    fn contains(self, other: Self) -> bool {
+        self.link == other.link && (1..=self.length).contains(&other.length)
+    }
 }
 
 /// Atomics alone, and all zeros at first, so that it can lie in shared memory.
@@ -32,21 +78,28 @@ pub struct Holdings {
 #[derive(Default)]
 #[repr(C)]
 struct Held {
-    /// Everything up to here has taken effect.
-    prefix: AtomicU64,
-    /// Nothing above this has begun to.
-    highest: AtomicU64,
-    /// Of exactly what has taken effect, if that has gaps. Otherwise zero. A frame that died with its
-    /// intake leaves a gap on every server, which must not shut the shields until that intake returns.
-    hash: AtomicU64,
+    /// Every true frame up to here has taken effect.
+    proven: AtomicU64,
+    /// Nothing outside these has begun to take effect.
+    expected: Runs,
+    /// Those that have taken effect above a gap. A frame that died with its intake leaves a gap on every server, which
+    /// must not shut the shields until that intake returns.
+    detached: Runs,
+    chain: Links,
 }
 
-/// What a child asks of one source.
-#[derive(Clone, Copy)]
-pub(crate) struct Wanted {
-    pub highest: u64,
-    pub hash: u64,
+/// Under a seqlock.
+#[derive(Default)]
+#[repr(C)]
+struct Runs {
+    /// Odd while the words are being rewritten.
+    edition: AtomicU64,
+    words: [[AtomicU64; Run::WORDS]; MAX_RUNS],
 }
+
+/// By position: frames that have taken effect, as have all between them and a proven one.
+#[repr(C)]
+struct Links([[AtomicU64; 2]; RECENT_LINKS]);
 
 /// The store is the costly part, and most calls change nothing.
 fn set(word: &AtomicU64, value: u64) {
@@ -55,47 +108,106 @@ fn set(word: &AtomicU64, value: u64) {
     }
 }
 
-impl Holdings {
-    fn held(&self, source: Source) -> &Held {
-        match source {
-            Source::Table => &self.sources[0],
-            Source::Stream(stream) => &self.sources[usize::from(stream) + 1],
+impl Source {
+    fn index(self) -> usize {
+        match self {
+            Self::Table => 0,
+            Self::Stream(stream) => usize::from(stream) + 1,
+        }
+    }
+}
+
+impl Runs {
+    fn write(&self, runs: impl Iterator<Item = Run>) {
+        let mut values = [[0; Run::WORDS]; MAX_RUNS];
+        for (place, run) in runs.enumerate() {
+            values[place] = run.to_words();
+        }
+        let pairs = || self.words.as_flattened().iter().zip(values.as_flattened());
+        // An agent that died in here has left the edition odd.
+        let edition = self.edition.load(SeqCst);
+        if edition % 2 == 1 || pairs().any(|(word, &value)| word.load(SeqCst) != value) {
+            self.edition.store(edition | 1, SeqCst);
+            pairs().for_each(|(word, &value)| set(word, value));
+            self.edition.store((edition | 1) + 1, SeqCst);
         }
     }
 
-    /// Call it before a position takes effect. Returns the earliest date that its purges may be given: each
-    /// earlier fetch through a shield has left them out of its demand, and may have brought a copy that they match.
-    pub fn expect(&self, source: Source, position: u64) -> Time {
-        let held = self.held(source);
-        set(&held.hash, 0);
-        set(&held.highest, held.highest.load(SeqCst).max(position));
-        // A fetch raises the floor and then reads the positions, and this does the reverse. So one sees the other.
-        self.date_floor()
+    fn read(&self) -> Option<Vec<Run>> {
+        let (_, words) = (0..READ_TRIES)
+            .map(|_| (self.edition.load(SeqCst), self.words.each_ref().map(load_all)))
+            .find(|&(edition, _)| edition % 2 == 0 && self.edition.load(SeqCst) == edition)?;
+        Some(words.into_iter().map(Run::from_words).filter(|run| run.position > 0).collect())
+    }
+}
+
+fn load_all<const N: usize>(words: &[AtomicU64; N]) -> [u64; N] {
+    words.each_ref().map(|word| word.load(SeqCst))
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Default::default()))
+    }
+}
+
+impl Links {
+    /// A link covers its frame's position, so one from an earlier lap matches nothing.
+    fn place_of(&self, run: Run) -> &[AtomicU64; 2] {
+        &self.0[run.position as usize % RECENT_LINKS]
     }
 
-    /// Says what has taken effect: a prefix, and spans above it, each as the position before it and its last.
-    pub fn hold<S>(&self, source: Source, prefix: u64, above: S)
-    where
-        S: IntoIterator<Item = (u64, u64), IntoIter: ExactSizeIterator + DoubleEndedIterator + Clone>,
-    {
-        let (held, above) = (self.held(source), above.into_iter());
-        set(&held.highest, above.clone().next_back().map_or(prefix, |(_, through)| through));
-        set(&held.prefix, prefix);
-        let hash = (1..=MAX_HASHED_SPANS).contains(&above.len()).then(|| {
-            let mut hasher = SipHasher13::new();
-            let positions = above.flat_map(<[u64; 2]>::from).chain([prefix]);
-            positions.for_each(|position| hasher.write(&position.to_le_bytes()));
-            hasher.finish()
-        });
-        set(&held.hash, hash.unwrap_or(0));
+    fn has(&self, run: Run) -> bool {
+        run.link != [0; _] && load_all(self.place_of(run)) == run.link_words()
     }
 
-    /// The same while any position up to `highest` may be taking effect, on another thread.
-    pub fn hold_some(&self, source: Source, prefix: u64, highest: u64) {
-        let held = self.held(source);
-        set(&held.hash, 0);
-        set(&held.highest, highest);
-        set(&held.prefix, prefix);
+    fn add(&self, run: Run) {
+        self.place_of(run).iter().zip(run.link_words()).for_each(|(word, value)| set(word, value));
+    }
+}
+
+impl Held {
+    fn covers(&self, wanted: Run) -> bool {
+        self.proven.load(SeqCst) >= wanted.position
+            || self.chain.has(wanted)
+            || self.detached.read().is_some_and(|runs| runs.iter().any(|run| run.contains(wanted)))
+    }
+}
+
+impl Holdings {
+    /// Call it before new frames take effect, with the runs as they will be. Then date their purges no earlier than
+    /// [`Self::date_floor`]. A fetch raises the floor and then reads the runs, so one side always sees the other.
+    pub fn expect(&self, source: Source, runs: impl Iterator<Item = Run>) {
+        self.sources[source.index()].expected.write(runs);
+    }
+
+    /// Says what has taken effect: all that is true up to `proven`, a `chain` of frames that goes on from there, newest
+    /// first, and in all these `runs`.
+    pub fn hold(
+        &self,
+        source: Source,
+        proven: u64,
+        chain: impl Iterator<Item = Run>,
+        runs: impl Iterator<Item = Run> + Clone,
+    ) {
+        let held = &self.sources[source.index()];
+        held.expected.write(runs.clone());
+        held.detached.write(runs.filter(|run| run.length > 0));
+        for frame in chain.take(RECENT_LINKS).take_while(|&frame| !held.chain.has(frame)) {
+            held.chain.add(frame);
+        }
+        set(&held.proven, proven);
+    }
+
+    /// As [`Self::expect`], for all up to a position and all that was expected before. Only a proof meets that.
+    pub fn expect_through(&self, source: Source, position: u64) {
+        let earlier = self.sources[source.index()].expected.words.iter().map(|[last, ..]| last.load(SeqCst));
+        self.expect(source, once(Run::through(earlier.fold(position, u64::max))));
+    }
+
+    /// As [`Self::hold`], if all is proven.
+    pub fn hold_through(&self, source: Source, position: u64) {
+        self.hold(source, position, empty(), once(Run::through(position)));
     }
 
     /// Call it before the cache is emptied in order to skip positions. No shield can then serve this cache until
@@ -108,28 +220,26 @@ impl Holdings {
         set(&self.is_settled, 1);
     }
 
-    /// When the latest fetch through a shield began.
+    /// When the latest fetch through a shield began. It has left later frames out of its demand, and may have brought
+    /// a copy that they match.
     pub fn date_floor(&self) -> Time {
         Time::from_nanos(self.date_floor.load(SeqCst))
     }
 
-    /// For a fetch that has begun. It is empty if the server cannot say.
-    pub(crate) fn wanted(&self, began: Time) -> Vec<Wanted> {
+    /// Each source's runs, for a fetch that has begun. It is empty if the server cannot say.
+    pub(crate) fn wanted(&self, began: Time) -> Vec<Vec<Run>> {
         self.date_floor.fetch_max(began.as_nanos(), SeqCst);
         if self.is_settled.load(SeqCst) == 0 {
             return Vec::new();
         }
-        let read = |held: &Held| Wanted { highest: held.highest.load(SeqCst), hash: held.hash.load(SeqCst) };
-        let mut wanted: Vec<_> = self.sources.iter().map(read).collect();
-        wanted.truncate(wanted.iter().rposition(|wanted| wanted.highest > 0).unwrap_or(0) + 1);
+        let wanted: Option<Vec<_>> = self.sources.iter().map(|held| held.expected.read()).collect();
+        let mut wanted = wanted.unwrap_or_default();
+        wanted.truncate(wanted.iter().rposition(|runs| !runs.is_empty()).unwrap_or(0) + 1);
         wanted
     }
 
-    pub(crate) fn covers(&self, wanted: &[Wanted]) -> bool {
-        let covers = |(held, wanted): (&Held, &Wanted)| {
-            held.prefix.load(SeqCst) >= wanted.highest
-                || wanted.hash != 0 && held.hash.load(SeqCst) == wanted.hash
-        };
-        (1..=self.sources.len()).contains(&wanted.len()) && self.sources.iter().zip(wanted).all(covers)
+    pub(crate) fn covers(&self, wanted: &[Vec<Run>]) -> bool {
+        (1..=self.sources.len()).contains(&wanted.len())
+            && self.sources.iter().zip(wanted).all(|(held, runs)| runs.iter().all(|&run| held.covers(run)))
     }
 }

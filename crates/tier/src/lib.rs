@@ -8,13 +8,13 @@
 //! let keys = TierKeys::new([7]);
 //! let (child, shield) = (Member { keys, id: 1 }, Member { keys, id: 2 });
 //! let (at_child, at_shield) = (Holdings::default(), Holdings::default());
-//! at_child.hold(Source::Stream(0), 5, []);
+//! at_child.hold_through(Source::Stream(0), 5);
 //! at_child.settle();
 //!
 //! let sent = child.demand(&at_child, Time::ZERO, &[], Spellings::default);
 //! let received = shield.admit(sent.to_text().as_bytes(), Time::ZERO).unwrap();
 //! assert!(!received.is_met_by(&at_shield));
-//! at_shield.hold(Source::Stream(0), 5, []);
+//! at_shield.hold_through(Source::Stream(0), 5);
 //! assert!(received.is_met_by(&at_shield));
 //!
 //! let label = Label::Unknown;
@@ -30,4 +30,4 @@ pub use demand::{
     DEMAND_HEADER, Demand, LABEL_HEADER, Label, Member, POLL_INTERVAL, Provenance, Refusal, Spellings,
     Standing, TierKeys, names_larkspur,
 };
-pub use holdings::{Holdings, MAX_STREAMS, Source};
+pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};

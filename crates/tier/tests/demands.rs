@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_tier::{Demand, Holdings, Label, Member, Refusal, Source, Spellings, Standing, TierKeys};
+use larkspur_tier::{Demand, Holdings, Label, Member, Refusal, Run, Source, Spellings, Standing, TierKeys};
 use larkspur_types::{Fingerprint, Time};
 
 const STREAM: Source = Source::Stream(2);
@@ -9,10 +9,28 @@ fn member(id: u64) -> Member {
     Member { keys: TierKeys::new([7]), id }
 }
 
-fn holding(prefix: u64, above: &[(u64, u64)]) -> Holdings {
+fn true_frame(position: u64) -> Run {
+    Run { position, link: [position as u8; _], length: 0 }
+}
+
+fn false_frame(position: u64) -> Run {
+    Run { link: [u8::MAX - position as u8; _], ..true_frame(position) }
+}
+
+/// Each span `above` is given by the position before it and its last.
+fn holding(proven: u64, above: &[(u64, u64)]) -> Holdings {
+    let run =
+        |&(after, through): &(u64, u64)| Run { length: (through - after) as u32, ..true_frame(through) };
     let holdings = Holdings::default();
-    holdings.hold(STREAM, prefix, above.iter().copied());
+    holdings.hold(STREAM, proven, [].into_iter(), above.iter().map(run).chain([true_frame(proven)]));
     holdings.settle();
+    holdings
+}
+
+/// The frames are newest first, and none is proven.
+fn doubting(proven: u64, chain: &[Run]) -> Holdings {
+    let holdings = holding(proven, &[]);
+    holdings.hold(STREAM, proven, chain.iter().copied(), [chain[0]].into_iter());
     holdings
 }
 
@@ -37,18 +55,31 @@ fn a_purge_applied_above_a_gap_is_demanded() {
 fn a_gap_that_both_have_does_not_shut_the_shield_until_the_child_begins_to_fill_it() {
     let (child, shield) = (holding(5, &[(7, 8)]), holding(5, &[(7, 8)]));
     assert!(demand(&child).is_met_by(&shield));
-    child.expect(STREAM, 6);
+    child.expect(STREAM, [true_frame(8)].into_iter());
     assert!(!demand(&child).is_met_by(&shield));
+}
+
+#[test]
+fn a_shield_that_lacks_the_start_of_a_run_above_the_gap_does_not_meet_the_demand() {
+    assert!(!demand(&holding(5, &[(6, 8)])).is_met_by(&holding(5, &[(7, 8)])));
+    assert!(demand(&holding(5, &[(7, 8)])).is_met_by(&holding(5, &[(6, 8)])));
+}
+
+#[test]
+fn a_false_frame_at_the_shield_does_not_stand_for_the_childs_true_one() {
+    let asked = demand(&doubting(5, &[true_frame(6)]));
+    assert!(!asked.is_met_by(&doubting(5, &[false_frame(7), false_frame(6)])));
+    assert!(asked.is_met_by(&doubting(5, &[true_frame(7), true_frame(6)])));
 }
 
 #[test]
 fn what_is_being_applied_counts_for_the_child_and_not_for_the_shield() {
     for source in [STREAM, Source::Table] {
         let (child, shield) = (holding(5, &[]), holding(5, &[]));
-        child.expect(source, 6);
-        shield.expect(source, 6);
+        child.expect_through(source, 6);
+        shield.expect_through(source, 6);
         assert!(!demand(&child).is_met_by(&shield));
-        shield.hold(source, 6, []);
+        shield.hold_through(source, 6);
         assert!(demand(&child).is_met_by(&shield));
     }
 }
@@ -56,9 +87,9 @@ fn what_is_being_applied_counts_for_the_child_and_not_for_the_shield() {
 #[test]
 fn a_purge_that_a_demand_left_out_is_dated_no_earlier_than_that_fetch() {
     let child = holding(5, &[]);
-    assert_eq!(child.expect(STREAM, 6), Time::ZERO);
+    assert_eq!(child.date_floor(), Time::ZERO);
     demand(&child);
-    assert_eq!(child.expect(STREAM, 7), Time::from_nanos(50));
+    assert_eq!(child.date_floor(), Time::from_nanos(50));
 }
 
 #[test]

@@ -6,8 +6,8 @@ use super::{Edge, prefixes};
 use crate::event::Event;
 use crate::host::{EdgeHost, Skip};
 use crate::position::Positions;
-use crate::span::SpanSet;
 use crate::start::{Bookmark, Held, Landmark, Resumption, Start};
+use crate::streams::Holding;
 use crate::wire::{Digest, OverlayRole, Profile, Vouch};
 use crate::witness::Finding;
 
@@ -35,6 +35,9 @@ impl Edge {
 
     /// Applies the frames that have come, but for those that the cache has from an earlier process.
     pub(super) fn apply_arrivals(&mut self, now: Time, host: &mut impl EdgeHost) {
+        for stream in self.node.arriving() {
+            host.expect(stream, self.knows_holdings().then(|| self.holding(stream)));
+        }
         for arrival in self.node.take_arrivals() {
             let frame = arrival.frame.borrowed();
             if self.trial.as_mut().is_none_or(|trial| trial.hear_frame(frame)) {
@@ -152,15 +155,20 @@ impl Edge {
 
     /// What it has applied or skipped of each stream, once it knows where to start. A new era's positions
     /// pass over lost purges, so they count only when the cache has been emptied.
-    pub fn held(&self) -> Option<impl Iterator<Item = (u8, &SpanSet)>> {
-        let is_known = self.started.is_some() && !self.awaits_era();
-        is_known.then(|| self.node.streams.iter().map(|(number, stream)| (number, &stream.held)))
+    pub fn held(&self) -> Option<impl Iterator<Item = (u8, Holding<'_>)>> {
+        let holding = |(stream, _)| (stream, self.holding(stream));
+        self.knows_holdings().then(|| self.node.streams.iter().map(holding))
     }
 
-    /// Its chunk worker may apply frames up to here before [`Self::held`] shows them. This rises before the brief that
-    /// allows it is taken.
-    pub fn applying(&self, stream: u8) -> crate::Position {
-        self.node.catch_up.applying(stream)
+    fn knows_holdings(&self) -> bool {
+        let is_behind_cache =
+            self.trial.as_ref().is_some_and(|trial| trial.is_behind_cache(&self.node.streams));
+        self.started.is_some() && !self.awaits_era() && !is_behind_cache
+    }
+
+    /// What the chunk worker may apply shows here before the brief that allows it is taken.
+    fn holding(&self, stream: u8) -> Holding<'_> {
+        self.node.streams.holding(stream, self.node.catch_up.applying(stream))
     }
 
     /// Where a later process may resume, for a cache that keeps all that it has been told so far.

@@ -3,6 +3,7 @@
 mod clock;
 mod dates;
 mod history;
+mod holding;
 mod proof;
 mod runs;
 mod stream;
@@ -22,6 +23,7 @@ use crate::trailer::Tip;
 use crate::wire::{Claim, Claims, Digest, StreamDigest, StreamTime, Vouch};
 pub use dates::Dates;
 use history::History;
+pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
 pub(crate) use runs::{Dater, Run};
 pub(crate) use stream::{Arrival, Check, Stream};
 
@@ -61,6 +63,10 @@ impl Streams {
 
     pub fn iter(&self) -> impl Iterator<Item = (u8, &Stream)> {
         (0..).zip(&self.streams)
+    }
+
+    pub fn holding(&self, stream: u8, applying: Position) -> Holding<'_> {
+        Holding { proof: &self.get(stream).proof, applying }
     }
 
     /// How far each stream is proven without a gap.

@@ -89,6 +89,33 @@ impl Proof {
         self.vouched
     }
 
+    /// Of a frame that ends a span of proven ones.
+    pub(super) fn link_at_end(&self, position: Position) -> Option<Link> {
+        self.ends.get(&position).copied()
+    }
+
+    /// The frames in doubt, oldest first, each with the link of the one that it follows.
+    pub(super) fn doubted(&self) -> impl DoubleEndedIterator<Item = (Span, Tip, Option<Link>)> {
+        let describe = |(&tip, frame): (&Tip, &Doubted)| {
+            (Span { after: frame.after, through: tip.position }, tip, frame.follows)
+        };
+        self.doubted.iter().map(describe)
+    }
+
+    /// The frame that one in doubt follows.
+    pub(super) fn before(&self, tip: Tip) -> Option<Tip> {
+        let frame = self.doubted.get(&tip)?;
+        Some(Tip { position: frame.after, link: frame.follows? })
+    }
+
+    /// The claim, if the links lead from it through every frame in doubt to the end of all that is proven.
+    pub(super) fn only_tip(&self) -> Option<Tip> {
+        let (claim, end, (&first, _)) = (self.claim?, self.end()?, self.doubted.first_key_value()?);
+        let has_no_other = self.doubted.len() as u64 == claim.position.0 - end.position.0;
+        (has_no_other && self.proven.highest() == end.position && self.before(first) == Some(end))
+            .then_some(claim)
+    }
+
     /// How many frames have been shown to be false.
     pub fn false_frames(&self) -> u64 {
         self.false_frames

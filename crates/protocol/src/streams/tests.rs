@@ -227,26 +227,96 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+/// Returns the index of a true frame, if one was applied.
+fn play(edge: &mut Streams, frames: &[Frame], step: &Step) -> Option<usize> {
+    match *step {
+        Step::True(index) => return (offer(edge, [&frames[index]]) == 1).then_some(index),
+        Step::False { after, count, is_late } => {
+            offer(edge, &run(Some(&frames[after]), count, FRAME_FRESH_FOR * u32::from(is_late), 2));
+        }
+        Step::Cover { after, skipped } => {
+            let cover = Frame { skipped, ..bare(after as u64 + 2 + skipped, Duration::ZERO, &[]) };
+            offer(edge, [&cover.sealed(Some(frames[after].borrowed().tip().link), &key())]);
+        }
+        Step::Vouch(index) => vouch(edge, &frames[index]),
+    }
+    None
+}
+
+/// The rule by which a shield meets a demand.
+fn meets(shield: Holding<'_>, child: Holding<'_>) -> bool {
+    child.runs().iter().all(|wanted| {
+        let has_run = |run: &LinkedRun| {
+            run.link == wanted.link && run.after.zip(wanted.after).is_some_and(|(own, theirs)| own <= theirs)
+        };
+        shield.proven() >= wanted.through
+            || shield.chain().any(|tip| Some(tip.link) == wanted.link)
+            || shield.runs().iter().any(has_run)
+    })
+}
+
+#[test]
+fn a_false_frame_that_both_hold_does_not_hide_the_true_one_that_the_child_has_proven() {
+    let (mut shield, mut child, frames) = (new_node(), new_node(), true_frames(2));
+    let lies = run(Some(&frames[0]), 2, Duration::ZERO, 2);
+    offer(&mut shield, frames[..1].iter().chain(&lies));
+    offer(&mut child, frames.iter().chain(&lies[1..]));
+    vouch(&mut child, &frames[1]);
+    assert!(!meets(shield.holding(0, Position(0)), child.holding(0, Position(0))));
+}
+
+#[test]
+fn a_shield_meets_a_demand_without_waiting_for_a_proof_even_if_the_child_has_gaps() {
+    let (mut shield, mut child, frames) = (new_node(), new_node(), true_frames(9));
+    offer(&mut child, [0, 1, 2, 3, 5, 7].map(|index| &frames[index]));
+    vouch(&mut child, &frames[1]);
+    offer(&mut shield, &frames[..7]);
+    assert!(!meets(shield.holding(0, Position(0)), child.holding(0, Position(0))));
+    offer(&mut shield, &frames[7..]);
+    assert!(meets(shield.holding(0, Position(0)), child.holding(0, Position(0))));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn whatever_a_liar_sends_to_either_a_shield_that_meets_a_demand_has_the_childs_true_frames(
+        start in 0..FRAMES,
+        steps in prop::collection::vec((step(), 0..6), 0..20),
+    ) {
+        let (mut edges, frames) = ([new_node(), new_node()], true_frames(FRAMES as u64));
+        let mut applied = [[false; FRAMES]; 2];
+        for (step, lacking) in (0..start).map(|index| (Step::True(index), 2)).chain(steps) {
+            for side in (0..2).filter(|&side| side != lacking as usize) {
+                if let Some(index) = play(&mut edges[side], &frames, &step) {
+                    applied[side][index] = true;
+                }
+            }
+            let [shield, child] = &edges;
+            // A frame that the child has forgotten will be applied again.
+            let is_kept = |frame: &Frame| {
+                let proof = &child.get(0).proof;
+                proof.proven().contains(frame.borrowed().span())
+                    || proof.doubted().any(|(_, tip, _)| tip == frame.borrowed().tip())
+            };
+            if meets(shield.holding(0, Position(0)), child.holding(0, Position(0))) {
+                prop_assert!(frames.iter().zip(applied[0]).all(|(frame, has)| has || !is_kept(frame)));
+            }
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn whatever_a_liar_sends_only_true_frames_count_and_repair_gets_them_all(
         steps in prop::collection::vec(step(), 0..120),
         is_late in any::<bool>(),
     ) {
-        let age = |is_late: bool| FRAME_FRESH_FOR * u32::from(is_late);
-        let (mut edge, frames) = (new_node(), run(None, FRAMES as u64, age(is_late), 1));
+        let (mut edge, frames) = (new_node(), run(None, FRAMES as u64, FRAME_FRESH_FOR * u32::from(is_late), 1));
         let mut applied = [false; FRAMES];
         for step in steps {
-            match step {
-                Step::True(index) => applied[index] |= offer(&mut edge, [&frames[index]]) == 1,
-                Step::False { after, count, is_late } => {
-                    offer(&mut edge, &run(Some(&frames[after]), count, age(is_late), 2));
-                }
-                Step::Cover { after, skipped } => {
-                    let cover = Frame { skipped, ..bare(after as u64 + 2 + skipped, Duration::ZERO, &[]) };
-                    offer(&mut edge, [&cover.sealed(Some(frames[after].borrowed().tip().link), &key())]);
-                }
-                Step::Vouch(index) => vouch(&mut edge, &frames[index]),
+            if let Some(index) = play(&mut edge, &frames, &step) {
+                applied[index] = true;
             }
             prop_assert!(applied[..credited(&edge, &frames) as usize].iter().all(|&is_applied| is_applied));
             prop_assert_eq!(&edge.get(0).held, &edge.get(0).proof.held());

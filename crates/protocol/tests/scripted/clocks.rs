@@ -242,6 +242,19 @@ fn the_only_intake_checks_its_waits_against_a_head() {
 }
 
 #[test]
+fn the_only_intake_ends_a_wait_as_soon_as_an_edge_that_it_had_heard_shows_it() {
+    let mut net = Net::new(1);
+    let [edge] = net.add_city("north");
+    net[0].set_clock_rate(5.0);
+    net.run(secs(1));
+    net.isolate(&[edge]);
+    let purge = net.acknowledged_purge(0);
+    net.run_while(secs(8), |net| !net.is_done(purge));
+    net.heal();
+    net.run_until(secs(2), |net| net.is_done(purge));
+}
+
+#[test]
 fn the_only_intake_ends_no_wait_by_its_own_clock() {
     for rate in [5.0, 61.0, 1000.0] {
         let mut net = Net::new(1);

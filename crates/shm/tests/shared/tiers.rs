@@ -23,7 +23,7 @@ struct Copy {
 fn member(index_bytes: usize) -> Site {
     let site = Site::with_www(index_bytes);
     site.agent.set_tier_keys(TierKeys::new([7]));
-    site.agent.holdings().hold(Source::Stream(0), 1, []);
+    site.agent.holdings().hold_through(Source::Stream(0), 1);
     site.agent.holdings().settle();
     site
 }

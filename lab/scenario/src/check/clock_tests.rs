@@ -192,13 +192,13 @@ fn the_only_intakes_racing_clock_never_excuses_an_early_receipt() {
 
 #[test]
 fn the_only_intake_owes_a_prompt_receipt_for_as_long_as_it_hears_any_server() {
-    for (away, violations) in [("eu", Some(1)), ("all", None)] {
+    for (away, done_s, violations) in [("eu", 42.0, 1), ("all", 50.0, 0), ("all", 52.0, 1)] {
         let pause = format!("fault='pause', role='edge', where='{away}', at_ms=21000, for_ms=20000");
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
         let mut story = Story::with_intakes(&["washington"], settings, &[&pause]);
         let request = story.purge(INTAKE, 20.0).request;
-        story.record.receipts.push(Receipt { request, done_us: Some(us(42.0)) });
-        assert_eq!(story.report().checks.get("receipt-time").map(|it| it.violations), violations, "{away}");
+        story.record.receipts.push(Receipt { request, done_us: Some(us(done_s)) });
+        assert_eq!(story.verdict("receipt-time").1, violations, "{away}");
     }
 }
 

@@ -15,10 +15,9 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let from_us = attempt.sent_us - SECOND;
         let own_us = tenures.bound_us(site, acknowledged_us, acknowledged_us);
         let bound_us = tenures.steady_bound_us(site, from_us, acknowledged_us + own_us).unwrap_or(BOUND_US);
-        let due_us = acknowledged_us + bound_us;
+        let due_us = plan.schedule.witnessed_by_us(acknowledged_us, bound_us);
         if due_us < plan.end_us
             && plan.schedule.standing(attempt.intake).worst(from_us, due_us) == Standing::Fair
-            && !plan.schedule.lacks_witness(from_us..due_us)
             && plan.schedule.publisher_stays_in_reach(
                 attempt.city,
                 attempt.intake,

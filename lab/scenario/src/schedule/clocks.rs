@@ -96,9 +96,13 @@ impl Schedule {
         haste_us as Micros
     }
 
-    /// Whether a network's only intake hears no server at some time in this span, and so has no second clock.
-    pub(crate) fn lacks_witness(&self, span: Range<Micros>) -> bool {
-        self.lone_intake.worst(span.start, span.end) == Standing::Absent
+    /// When a wait that begins at this time can be over. A network's only intake has no second clock while it hears no
+    /// server, and may then have to begin again.
+    pub(crate) fn witnessed_by_us(&self, from_us: Micros, wait_us: Micros) -> Micros {
+        self.lone_intake.absences().fold(from_us + wait_us, |due_us, silence| {
+            let breaks_wait = silence.start <= due_us && silence.end > from_us - PROMPT_US;
+            if breaks_wait { due_us.max(silence.end.saturating_add(wait_us)) } else { due_us }
+        })
     }
 
     fn restarts_within(&self, node: usize, span: &Range<Micros>) -> bool {
