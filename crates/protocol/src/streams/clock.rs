@@ -108,7 +108,8 @@ impl StreamClock {
         }
     }
 
-    /// Moves the offset only as far as the exchange proves it wrong, so a delayed message does no harm.
+    /// Keeps the least offset that a reading has shown, so a delayed message does no harm and the estimate is never
+    /// ahead. It begins again if the clock has provably lost time, or is a new epoch's, which may have stepped back.
     fn correct(&mut self, asked: Time, now: Time, reading: ClockReading, guessed: Duration) {
         debug_assert!(asked <= now, "an answer came before its question");
         if reading.epoch == 0 {
@@ -116,7 +117,8 @@ impl StreamClock {
         }
         let (least_us, most_us) =
             (offset_us(asked, reading.micros), offset_us(now + guessed, reading.micros));
-        let micros = self.offset.map_or(most_us, |offset| offset.micros.max(least_us).min(most_us));
+        let standing = self.offset.filter(|offset| reading.epoch == self.epoch && offset.micros >= least_us);
+        let micros = standing.map_or(most_us, |offset| offset.micros.min(most_us));
         self.offset = Some(Offset { micros, as_of: now });
         self.epoch = reading.epoch;
     }
@@ -167,6 +169,13 @@ mod tests {
             clock.follow(at(509_900), at(510_000), reading(1, stream_ms), Duration::ZERO);
             assert!((stream_ms..=stream_ms + 100).contains(&shows_ms(&clock, 510_000)));
         }
+    }
+
+    #[test]
+    fn a_new_epochs_clock_that_starts_behind_is_followed_however_slow_the_answer() {
+        let mut clock = listening();
+        clock.follow(at(509_000), at(510_000), reading(2, 109_200), Duration::ZERO);
+        assert_eq!(shows_ms(&clock, 510_000), 109_200);
     }
 
     #[test]
