@@ -308,7 +308,12 @@ impl Node {
 
     /// Returns whether the frame was new.
     pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
+        let clock = &self.streams.get(frame.stream).clock;
         let check = match self.cx.intake_keys() {
+            // It would drop bodies up to now. The next confirmation can date it, and it is then asked for again.
+            None if via == Via::Repair && clock.cannot_date(now, frame.position.epoch(), frame.stamp_us) => {
+                return false;
+            }
             None => Check::Links { is_in_chunk: via == Via::Chunk },
             Some(_) if via == Via::Chunk => Check::Done,
             Some(keys) => Check::Tag(keys.shared()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::disk::ClockReading;
-use crate::timing::INTAKE_UNHEARD_AFTER;
+use crate::timing::{DATING_MARGIN, INTAKE_UNHEARD_AFTER};
 use crate::wire::StreamTime;
 
 /// Two healthy clocks drift apart by less than one part in this many.
@@ -74,6 +74,11 @@ impl StreamClock {
     pub fn age(&self, now: Time, epoch: u32, stamp_us: u64) -> Duration {
         let age_us = if epoch <= self.epoch { self.estimate(now).micros.saturating_sub(stamp_us) } else { 0 };
         Duration::from_micros(age_us)
+    }
+
+    /// Whether the frame seems late, though nobody has told of its epoch's clock yet.
+    pub fn cannot_date(&self, now: Time, epoch: u32, stamp_us: u64) -> bool {
+        epoch > self.epoch && self.age(now, self.epoch, stamp_us) > DATING_MARGIN
     }
 
     /// How far a reading that has already been made lies ahead of the estimate.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use larkspur_world::{NodeFault, Rates};
 
-use super::{Schedule, ScheduledFault, Standing};
+use super::{Schedule, ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
 
 /// The most that Linux lets NTP slew a clock. A clock that errs by more is called wild.
@@ -149,9 +149,16 @@ impl Schedule {
         let before_us = late.start - PROMPT_US;
         let heard_us = self.gap(server, intake, before_us).map_or(before_us, |gap| gap.start);
         let span = heard_us..late.end;
-        let error_us = |node: usize| self.rates[node].integrate(span.clone(), |rate| (rate - 1.0).abs());
-        let restarts = [server, intake].iter().any(|&node| self.restarts_within(node, &span));
-        error_us(server) + error_us(intake) + if restarts { self.stand_in_gain_us(&span) } else { 0 }
+        let error_us = |node: usize, span| self.rates[node].integrate(span, |rate| (rate - 1.0).abs());
+        if ![server, intake].iter().any(|&node| self.restarts_within(node, &span)) {
+            return error_us(server, span.clone()) + error_us(intake, span);
+        }
+        // An intake that has been away still goes by the stream's clock as it was before.
+        let absences = self.standing[..self.isolation.len()].iter().flat_map(Timeline::absences);
+        let since_us =
+            absences.filter(|it| it.end >= span.start).map(|it| it.start).fold(span.start, Micros::min);
+        let longer = since_us..span.end;
+        error_us(server, span) + self.stand_in_gain_us(&longer) + error_us(intake, longer)
     }
 
     /// A new process may have to take a stream's clock from any intake's estimate, and that from a wall clock.

@@ -243,7 +243,13 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 && !is_empty[intake]
                 && side().filter(|&peer| !is_empty[peer]).count() >= least_majority
                 && side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count() < majority;
-            if is_stuck && let Some(span_us) = wait.extend(now..until, away().next().is_some()) {
+            // One whose disk is full is missed too, if the rest could go on without it.
+            let is_full = |peer| {
+                faults.iter().any(|it| it.fills_disk() && it.overlaps(now, now) && it.victims.contains(&peer))
+            };
+            let with_room = side().filter(|&peer| !is_full(peer)).count();
+            let is_any_missed = away().next().is_some() || (majority..intakes).contains(&with_room);
+            if is_stuck && let Some(span_us) = wait.extend(now..until, is_any_missed) {
                 result.foundings.push((intake, span_us));
                 // An era ends every epoch, so an intake that is cut off from it recovers again when it returns.
                 away().for_each(|peer| recovery[peer] = Recovery::Waiting);
