@@ -89,7 +89,8 @@ impl CacheAudit {
         Host { env, nic, clock, is_bulk, .. }: &mut Host,
     ) {
         let applied = &mut self.applied[usize::from(frame.stream)];
-        if (env.shared.has_liars || *is_bulk) && applied.contains(Span::at(frame.position)) {
+        let is_repeat = applied.contains(Span::at(frame.position));
+        if (env.shared.has_liars || *is_bulk) && is_repeat {
             return;
         }
         applied.insert(Span::at(frame.position));
@@ -130,6 +131,8 @@ impl CacheAudit {
             (overconfirmed, &|| 0, "it was confirmed past the frame's acknowledgement"),
             (overrun, &overrun_us, "it could serve unchecked after the frame was called done"),
         ];
+        // A frame that comes again has dates of its own, but shows nothing of when the cache first had it.
+        let rules = if is_repeat { &rules[..2] } else { &rules[..] };
         let mut broken = rules.iter().filter(|(by, ..)| !by.is_zero()).peekable();
         let is_kept = broken.peek().is_none();
         let unexcused = broken.find(|(by, excuse_us, _)| by.as_nanos() > excuse_us() as u128 * 1000);

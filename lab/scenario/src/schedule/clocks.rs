@@ -145,10 +145,11 @@ impl Schedule {
     /// How far clocks erred while they could bear on a purge's `drop_by`. `late` runs from the purge's arrival until
     /// the server applied it.
     pub fn dating_error_us(&self, server: usize, intake: usize, late: Range<Micros>) -> Micros {
-        // Just after an absence, the server still goes by its reading of the intake's clock from before.
-        let before_us = late.start - PROMPT_US;
-        let heard_us = self.gap(server, intake, before_us).map_or(before_us, |gap| gap.start);
-        let span = heard_us..late.end;
+        // Just after an absence, a node still goes by its reading of the intake's clock from before.
+        let heard_us = |node, by_us| {
+            self.gap(node, intake, by_us - PROMPT_US).map_or(by_us - PROMPT_US, |gap| gap.start)
+        };
+        let span = heard_us(server, late.start)..late.end;
         let error_us = |node: usize, span| self.rates[node].integrate(span, |rate| (rate - 1.0).abs());
         if ![server, intake].iter().any(|&node| self.restarts_within(node, &span)) {
             return error_us(server, span.clone()) + error_us(intake, span);
@@ -157,7 +158,7 @@ impl Schedule {
         let absences = self.standing[..self.isolation.len()].iter().flat_map(Timeline::absences);
         let since_us =
             absences.filter(|it| it.end >= span.start).map(|it| it.start).fold(span.start, Micros::min);
-        let longer = since_us..span.end;
+        let longer = heard_us(intake, since_us)..span.end;
         error_us(server, span) + self.stand_in_gain_us(&longer) + error_us(intake, longer)
     }
 
