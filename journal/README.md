@@ -23,7 +23,7 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [leases-from-end-to-end](leases-from-end-to-end.md) | Each edge has its lease from an intake, and couriers only carry it. | |
 | [no-clock-of-its-own](no-clock-of-its-own.md) | An intake ends a wait only on other nodes' clocks, and only a stream's own clock ages its frames. | |
-| [two-dates](two-dates.md) | Clocks choose between dropping and checking a copy, and never decide that it is served. | |
+| [two-dates](two-dates.md) | Clocks choose between dropping and checking a copy, and never decide that it is served. | Partly by [no-clock-of-its-own](no-clock-of-its-own.md): how the estimate moves. |
 | [starting-in-a-split](starting-in-a-split.md) | A new edge reads on from the first positions that it hears. | |
 | [confirmations-and-receipts](confirmations-and-receipts.md) | A confirmation is a lease, and receipts follow from that. | **Mostly**, by [leases-from-end-to-end](leases-from-end-to-end.md): the chain of grantors. What it says of confirmations between intakes still holds. |
 | [dating-without-clocks](dating-without-clocks.md) | Date frames and leases by raw readings, with no bound on drift. | **Mostly**, by [two-dates](two-dates.md): the dating of frames. Leases through grantors gave way to [leases-from-end-to-end](leases-from-end-to-end.md). |

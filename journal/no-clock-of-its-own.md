@@ -36,6 +36,23 @@ A hard purge that is dated too early acts as a soft one. The lab's origin gives 
 A third clock still counts when the edge or the stream's intake restarts, because a new process has only another intake's estimate. Taking the last true reading there too would be sound, but with true clocks it would drop
 every body that was fetched while an intake was down. The audit allows what intakes' clocks gained in that case alone. `DropBodiesEarly` is the planted fault that moves only `drop_by`.
 
+### What 3,960 seeds then showed
+
+At b375435, five failed the new audit and ten `no-over-purge`.
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 1102276, 1102719, 1103005 | An estimate that was ahead was corrected only to within a round trip. A new epoch's clock starts behind by its peer's delay, so behind a slow link purges were dated up to 457 ms early, in 1103005 with every clock true | The estimate begins again with each epoch, and whenever the clock has provably lost time |
+| 1100094, and probably 1101031 | My own mend. A repair of an unheard epoch came just before the first confirmation, and counted as new | An edge ignores such a repair if it seems late, and asks again. That seed's timing had moved by then, so only a later sweep bears this out |
+| 1101027, 1101373 | An intake returned with a reading from before another's clock lost time, and the new epoch began from it | None. A clock was wrong, so the audit counts its error from when that intake left |
+| 1100106, 1100136, 1100387, 1101134, 1102534 | A restarted agent refused its own bookmark | Mended with the bookmark's witness |
+| 1100482 | An era began as two full disks had room again | The checker counts them as missing until they are heard |
+| 1101306 | A last resort after one disk was full, one wiped, and the third was still copying | None. By my reading no log had the frames, and the checker excuses that only if every disk was full or empty |
+| 1101058 | One check too many, after 90% loss and a restart of every intake | Not diagnosed |
+
+**A false alarm.** Behind a delay of 3.3 s, one seed in three seemed to say `done` up to 225 ms early. In all nine that I traced, the frame had been applied already and came again.
+The audit now judges a repeat only by its dates. Why the edge took it for new is not known.
+
 ## Six seeds that failed `no-over-purge`
 
 The product kept its promise in all six, and the checker's model was wrong.

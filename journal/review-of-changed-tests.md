@@ -29,7 +29,7 @@ Worst first. A star marks a change that its author did not list, or listed with 
 | 11 | `members_get_a_purge_that_their_restarted_head_has_skipped` | 700 ms, not 450, and a chunk is allowed. The mechanism is gone and 700 ms is inside the promise, but it is a real loss of speed. | None without that mechanism. |
 | 12* | `a_former_feeder_is_soon_sent_nothing_from_other_cities`, and the test above | They look for or drop `PUSH`. The direct push has become a kind of its own. | Name both kinds, or turn the direct push off. |
 
-`stopped-clock-600910.toml` passes even before its fix, as [its entry](a-checker-that-hides-nothing.md) says. It guards nothing until its faults are drawn on the build that failed.
+`stopped-clock-600910.toml` passes even before its fix, as [its entry](a-checker-that-hides-nothing.md) says. It guarded nothing, and has given way to `slow-restart-1103005.toml` and `old-reading-1101027.toml`, which were reduced on a build that they fail.
 
 ## Justified by a deleted mechanism
 
