@@ -212,7 +212,16 @@ class Site(unittest.TestCase):
         self.purge(paths)
 
     def await_new(self, paths: list[str]) -> None:
+        """The bookmark passes a purge only when a later confirmation has proven its frame."""
+        since = time.monotonic()
+
+        def is_proven() -> bool:
+            asked = time.monotonic()
+            status = json.loads(send(self.admin, "GET", "/status", {}).body)
+            return bool(asked - status["edge"]["confirmation_age_ms"] / 1000 > since)
+
         eventually("the purges apply", lambda: not self.stale(paths))
+        eventually("they are proven", is_proven)
 
     def stale(self, paths: list[str]) -> list[str]:
         replies = zip(paths, self.read(paths), strict=True)
@@ -233,7 +242,6 @@ class AgentRestarts(Site):
             before, during, after = (self.pages(f"{how}-{when}") for when in ("before", "during", "after"))
             self.change(before)
             self.await_new(before)
-            time.sleep(0.1)
             self.stop("agent", how)
             self.change(during)
             self.start_agent()
@@ -375,10 +383,11 @@ class Nginx(AgentRestarts):
         self.assertEqual([self.hits(paths, host) for host in HOSTS], [len(paths), 0, 0])
 
     def test_a_network_that_has_begun_again_is_not_taken_for_the_old_one(self) -> None:
-        # Each purge takes a position, so the new network falls short of the bookmark, and then passes it.
-        for later_purges in 0, 40:
-            changed = self.pages(f"changed-{later_purges}")
-            for number in range(20):
+        # Each purge takes a position. The bookmark's witness is the first frame of all, or one that the new network
+        # falls short of, or one that it passes.
+        for earlier_purges, later_purges in (0, 0), (20, 0), (20, 40):
+            changed = self.pages(f"changed-{earlier_purges}-{later_purges}")
+            for number in range(earlier_purges):
                 self.purge([str(number)])
             time.sleep(0.2)
             self.shut_down()

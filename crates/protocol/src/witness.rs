@@ -20,7 +20,7 @@ impl Witness {
         Self(u64::from_le_bytes(*link.0.first_chunk().expect("a link is longer")) << 8 | u64::from(stream))
     }
 
-    /// For the streams' present prefixes. Streams all begin again together, but two networks' opening frames can be alike.
+    /// For the streams' present prefixes. Streams all begin again together, and a busy one soonest shows that.
     pub(crate) fn of(streams: &Streams) -> Option<Self> {
         let ends = streams.iter().filter_map(|(number, stream)| Some((number, stream.proof.end()?)));
         ends.max_by_key(|(_, end)| end.position.sequence()).map(|(number, end)| Self::new(number, end.link))

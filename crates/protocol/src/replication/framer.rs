@@ -55,12 +55,15 @@ impl Framer {
     pub fn open(now: Time, (stream, own): (u8, &Stream), epoch: u32, cx: &Context) -> Self {
         let opening = Position::new(epoch, 0);
         let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
+        // A random start keeps two networks' first frames from being alike, so that a bookmark can tell them apart.
+        let start_us =
+            own.clock.estimate(now).micros + if epoch == 1 { cx.incarnation() & 0xffff } else { 0 };
         let mut framer = Self {
             stream,
             opening,
             key: cx.intake_keys().expect("an intake has the intake key").shared().clone(),
             links: VecDeque::new(),
-            clock_start: (own.clock.estimate(now).micros, now),
+            clock_start: (start_us, now),
             next: opening,
             open: Vec::new(),
             sealed: Vec::new(),
