@@ -290,3 +290,17 @@ fn the_direct_push_does_not_put_off_the_probe_of_a_silent_parent() {
     let sent = net.record(|net| drop(net.run_with_purges(ms(80), 0, ms(2))));
     assert!(far.iter().all(|&head| sent.iter().any(|it| it.from == head && it.kind() == kind::PULL)));
 }
+
+#[test]
+fn a_city_that_is_cut_from_a_whole_region_does_not_try_its_cities_one_by_one() {
+    let World { mut net, hub, bypass, far } = World::new(1);
+    let (head, way_round) = (far[0], far[4]);
+    net.set_delay(head, way_round, ms(25));
+    net.run_with_purges(secs(4), 0, ms(10));
+    for node in net.ids().filter(|&node| node != head && node != way_round) {
+        net.cut(head, node);
+    }
+    let is_mended = |net: &Net| net.status(head).parents.contains(&address(way_round));
+    assert!([hub, bypass].iter().any(|&parent| net.status(head).parents == [address(parent)]));
+    net.run_until(ms(900), is_mended);
+}

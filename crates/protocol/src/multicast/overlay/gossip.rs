@@ -48,7 +48,7 @@ impl Overlay {
         let Some(peer) = self.peers.all.get_mut(&from) else { return };
         let was_known = peer.known_profile(now).is_some();
         if let Some(profile) = &profile {
-            peer.heard = now;
+            (peer.heard, peer.is_suspect) = (now, false);
             if is_other_site {
                 (self.has_heard_others, self.silent_ticks) = (true, 0);
             }
@@ -70,7 +70,7 @@ impl Overlay {
     /// A push shows that a parent is alive, so it need not be asked. Returns whether the sender is one.
     pub fn hear_push(&mut self, now: Time, from: SocketAddr) -> bool {
         let Some(peer) = self.peers.all.get_mut(&from) else { return false };
-        (peer.heard, peer.pushed) = (now, now);
+        (peer.heard, peer.pushed, peer.is_suspect) = (now, now, false);
         !peer.subscription.is_empty()
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Peer {
     pub is_child: bool,
     /// When this node's subscription or routes changed, if the peer has not yet answered an ask that says so.
     pub news_since: Option<Time>,
+    /// It has not been heard since this node lost a parent, and may have gone with it.
+    pub is_suspect: bool,
 }
 
 impl Peer {
@@ -116,6 +118,7 @@ impl Peers {
                 subscription: Subscription::default(),
                 is_child: false,
                 news_since: None,
+                is_suspect: false,
             });
         }
     }
@@ -124,6 +127,17 @@ impl Peers {
         if epoch >= self.intakes[usize::from(index)].1 {
             self.intakes[usize::from(index)] = (address, epoch);
             self.learn(now, address);
+        }
+    }
+
+    /// A parent is seldom lost alone, and each further dead one would take as long to find out. So all are asked at
+    /// once, but for those that are being watched anyway.
+    pub fn call_roll(&mut self, now: Time, is_watched: impl Fn(SocketAddr) -> bool) {
+        for (&address, peer) in &mut self.all {
+            if !peer.is_suspect && !is_watched(address) && peer.known_profile(now).is_some() {
+                peer.is_suspect = true;
+                peer.contact.ask_soon();
+            }
         }
     }
 

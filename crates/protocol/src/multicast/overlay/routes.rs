@@ -32,8 +32,10 @@ pub(super) fn toll_us(parent: LinkState, child: LinkState) -> Option<u32> {
     }
 }
 
-pub(super) fn handicap_us(own: Way, parent: &Profile) -> u32 {
-    if own.continues(parent.way()) { 0 } else { OTHER_WAY_US }
+pub(super) fn handicap_us(own: Way, parent: &Profile, is_suspect: bool) -> u32 {
+    let way_us = if own.continues(parent.way()) { 0 } else { OTHER_WAY_US };
+    // A suspect comes after all that are known to answer.
+    if is_suspect { u32::MAX } else { way_us }
 }
 
 pub(super) struct Candidate<'a> {

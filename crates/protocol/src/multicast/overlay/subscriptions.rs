@@ -58,6 +58,12 @@ impl Overlay {
             return;
         }
         self.next_choice = now + HOUSEKEEPING_INTERVAL;
+        let is_silent =
+            |parent: &SocketAddr| self.peers.all.get(parent).is_some_and(|it| it.contact.is_lost(now));
+        let firsts = Vec::from_iter(self.choices.iter().filter_map(|choice| choice.parents.first().copied()));
+        if firsts.iter().any(is_silent) {
+            self.peers.call_roll(now, |address| firsts.contains(&address));
+        }
         if std::mem::replace(&mut self.link, link) != link {
             cx.events.emit(now, Event::LinkChanged { link });
             self.tell_children(now);
@@ -82,7 +88,7 @@ impl Overlay {
                     profile,
                     one_way_us: u32::try_from(contact.round_trip().as_micros() / 2).unwrap_or(u32::MAX),
                     toll_us: toll_us(profile.link, self.link)?,
-                    handicap_us: handicap_us(self.way, profile),
+                    handicap_us: handicap_us(self.way, profile, self.peers.all[&contact.address].is_suspect),
                 })
             })
             .collect();
