@@ -34,9 +34,9 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [two-ways](two-ways.md) | Every frame travels two ways, through different machines. | |
-| [calm-gossip](calm-gossip.md) | Ask few peers while all is well, and plan in steps. | |
+| [calm-gossip](calm-gossip.md) | Ask few peers while all is well, and plan in steps. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): the alert. |
 | [back-pressure](back-pressure.md) | Admit no more than the push can carry, and hold back the reply, not the purge. | |
-| [small-mtu](small-mtu.md) | Probe each path, and send fragments where it is small. | |
+| [small-mtu](small-mtu.md) | Probe each path, and send fragments where it is small. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): when probes are sent. |
 | [udp-loop](udp-loop.md) | Run the protocol on one thread, with batched system calls and no Tokio. | |
 | [routing](routing.md) | Route through other cities by path vectors, with two parents. | **Partly**, by [fan-out](fan-out.md): how parents are chosen. The third parent gave way to [two-ways](two-ways.md). |
 | [fan-out](fan-out.md) | Each intake plans a bounded tree, and large frames get parity. | **Partly**, by [two-ways](two-ways.md): one head for each city, third parents, and parity inside a city. |
@@ -46,6 +46,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [redundancy](redundancy.md) | Repeat frames in later datagrams, and send no datagram twice. | **Mostly**, by [two-ways](two-ways.md), except that small frames are still repeated. |
 | [spending-slack](spending-slack.md) | Plan for the farthest cities, and let frames wait only at the head. | **Mostly**, by [two-ways](two-ways.md), except for the plan between cities and the short form of repeats. |
 | [link-health](link-health.md) | Each node judges its own link, and sheds load when it chokes. | **Mostly**, by [two-ways](two-ways.md), except that a node still judges its own link, and feeds at most six cities. |
+| [fewer-rules-between-cities](fewer-rules-between-cities.md) | Try the removal of each rule of routes, gossip and MTU, and keep those that show a gain. | |
 | [city-tree](city-tree.md) | Feed a city by a tree of fan-out eight under one head. | **Wholly**, by [two-ways](two-ways.md). |
 | [city-failover](city-failover.md) | Subscribe to a spare when the head or a relay falls silent. | **Wholly**, by [two-ways](two-ways.md). |
 | [city-health](city-health.md) | Give roles by health, and hand them over before a stop. | **Wholly**, by [two-ways](two-ways.md), and its hand-over of leases by [leases-from-end-to-end](leases-from-end-to-end.md). |
@@ -154,6 +155,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [mutation-testing](mutation-testing.md) | Find untested rules by mutating the code. | |
 | [checking-clocks-and-the-table](checking-clocks-and-the-table.md) | Read a clock that is never slewed, and test bad clocks and changes to the table. | |
 | [slow-moments-in-chaos](slow-moments-in-chaos.md) | Trace each miss of `fast` to its cause, against the floor under the faults. | |
+| [what-chaos-still-misses](what-chaos-still-misses.md) | Sort the misses of `fast` again, keep the direct push on under jitter, and ask all peers when a parent is lost. | |
 | [model-check](model-check.md) | Search a copy of the quorum's rules, and run the real ones in lockstep. | **Partly**, by [leases-from-end-to-end](leases-from-end-to-end.md): the model of leases through grantors. |
 | [unsafe-seeds-in-chaos](unsafe-seeds-in-chaos.md) | Draw episodes of several faults, and mend what they break. | **Partly**, by [two-dates](two-dates.md): the mends and excuses for dating frames. |
 | [intakes-in-chaos](intakes-in-chaos.md) | Mend the intakes' misses in chaos, and shorten the default lease to 7.13 s. | **Partly**, by [two-dates](two-dates.md): the mends to dating. Those to grantors gave way to [leases-from-end-to-end](leases-from-end-to-end.md). |

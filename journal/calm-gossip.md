@@ -1,5 +1,7 @@
 # Gossip that does not grow with the fleet
 
+Partly replaced by [Fewer rules between cities](fewer-rules-between-cities.md): the alert.
+
 **Problem.** A head asked every other city every 2 s, and each parent and neighbour ten times a second. That was 750 asks and answers a second in 90 cities, and more with each new city.
 
 ## The design

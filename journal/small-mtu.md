@@ -1,5 +1,7 @@
 # Paths with a small MTU
 
+Partly replaced by [Fewer rules between cities](fewer-rules-between-cities.md): when probes are sent.
+
 **Problem.** Datagrams were up to 1,400 bytes, and a tunnel may drop anything over 1,280 in silence. Gossip is small and got
 through, so the path looked healthy while no full frame crossed it, whether pushed, repaired or caught up. Between two real
 processes over a veth pair with an MTU of 1,280, a purge of 2,000 URLs took 10.2 s to be `done`, and the edge had 80 of them.
