@@ -111,10 +111,12 @@ An entry's decision still stands unless the last column says otherwise.
 
 | Entry | Decision | Replaced |
 |---|---|---|
+| [a-bookmarks-witness](a-bookmarks-witness.md) | Test a bookmark by the link of one of its frames. | |
+| [dead-or-unguarded](dead-or-unguarded.md) | Count a cache as dead only if nothing listens where it did. | |
 | [many-spellings](many-spellings.md) | Judge each read by its own URL, with a ledger of recent purges. | |
 | [nginx](nginx.md) | Know a request by all its names, and restamp a copy in place after a 304. | |
 | [other-caches](other-caches.md) | Put the gate in shared memory, with a module in each cache and no sidecar. | **Partly**, by [nginx](nginx.md) and [many-spellings](many-spellings.md): which keys a copy is judged by, and nginx's handling of a 304. |
-| [restarts](restarts.md) | Keep the cache through a restart, by a checkpoint and a bookmark. | **Partly**, by [two-dates](two-dates.md): the dating of what was missed. |
+| [restarts](restarts.md) | Keep the cache through a restart, by a checkpoint and a bookmark. | **Partly**, by [two-dates](two-dates.md): the dating of what was missed. By [a-bookmarks-witness](a-bookmarks-witness.md): a bookmark from another history. |
 | [shields](shields.md) | A child demands its own highest positions of its shield, which waits up to 100 ms. | **Partly**, by [nginx](nginx.md): an nginx shield now gathers its children in an outage. |
 
 ## Operating
@@ -122,7 +124,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [live-page](live-page.md) | Intakes remember the most servers that each city has had. | |
-| [green-means-served](green-means-served.md) | Base the status on what readers get, not on the protocol alone. | |
+| [green-means-served](green-means-served.md) | Base the status on what readers get, not on the protocol alone. | **Partly**, by [dead-or-unguarded](dead-or-unguarded.md): a cache without the module. |
 | [packages](packages.md) | Ship Debian packages, and let caches open the gate by an ACL. | |
 
 ## The structure of the code

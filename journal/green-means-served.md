@@ -39,4 +39,4 @@ absent caches too would stop them whenever any of 4,000 caches was down. This is
 ## Checked
 
 `tests/status-page/troubles.py` causes each on real processes, and samples the page, `/readyz` and the metrics throughout. The disk fails by a limit of zero on the size of files.
-A real Prometheus, given the alerts and such a cluster, fired `CacheDown`, `DiskFailed` and `HeavyLoss` for the right cities, and answered every query of the dashboard. The dashboard has not been opened in Grafana.
+A real Prometheus, given the alerts and such a cluster, fired `CacheDown`, `DiskFailed` and `HeavyLoss` for the right cities, and answered every query of the dashboard. `tests/status-page/monitoring.py` now asks one for every panel and every alert's metric. The dashboard has not been opened in Grafana, which neither Debian nor conda-forge has.

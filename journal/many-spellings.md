@@ -48,7 +48,7 @@ up to 16 of the old one's publishers.
 VCL that skips the include runs none of the module. So a guarded lookup salts its hash, and only its fetch is stamped. Any other lookup can then find only unstamped objects, and
 Varnish reports each object that enters. Killing those would make every answer right, but a rollback to an old VCL would then stop all caching, so they are reported.
 
-A cache that starts without the module still looks like a dead one.
+A cache that starts without the module is [told from a dead one by its sockets](dead-or-unguarded.md).
 
 ## Cost
 
@@ -80,3 +80,24 @@ of random spellings and a purge of any kind. No read was old, and each passed a 
 - A hit-for-pass marker also has the flag of a hit-for-miss one, so my first version never judged it.
 - A ban with `!~` does not match a missing header, so unstamped objects are banned by age.
 - Tags that `vcl_backend_response` sets needed a second call by the operator. A fetch filter that reads no bytes now stamps after all VCL has run. Varnish opens none for a 304.
+
+## Cheaper hits
+
+Instructions by `benchmarks/cache-hits/run BIN instructions`, for the filler's URL and then for an ignored query.
+
+| | nginx | Varnish |
+|---|---|---|
+| 0.2.0 | 26,448 and 26,598 | 89,028 and 89,716 |
+| Every key of another spelling hashed | 26,711 and 31,528 | 88,638 and 97,113 |
+| A digest of the request without its queries, and the edge's name copied in words | 26,532 and 28,657 | 88,468 and 91,106 |
+| One write to the hasher for each key, and no sorting of a lone parameter | 26,394 and 28,007 | 88,103 and 89,853 |
+
+If only the query differs, two keys can: the URL's and that of any query. The floor is their two hashes and two reads of the ledger, about 550 instructions, and spelling the URL takes about 900 more.
+The last row also had a hand-filled stamp, which saved under 100 and was dropped.
+
+The time of a Varnish hit went to memory instead. These are percent of a hit, from one `perf` profile each at 400,000 pages on a busy machine, scaled by the kernel's share.
+
+| | Before | After | Change |
+|---|---|---|---|
+| Reading the index | 1.8 | 0.9 | Huge pages. `MADV_COLLAPSE` needs no setting, as I had thought it would, but only an aligned mapping |
+| Walking the object's headers | 1.1 | 0.2 | Prefetching them all at once |

@@ -98,4 +98,10 @@ purged in five ways, hard and soft.
 | `perusio/drupal-with-nginx`: `fastcgi_cache` in a named location | 59 of 60 | 0 |
 
 The first showed a wrong guess of mine. I had ended any download whose slices differed in a validator, and that config hides `ETag` so that slices
-from different mirrors can be joined. A hidden validator is now left alone. Slices with no visible validator can still mix for a reader whose own spelling was not purged.
+from different mirrors can be joined. A hidden validator is now left alone.
+
+## Slices with no validator
+
+Three ways of mixing two versions were reproduced: an old first slice, old later ones, and a purge in mid-download. An `ETag` made of a file's time did the same.
+Two origin requests can always straddle a change, so no rule is whole. This one uses what purges show: a later slice must be no older than the first, and a download ends if either is purged.
+Ending every download at a purge would be simpler, but a purge of everything would then cut off files that have not changed. So a trusted validator still decides.
