@@ -86,9 +86,13 @@ impl Outbox {
     ) {
         self.wire.socket.receive(lane, inbox);
         let (real, wall) = (boot_time(), SystemTime::now());
+        let (mut last_arrived, mut came) = (None, real);
         for (datagram, arrived) in inbox.datagrams() {
-            let came =
-                real - arrived.and_then(|arrived| wall.duration_since(arrived).ok()).unwrap_or_default();
+            // A whole train has one time.
+            if std::mem::replace(&mut last_arrived, arrived) != arrived {
+                came =
+                    real - arrived.and_then(|arrived| wall.duration_since(arrived).ok()).unwrap_or_default();
+            }
             let taken = match &mut self.wire.transport {
                 Some(transport) => transport.receive(came, datagram),
                 None => Some((came, datagram)),
