@@ -76,7 +76,7 @@ impl Node {
             catch_up: CatchUp::new(&config, stored.map(|stored| stored.marks.discarded.clone())),
             lease: Lease::default(),
             clocks: PeerClocks::default(),
-            table: Replica::new(&config.credentials, config.incarnation),
+            table: Replica::new(&config),
             meter: is_intake.then(|| Meter::new(now, intakes)),
             eras: EraProofs::default(),
             seats: Seats::new(&config.intakes),

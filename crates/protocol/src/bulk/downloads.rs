@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use super::link::Link;
-use super::messages::{Blob, Fetch, Limits, Piece};
+use super::messages::{Blob, Fetch, Limits, Piece, Received};
 use super::pace::Pace;
 use super::transfer::Transfer;
 use crate::timing::{BULK_BURST, ROUND_TRIPS_KEPT_FOR};
@@ -99,15 +99,8 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
     }
 
     /// Returns the transfer that this piece ends, with its blob unless the source lacks that.
-    /// The nearer `came` is to when the piece reached the machine, the less a busy processor looks like a queue.
-    pub fn handle_piece(
-        &mut self,
-        came: Time,
-        from: SocketAddr,
-        piece: &Piece,
-        bytes: &[u8],
-    ) -> Option<(Name, Option<Blob>)> {
-        self.links.get_mut(&from)?.handle_piece(came, piece, bytes)
+    pub fn handle_piece(&mut self, piece: Received<Piece>) -> Option<(Name, Option<Blob>)> {
+        self.links.get_mut(&piece.from)?.handle_piece(piece.came, &piece.header, piece.bytes)
     }
 
     /// A transfer whose source has fallen silent.

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::messages::{Blob, Fetch, Indexes, Limits, MOST_COPIES, PIECES_IN_A_FETCH, Piece, Ticket};
+use super::messages::{
+    Blob, Fetch, Indexes, Limits, MOST_COPIES, PIECES_IN_A_FETCH, Piece, Ticket, stamp_us,
+};
 use super::pace::{Answer, Delay, Pace};
 use super::transfer::{Progress, Transfer};
 use crate::timing::{
@@ -18,8 +20,15 @@ use crate::timing::{
 
 /// A source that ignores so many is given up, after about half a second and as many round trips. They are counted and
 /// not timed, so that a reader that was paused does not blame its source.
-const MOST_PROBES: u8 = 8;
+pub(crate) const MOST_PROBES: u8 = 8;
 const LEAST_ON_ORDER: usize = 3 * PIECES_IN_A_FETCH;
+
+/// How long to wait for a source that has ignored so many `probes`.
+pub(crate) fn patience(round_trip: Duration, probes: u8) -> Duration {
+    // The first word after a split or a freeze shows a round trip as long as that, and later ones correct it.
+    round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE) * 5 / 4
+        + (PROBE_AFTER * (1 << probes)).min(SOURCE_SILENT_AFTER / 4)
+}
 
 struct Request {
     ticket: Ticket,
@@ -44,9 +53,10 @@ pub(super) struct Link<Name> {
     most_on_order: usize,
     limits: Limits,
     pace: Pace,
-    /// Of the path alone: the least that is known, and the least of late with its time.
+    /// Of the path alone.
     least_round_trip: Duration,
-    recent_round_trip: (Duration, Time),
+    /// The least time that a piece has lately taken, plus the offset between the two clocks, and when that was.
+    least_way_back: Option<(u32, Time)>,
     /// Smoothed, and with the wait at the source.
     round_trip: Duration,
     /// When a piece last came, or the present wait began.
@@ -69,7 +79,7 @@ impl<Name: Clone> Link<Name> {
             // The reader's pace for all its sources holds it back at first.
             pace: Pace::new(now, most_bytes_per_s, most_bytes_per_s),
             least_round_trip: round_trip,
-            recent_round_trip: (Duration::MAX, now),
+            least_way_back: None,
             round_trip: round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE),
             last_active: now,
             probes: 0,
@@ -133,7 +143,7 @@ impl<Name: Clone> Link<Name> {
             let (in_all, waited) =
                 (came - request.answer.asked, Duration::from_micros(piece.waited_us.into()));
             self.round_trip = (self.round_trip * 3 + in_all.min(SOURCE_SILENT_AFTER)) / 4;
-            let delay = Some(self.delay(came, in_all.saturating_sub(waited)));
+            let delay = Some(self.delay(came, in_all.saturating_sub(waited), piece.sent_us));
             let answer = &mut self.requests[place].answer;
             (answer.delay, answer.pieces_sent) = (delay, pieces_sent);
             self.follow_wait(waited, pieces_sent);
@@ -152,13 +162,20 @@ impl<Name: Clone> Link<Name> {
         }
     }
 
-    fn delay(&mut self, now: Time, round_trip: Duration) -> Delay {
-        let (recent, measured) = self.recent_round_trip;
-        if round_trip <= recent || now - measured > ROUND_TRIPS_KEPT_FOR {
-            self.recent_round_trip = (round_trip, now);
-        }
+    /// Only the way back counts as grown. Requests may queue behind this node's uploads, however little it asks.
+    fn delay(&mut self, came: Time, round_trip: Duration, sent_us: u32) -> Delay {
         self.least_round_trip = self.least_round_trip.min(round_trip);
-        Delay { grown: round_trip - self.recent_round_trip.0, standing: round_trip - self.least_round_trip }
+        let way_back_us = stamp_us(came).wrapping_sub(sent_us);
+        self.least_way_back.take_if(|&mut (least_us, measured)| {
+            way_back_us.wrapping_sub(least_us).cast_signed() <= 0 || came - measured > ROUND_TRIPS_KEPT_FOR
+        });
+        let &mut (least_us, _) = self.least_way_back.get_or_insert((way_back_us, came));
+        let standing = round_trip - self.least_round_trip;
+        // The round trip bounds the error from a clock that races.
+        Delay {
+            grown: Duration::from_micros(way_back_us.wrapping_sub(least_us).into()).min(standing),
+            standing,
+        }
     }
 
     /// The source has sent all that it will for so many of the requests.
@@ -178,7 +195,7 @@ impl<Name: Clone> Link<Name> {
     }
 
     fn next_probe(&self) -> Time {
-        let wait = self.round_trip * 5 / 4 + (PROBE_AFTER * (1 << self.probes)).min(SOURCE_SILENT_AFTER / 4);
+        let wait = patience(self.round_trip, self.probes);
         if self.answered < self.requests.len() { self.last_active + wait } else { Time::NEVER }
     }
 

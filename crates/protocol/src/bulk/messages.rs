@@ -1,12 +1,14 @@
 use std::borrow::Cow;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 /// The pieces that answer one request leave together, and so many make one train of datagrams.
-pub(super) const PIECES_IN_A_FETCH: usize = 44;
+pub(crate) const PIECES_IN_A_FETCH: usize = 44;
 
 pub(super) const MOST_COPIES: u8 = 8;
 
@@ -119,4 +121,21 @@ pub struct Piece {
     /// How long the request was at the source, which is no part of the path's delay.
     #[serde(with = "postcard::fixint::le")]
     pub waited_us: u32,
+    /// On the source's clock, and of use only in differences.
+    #[serde(with = "postcard::fixint::le")]
+    pub sent_us: u32,
+}
+
+pub(super) fn stamp_us(now: Time) -> u32 {
+    (now.as_nanos() / 1000) as u32
+}
+
+/// A message of the transport's, or about a blob, with the bytes that follow it.
+#[derive(Clone, Copy)]
+pub struct Received<'a, Header> {
+    /// The nearer this is to when it reached the machine, the less a busy processor looks like a queue.
+    pub came: Time,
+    pub from: SocketAddr,
+    pub header: Header,
+    pub bytes: &'a [u8],
 }

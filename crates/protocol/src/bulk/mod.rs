@@ -15,5 +15,8 @@ mod transfer;
 mod uploads;
 
 pub use downloads::Downloads;
-pub use messages::{Blob, Content, Fetch, Label, Limits, Piece, Ticket};
+pub(crate) use link::{MOST_PROBES, patience};
+pub(crate) use messages::PIECES_IN_A_FETCH;
+pub use messages::{Blob, Content, Fetch, Label, Limits, Piece, Received, Ticket};
+pub(crate) use uploads::MOST_WAITING;
 pub use uploads::{Stock, Uploads};

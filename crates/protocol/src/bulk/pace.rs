@@ -40,7 +40,7 @@ pub(super) struct Answer {
     pub piece_bytes: usize,
 }
 
-/// How much longer a round trip took than the least of late, and than the least that is known.
+/// How much longer the way back took than it lately has, and the round trip than the least that is known.
 #[derive(Clone, Copy)]
 pub(super) struct Delay {
     pub grown: Duration,
@@ -119,7 +119,7 @@ impl Pace {
         };
         streak.pieces_sent += answer.pieces_sent;
         streak.pieces_come += answer.pieces_come;
-        if delay.grown.max(delay.standing) <= TARGET_QUEUEING {
+        if delay.standing <= TARGET_QUEUEING {
             self.streak = Streak::default();
             let step = if self.bytes_per_s < 2.0 * self.safe_bytes_per_s { STEP.sqrt() } else { LEAP };
             // By then a pace that is one step too high would have built a queue.

@@ -74,7 +74,12 @@ impl Pair {
                 _ if self.random.u8(..100) < self.loss_percent => {}
                 Packet::Fetch(fetch) => self.uploads.handle_fetch(came, source(), fetch),
                 Packet::Piece(piece, bytes) => {
-                    if let Some((_, blob)) = self.downloads.handle_piece(came, source(), &piece, &bytes) {
+                    if let Some((_, blob)) = self.downloads.handle_piece(Received {
+                        came,
+                        from: source(),
+                        header: piece,
+                        bytes: &bytes,
+                    }) {
                         self.ended = Some(blob);
                     }
                 }

@@ -3,11 +3,11 @@ use std::net::SocketAddr;
 
 use larkspur_types::{Time, TokenBucket};
 
-use super::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket};
+use super::messages::{Content, Fetch, MOST_COPIES, Piece, Ticket, stamp_us};
 use crate::timing::{BULK_BURST, SOURCE_SILENT_AFTER};
 
 /// Further requests are ignored, like lost ones.
-const MOST_WAITING: usize = 4096;
+pub(crate) const MOST_WAITING: usize = 4096;
 
 /// What a source has under a name.
 pub enum Stock {
@@ -106,7 +106,7 @@ impl<Name> Uploads<Name> {
         mut send: impl FnMut(Piece, &[u8]),
     ) -> bool {
         let waited_us = (now - came).as_micros() as u32;
-        let piece = Piece { ticket: fetch.ticket, label: None, index: 0, waited_us };
+        let piece = Piece { ticket: fetch.ticket, label: None, index: 0, waited_us, sent_us: stamp_us(now) };
         let copies = fetch.copies.clamp(1, MOST_COPIES);
         match stock {
             Stock::Coming => return false,

@@ -8,7 +8,7 @@ use crate::wire::{ChunkName, append, chunk_frames};
 
 /// A piece leaves room in its datagram for the longest header, and a chunk has at most one large frame for each position.
 pub(super) const LIMITS: Limits =
-    Limits { piece_bytes: MAX_WHOLE_BYTES - 60, blob_bytes: CHUNK_FRAMES as usize * 2 * MAX_WHOLE_BYTES };
+    Limits { piece_bytes: MAX_WHOLE_BYTES - 64, blob_bytes: CHUNK_FRAMES as usize * 2 * MAX_WHOLE_BYTES };
 
 const MAC_BYTES: usize = size_of::<Mac>();
 

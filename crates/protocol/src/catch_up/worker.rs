@@ -17,7 +17,7 @@ use super::orders::{MOST_ORDERS, Orders};
 use super::shelf::{MEMORY_BYTES, Shelf};
 use super::sources::Sources;
 use super::waiters::Waiters;
-use crate::bulk::{Blob, Downloads, Uploads};
+use crate::bulk::{Blob, Downloads, Received, Uploads};
 use crate::config::Config;
 use crate::datagram::Network;
 use crate::disk::SpoolJob;
@@ -182,8 +182,10 @@ impl ChunkWorker {
                 self.shelf.set_owed(fetch.name, from, false);
                 self.uploads.handle_fetch(came, from, *fetch);
             }
-            Body::ChunkPiece(piece) => {
-                if let Some((name, blob)) = self.downloads.handle_piece(came, from, &piece, tail) {
+            Body::ChunkPiece(header) => {
+                if let Some((name, blob)) =
+                    self.downloads.handle_piece(Received { came, from, header, bytes: tail })
+                {
                     self.handle_download(name, blob);
                 }
             }
@@ -303,6 +305,7 @@ impl ChunkWorker {
     }
 
     fn begin_round(&mut self, now: Time, network: &mut impl Network) {
+        self.lacking = self.view.lacking().take(32 * MOST_ORDERS).count() as u32;
         if self.orders.begin_round() {
             self.waiters.expire(now);
             self.shelf.expire(now);
@@ -338,7 +341,6 @@ impl ChunkWorker {
     }
 
     fn renew_orders(&mut self) {
-        self.lacking = self.view.lacking().take(32 * MOST_ORDERS).count() as u32;
         let unreadable =
             self.shelf.unreadable().filter(|&name| self.view.is_in_log(name)).map(|name| (name, 0));
         let for_others =

@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_types::Time;
 
+use crate::bulk::Received;
 use crate::catch_up::{Brief, Note, Surroundings};
 use crate::config::Config;
 use crate::contact::Source;
@@ -118,12 +119,16 @@ impl Edge {
                 }
             }
             Body::TableParcel(announced) => {
-                if let Some(bytes) = node.table.handle_parcel(now, from, announced, tail) {
+                if let Some(bytes) =
+                    node.table.handle_parcel(Received { came: now, from, header: announced, bytes: tail })
+                {
                     self.take_parcel(now, from, announced.parcel, bytes, host);
                 }
             }
             Body::TablePiece(TablePiece { piece, .. }) => {
-                if let Some((announced, bytes)) = node.table.handle_piece(now, from, &piece, tail) {
+                if let Some((announced, bytes)) =
+                    node.table.handle_piece(Received { came: now, from, header: piece, bytes: tail })
+                {
                     self.take_parcel(now, from, announced.parcel, bytes, host);
                 }
             }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_wait};
 
 use crate::backpressure::Capacity;
+use crate::bulk::Received;
 use crate::catch_up::{Brief, Note, Surroundings};
 use crate::config::{Config, IntakeConfig};
 use crate::courier::{self, GOODBYES};
@@ -126,8 +127,12 @@ impl Intake {
             Body::TableRequest(request) if request.wants_secrets => {
                 self.table.answer_intake(now, from, *request, overlay, node, host)
             }
-            Body::TableParcel(parcel) => self.table.handle_parcel(now, from, parcel, tail, &mut node.table),
-            Body::TablePiece(piece) => self.table.handle_piece(now, from, piece, tail, &mut node.table),
+            Body::TableParcel(header) => {
+                self.table.handle_parcel(Received { came: now, from, header, bytes: tail }, &mut node.table)
+            }
+            Body::TablePiece(header) => {
+                self.table.handle_piece(Received { came: now, from, header, bytes: tail }, &mut node.table)
+            }
             Body::SeatWanted if self.replication.is_recovered() => {
                 let (index, epoch) = (self.replication.index(), self.replication.quorum().epoch());
                 let seat = Seat::new(self.node.cx.address(), index, epoch, self.keys());

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use larkspur_credentials::IntakeKeys;
 use larkspur_types::Time;
 
+use crate::bulk::Received;
 use crate::contact::Source;
 use crate::datagram::Network;
 use crate::host::IntakeHost;
@@ -140,31 +141,19 @@ impl TableDuties {
         self.wake();
     }
 
-    pub fn handle_parcel(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        announced: TableParcel,
-        sealed: &[u8],
-        replica: &mut Replica,
-    ) {
-        let Some(bytes) = self.keys.open(SECRETS, sealed) else { return };
-        if let Some(bytes) = replica.handle_parcel(now, from, announced, &bytes) {
-            self.take_parcel(now, announced, bytes, replica);
+    pub fn handle_parcel(&mut self, sealed: Received<TableParcel>, replica: &mut Replica) {
+        let Some(bytes) = self.keys.open(SECRETS, sealed.bytes) else { return };
+        if let Some(bytes) = replica.handle_parcel(Received { bytes: &bytes, ..sealed }) {
+            self.take_parcel(sealed.came, sealed.header, bytes, replica);
         }
     }
 
-    pub fn handle_piece(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        piece: TablePiece,
-        sealed: &[u8],
-        replica: &mut Replica,
-    ) {
-        let Some(bytes) = self.keys.open(SECRETS, sealed).filter(|_| piece.has_secrets) else { return };
-        if let Some((announced, bytes)) = replica.handle_piece(now, from, &piece.piece, &bytes) {
-            self.take_parcel(now, announced, bytes, replica);
+    pub fn handle_piece(&mut self, sealed: Received<TablePiece>, replica: &mut Replica) {
+        let Received { came, from, header, bytes } = sealed;
+        let Some(bytes) = self.keys.open(SECRETS, bytes).filter(|_| header.has_secrets) else { return };
+        let piece = Received { came, from, header: header.piece, bytes: &bytes };
+        if let Some((announced, bytes)) = replica.handle_piece(piece) {
+            self.take_parcel(came, announced, bytes, replica);
         }
     }
 

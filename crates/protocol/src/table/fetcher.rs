@@ -5,12 +5,8 @@ use larkspur_types::Time;
 
 use super::parcel::{LIMITS, Outgoing, Parcel, TableParcel, TableRequest};
 use super::rules::Revision;
-use super::server::MBIT_S;
-use crate::bulk::{Downloads, Piece};
+use crate::bulk::{Downloads, MOST_PROBES, Piece, Received, patience};
 use crate::contact::Source;
-use crate::timing::{LONGEST_ROUND_TRIP_ALLOWANCE, TABLE_LEAST_RETRY};
-
-const MAX_SILENCES: u8 = 4;
 
 /// A node that has said that it holds more.
 #[derive(Clone, Copy)]
@@ -38,8 +34,8 @@ impl Session {
 
     fn gives_up_at(&self) -> Time {
         let Stage::Asked(asked) = self.stage else { return Time::NEVER };
-        // The first word after a split or a freeze shows a round trip as long as that, and later ones correct it.
-        asked + self.lead.source.round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE) * 5 / 4 + TABLE_LEAST_RETRY
+        // The source may have to sign or gather the parcel first.
+        asked + patience(self.lead.source.round_trip, self.silences + 2)
     }
 }
 
@@ -54,13 +50,13 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(wants_secrets: bool, seed: u64) -> Self {
-        let downloads = Downloads::new(LIMITS, MBIT_S, seed);
+    pub fn new(wants_secrets: bool, mbit_s: u32, seed: u64) -> Self {
+        let downloads = Downloads::new(LIMITS, mbit_s, seed);
         Self { wants_secrets, wants_snapshot: false, session: None, spare: None, downloads }
     }
 
-    pub fn for_snapshots(seed: u64) -> Self {
-        Self { wants_snapshot: true, ..Self::new(false, seed) }
+    pub fn for_snapshots(mbit_s: u32, seed: u64) -> Self {
+        Self { wants_snapshot: true, ..Self::new(false, mbit_s, seed) }
     }
 
     pub fn bytes(&self) -> usize {
@@ -107,14 +103,8 @@ impl Fetcher {
     }
 
     /// Returns the bytes of a small parcel, which may come from anyone, unasked. Begins to fetch a larger one.
-    pub fn handle_parcel(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        announced: TableParcel,
-        bytes: &[u8],
-        held: Revision,
-    ) -> Option<Bytes> {
+    pub fn handle_parcel(&mut self, received: Received<TableParcel>, held: Revision) -> Option<Bytes> {
+        let Received { came, from, header: announced, bytes } = received;
         let parcel = announced.parcel;
         if parcel.has_secrets != self.wants_secrets || !parcel.is_of_use(held) {
             return None;
@@ -130,20 +120,14 @@ impl Fetcher {
         session.stage = Stage::Fetching(announced);
         let round_trip = session.lead.source.round_trip;
         self.downloads.retain(|&unfinished| unfinished == parcel);
-        self.downloads.begin(now, parcel, from, round_trip, (parcel.bytes as usize).min(LIMITS.blob_bytes));
+        self.downloads.begin(came, parcel, from, round_trip, (parcel.bytes as usize).min(LIMITS.blob_bytes));
         None
     }
 
     /// Returns the parcel that this piece completes.
-    pub fn handle_piece(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        piece: &Piece,
-        bytes: &[u8],
-    ) -> Option<(TableParcel, Bytes)> {
-        let (_, blob) = self.downloads.handle_piece(now, from, piece, bytes)?;
-        let session = self.session_with(from)?;
+    pub fn handle_piece(&mut self, piece: Received<Piece>) -> Option<(TableParcel, Bytes)> {
+        let (_, blob) = self.downloads.handle_piece(piece)?;
+        let session = self.session_with(piece.from)?;
         let Stage::Fetching(announced) = std::mem::replace(&mut session.stage, Stage::Due) else {
             return None;
         };
@@ -183,7 +167,7 @@ impl Fetcher {
         } else if let Some(session) = &mut self.session {
             session.stage = Stage::Due;
             session.silences += 1;
-            self.session.take_if(|session| session.silences >= MAX_SILENCES);
+            self.session.take_if(|session| session.silences >= MOST_PROBES);
         }
     }
 }
@@ -203,7 +187,7 @@ mod tests {
             });
             has_asked
         };
-        let mut fetcher = Fetcher::new(false, 0);
+        let mut fetcher = Fetcher::new(false, 100, 0);
         let source = Source { address: ([127, 0, 0, 1], 1).into(), round_trip: Duration::from_secs(40) };
         fetcher.follow(source, 1);
         assert!(asks_at(&mut fetcher, 0) && asks_at(&mut fetcher, 3000));

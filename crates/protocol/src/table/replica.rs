@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_credentials::{Credentials, IntakeKeys, Mac, PublicKey};
+use larkspur_credentials::{IntakeKeys, Mac, PublicKey};
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
 use super::entry::{Base, TableContent, TableEntry};
@@ -12,7 +12,8 @@ use super::history::History;
 use super::parcel::{Outgoing, Parcel, TableParcel, TableRequest};
 use super::rules::{Ballot, Revision};
 use super::server::Server;
-use crate::bulk::{Fetch, Piece};
+use crate::bulk::{Fetch, Piece, Received};
+use crate::config::Config;
 use crate::contact::Source;
 use crate::roster::Roster;
 use crate::timing::LONGEST_ROUND_TRIP_ALLOWANCE;
@@ -48,7 +49,10 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(credentials: &Credentials, seed: u64) -> Self {
+    pub fn new(config: &Config) -> Self {
+        let (credentials, seed) = (&config.credentials, config.incarnation);
+        // It is the protocol's thread that sends and fetches, so every node keeps to an intake's rate.
+        let mbit_s = config.tuning.catch_up_root_mbit_s;
         let is_intake = credentials.intake().is_some();
         Self {
             intake_keys: credentials.intake().cloned(),
@@ -60,9 +64,9 @@ impl Replica {
             installing: None,
             young: VecDeque::new(),
             aged: 0,
-            fetcher: Fetcher::new(is_intake, seed),
-            snapshot_fetcher: Fetcher::for_snapshots(!seed),
-            server: Server::new(),
+            fetcher: Fetcher::new(is_intake, mbit_s, seed),
+            snapshot_fetcher: Fetcher::for_snapshots(mbit_s, !seed),
+            server: Server::new(mbit_s),
         }
     }
 
@@ -110,31 +114,16 @@ impl Replica {
     }
 
     /// Returns the bytes of a small parcel, and begins to fetch a larger one.
-    pub fn handle_parcel(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        announced: TableParcel,
-        bytes: &[u8],
-    ) -> Option<Bytes> {
-        match self.only_compacts(announced.parcel) {
-            true => {
-                self.snapshot_fetcher.handle_parcel(now, from, announced, bytes, self.snapshot_revision())
-            }
-            false => self.fetcher.handle_parcel(now, from, announced, bytes, self.history.newest()),
+    pub fn handle_parcel(&mut self, parcel: Received<TableParcel>) -> Option<Bytes> {
+        match self.only_compacts(parcel.header.parcel) {
+            true => self.snapshot_fetcher.handle_parcel(parcel, self.snapshot_revision()),
+            false => self.fetcher.handle_parcel(parcel, self.history.newest()),
         }
     }
 
     /// Returns the parcel that this piece completes.
-    pub fn handle_piece(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        piece: &Piece,
-        bytes: &[u8],
-    ) -> Option<(TableParcel, Bytes)> {
-        let fetchers = [&mut self.fetcher, &mut self.snapshot_fetcher];
-        fetchers.into_iter().find_map(|fetcher| fetcher.handle_piece(now, from, piece, bytes))
+    pub fn handle_piece(&mut self, piece: Received<Piece>) -> Option<(TableParcel, Bytes)> {
+        self.fetcher.handle_piece(piece).or_else(|| self.snapshot_fetcher.handle_piece(piece))
     }
 
     fn only_compacts(&self, parcel: Parcel) -> bool {

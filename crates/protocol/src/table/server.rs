@@ -5,16 +5,17 @@ use larkspur_types::Time;
 use super::entry::TableEntry;
 use super::parcel::{LIMITS, Outgoing, Parcel, TableParcel, TablePiece};
 use super::rules::Ballot;
-use crate::bulk::{Content, Fetch, Stock, Uploads};
+use crate::bulk::{Content, Fetch, MOST_WAITING, PIECES_IN_A_FETCH, Stock, Uploads};
 use crate::timing::SOURCE_SILENT_AFTER;
 
 /// Further readers of large parcels get no reply, and turn to another node. So a large table spreads through
 /// a tree, and leaves most of each link to the push.
 const MAX_READERS: usize = 3;
-const LARGE_BYTES: u32 = 16 << 10;
-const MAX_OFFERS: usize = 1024;
-/// For each reader.
-pub(super) const MBIT_S: u32 = 130;
+
+/// Whether it takes more than one request.
+fn is_large(parcel: Parcel) -> bool {
+    parcel.bytes as usize > PIECES_IN_A_FETCH * LIMITS.piece_bytes
+}
 
 struct Offer {
     reader: SocketAddr,
@@ -30,8 +31,8 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub fn new() -> Self {
-        Self { offers: Vec::new(), uploads: Uploads::new(LIMITS.piece_bytes, MAX_READERS as u32 * MBIT_S) }
+    pub fn new(mbit_s: u32) -> Self {
+        Self { offers: Vec::new(), uploads: Uploads::new(LIMITS.piece_bytes, mbit_s) }
     }
 
     /// `entries` are all that the reader lacks, and `ballot` is present if they are one proposed change.
@@ -50,12 +51,11 @@ impl Server {
         }
         let is_reading = |offer: &&Offer| {
             offer.reader != reader
-                && offer.parcel.bytes > LARGE_BYTES
+                && is_large(offer.parcel)
                 && now - offer.last_used < SOURCE_SILENT_AFTER / 2
         };
-        let is_full =
-            parcel.bytes > LARGE_BYTES && self.offers.iter().filter(is_reading).count() >= MAX_READERS;
-        if is_full || self.offers.len() >= MAX_OFFERS {
+        let is_full = is_large(parcel) && self.offers.iter().filter(is_reading).count() >= MAX_READERS;
+        if is_full || self.offers.len() >= MOST_WAITING {
             return None;
         }
         let known =

@@ -12,7 +12,6 @@ pub(crate) const LEADER_TURN: Duration = ms(400);
 pub(crate) const PROPOSAL_ABANDONED_AFTER: Duration = secs(1);
 /// An edit that waits is offered to other proposers for the time in which it should be in force.
 pub(crate) const OFFER_KEPT_FOR: Duration = secs(1);
-pub(crate) const TABLE_LEAST_RETRY: Duration = ms(15);
 /// Changes outlive the snapshot that replaces them, since other nodes may still be reading a large one.
 pub(crate) const TABLE_CHANGES_KEPT_FOR: Duration = secs(60);
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::Network;
-use larkspur_protocol::bulk::{Blob, Downloads, Stock, Uploads};
+use larkspur_protocol::bulk::{Blob, Downloads, Received, Stock, Uploads};
 use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -124,7 +124,8 @@ impl Switchboard {
                         asking.heard = now;
                     }
                 }
-                let (text, blob) = self.downloads.handle_piece(now, from, &piece, tail)?;
+                let (text, blob) =
+                    self.downloads.handle_piece(Received { came: now, from, header: piece, bytes: tail })?;
                 self.fetching.retain(|&other| other != text);
                 return self.take_text(text, blob?.bytes.into());
             }
