@@ -219,6 +219,14 @@ impl Sources {
             above
         });
         let mut above = above.map(|(_, address)| address).take(NEIGHBOURS_TRIED).peekable();
+        // A feeder brings every chunk to its host anyway.
+        let is_on_host = |address: &SocketAddr| address.ip() == self.own.ip();
+        if let Some(&feeder) = self.around.feeders.iter().find(|it| is_on_host(it) && !is_passed(**it))
+            && !self.is_site()
+            && !above.peek().is_some_and(is_on_host)
+        {
+            return Some(feeder);
+        }
         if above.peek().is_some() {
             return above.find(|&address| !is_passed(address));
         }
@@ -306,6 +314,34 @@ mod tests {
     use crate::position::Position;
 
     #[test]
+    fn no_copy_enters_a_feeders_host_for_its_members() {
+        let address = |host, port| SocketAddr::from(([192, 0, 2, host], port));
+        let members = Vec::from_iter((1..=8).flat_map(|port| [address(1, port), address(2, port)]));
+        let feeder = address(1, 99);
+        for index in 0..100 {
+            let name = ChunkName { stream: 1, position: Position::new(3, index * CHUNK_FRAMES) };
+            let source_of =
+                |&member: &SocketAddr| member_of(member, feeder, &members).choose_reader(name, |_| false);
+            let sources = Vec::from_iter(members.iter().step_by(2).filter_map(source_of));
+            assert!(sources.len() == 8 && sources.iter().all(|source| source.ip() == feeder.ip()));
+            assert_eq!(sources.iter().filter(|&&source| source == feeder).count(), 1);
+        }
+    }
+
+    fn member_of(member: SocketAddr, feeder: SocketAddr, members: &[SocketAddr]) -> Sources {
+        let mut sources = Sources::new(member, false);
+        let around = || Surroundings { feeders: vec![feeder], ..Surroundings::default() };
+        sources.review(Time::ZERO, around());
+        sources.hear_sources(
+            Time::ZERO,
+            feeder,
+            ChunkSources { readers: members.to_vec(), logs: PerIntake::new() },
+        );
+        sources.review(Time::ZERO, around());
+        sources
+    }
+
+    #[test]
     fn one_copy_enters_each_host_and_every_member_sends_about_as_much_as_it_receives() {
         const CHUNKS: usize = 500;
         let feeder = SocketAddr::from(([192, 0, 2, 200], 1));
@@ -313,15 +349,7 @@ mod tests {
             Vec::from_iter((0..156).map(|it| SocketAddr::from(([192, 0, 2, 1 + it / 13], it.into()))));
         let (mut sent, mut entered) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
         for &member in &members {
-            let mut sources = Sources::new(member, false);
-            let around = || Surroundings { feeders: vec![feeder], ..Surroundings::default() };
-            sources.review(Time::ZERO, around());
-            sources.hear_sources(
-                Time::ZERO,
-                feeder,
-                ChunkSources { readers: members.clone(), logs: PerIntake::new() },
-            );
-            sources.review(Time::ZERO, around());
+            let sources = member_of(member, feeder, &members);
             for index in 0..CHUNKS as u64 {
                 let name = ChunkName { stream: 1, position: Position::new(3, 9 + index * CHUNK_FRAMES) };
                 let source = sources.choose_reader(name, |_| false);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_protocol::Tuning;
 
 use crate::catch_up::{far_cities, miss_a_minute, pieces_during, thin};
-use crate::network::{Net, NodeId, kind, ms, secs};
+use crate::network::{Net, NodeId, Packet, kind, ms, secs};
 
 /// About so many pieces hold what [`miss_a_minute`] makes an edge miss.
 const BACKLOG_PIECES: usize = 3500;
@@ -144,4 +144,20 @@ fn an_order_that_no_log_can_meet_ends_with_its_reader() {
     net.crash(edges[0]);
     net.run(secs(5));
     assert!(!is_passed_on(&mut net));
+}
+
+#[test]
+fn a_feeder_that_does_not_want_a_chunk_keeps_no_reader_waiting_for_it() {
+    let (mut net, edges) = far_cities(4, Tuning::default());
+    let reader = edges[0];
+    net.checks_promises = false;
+    // The others lack the same frames, and never learn that they do.
+    let is_wanted = move |packet: &Packet| match packet.to {
+        0..3 => true,
+        to if to == reader => !packet.carries_frames() || packet.kind() == kind::CHUNK_PIECE,
+        _ => !packet.carries_frames() && !matches!(packet.kind(), kind::LEASE_GRANTS | kind::LEASE_GRANT),
+    };
+    net.drop_if(move |packet| !is_wanted(packet));
+    let purge = net.acknowledged_purge(0);
+    net.run_until(secs(4), |net| !net.lacks(reader, purge));
 }
