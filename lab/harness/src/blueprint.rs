@@ -98,6 +98,8 @@ pub struct Blueprint {
     pub trace_applies: bool,
     /// Whether a `rollback` may be asked for.
     pub keep_backups: bool,
+    /// The local edges whose caches are to be as full as in production.
+    pub filled: Vec<usize>,
 }
 
 impl Blueprint {

@@ -74,6 +74,8 @@ impl Fleet {
                 Supervisor::new(
                     program,
                     blueprint.daemon(node),
+                    // They would make an idle edge four times as large, and a machine holds hundreds.
+                    role == Role::Intake || blueprint.filled.contains(&node),
                     files,
                     site.map(CacheProcess::new),
                     keep_backups,

@@ -57,6 +57,7 @@ pub enum State {
 pub struct Supervisor {
     program: PathBuf,
     daemon: &'static str,
+    has_huge_pages: bool,
     files: NodeFiles,
     backups: Option<Backups>,
     /// Each node's state, of which `slot` is this one's.
@@ -74,6 +75,7 @@ impl Supervisor {
     pub fn new(
         program: PathBuf,
         daemon: &'static str,
+        has_huge_pages: bool,
         files: NodeFiles,
         cache: Option<CacheProcess>,
         keep_backups: bool,
@@ -83,6 +85,7 @@ impl Supervisor {
         Self {
             program,
             daemon,
+            has_huge_pages,
             files,
             backups,
             states,
@@ -209,8 +212,7 @@ impl Supervisor {
         let log = OpenOptions::new().create(true).append(true).open(&self.files.log)?;
         let mut command = Command::new(&self.program);
         command.arg(self.daemon);
-        // Huge pages would make an idle edge four times as large, and a machine holds hundreds.
-        command.env("MIMALLOC_ALLOW_THP", if self.daemon == "intake" { "1" } else { "0" });
+        command.env("MIMALLOC_ALLOW_THP", if self.has_huge_pages { "1" } else { "0" });
         command.arg("--config").arg(&self.files.config);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child =

@@ -111,6 +111,7 @@ impl Cluster {
             absorb_transit: false,
             trace_applies: false,
             keep_backups: true,
+            filled: Vec::new(),
             edges: Edges::new(&args.edges, &world)?,
             folder,
             world,

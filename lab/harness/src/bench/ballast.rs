@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use http::header::HOST;
 use larkspur_scenario::Owner;
+use larkspur_scenario::Plan;
 use tokio::task::JoinSet;
 
 use super::placement::will_catch_up;
@@ -23,10 +24,15 @@ pub fn tags(first_key: u64) -> String {
     Vec::from_iter((first_key..first_key + KEYS_ON_A_PAGE).map(|key| format!("b{key:x}"))).join(" ")
 }
 
+/// Those of the nodes that are to be filled.
+pub fn edges(plan: &Plan, nodes: &[usize]) -> Vec<usize> {
+    let is_filled = |&node: &usize| node >= plan.world.intakes().len() && will_catch_up(plan, node);
+    nodes.iter().copied().filter(|node| plan.cached_keys > 0 && is_filled(node)).collect()
+}
+
 pub async fn load(stage: &Stage, fleet: &Arc<Fleet>) -> Result<()> {
     let (plan, blueprint) = (&stage.plan, &fleet.blueprint);
-    let is_filled = |&&node: &&usize| node >= plan.world.intakes().len() && will_catch_up(plan, node);
-    let edges = blueprint.local.iter().filter(is_filled).map(|&edge| blueprint.addresses[edge].service);
+    let edges = blueprint.filled.iter().map(|&edge| blueprint.addresses[edge].service);
     let loads: JoinSet<_> = edges.map(|edge| fill(edge, 0..plan.cached_keys as u64)).collect();
     loads.join_all().await.into_iter().collect()
 }

@@ -139,6 +139,7 @@ async fn take_part(
         program: std::env::current_exe()?,
         world: plan.world.clone(),
         machines,
+        filled: ballast::edges(plan, &nodes),
         local: nodes,
         publishers: plan.publishers as usize,
         origin: format!("http://{origin}").parse()?,

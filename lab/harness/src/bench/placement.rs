@@ -1,7 +1,8 @@
 //! Which part runs which node. Every part works it out for itself, from the world and each part's cores.
 //!
 //! A real city's servers do not stall together, so each city is put on at least two machines. But a datagram that
-//! crosses machines costs several that do not, so it is cut into no more pieces than fit.
+//! crosses machines costs several that do not, so it is cut into no more pieces than fit. Only a city that will catch
+//! up is spread thinly: that takes all the processor that it can get, which a real server would have to itself.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -14,7 +15,6 @@ use crate::blueprint::Addresses;
 /// Costs in CPU, where an edge that only receives costs 1.
 const INTAKE_COST: f64 = 50.0;
 const FEEDER_COST: f64 = 15.0;
-const CATCHING_UP_COST: f64 = 3.0;
 const LONG_SPLIT_US: Micros = 40 * SECOND;
 /// What each of a city's servers adds to each of its feeders.
 const FEEDER_COST_PER_SERVER: f64 = 0.05;
@@ -42,11 +42,9 @@ pub fn place(world: &World, cores: &[usize], will_catch_up: impl Fn(usize) -> bo
     }
     cities.retain(|edges| !edges.is_empty());
 
-    let edge_cost = |edges: &[usize]| if will_catch_up(edges[0]) { CATCHING_UP_COST } else { 1.0 };
     let feeder_cost = |edges: &[usize]| FEEDER_COST + FEEDER_COST_PER_SERVER * edges.len() as f64;
-    let city_cost = |edges: &[usize]| {
-        FEEDERS.min(edges.len()) as f64 * feeder_cost(edges) + edge_cost(edges) * edges.len() as f64
-    };
+    let city_cost =
+        |edges: &[usize]| FEEDERS.min(edges.len()) as f64 * feeder_cost(edges) + edges.len() as f64;
     cities.sort_by(|a, b| city_cost(b).total_cmp(&city_cost(a)));
     let shared_intakes = if reserved == 0 { intakes } else { 0 };
     let total_cost = cities.iter().map(|it| city_cost(it)).sum::<f64>() + shared_intakes as f64 * INTAKE_COST;
@@ -65,11 +63,22 @@ pub fn place(world: &World, cores: &[usize], will_catch_up: impl Fn(usize) -> bo
         *part = emptiest(&room, &[]);
         room[*part] -= INTAKE_COST;
     }
+    let returning = Vec::from_iter(cities.extract_if(.., |edges| will_catch_up(edges[0])));
+    let (shared, returning_edges) = (cores.len() - reserved, returning.iter().map(Vec::len).sum::<usize>());
+    let mut machines = (reserved..cores.len()).cycle();
+    for edges in &returning {
+        let count = (edges.len() * shared + returning_edges / 2) / returning_edges;
+        let own = Vec::from_iter(machines.by_ref().take(count.max(FEEDERS)));
+        for (rank, (&edge, &part)) in edges.iter().zip(own.iter().cycle()).enumerate() {
+            parts[edge] = part;
+            room[part] -= if rank < FEEDERS { 1.0 + feeder_cost(edges) } else { 1.0 };
+        }
+    }
     for edges in &cities {
         for (rank, &feeder) in edges.iter().take(FEEDERS).enumerate() {
             let taken = Vec::from_iter(edges[..rank].iter().map(|&other| parts[other]));
             parts[feeder] = emptiest(&room, &taken);
-            room[parts[feeder]] -= feeder_cost(edges) + edge_cost(edges);
+            room[parts[feeder]] -= feeder_cost(edges) + 1.0;
         }
     }
     // Beside its feeders, a city takes the room that is there. The rest of each is laid end to end over the others.
@@ -78,12 +87,12 @@ pub fn place(world: &World, cores: &[usize], will_catch_up: impl Fn(usize) -> bo
         let (feeders, others) = edges.split_at(FEEDERS.min(edges.len()));
         for &edge in others {
             let beside = feeders.iter().map(|&it| parts[it]).max_by(|&a, &b| room[a].total_cmp(&room[b]));
-            match beside.filter(|&part| room[part] >= edge_cost(edges)) {
+            match beside.filter(|&part| room[part] >= 1.0) {
                 Some(part) => {
                     parts[edge] = part;
-                    room[part] -= edge_cost(edges);
+                    room[part] -= 1.0;
                 }
-                None => rest.push((edge, edge_cost(edges))),
+                None => rest.push(edge),
             }
         }
     }
@@ -91,25 +100,19 @@ pub fn place(world: &World, cores: &[usize], will_catch_up: impl Fn(usize) -> bo
     parts
 }
 
-/// Shares edges, each with its cost, among the machines from `first` on, in proportion to their room.
-fn lay_end_to_end(mut edges: Vec<(usize, f64)>, room: &[f64], first: usize, parts: &mut [usize]) {
+/// Shares edges among the machines from `first` on, in proportion to their room.
+fn lay_end_to_end(edges: Vec<usize>, room: &[f64], first: usize, parts: &mut [usize]) {
     let mut roomiest_first = Vec::from_iter((first..room.len()).filter(|&part| room[part] > 0.0));
     roomiest_first.sort_by(|&a, &b| room[b].total_cmp(&room[a]));
-    let free: f64 = roomiest_first.iter().map(|&part| room[part]).sum();
-    let stretch = free / edges.iter().map(|&(_, cost)| cost).sum::<f64>();
+    let stretch = roomiest_first.iter().map(|&part| room[part]).sum::<f64>() / edges.len() as f64;
     let (mut machines, mut part, mut left) = (roomiest_first.into_iter(), first, 0.0);
-    // Edges that catch up take the emptiest machines, or they would slow those that are measured beside them.
-    edges.sort_by(|a, b| b.1.total_cmp(&a.1));
-    for kind in edges.chunk_by(|a, b| a.1 == b.1) {
-        for (place, &(edge, cost)) in kind.iter().enumerate() {
-            let mut must_move = place == 0;
-            while (std::mem::take(&mut must_move) || left < cost * stretch / 2.0)
-                && let Some(next) = machines.next()
-            {
-                (part, left) = (next, left.min(cost) + room[next]);
-            }
-            (parts[edge], left) = (part, left - cost * stretch);
+    for edge in edges {
+        while left < stretch / 2.0
+            && let Some(next) = machines.next()
+        {
+            (part, left) = (next, left + room[next]);
         }
+        (parts[edge], left) = (part, left - stretch);
     }
 }
 
@@ -208,18 +211,19 @@ mod tests {
     }
 
     #[test]
-    fn edges_that_will_catch_up_get_three_times_the_room() {
+    fn edges_that_will_catch_up_are_spread_over_all_machines() {
         let args =
             larkspur_scenario::Args { rate: Some(10.0), ..larkspur_scenario::Args::scenario("long-split") };
         let plan = Plan::new(&args).unwrap();
-        let parts = place(&plan.world, &[4; 240], |edge| will_catch_up(&plan, edge));
-        let (europe, mut costs) = (plan.world.select("eu").unwrap(), [0.0; 240]);
+        let parts = place(&plan.world, &[4; 200], |edge| will_catch_up(&plan, edge));
+        let (europe, mut returning, mut costs) = (plan.world.select("eu").unwrap(), [0; 200], [0.0; 200]);
         for edge in 7..4007 {
-            costs[parts[edge]] += if europe.contains(&edge) { 3.0 } else { 1.0 };
-            costs[parts[edge]] += if starts_first(&plan.world, edge) { FEEDER_COST } else { 0.0 };
+            returning[parts[edge]] += usize::from(europe.contains(&edge));
+            costs[parts[edge]] += if starts_first(&plan.world, edge) { 1.0 + FEEDER_COST } else { 1.0 };
         }
-        let mean = costs.iter().sum::<f64>() / 232.0;
+        let mean = costs.iter().sum::<f64>() / 192.0;
         assert!(costs.iter().all(|&cost| cost < 1.15 * mean), "{costs:?}");
+        assert!(returning.iter().all(|&edges| edges <= europe.len() / 192 + 2), "{returning:?}");
     }
 
     #[test]
