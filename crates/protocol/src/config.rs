@@ -76,7 +76,7 @@ pub struct IntakeConfig {
 pub struct Tuning {
     /// Without the push, gossip alone delivers everything, more slowly.
     pub push: bool,
-    /// How many edges one edge feeds. Fewer spreads the sending, and adds hops.
+    /// How many edges a relay feeds, and twice what a feeder does. Fewer spreads the sending, and adds hops.
     pub fan_out: u8,
     /// How many cities feed each stream to a city. A second hides the loss of a whole city.
     pub parents: u8,
@@ -107,7 +107,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             push: true,
-            fan_out: 10,
+            fan_out: 12,
             parents: 2,
             wide_fan_out: 6,
             direct_push: true,

@@ -4,9 +4,10 @@
 //! children. The first team is the feeders. With a fan-out of four, the places are:
 //!
 //! ```text
-//!            [0 1]
-//!      [2 3]       [4 5]
-//!  [6 7] [8 9]  [10 11] [12 13]
+//!                [0 1]
+//!                [2 3]
+//!        [4 5]           [6 7]
+//!    [8 9] [10 11]  [12 13] [14 15]
 //! ```
 //!
 //! Edges that share a machine need its frames to cross the network only once for each way. So just one team of them,
@@ -175,8 +176,14 @@ impl Roster {
 
     /// The places of those who feed nobody in the tree.
     fn leaves(&self) -> Range<usize> {
-        let teams = self.tree_len.saturating_sub(WAYS).div_ceil(self.fan_out).max(1);
-        self.team(teams - 1).end..self.tree_len
+        self.team(self.parent_team(self.tree_len.saturating_sub(1))).end..self.tree_len
+    }
+
+    /// The number of the team that feeds a place in the tree. The feeders have other cities to feed too, and so take
+    /// half as many children.
+    fn parent_team(&self, place: usize) -> usize {
+        let fed_by_feeders = WAYS + (self.fan_out / 2).next_multiple_of(WAYS);
+        place.checked_sub(fed_by_feeders).map_or(0, |rank| 1 + rank / self.fan_out)
     }
 
     fn team(&self, number: usize) -> Range<usize> {
@@ -193,7 +200,7 @@ impl Roster {
     }
 
     pub fn is_fed_by_relays(&self, place: usize) -> bool {
-        place >= self.tree_len.min(WAYS + self.fan_out)
+        place >= self.tree_len || self.parent_team(place) > 0
     }
 
     /// In the order of their ways.
@@ -201,8 +208,7 @@ impl Roster {
         if let Some(hosts) = self.hosts_of(place) {
             return hosts;
         }
-        let team =
-            self.team(if place < self.tree_len { place.saturating_sub(WAYS) / self.fan_out } else { 0 });
+        let team = self.team(if place < self.tree_len { self.parent_team(place) } else { 0 });
         let mut parents = ArrayVec::from_iter(self.entries[team].iter().map(|entry| entry.address));
         let turn = self.heads_way % parents.len();
         parents.rotate_right(turn);
