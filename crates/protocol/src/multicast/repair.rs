@@ -51,6 +51,8 @@ pub(super) struct Puller {
     wants: Vec<Want>,
     /// For each stream, how long the other way may take to bring a frame that one has lost.
     spacings: PerIntake<Spacing>,
+    /// Pulls share datagrams as pushes do, so each round of them is followed by half a spacing's rest.
+    rests_until: Time,
     backoff: u32,
     /// Since the last review.
     pushed_frames: usize,
@@ -69,6 +71,7 @@ impl Puller {
         Self {
             wants: Vec::new(),
             spacings: PerIntake::new(),
+            rests_until: Time::ZERO,
             backoff: 0,
             pushed_frames: 0,
             ordered_frames: 0,
@@ -167,7 +170,7 @@ impl Puller {
     }
 
     pub fn due(&self) -> Time {
-        self.wants.iter().map(|want| want.due).fold(self.probe_due, Time::min)
+        self.wants.iter().map(|want| want.due.max(self.rests_until)).fold(self.probe_due, Time::min)
     }
 
     /// The pulls that are due. `source` names whom to ask for a stream on each try.
@@ -196,6 +199,8 @@ impl Puller {
         let mut room = window.saturating_sub(on_order);
         let mut wants = std::mem::take(&mut self.wants);
         let mut remainders = Vec::new();
+        let spacing = wants.iter().map(|want| self.spacing(want.stream)).min().unwrap_or_default();
+        self.rests_until = now + spacing / 2;
         // The newest can still be on time.
         for want in wants.iter_mut().rev().filter(|want| want.tries < MAX_TRIES) {
             // A request is going anyway, so a gap need not wait for the other way.
