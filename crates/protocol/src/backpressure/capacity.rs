@@ -8,14 +8,13 @@ use super::LEAST_CAPACITY;
 use super::meter::Load;
 use crate::position::{PerIntake, widen};
 use crate::timing::{BACKPRESSURE_LAG, QUEUEING_SEVERE, QUEUEING_TARGET};
+use crate::wire::MAX_SITES;
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
 /// later, so this sets how long a queue gets.
 const PROBING_GAIN: f64 = 1.015;
 /// What is left of the rate after the shortest queue, and after a severe one.
 const CUTS: [f64; 2] = [0.85, 0.5];
-/// A sample of this many heads is plenty.
-const MAX_REPORTS: usize = 1024;
 
 /// An intake's estimate of how many purges a second the push can carry, for all streams together. All intakes
 /// hear the same reports, so they come to much the same estimate.
@@ -44,7 +43,7 @@ impl Capacity {
     }
 
     pub fn hear(&mut self, head: SocketAddr, delay: Duration) {
-        if self.delays.len() < MAX_REPORTS {
+        if self.delays.len() < MAX_SITES {
             self.delays.insert(head, delay);
         }
     }
@@ -59,7 +58,7 @@ impl Capacity {
         let total = load.purges_per_s.iter().fold(0, |total: u32, &rate| total.saturating_add(rate));
         self.mean_rate = self.mean_rate - self.mean_rate / 4 + total / 4;
         let mut delays = Vec::from_iter(self.delays.drain().map(|(_, delay)| delay));
-        delays.resize(delays.len().max(cities.min(MAX_REPORTS)), Duration::ZERO);
+        delays.resize(delays.len().max(cities.min(MAX_SITES)), Duration::ZERO);
         delays.sort_unstable();
         let estimate = f64::from(self.purges_per_s);
         // A bunch of requests queues for a moment at any rate. That is no reason to cut a rate below the

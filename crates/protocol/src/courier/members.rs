@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use larkspur_types::Time;
 
-use super::MAX_CARRIED;
 use crate::timing::{LEASE_HURRIED_FOR, LEASE_OVERDUE_AFTER};
 use crate::wire::{Confirmation, Handout, SignedAsk, SignedGrant};
+
+/// Of members, and of asks that wait. Further ones are dropped, and their edges turn elsewhere.
+pub(super) const MAX_CARRIED: usize = 1 << 16;
 
 struct Member {
     address: SocketAddr,

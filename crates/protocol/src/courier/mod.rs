@@ -27,7 +27,7 @@ use crate::multicast::Overlay;
 use crate::position::{MAX_INTAKES, Positions};
 use crate::timing::{EXCHANGE_WAIT, LEASE_RENEWAL_INTERVAL, LEASE_RETRY, nearest_beat};
 use crate::wire::{AskBatch, Body, Consignment, GrantBatch, Handout, PackedAsks, Probe, SignedAsk, Trail};
-use members::Members;
+use members::{MAX_CARRIED, Members};
 use ways::{Way, Ways};
 
 /// A goodbye gets no answer, so it is simply said several times. Losing every copy delays all receipts by a lease.
@@ -35,8 +35,6 @@ use ways::{Way, Ways};
 pub(crate) const GOODBYES: usize = 8;
 /// A far intake's answer comes too late to wait for. At 10% loss, one ask in 10,000 loses so many datagrams.
 const MAX_SENDS: usize = 4;
-/// Of asks that wait, and of members. Further ones are dropped, and their edges turn elsewhere.
-const MAX_CARRIED: usize = 1 << 16;
 
 /// An ask that the intake has yet to answer.
 struct Parcel {

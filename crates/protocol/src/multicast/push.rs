@@ -10,10 +10,8 @@ use crate::config::Config;
 use crate::datagram::Network;
 use crate::frame::Frame;
 use crate::position::PerIntake;
-use crate::timing::{MEMBER_SILENT_AFTER, SECOND_COPIES_BURST, TREE_OUTLASTS_SPLIT_FOR};
-use crate::wire::{CityId, Feed, Outbox, Profile, Site, Spacing, Subscription};
-
-const MAX_SUBSCRIBERS: usize = 1024;
+use crate::timing::{LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
+use crate::wire::{CityId, Feed, MAX_SITES, Outbox, Profile, Site, Spacing, Subscription};
 
 struct Subscriber {
     renewed: Time,
@@ -59,7 +57,8 @@ pub(super) struct Push {
 
 impl Push {
     pub fn new(config: &Config) -> Self {
-        let budget = TokenBucket::new(LEAST_CAPACITY.into(), SECOND_COPIES_BURST);
+        // A stall's backlog is no flood.
+        let budget = TokenBucket::new(LEAST_CAPACITY.into(), LONGEST_QUEUE);
         Self {
             city: CityId::of(&config.city),
             groups: Vec::new(),
@@ -117,7 +116,7 @@ impl Push {
             }
         }
         self.groups.retain(|group| !group.addresses.is_empty());
-        if wants.is_empty() || self.subscribers() >= MAX_SUBSCRIBERS {
+        if wants.is_empty() || self.subscribers() >= MAX_SITES {
             return;
         }
         let index = self.groups.iter().position(suits).unwrap_or_else(|| {

@@ -11,7 +11,7 @@ use larkspur_types::Time;
 
 use crate::datagram::{MAX_WHOLE_BYTES, Network};
 use crate::frame::Frame;
-use crate::timing::{BEAT, LEAST_SPACING, PARITY_WAIT, REPEAT_AFTER, nearest_beat};
+use crate::timing::{BEAT, LEAST_SPACING, REPEAT_AFTER, nearest_beat};
 use crate::wire::{Body, Feed, Outbox, Parity, Spacing};
 
 /// Repeats of a frame this large would need datagrams of their own.
@@ -166,7 +166,7 @@ impl SendQueue {
         REPEAT_AFTER.max(self.spacing.duration() * 3 / 2)
     }
 
-    /// Adds the new large frames to the parity. Returns those parities that are full or have waited long enough.
+    /// Adds the new large frames to the parity. Returns those parities that are full, or as late as a repeat.
     fn close_parities(&mut self, now: Time) -> Vec<OpenParity> {
         let mut closed = Vec::new();
         for queued in self.queue.iter().filter(|it| it.sends == 0 && it.has_parity && it.is_large()) {
@@ -175,7 +175,7 @@ impl SendQueue {
             open.parity.add(&queued.frame, &mut open.payloads);
             closed.extend(self.parity.take_if(|open| open.parity.frames.is_full()));
         }
-        closed.extend(self.parity.take_if(|open| now - open.began >= PARITY_WAIT));
+        closed.extend(self.parity.take_if(|open| now - open.began >= REPEAT_AFTER));
         closed
     }
 }

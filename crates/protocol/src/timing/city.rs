@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use super::units::{Cadence, fits, ms, secs};
 
-/// A joiner that was told to be head is named to later joiners for this long, until it is heard as one.
-pub(crate) const HEAD_DESIGNATED_FOR: Duration = secs(2);
 /// How a member asks its head and its parents.
 pub(crate) const ASK_IN_CITY: Cadence = Cadence { interval: ms(250), retry: ms(60) };
 /// The second feeder gives the head a whole second, since the city is fed meanwhile.
@@ -14,8 +12,6 @@ pub(crate) const ASK_AS_FEEDER: Cadence = Cadence { interval: ms(100), retry: ms
 pub(crate) const ASK_AS_STANDBY: Cadence = Cadence { interval: ms(100), retry: ms(20) };
 /// A head drops a member, and a parent its child, that has not asked for this long.
 pub(crate) const MEMBER_SILENT_AFTER: Duration = secs(1);
-/// A feeder that hears no other city for this long lets another try, in case the fault is its own.
-pub(crate) const FEEDER_ISOLATED_AFTER: Duration = secs(4);
 /// An edge's lag is an average over about this long, which holds several stalls of a busy machine.
 pub(crate) const LAG_AVERAGED_OVER: Duration = secs(8);
 /// An edge is unfit to feed others when it lags by this much more than thrice what its city's best third does.

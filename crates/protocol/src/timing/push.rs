@@ -36,13 +36,9 @@ pub(crate) const BACKUP_SPACING: Duration = ms(12);
 pub(crate) const REPEAT_AFTER: Duration = ms(8);
 /// A gap is pulled when the other way has had its spacing to fill it, and this much more.
 pub(crate) const REPAIR_GRACE: Duration = ms(2);
-/// How far a stream may run ahead of the rate up to which every way carries all of it. It covers a stall's backlog.
-pub(crate) const SECOND_COPIES_BURST: Duration = ms(250);
 /// Another city that falls silent may only be cut off. Its subscription lasts this long, so that the first
 /// frames after a heal wait for no probe and no round trip.
 pub(crate) const TREE_OUTLASTS_SPLIT_FOR: Duration = secs(60);
-/// A parity that is still short of frames after this long goes as it is.
-pub(crate) const PARITY_WAIT: Duration = ms(8);
 /// A stream that was pushed this lately is flowing, so newer frames in a digest are merely on their way.
 pub(crate) const PUSH_FLOWING_FOR: Duration = ms(30);
 /// How far ahead of their rate repairs may run.

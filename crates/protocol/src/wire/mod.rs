@@ -39,7 +39,7 @@ pub(crate) use message::{Body, EraStanding, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
 pub(crate) use packed_asks::PackedAsks;
 pub(crate) use parity::Parity;
-pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, Site};
+pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, MAX_SITES, Site};
 pub(crate) use sightings::{Sighting, Sightings};
 pub(crate) use subscription::{Feed, Spacing, Subscription, WAYS, Way};
 pub(crate) use vouch::{Claim, Claims, StreamTime, StreamVouch, Vouch};

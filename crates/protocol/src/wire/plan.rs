@@ -9,6 +9,8 @@ use super::city::CityId;
 
 /// So many fit a message that is small enough for any path.
 pub(crate) const LINKS_IN_A_MESSAGE: usize = 50;
+/// The most sites that one node plans for, feeds, or takes reports of queues from.
+pub(crate) const MAX_SITES: usize = 1024;
 
 /// A place in the overlay: a city's feeders or its intake, whichever processes those are at present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use crate::backpressure::Queue;
 use crate::config::Config;
 use crate::contact::Source;
 use crate::position::{PerIntake, widen};
-use crate::timing::{BEAT, FEEDER_ISOLATED_AFTER, TICK};
+use crate::timing::{BEAT, PEER_STALE_AFTER, TICK};
 use crate::wire::{
     Advice, CityId, CityView, LinkState, MemberReport, Neighbours, Profile, Site, Spacing, Subscription, Way,
 };
@@ -70,7 +70,7 @@ pub(crate) struct Overlay {
     links_sent_at: Time,
     /// How many peers the last message of links went past.
     links_sent: usize,
-    /// Joiners that were told to be head, so that those who come just after are sent to them.
+    /// Joiners that were told to be head, so that later ones are sent to them until they are heard as heads.
     designated: BTreeMap<CityId, (SocketAddr, Time)>,
     next_choice: Time,
     next_round: Time,
@@ -170,13 +170,13 @@ impl Overlay {
         self.reach(now, address).map(|(source, _)| source)
     }
 
-    /// Whether no other site has answered for long.
+    /// Whether no other site has answered for long. It then lets another edge try, in case the fault is its own.
     pub fn is_isolated(&self) -> bool {
-        TICK * self.silent_ticks > FEEDER_ISOLATED_AFTER
+        TICK * self.silent_ticks > PEER_STALE_AFTER
     }
 
     pub fn is_connected(&self) -> bool {
-        self.has_heard_others && TICK * self.silent_ticks < FEEDER_ISOLATED_AFTER / 2
+        self.has_heard_others && TICK * self.silent_ticks < PEER_STALE_AFTER / 2
     }
 
     pub fn hear_queue(&mut self, now: Time, queue: Option<Queue>) {

@@ -8,10 +8,8 @@ use larkspur_types::Time;
 use super::builder::{Builder, FanOut};
 use super::tree::{Graph, ROOT, Tree};
 use crate::timing::{LATE_AFTER, PEER_STALE_AFTER, PLAN_INTERVAL};
-use crate::wire::{Advice, LinkState, Links, Profile, Site, WAYS};
+use crate::wire::{Advice, LinkState, Links, MAX_SITES, Profile, Site, WAYS};
 
-/// Further sites get no advice, and choose by speed alone.
-const MAX_SITES: usize = 1024;
 /// A new tree must save one part in so many of the sites' mean delay, or noise would keep every route changing.
 const LEAST_GAIN: u64 = 200;
 /// Each tick takes as many of the builder's steps as visit about so many sites.

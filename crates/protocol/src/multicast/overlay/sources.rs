@@ -7,7 +7,7 @@ use larkspur_types::Time;
 use super::Overlay;
 use super::peers::{MAX_PEERS, Peer};
 use crate::contact::{Contact, Need, Source};
-use crate::timing::HEAD_DESIGNATED_FOR;
+use crate::timing::PEER_STALE_AFTER;
 use crate::wire::{CityId, Join, LinkState, OverlayRole, Rank};
 
 impl Overlay {
@@ -42,7 +42,7 @@ impl Overlay {
         if self.designated.len() >= MAX_PEERS {
             return joiner;
         }
-        self.designated.entry(city).or_insert((joiner, now + HEAD_DESIGNATED_FOR)).0
+        self.designated.entry(city).or_insert((joiner, now + PEER_STALE_AFTER)).0
     }
 
     /// The other sites that answer, each with its least recent round trip.
