@@ -109,7 +109,7 @@ impl Default for Tuning {
             push: true,
             fan_out: 12,
             parents: 2,
-            wide_fan_out: 5,
+            wide_fan_out: 6,
             direct_push: true,
             frame_spacing_us: 2000,
             city_spacing_us: 24_000,

@@ -110,8 +110,8 @@ impl Builder {
     fn bound(&self, site: usize) -> usize {
         match site {
             ROOT => self.fan_out.root,
-            // They share their city's link with the intake.
-            _ if self.graph.share_city(site, ROOT) => self.fan_out.root / 2,
+            // They share their city's link with the intake, which needs most of it in a flood.
+            _ if self.graph.share_city(site, ROOT) => 1,
             _ => self.fan_out.others,
         }
     }
