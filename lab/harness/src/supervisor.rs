@@ -123,7 +123,7 @@ impl Supervisor {
                         false => Err(anyhow::anyhow!("{status}; {}", self.last_words())),
                     }
                 }
-                _ = backup_due.tick(), if self.backups.is_some() && self.files.data.exists() => {
+                _ = backup_due.tick(), if self.backups.is_some() && !self.is_retired && self.files.data.exists() => {
                     self.with_backups(|backups| backups.take(Instant::now())).await.context("copying its disk")
                 }
             };
