@@ -13,9 +13,9 @@ use tokio_util::sync::CancellationToken;
 use crate::batch::{Inbox, RECEIVE_BATCH};
 use crate::bell::Bell;
 use crate::outbox::{Outbox, Traffic, Wire};
+use crate::rest::LONGEST_SLEEP;
 use crate::seal::Keyring;
 use crate::socket::Lane;
-use crate::thread::{LONGEST_SLEEP, Wiring};
 
 /// Beside a thread that never sleeps it still gets a tenth of a core, which is enough to catch up within the promise.
 const NICENESS: i32 = 10;
@@ -65,21 +65,19 @@ impl BulkThread {
         self.0.bell.ring();
     }
 
-    /// Starts it beside the protocol thread that `wiring` is for. It ends with that one, and then cancels `shutdown`.
-    pub fn spawn(
+    /// It runs until [`Self::stop`], and then cancels `shutdown`.
+    pub(crate) fn spawn(
         &self,
         machine: impl BulkMachine,
-        wiring: &mut Wiring,
+        clock: Clock,
+        outbox: impl FnOnce() -> Outbox + Send + 'static,
         shutdown: CancellationToken,
     ) -> io::Result<()> {
-        let transport = wiring.seams.transport.as_ref().map(|transport| transport.for_bulk());
-        let (socket, keyring) = (wiring.socket.for_bulk(), wiring.keyring.clone());
-        let (paths, clock) = (wiring.paths.for_bulk(), wiring.seams.clock.clone());
-        let thread = wiring.bulk.insert(self.clone()).clone();
+        let thread = self.clone();
         let work = move || {
             let _closer = shutdown.drop_guard();
             lower_priority();
-            thread.run(machine, &clock, Outbox { paths, wire: Wire::new(socket, keyring, transport) });
+            thread.run(machine, &clock, outbox());
         };
         std::thread::Builder::new().name("bulk".into()).spawn(work).map(drop)
     }

@@ -6,6 +6,9 @@ use std::time::Duration;
 use larkspur_protocol::next_beat;
 use larkspur_types::Time;
 
+/// The kernel's timers stop while the machine is suspended, so no sleep is left to run for long.
+pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+
 /// Commands that come closer together than this wait as long, and so share one wake-up.
 const NAP: Duration = Duration::from_micros(150);
 

@@ -9,19 +9,16 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
 use crate::batch::{Inbox, RECEIVE_BATCH};
-use crate::bulk::BulkThread;
+use crate::bulk::{BulkMachine, BulkThread};
 use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
 use crate::mailbox::{Job, Protocol, Sleep};
 use crate::outbox::{Outbox, Wire};
-use crate::rest::Rest;
+use crate::rest::{LONGEST_SLEEP, Rest};
 use crate::seal::{Keyring, Unsealed};
 use crate::seams::Seams;
 use crate::socket::{Lane, Socket};
 use larkspur_clock::boot_time;
-
-/// The kernel's timers stop while the machine is suspended, so no sleep is left to run for long.
-pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
 /// Ends the daemon however the thread ends, even by a panic.
 struct Closer<M: Machine>(Protocol<M>, CancellationToken);
@@ -41,8 +38,23 @@ pub struct Wiring {
     pub unsealed: tokio::sync::mpsc::Sender<Unsealed>,
     pub paths: Paths,
     pub seams: Seams,
-    /// [`BulkThread::spawn`] sets it.
+    /// [`Self::spawn_bulk`] sets it.
     pub bulk: Option<BulkThread>,
+}
+
+impl Wiring {
+    /// Starts the bulk thread. It ends with the protocol's, and then cancels `shutdown`.
+    pub fn spawn_bulk(
+        &mut self,
+        thread: BulkThread,
+        machine: impl BulkMachine,
+        shutdown: CancellationToken,
+    ) -> std::io::Result<()> {
+        let transport = self.seams.transport.as_ref().map(|transport| transport.for_bulk());
+        let (socket, keyring, paths) = (self.socket.for_bulk(), self.keyring.clone(), self.paths.for_bulk());
+        let outbox = || Outbox { paths, wire: Wire::new(socket, keyring, transport) };
+        self.bulk.insert(thread).spawn(machine, self.seams.clock.clone(), outbox, shutdown)
+    }
 }
 
 /// Starts the thread, which runs until [`Protocol::stop`] and then cancels `shutdown`.

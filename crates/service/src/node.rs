@@ -165,7 +165,7 @@ impl Node {
             self.idle.take().context("this node is already running")?;
         let woken = protocol.clone();
         (work.host, work.wake_protocol) = (self.chunk_host.take(), Box::new(move || woken.wake()));
-        self.bulk.thread.spawn(work, &mut wiring, self.shutdown.clone())?;
+        wiring.spawn_bulk(self.bulk.thread.clone(), work, self.shutdown.clone())?;
         larkspur_runtime::spawn(protocol.clone(), machine, wiring, self.shutdown.clone())?;
         let port = Port {
             protocol: protocol.clone(),
