@@ -27,7 +27,8 @@ async fn messages_reach_every_address_whole_and_in_order() {
 async fn a_train_to_one_peer_arrives_as_the_datagrams_that_were_sent() {
     let files = Files::new();
     let [sender, mut receiver] = [(); 2].map(|()| Running::start(&files.config()));
-    let sizes = [512; 50].into_iter().chain([400, 400, 300, 300, 500, 0, 0, 512, 1384, 8192]);
+    // A message has at least the byte that chooses its lane.
+    let sizes = [512; 50].into_iter().chain([400, 400, 300, 300, 500, 1, 1, 512, 1384, 8192]);
     let messages: Vec<_> = sizes.enumerate().map(|(index, size)| vec![index as u8; size]).collect();
     // Queued from the thread itself, so that they all go in one turn.
     let (protocol, to, queued) = (sender.protocol.clone(), receiver.address, messages.clone());
