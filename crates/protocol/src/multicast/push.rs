@@ -155,9 +155,7 @@ impl Push {
             let is_fed = self.feeds_cities || !group.is_far || group.wants.is_thin;
             let Some(feed) = group.wants.feed(frame.stream).filter(|_| is_fed) else { continue };
             if group.wants.way.has_turn(frame.position) {
-                // Back-pressure would take a wait for each city's beat for a queue. Only first parents send parity.
-                let spacing = if is_flood && feed.has_parity { Spacing::NONE } else { feed.spacing };
-                group.queue.push(now, frame, Feed { spacing, ..feed });
+                group.queue.push(now, frame, feed);
             } else if !is_flood && !group.wants.is_thin {
                 group.queue.push(now, frame, Feed { has_parity: false, ..feed });
             }

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use super::node::BEAT;
 use super::units::{fits, ms, secs};
 
 // ---- Back-pressure ----
 
 /// How often the streams' rates and delays are measured, and an intake's allowance follows them.
 pub(crate) const LOAD_INTERVAL: Duration = ms(100);
-/// A stream that queues for longer than this on its way to a city is too fast for it.
-pub(crate) const QUEUEING_TARGET: Duration = ms(4);
+/// A stream that queues for longer than this on its way to a city is too fast for it. Less is no queue: each of
+/// the few cities on the way may add a steady wait for its beat.
+pub(crate) const QUEUEING_TARGET: Duration = BEAT.saturating_mul(3);
 /// With this much queueing an intake halves its rate, which is the deepest cut.
 pub(crate) const QUEUEING_SEVERE: Duration = ms(50);
 /// A path's own delay is the least in one or two of these.

@@ -33,3 +33,11 @@ fn one_bad_region_slows_nobody() {
     let run = trial.fault("delay", 2.0..4.0, "where = 'as', ms = 20, jitter_ms = 30").lossy(0.0..4.0).run();
     assert_eq!(refusals(run.passes(&["accepts"])).len(), 0);
 }
+
+/// With no loss little else wakes a feeder, so each city on the way adds a steady wait for its beat.
+#[test]
+fn a_flood_on_idle_links_is_not_slowed() {
+    let trial = Trial::lasting(4).args(|args| (args.servers, args.settle) = (Some(120), Some(1.0)));
+    let run = trial.and_load("purges_per_s = 100000, batch = 50, from = 'washington', publishers = 40").run();
+    assert_eq!(refusals(run.passes(&["accepts"])).len(), 0);
+}
