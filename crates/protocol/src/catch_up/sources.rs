@@ -5,7 +5,8 @@
 //! own tree, each reader sends about as much as it receives, and no tree is deep.
 //!
 //! A member's neighbours are the readers in its city, nearest by address, and beyond them lie its feeders. A *site*
-//! is a feeder or an intake. Its neighbours are the sites within a short round trip. The logs come last.
+//! is a feeder or an intake. Its neighbours are the sites within a short round trip. The logs come last. Only the
+//! higher-ranked of a city's feeders brings a chunk in, and the other takes it from a member.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -48,6 +49,8 @@ pub(super) struct Sources {
     heard: BTreeMap<SocketAddr, (Time, Reading)>,
     /// In groups that are about equally near, the nearest first. Each has the hash of its address.
     readers: Vec<Vec<(SocketAddr, u64)>>,
+    /// On a feeder: the members that are reading, or only those on its own host if there are any.
+    members: Vec<(SocketAddr, u64)>,
     /// Feeders that are not reading. They keep the last minute.
     feeders: Vec<SocketAddr>,
     logs: PerIntake<Log>,
@@ -57,7 +60,7 @@ pub(super) struct Sources {
 
 impl Sources {
     pub fn new(own: SocketAddr, has_log: bool) -> Self {
-        let (around, heard, readers, feeders, logs, least_round_trips) = Default::default();
+        let (around, heard, readers, members, feeders, logs, least_round_trips) = Default::default();
         Self {
             own,
             has_log,
@@ -66,6 +69,7 @@ impl Sources {
             around,
             heard,
             readers,
+            members,
             feeders,
             logs,
             least_round_trips,
@@ -135,9 +139,17 @@ impl Sources {
 
     pub fn review(&mut self, now: Time, mut around: Surroundings) {
         self.heard.retain(|_, (heard, _)| now - *heard < SOURCE_SILENT_AFTER);
-        let count = |sources: &Self| sources.readers.iter().map(Vec::len).sum::<usize>() + sources.logs.len();
+        let count =
+            |it: &Self| it.readers.iter().map(Vec::len).sum::<usize>() + it.members.len() + it.logs.len();
         let before = count(self);
+        let members = self.heard.iter().filter(|(_, (_, it))| it.standing == Standing::Member);
+        let mut members = Vec::from_iter(members.map(|(&address, _)| (address, hash(address))));
         if let Some(sites) = &mut around.sites {
+            let is_on_host = |(address, _): &(SocketAddr, u64)| address.ip() == self.own.ip();
+            if members.iter().any(is_on_host) {
+                members.retain(is_on_host);
+            }
+            self.members = members;
             let unlisted = around.feeders.iter().filter(|&&it| sites.iter().all(|site| site.address != it));
             let unlisted =
                 Vec::from_iter(unlisted.map(|&address| Source { address, round_trip: Duration::ZERO }));
@@ -158,10 +170,8 @@ impl Sources {
             let near = sites.iter().filter(|site| site.round_trip < NEIGHBOURHOOD && !is_intake(site));
             let (reading, others): (Vec<&Source>, Vec<_>) =
                 near.partition(|it| self.heard.contains_key(&it.address));
-            // Sites in the middle of a region are the nearest to many, so small differences do not count.
-            let tier = |site: &Source| {
-                (site.round_trip > NEIGHBOURHOOD / 32, site.round_trip > NEIGHBOURHOOD * 2 / 3)
-            };
+            // Sites in the middle of a region are the nearest to many, so only its own city counts as nearer.
+            let tier = |site: &Source| site.round_trip > NEIGHBOURHOOD / 32;
             let tiers = reading.chunk_by(|one, other| tier(one) == tier(other));
             self.readers =
                 tiers.map(|tier| tier.iter().map(|it| (it.address, hash(it.address))).collect()).collect();
@@ -169,11 +179,8 @@ impl Sources {
             let feeders = others.into_iter().filter(is_nearer);
             self.feeders = feeders.take(NEIGHBOURS_TRIED).map(|site| site.address).collect();
         } else {
-            let mut readers = Vec::from_iter(
-                self.heard.iter().filter(|(_, (_, it))| it.standing == Standing::Member).map(|(&it, _)| it),
-            );
-            readers.sort_by_key(|&reader| distance(self.own, reader));
-            self.readers = readers.into_iter().map(|reader| vec![(reader, hash(reader))]).collect();
+            members.sort_by_key(|&(member, _)| distance(self.own, member));
+            self.readers = members.into_iter().map(|member| vec![member]).collect();
             self.feeders.clone_from(&around.feeders);
         }
         self.around = around;
@@ -196,6 +203,12 @@ impl Sources {
     /// Whether a reader may wait for this node to fetch the chunk.
     pub fn outranks(&self, name: ChunkName, reader: SocketAddr, standing: Standing) -> bool {
         (self.standing(), rank(name, hash(self.own))) > (standing, rank(name, hash(reader)))
+            || !self.is_site() && self.around.feeders.contains(&reader) && self.is_second(name, reader)
+    }
+
+    /// Whether another feeder brings the chunk into this one's city.
+    fn is_second(&self, name: ChunkName, feeder: SocketAddr) -> bool {
+        self.around.feeders.iter().any(|&other| rank(name, hash(other)) > rank(name, hash(feeder)))
     }
 
     /// A near reader that is likely to get the chunk before this node, and is not `is_passed`.
@@ -206,6 +219,13 @@ impl Sources {
     ) -> Option<SocketAddr> {
         if self.prefers_logs {
             return None;
+        }
+        // Feeders have the most to send, so they do not supply each other. Members are many.
+        if self.is_site() && self.is_second(name, self.own) {
+            let first = self.members.iter().max_by_key(|&&(_, hash)| rank(name, hash));
+            if let Some(&(member, _)) = first.filter(|&&(member, _)| !is_passed(member)) {
+                return Some(member);
+            }
         }
         // An intake's neighbours are feeders, which all outrank it.
         let own_rank = if self.has_log { 0 } else { rank(name, hash(self.own)) };
@@ -219,14 +239,6 @@ impl Sources {
             above
         });
         let mut above = above.map(|(_, address)| address).take(NEIGHBOURS_TRIED).peekable();
-        // A feeder brings every chunk to its host anyway.
-        let is_on_host = |address: &SocketAddr| address.ip() == self.own.ip();
-        if let Some(&feeder) = self.around.feeders.iter().find(|it| is_on_host(it) && !is_passed(**it))
-            && !self.is_site()
-            && !above.peek().is_some_and(is_on_host)
-        {
-            return Some(feeder);
-        }
         if above.peek().is_some() {
             return above.find(|&address| !is_passed(address));
         }
@@ -312,21 +324,6 @@ mod tests {
     use super::*;
     use crate::frame::CHUNK_FRAMES;
     use crate::position::Position;
-
-    #[test]
-    fn no_copy_enters_a_feeders_host_for_its_members() {
-        let address = |host, port| SocketAddr::from(([192, 0, 2, host], port));
-        let members = Vec::from_iter((1..=8).flat_map(|port| [address(1, port), address(2, port)]));
-        let feeder = address(1, 99);
-        for index in 0..100 {
-            let name = ChunkName { stream: 1, position: Position::new(3, index * CHUNK_FRAMES) };
-            let source_of =
-                |&member: &SocketAddr| member_of(member, feeder, &members).choose_reader(name, |_| false);
-            let sources = Vec::from_iter(members.iter().step_by(2).filter_map(source_of));
-            assert!(sources.len() == 8 && sources.iter().all(|source| source.ip() == feeder.ip()));
-            assert_eq!(sources.iter().filter(|&&source| source == feeder).count(), 1);
-        }
-    }
 
     fn member_of(member: SocketAddr, feeder: SocketAddr, members: &[SocketAddr]) -> Sources {
         let mut sources = Sources::new(member, false);

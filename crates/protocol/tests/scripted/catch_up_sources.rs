@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_protocol::Tuning;
+use larkspur_protocol::{Role, Tuning};
 
 use crate::catch_up::{far_cities, miss_a_minute, pieces_during, thin};
 use crate::network::{Net, NodeId, Packet, kind, ms, secs};
@@ -58,6 +58,8 @@ fn a_city_takes_about_one_copy_from_the_logs_and_its_members_share_the_sending()
     let pieces = pieces_during(&mut net, |net| finish(net, &edges, secs(3)));
     assert!(sent_by(&pieces, |node| node < 3) < 20_000 * 3 / 2, "{pieces:?}");
     assert!(edges.iter().all(|&edge| sent_by(&pieces, |node| node == edge) < 20_000 * 2), "{pieces:?}");
+    let is_feeder = |node| net.status(node).role == Role::Feeder;
+    assert!(sent_by(&pieces, is_feeder) < 20_000 * 3 / 2, "{pieces:?}");
 }
 
 #[test]
@@ -99,6 +101,21 @@ fn a_member_that_dies_or_is_paused_midway_costs_the_rest_under_a_second_or_so() 
     let usual = time_with(|_, _| {});
     assert!(time_with(Net::crash) < usual + ms(1200));
     assert!(time_with(|net, edge| net[edge].is_paused = true) < usual + ms(1200));
+}
+
+#[test]
+fn a_feeder_that_dies_or_is_paused_midway_costs_the_rest_little_more() {
+    let time_with = |trouble: fn(&mut Net, NodeId)| {
+        let (mut net, edges) = returning_city(20_000, |_, _| {});
+        net.run_until(secs(3), |net| net.status(edges[0]).counters.catch_up_bytes_sent > 1 << 20);
+        trouble(&mut net, edges[0]);
+        let began = net.now();
+        finish(&mut net, &edges[1..], secs(5));
+        net.now() - began
+    };
+    let pause = |net: &mut Net, edge: NodeId| net[edge].is_paused = true;
+    let times = [time_with(|_, _| {}), time_with(Net::crash), time_with(pause)];
+    assert!(times.iter().all(|&time| time < times[0] + ms(1500)), "{times:?}");
 }
 
 #[test]
