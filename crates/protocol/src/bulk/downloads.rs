@@ -6,14 +6,12 @@ use larkspur_types::Time;
 
 use super::link::Link;
 use super::messages::{Blob, Fetch, Limits, Piece, Received};
-use super::pace::Pace;
+use super::pace::{MODEST_BYTES_PER_S, Pace};
 use super::transfer::Transfer;
 use crate::timing::{BULK_BURST, ROUND_TRIPS_KEPT_FOR};
 
 /// No further transfer begins while those under way take more. It lets an ocean be crossed at about 500 Mbit/s.
 const MOST_OPEN_BYTES: usize = 16 << 20;
-/// A thinner link is flooded for the first round trip, and a wider one is filled after three.
-const FIRST_BYTES_PER_S: f32 = 4e6;
 
 /// The blobs that a node is fetching.
 pub struct Downloads<Name> {
@@ -80,7 +78,7 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         self.next_transfer = self.next_transfer.wrapping_add(1);
         if self.links.is_empty() {
             // The link may have changed since it was last used.
-            self.pace = Pace::new(now, FIRST_BYTES_PER_S, self.most_bytes_per_s);
+            self.pace = Pace::new(now, MODEST_BYTES_PER_S, self.most_bytes_per_s);
         }
         let link = self
             .links

@@ -20,8 +20,8 @@ use crate::timing::{BULK_BURST, TARGET_QUEUEING};
 
 /// Enough to notice that a link has been mended.
 const LEAST_BYTES_PER_S: f32 = 16e3;
-/// 100 MB then take 12 s.
-const FLOOR_BYTES_PER_S: f32 = 8e6;
+/// Where a reader begins, and the highest floor. A thinner link is flooded for a round trip, and 100 MB take 12 s.
+pub(super) const MODEST_BYTES_PER_S: f32 = 8e6;
 /// So many late answers in a row are no accident.
 const LEAST_STREAK: usize = 4;
 /// What "a little" multiplies or divides by.
@@ -79,7 +79,7 @@ impl Pace {
             bytes_per_s: 0.0,
             most_bytes_per_s,
             safe_bytes_per_s: 0.0,
-            floor_bytes_per_s: FLOOR_BYTES_PER_S,
+            floor_bytes_per_s: MODEST_BYTES_PER_S,
             changed: now,
             answered_bytes: 0,
             streak: Streak::default(),
@@ -127,7 +127,7 @@ impl Pace {
             if is_proven && self.bytes_per_s < self.most_bytes_per_s {
                 self.set(now, self.bytes_per_s * step);
                 self.floor_bytes_per_s = self.floor_bytes_per_s.max(self.bytes_per_s / (2.0 * LEAP));
-                self.floor_bytes_per_s = self.floor_bytes_per_s.min(FLOOR_BYTES_PER_S);
+                self.floor_bytes_per_s = self.floor_bytes_per_s.min(MODEST_BYTES_PER_S);
             } else {
                 self.answered_bytes += answer.pieces_sent * answer.piece_bytes;
             }

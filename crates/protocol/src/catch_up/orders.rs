@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::chunk::Chunk;
+use super::chunk::{Chunk, LIMITS};
 use super::sources::Sources;
 use super::waiters::Waiters;
-use crate::bulk::Downloads;
+use crate::bulk::{Downloads, PIECES_IN_A_FETCH};
 use crate::position::MAX_INTAKES;
 use crate::timing::{CHUNK_AWAITED_FOR, LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, SOURCE_SILENT_AFTER};
 use crate::wire::{ChunkName, ChunkOffer};
@@ -81,7 +81,7 @@ pub(super) struct Orders {
     offered: BTreeMap<SocketAddr, BTreeSet<(bool, ChunkName)>>,
     suppliers: BTreeMap<SocketAddr, Supplier>,
     /// The size of each stream's last chunk.
-    likely_bytes: [usize; MAX_INTAKES],
+    likely_bytes: [Option<usize>; MAX_INTAKES],
     rounds: u32,
     /// [`Sources::changes`] when it last chose them all.
     sources_seen: u32,
@@ -276,7 +276,8 @@ impl Orders {
                     let measured = self.suppliers.get(&source).and_then(|it| it.round_trip);
                     let round_trip = measured.into_iter().chain(sources.round_trip(source)).min();
                     let round_trip = round_trip.unwrap_or(LONGEST_ROUND_TRIP_ALLOWANCE);
-                    let likely_bytes = self.likely_bytes[usize::from(key.stream)];
+                    let likely_bytes = self.likely_bytes[usize::from(key.stream)]
+                        .unwrap_or(PIECES_IN_A_FETCH * LIMITS.piece_bytes);
                     downloads.begin(now, order.name, source, round_trip, likely_bytes);
                     (has_begun, has_memory) = (true, None);
                 }
@@ -292,7 +293,7 @@ impl Orders {
         {
             order.passed.push(source);
         }
-        self.likely_bytes[usize::from(name.stream)] = chunk.blob.bytes.len() * 9 / 8;
+        self.likely_bytes[usize::from(name.stream)] = Some(chunk.blob.bytes.len() * 9 / 8);
         self.idle_rounds = 0;
         // While nothing came, every reader has worked its way towards the same few sources.
         if std::mem::take(&mut self.is_stuck) {
