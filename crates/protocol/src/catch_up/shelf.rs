@@ -36,7 +36,7 @@ struct Entry {
 pub(super) struct Shelf {
     /// By the last name of each. None lies within another.
     entries: BTreeMap<ChunkName, Entry>,
-    /// The last name and the size of each chunk in memory, oldest first.
+    /// The last name and the size of each chunk in memory, from the one that has been unused for longest.
     in_memory: VecDeque<(ChunkName, usize)>,
     memory_bytes: usize,
     /// The names that are being read, and where from, if that is the spool.
@@ -76,8 +76,13 @@ impl Shelf {
     /// Begins to read the chunk if it is not in memory.
     pub fn find(&mut self, name: ChunkName, view: &View) -> Stock {
         match self.entry(name) {
-            Some((_, Entry { label, in_memory: Some(bytes), .. })) => {
-                return Stock::Ready(Blob { label: *label, bytes: bytes.clone() }.into());
+            Some((last, Entry { label, in_memory: Some(bytes), .. })) => {
+                let blob = Blob { label: *label, bytes: bytes.clone() };
+                // Its reader will be back for the pieces that are lost.
+                let place = self.in_memory.iter().rposition(|&(it, _)| it == last);
+                let used = place.and_then(|place| self.in_memory.remove(place));
+                self.in_memory.extend(used);
+                return Stock::Ready(blob.into());
             }
             Some((last, &Entry { label, spooled_at: Some(offset), .. })) => {
                 if self.begin_read(last, Some(offset)) {
