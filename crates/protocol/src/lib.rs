@@ -73,6 +73,6 @@ pub use symptom::Symptom;
 pub use table::{
     MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal, TableUpdate,
 };
-pub use timing::{BEAT, next_beat};
+pub use timing::{BEAT, BULK_BURST, next_beat};
 pub use trailer::{Link, Tip};
 pub use wire::LinkState;

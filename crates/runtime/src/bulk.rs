@@ -5,6 +5,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use larkspur_clock::{Clock, boot_time};
+use larkspur_protocol::BULK_BURST;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -98,6 +99,7 @@ impl BulkThread {
     fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: Outbox) {
         let mut inbox = Inbox::new();
         while !self.0.stop.is_cancelled() {
+            let began = boot_time();
             self.visit_desk(&mut outbox);
             if let Some(transport) = &mut outbox.wire.transport {
                 transport.poll(boot_time());
@@ -112,6 +114,8 @@ impl BulkThread {
             let deadline = machine.poll(&mut outbox);
             outbox.wire.flush();
             if inbox.count < RECEIVE_BATCH {
+                // Waking costs more than a train does, and the transport loses no speed at one turn for each burst.
+                std::thread::sleep(began + BULK_BURST - boot_time());
                 self.wait(&outbox.wire, clock, deadline);
             }
         }

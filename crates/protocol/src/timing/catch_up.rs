@@ -23,7 +23,7 @@ pub(crate) const CHUNK_AWAITED_FOR: Duration = secs(3);
 /// A reader that has had no piece for a round trip and this long asks again for a few.
 pub(crate) const PROBE_AFTER: Duration = ms(4);
 /// No more than this much of a bulk transfer goes out in one go, so fresh frames never queue long behind it.
-pub(crate) const BULK_BURST: Duration = ms(2);
+pub const BULK_BURST: Duration = ms(2);
 /// Queueing beyond this slows a reader.
 pub(crate) const TARGET_QUEUEING: Duration = ms(8);
 

@@ -15,7 +15,7 @@ mod streams;
 mod table;
 mod units;
 
-pub(crate) use catch_up::*;
+pub use catch_up::*;
 pub(crate) use city::*;
 pub(crate) use lease::*;
 pub use node::*;
