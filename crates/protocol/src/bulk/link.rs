@@ -14,7 +14,7 @@ use super::messages::{
 use super::pace::{Answer, Delay, Pace};
 use super::transfer::{Progress, Transfer};
 use crate::timing::{
-    LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, PROBE_AFTER, ROUND_TRIPS_KEPT_FOR, SOURCE_SILENT_AFTER,
+    BULK_BURST, LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, ROUND_TRIPS_KEPT_FOR, SOURCE_SILENT_AFTER,
     TARGET_QUEUEING,
 };
 
@@ -23,11 +23,11 @@ use crate::timing::{
 pub(crate) const MOST_PROBES: u8 = 8;
 const LEAST_ON_ORDER: usize = 3 * PIECES_IN_A_FETCH;
 
-/// How long to wait for a source that has ignored so many `probes`.
+/// How long to wait for a source that has ignored so many `probes`. Each end may rest for a burst's time.
 pub(crate) fn patience(round_trip: Duration, probes: u8) -> Duration {
     // The first word after a split or a freeze shows a round trip as long as that, and later ones correct it.
     round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE) * 5 / 4
-        + (PROBE_AFTER * (1 << probes)).min(SOURCE_SILENT_AFTER / 4)
+        + (BULK_BURST * (2 << probes)).min(SOURCE_SILENT_AFTER / 4)
 }
 
 struct Request {
@@ -190,7 +190,7 @@ impl<Name: Clone> Link<Name> {
 
     /// Pieces can overtake each other on the way.
     fn next_loss(&self) -> Time {
-        let allowance = self.round_trip / 16 + PROBE_AFTER / 16;
+        let allowance = self.round_trip / 16 + BULK_BURST / 8;
         self.requests.front().map_or(Time::NEVER, |request| request.answered + allowance)
     }
 

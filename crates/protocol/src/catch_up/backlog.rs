@@ -6,7 +6,7 @@ use crate::event::Event;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::span::Span;
 use crate::streams::{LONG_GAP_FRAMES, Streams};
-use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, GOAL_KEPT_FOR, LAST_RESORT_AFTER, TICK};
+use crate::timing::{GAP_NEEDS_CATCH_UP_AFTER, LAST_RESORT_AFTER, TICK, WORD_TRUSTED_FOR};
 use crate::wire::Nonce;
 
 /// Decides when a node is far enough behind to read chunks, and when that leads nowhere.
@@ -37,7 +37,7 @@ impl Backlog {
     /// A goal in a late answer is ignored. Its source may be out of reach again, and chasing it would end in the
     /// last resort.
     pub fn set_goal(&mut self, now: Time, asked: Time, goal: Positions) {
-        if now - asked < GOAL_KEPT_FOR {
+        if now - asked < WORD_TRUSTED_FOR {
             self.goal = Some((goal, asked));
         }
     }
@@ -94,7 +94,7 @@ impl Backlog {
     }
 
     fn compare(&mut self, now: Time, streams: &Streams) {
-        self.goal.take_if(|(_, heard)| now - *heard > GOAL_KEPT_FOR);
+        self.goal.take_if(|(_, heard)| now - *heard > WORD_TRUSTED_FOR);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
             (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
             return;

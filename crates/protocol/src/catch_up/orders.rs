@@ -11,15 +11,14 @@ use super::sources::Sources;
 use super::waiters::Waiters;
 use crate::bulk::{Downloads, PIECES_IN_A_FETCH};
 use crate::position::MAX_INTAKES;
-use crate::timing::{CHUNK_AWAITED_FOR, LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, SOURCE_SILENT_AFTER};
+use crate::timing::{LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, SOURCE_SILENT_AFTER, WORD_TRUSTED_FOR};
 use crate::wire::{ChunkName, ChunkOffer};
 
 /// So many chunks are on order at once. Each comes by a route of its own, so they must cover the slowest route's delay.
 pub(super) const MOST_ORDERS: usize = 2048;
 
-/// The word that a chunk has come can be lost, and so can its source, so every order is reviewed now and then. That costs
-/// time for each, and one late chunk holds nothing up while there are more than this many others.
-const MANY_ORDERS: usize = 256;
+/// So many take a moment to fetch. While more are on order, one that is late holds nothing up.
+pub(super) const FEW_CHUNKS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -106,14 +105,15 @@ impl Orders {
     pub fn begin_round(&mut self) -> bool {
         self.rounds += 1;
         self.idle_rounds += 1;
-        if ORDER_INTERVAL * self.idle_rounds > CHUNK_AWAITED_FOR {
+        if ORDER_INTERVAL * self.idle_rounds > WORD_TRUSTED_FOR {
             self.stop_waiting();
         }
-        self.all.len() <= MANY_ORDERS || self.reminds()
+        self.all.len() <= FEW_CHUNKS || self.reminds()
     }
 
+    /// The word that a chunk has come can be lost, and so can its source, so every order is reviewed now and then.
     fn reminds(&self) -> bool {
-        self.rounds.is_multiple_of(if self.all.len() <= MANY_ORDERS { 4 } else { 8 })
+        self.rounds.is_multiple_of(if self.all.len() <= FEW_CHUNKS { 4 } else { 8 })
     }
 
     /// `wanted` are all the names that are wanted now, each with how many have relayed the order.

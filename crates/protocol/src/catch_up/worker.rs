@@ -13,7 +13,7 @@ use larkspur_types::Time;
 
 use super::brief::{Brief, Delivery, FromWorker, Note, Tally, ToWorker, View};
 use super::chunk::{Chunk, LIMITS};
-use super::orders::{MOST_ORDERS, Orders};
+use super::orders::{FEW_CHUNKS, MOST_ORDERS, Orders};
 use super::shelf::{MEMORY_BYTES, Shelf};
 use super::sources::Sources;
 use super::waiters::Waiters;
@@ -29,9 +29,6 @@ use crate::wire::{
     Body, ChunkName, ChunkOffer, ChunkOrder, MAX_TRANSIT_CITIES, Message, NAMES_IN_A_MESSAGE, Outbox,
     Reading, Undecodable,
 };
-
-/// So many take a moment to fetch.
-const FEW_CHUNKS: u32 = 32;
 
 /// A state machine beside a node's own, which its host can run at a lower priority.
 ///
@@ -200,7 +197,7 @@ impl ChunkWorker {
     fn answer(&mut self, now: Time, from: SocketAddr, order: &ChunkOrder) -> ChunkOffer {
         let mut offer = ChunkOffer { ordered: Some(order.sent), ..ChunkOffer::default() };
         // This node would hold that reader back.
-        let is_behind = self.lacking > order.lacking.saturating_add(order.lacking / 4 + FEW_CHUNKS);
+        let is_behind = self.lacking > order.lacking.saturating_add(order.lacking / 4 + FEW_CHUNKS as u32);
         // Nodes that relay for each other would otherwise keep an order alive for ever.
         let relays = order.relays.filter(|&relays| usize::from(relays) < MAX_TRANSIT_CITIES);
         for &name in &order.names {
@@ -315,7 +312,7 @@ impl ChunkWorker {
             (self.last_read, self.last_used) = (Some(now), Some(now));
         }
         // Publishers may be waiting for an intake, and a few chunks cost the other logs nothing.
-        self.sources.prefers_logs = self.view.is_wary || self.has_log() && self.lacking < FEW_CHUNKS;
+        self.sources.prefers_logs = self.view.is_wary || self.has_log() && self.lacking < FEW_CHUNKS as u32;
         if self.last_used.take_if(|used| now - *used > CHUNKS_KEPT_FOR).is_some() {
             self.shelf.clear();
         }

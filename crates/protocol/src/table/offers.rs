@@ -6,7 +6,7 @@ use larkspur_types::Time;
 
 use super::entry::TableContent;
 use super::parcel::LIMITS;
-use crate::timing::OFFER_KEPT_FOR;
+use crate::timing::CHANGE_DUE_AFTER;
 
 /// Bounds the host's work for one proposal.
 const MAX_OFFERS: usize = 16;
@@ -28,7 +28,7 @@ impl Offers {
         let is_new = edit.len() <= LIMITS.piece_bytes && self.0.iter().all(|offer| offer.edit != edit);
         if is_new {
             self.0.drain(..self.0.len().saturating_sub(MAX_OFFERS - 1));
-            self.0.push(Offer { edit: Bytes::copy_from_slice(edit), until: now + OFFER_KEPT_FOR, made_at });
+            self.0.push(Offer { edit: Bytes::copy_from_slice(edit), until: now + CHANGE_DUE_AFTER, made_at });
         }
         is_new
     }

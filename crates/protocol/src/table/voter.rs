@@ -11,7 +11,7 @@ use super::proposer::{Proposer, Settled, TableRefusal};
 use super::replica::{Replica, whole_parcel};
 use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
 use crate::roster::{Roster, Voters};
-use crate::timing::PROPOSAL_ABANDONED_AFTER;
+use crate::timing::CHANGE_DUE_AFTER;
 
 /// Registers never fall, so an intake withdraws its bid with a higher ballot that has no owner.
 const NOBODY: u8 = u8::MAX;
@@ -167,8 +167,7 @@ impl Voter {
         let base = self.registers.committed;
         let is_forgotten =
             (1..self.rumoured.0).contains(&base.version) && self.rumoured.1 < voting.confirmed_as_of;
-        let is_abandoned =
-            self.accepted.as_ref().is_some_and(|&(_, since)| now - since > PROPOSAL_ABANDONED_AFTER);
+        let is_abandoned = self.accepted.as_ref().is_some_and(|&(_, since)| now - since > CHANGE_DUE_AFTER);
         // A table's first version is the host's to make.
         let next_roster = voting.next_roster.filter(|_| base.version > 0);
         let has_cause =

@@ -6,8 +6,9 @@ use super::units::{fits, ms, secs};
 
 /// A short gap is left to pull repair, until that has brought none of it for this long.
 pub(crate) const GAP_NEEDS_CATCH_UP_AFTER: Duration = ms(300);
-/// A goal that nobody has repeated for this long is out of reach, as in a second split.
-pub(crate) const GOAL_KEPT_FOR: Duration = secs(3);
+/// A peer's word that frames can be had is relied on for this long. A goal may then be out of reach, as in a second
+/// split, and a source may never get its chunk. On a slow link one takes a second or two.
+pub(crate) const WORD_TRUSTED_FOR: Duration = secs(3);
 /// An edge that has come no nearer to its goal for this long takes the last resort.
 pub(crate) const LAST_RESORT_AFTER: Duration = secs(25);
 /// How often a reader repeats its orders, and chooses their sources anew.
@@ -18,10 +19,6 @@ pub(crate) const NEIGHBOURHOOD: Duration = ms(60);
 pub(crate) const CHUNKS_KEPT_FOR: Duration = secs(5);
 /// A peer that has said nothing for this long is passed over. Shorter stalls are waited out.
 pub(crate) const SOURCE_SILENT_AFTER: Duration = ms(500);
-/// A reader that has had no chunk for this long stops waiting for its sources. On a slow link one takes a second or two.
-pub(crate) const CHUNK_AWAITED_FOR: Duration = secs(3);
-/// A reader that has had no piece for a round trip and this long asks again for a few.
-pub(crate) const PROBE_AFTER: Duration = ms(4);
 /// No more than this much of a bulk transfer goes out in one go, so fresh frames never queue long behind it.
 pub const BULK_BURST: Duration = ms(2);
 /// Queueing beyond this slows a reader.

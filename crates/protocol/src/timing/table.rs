@@ -8,12 +8,11 @@ use super::units::{fits, ms, secs};
 pub(crate) const PROPOSAL_TIMEOUT: Duration = secs(5);
 /// A rival's bid is left alone for one or two of these, which is time for its two round trips.
 pub(crate) const LEADER_TURN: Duration = ms(400);
-/// Any intake finishes a proposal that has hung for this long, or it would take effect with some later change.
-pub(crate) const PROPOSAL_ABANDONED_AFTER: Duration = secs(1);
-/// An edit that waits is offered to other proposers for the time in which it should be in force.
-pub(crate) const OFFER_KEPT_FOR: Duration = secs(1);
+/// A change should be in force by then. So long an edit is offered to other proposers, and after it any intake finishes
+/// a proposal that hangs, which would otherwise take effect with some later change.
+pub(crate) const CHANGE_DUE_AFTER: Duration = secs(1);
 /// Changes outlive the snapshot that replaces them, since other nodes may still be reading a large one.
 pub(crate) const TABLE_CHANGES_KEPT_FOR: Duration = secs(60);
 
 // A proposal has time to sit out a rival's turn, and to finish what the rival left.
-fits!(LEADER_TURN.saturating_mul(2), PROPOSAL_ABANDONED_AFTER => PROPOSAL_TIMEOUT);
+fits!(LEADER_TURN.saturating_mul(2), CHANGE_DUE_AFTER => PROPOSAL_TIMEOUT);
