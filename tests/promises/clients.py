@@ -8,7 +8,7 @@ from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
 
-from record import NO_REPLY, Purge, Read, Receipt, Recorder, Stall, Status
+from record import NO_REPLY, Joined, Purge, Read, Receipt, Recorder, Stall, Status
 from wire import Client, Reply
 
 PUBLISHERS_BY_CONTINENT = {"na": 44, "eu": 33, "as": 16}
@@ -18,20 +18,32 @@ class Clients:
     def __init__(self, cluster: dict[str, Any], recorder: Recorder, seed: int) -> None:
         self.recorder = recorder
         self.random = random.Random(seed)
-        self.nodes = cluster["nodes"]
+        self.nodes: list[dict[str, Any]] = cluster["nodes"]
         self.tokens = {publisher["host"]: publisher["token"] for publisher in cluster["publishers"]}
-        self.http = {node["name"]: Client(node["http"], recorder.now) for node in self.nodes}
-        self.admin = {node["name"]: Client(node["admin"], recorder.now) for node in self.nodes}
+        self.http: dict[str, Client] = {}
+        self.admin: dict[str, Client] = {}
         self.edges = [node["name"] for node in self.nodes if node["role"] == "edge"]
-        self.intakes = [node["name"] for node in self.nodes if node["role"] == "intake"]
-        continents = [node["continent"] for node in self.nodes if node["role"] == "intake"]
-        self.weights = [PUBLISHERS_BY_CONTINENT.get(each, 4) / continents.count(each) for each in continents]
+        self.follow(self.nodes)
         self.heads: set[str] = set()
         self.excluded: set[str] = set()  # Nodes that are not expected to be ready.
         self.starved = False
         self.tasks: set[asyncio.Task[Any]] = set()
         self.crashes: list[BaseException] = []
         self.purge_ids: list[tuple[Purge, str]] = []
+
+    def follow(self, nodes: list[dict[str, Any]]) -> None:
+        """Takes up a new list of nodes, in which the intakes may differ."""
+        known = {node["name"] for node in self.nodes}
+        for node in nodes:
+            if node["name"] not in known:
+                self.recorder.add(Joined(node))
+            if node["name"] not in known or node["name"] not in self.http:
+                self.http[node["name"]] = Client(node["http"], self.recorder.now)
+                self.admin[node["name"]] = Client(node["admin"], self.recorder.now)
+        self.nodes = nodes
+        self.intakes = [node["name"] for node in nodes if node["role"] == "intake"]
+        continents = [node["continent"] for node in nodes if node["role"] == "intake"]
+        self.weights = [PUBLISHERS_BY_CONTINENT.get(each, 4) / continents.count(each) for each in continents]
 
     def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         task = asyncio.create_task(work)

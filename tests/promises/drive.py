@@ -16,7 +16,7 @@ import lanes
 import upgrade
 from clients import Clients
 from dialects import Dialects
-from faults import Faults
+from faults import Faults, world_of
 from host_load import HostLoad
 from origin import Origin
 from privacy import Privacy
@@ -51,10 +51,8 @@ async def local_cluster(args: argparse.Namespace, origin_url: str) -> AsyncItera
 
 
 def emulated_delays(folder: Path) -> dict[str, dict[str, float]]:
-    world = json.loads((folder / "nodes" / "map.json").read_text())["world"]
-    cities = {
-        index: city["id"] for index, city in enumerate(world["cities"]) if city["servers"] or city["intake"]
-    }
+    world = world_of(folder)
+    cities = {index: city["id"] for index, city in enumerate(world["cities"])}
     return {
         source: {target: world["round_trips_ms"][row][column] / 2000 for column, target in cities.items()}
         for row, source in cities.items()
@@ -159,6 +157,7 @@ async def drive_deployed(args: argparse.Namespace, origin: Origin) -> None:
         sweep = None
         while (start := workload.now()) < args.seconds:
             await asyncio.sleep(1)
+            clients.follow(json.loads(args.cluster.read_text())["nodes"])
             unready = set(await clients.unready())
             # Only when all are ready, so that no unconfirmed edge replaces the evidence.
             if not unready and (not sweep or sweep.done()):

@@ -21,13 +21,23 @@ CLOCK_FAULTS = ("clock_rate", "clock_step")
 STOPS = ("kill", "leave", "pause")
 
 
+def world_of(folder: Path) -> dict[str, Any]:
+    return json.loads((folder / "nodes" / "map.json").read_text())["world"]
+
+
 class Faults:
     def __init__(self, binary: Path, folder: Path, clients: Clients) -> None:
         self.binary, self.folder, self.clients = binary, folder, clients
         self.recorder = clients.recorder
-        self.city_of = {node["name"]: node["city"] for node in clients.nodes}
         # Where an edge has a real cache, every other fault spares it.
         self.strikes = itertools.cycle(["both", "agent"])
+
+    @property
+    def city_of(self) -> dict[str, str]:
+        return {node["name"]: node["city"] for node in self.clients.nodes}
+
+    def nodes(self) -> list[dict[str, Any]]:
+        return json.loads((self.folder / "cluster.json").read_text())["nodes"]
 
     def cities(self, selectors: list[str]) -> list[str]:
         chosen = (
@@ -54,7 +64,8 @@ class Faults:
         fault = Fault(kind, called, returned + lag_s, called + seconds, returned + seconds + lag_s)
         if kind == "partition":
             named = self.cities([selector for side in fields["sides"] for selector in side])
-            rest = [city for city in self.cities(["all"]) if city not in named]
+            # The whole world's, since a city may get its first node during the split.
+            rest = [city["id"] for city in world_of(self.folder)["cities"] if city["id"] not in named]
             fault.sides = [rest if side == ["rest"] else self.cities(side) for side in fields["sides"]]
             fault.one_way = fields.get("one_way", False)
         elif kind in LINK_FAULTS:
@@ -85,7 +96,7 @@ class Faults:
         )
 
     def send(self, number: signal.Signals, names: list[str]) -> None:
-        for node in json.loads((self.folder / "cluster.json").read_text())["nodes"]:
+        for node in self.nodes():
             if node["name"] in names:
                 os.kill(node["pid"], number)
 

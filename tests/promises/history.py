@@ -4,13 +4,13 @@ import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from clock_errors import ClockErrors
-from reach import Reach
-from record import Change, Command, Event, Fault, Fetch, Page, Purge, Read, Receipt, Run
+from reach import Reach, seat_changes
+from record import Change, Command, Event, Fault, Fetch, Joined, Page, Purge, Read, Receipt, Run
 
 Kind = TypeVar("Kind")
 Cause = Purge | Command
@@ -86,9 +86,10 @@ class History:
         self.answered = [read for read in self.reads if read.status == 200]
         self.faults = self.all(Fault)
         self.run = self.all(Run)[0]
+        self.run = replace(self.run, nodes=[*self.run.nodes, *(each.node for each in self.all(Joined))])
         self.shields_of = {node["name"]: node.get("shields", []) for node in self.run.nodes}
         self.agents = {node["name"] for node in self.run.nodes if node.get("cache")}
-        self.reach = Reach(self.run, self.faults)
+        self.reach = Reach(self.run, self.faults + seat_changes(self.all(Command)))
         self.clocks = ClockErrors(self.faults, self.reach)
         self.commands: dict[tuple[str, str], list[Command]] = defaultdict(list)
         for command in sorted(self.all(Command), key=lambda command: command.sent):

@@ -1,11 +1,12 @@
 """Which phases a run has. Each lane is a cluster of its own, and the lanes run side by side."""
 
 from data_phases import DataPhases
+from intake_phases import IntakePhases
 from restart_phases import RestartPhases
 from trust_phases import TrustPhases
 
 
-class Script(TrustPhases, DataPhases, RestartPhases):
+class Script(TrustPhases, DataPhases, IntakePhases, RestartPhases):
     """Every phase, by its name."""
 
 
@@ -36,6 +37,7 @@ QUICK = {
     "segments": ["segments_lost_on_three", "segments_lost_everywhere", "mixed", "bare_majority"],
     "trust": ["revoked_under_load", "revoked_in_split", "misused_edge_keys", "wrong_clocks_on_both_sides"],
     "wipes": ["wiped_in_split", "bare_majority_on_bad_disks", "frozen_and_put_right"],
+    "intakes": ["intakes_change_under_load", "intakes_change_in_split", "intakes_shrink_and_grow"],
 }
 FULL = QUICK | {
     "links": [

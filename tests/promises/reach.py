@@ -6,11 +6,13 @@ import math
 from collections import defaultdict
 from collections.abc import Callable
 
-from record import Fault, Run
+from record import Command, Fault, Run
 
 RESTARTS = ("kill", "leave", "wipe", "rollback", "corrupt", "replace", "power_loss", "era")
 # They leave a node running, but perhaps unable to keep up.
-HINDRANCES = ("pause", "stalls", "full_disk", "thin_link", "revoked", "empty_disk")
+HINDRANCES = ("pause", "stalls", "full_disk", "thin_link", "seat_in_doubt")
+# They leave it running, but it has no part in the network.
+EXCLUSIONS = ("revoked", "empty_disk", "unseated")
 # The time that docs/lab.md gives a process to start, and an intake to recover.
 RESTART_S = 3
 # With that, a bare majority has 30 s to found an era, and edges have 30 more to catch up.
@@ -19,6 +21,28 @@ ERA_S = 27
 FAIR_LOSS_PERCENT = 10
 # The most that Linux lets NTP slew a clock. Up to it, a node is held to every promise.
 SLEW_PPM = 100_000
+
+
+def seat_changes(commands: list[Command]) -> list[Fault]:
+    """When each intake that was added or removed had no seat, and when it may have had one or not."""
+    faults, unseated_since = [], dict[str, float]()
+    for command in sorted(commands, key=lambda command: command.sent):
+        if command.kind not in ("seat", "unseat"):
+            continue
+        name, sent, end = command.subject, command.sent, command.end
+        if command.kind == "seat":
+            since = unseated_since.pop(name, -1)
+            faults.append(Fault("unseated", since, since, sent, sent, [name]))
+        else:
+            unseated_since[name] = end
+        faults.append(Fault("seat_in_doubt", sent, sent, end, end, [name]))
+    for name, since in unseated_since.items():
+        faults.append(Fault("unseated", since, since, math.inf, math.inf, [name]))
+    return faults
+
+
+def struck(faults: list[Fault], *kinds: str) -> set[str]:
+    return {node for fault in faults if fault.kind in kinds for node in fault.nodes}
 
 
 class Timeline:
@@ -71,13 +95,19 @@ class Reach:
 
     def surely_cut_off(self, faults: list[Fault]) -> set[str]:
         # A node that is asked to leave goes on working for a while.
-        stopped = [
-            fault
-            for fault in faults
-            if fault.kind in {*RESTARTS, "pause", "revoked", "empty_disk"} - {"leave"}
-        ]
-        absent = {node for fault in stopped for node in fault.nodes}
-        return set(self.city_of) - self.with_majority(absent, self.cuts(faults))
+        absent = struck(faults, *{*RESTARTS, *EXCLUSIONS, "pause"} - {"leave"})
+        in_touch = (self.with_majority(absent, self.cuts(faults), each) for each in self.rosters(faults))
+        return set(self.city_of).difference(*in_touch)
+
+    def rosters(self, faults: list[Fault]) -> list[set[str]]:
+        """Each set of intakes that may be the network's."""
+        doubtful = struck(faults, "seat_in_doubt")
+        sure = self.intakes - struck(faults, "unseated") - doubtful
+        sizes = range(len(doubtful) + 1)
+        return [sure | {*some} for size in sizes for some in itertools.combinations(doubtful, size)]
+
+    def surely_seated(self, at: float) -> set[str]:
+        return self.rosters([fault for start, end, fault in self.maybe if start <= at < end])[0]
 
     def surely_cut_off_with_city(self, faults: list[Fault]) -> set[str]:
         cut_off = self.surely_cut_off(faults)
@@ -99,12 +129,13 @@ class Reach:
 
     def surely_connected(self, faults: list[Fault]) -> set[str]:
         cuts = self.cuts(faults)
-        return self.with_majority(self.unreliable(faults), cuts | {(b, a) for a, b in cuts})
+        absent, cuts = self.unreliable(faults), cuts | {(b, a) for a, b in cuts}
+        return set.intersection(*(self.with_majority(absent, cuts, each) for each in self.rosters(faults)))
 
     def surely_running(self, faults: list[Fault]) -> set[str]:
         """With a clock that lets its timers run."""
-        halts = [fault for fault in faults if fault.kind in (*RESTARTS, "pause") or fault.ppm < -SLEW_PPM]
-        return set(self.city_of) - {node for fault in halts for node in fault.nodes}
+        slow = {node for fault in faults if fault.ppm < -SLEW_PPM for node in fault.nodes}
+        return set(self.city_of) - slow - struck(faults, *RESTARTS, "pause", "unseated", "seat_in_doubt")
 
     def round_trip_s(self, first: str, second: str) -> float:
         return 2 * self.one_way_s.get(self.city_of[first], {}).get(self.city_of[second], 0)
@@ -114,7 +145,7 @@ class Reach:
         grave = [
             fault
             for fault in faults
-            if fault.kind in (*RESTARTS, *HINDRANCES)
+            if fault.kind in (*RESTARTS, *HINDRANCES, *EXCLUSIONS)
             or fault.loss_percent > FAIR_LOSS_PERCENT
             or fault.delay_s
             or abs(fault.ppm) > SLEW_PPM
@@ -147,7 +178,7 @@ class Reach:
                 cuts.update(itertools.product(senders, receivers))
         return cuts
 
-    def with_majority(self, absent: set[str], cuts: set[tuple[str, str]]) -> set[str]:
+    def with_majority(self, absent: set[str], cuts: set[tuple[str, str]], roster: set[str]) -> set[str]:
         """The nodes that have a path to a majority of intakes, and a path back."""
         present = {node: city for node, city in self.city_of.items() if node not in absent}
         cities = set(present.values())
@@ -155,9 +186,9 @@ class Reach:
         for via, source, target in itertools.product(cities, repeat=3):
             if (source, via) in paths and (via, target) in paths:
                 paths.add((source, target))
-        seats = [present[intake] for intake in self.intakes - absent]
+        seats = [present[intake] for intake in roster - absent]
         return {
             node
             for node, city in present.items()
-            if 2 * sum({(city, seat), (seat, city)} <= paths for seat in seats) > len(self.intakes)
+            if 2 * sum({(city, seat), (seat, city)} <= paths for seat in seats) > len(roster)
         }

@@ -20,6 +20,13 @@ class Run:
 
 
 @dataclass
+class Joined:
+    """A node that the run did not begin with."""
+
+    node: dict[str, Any]
+
+
+@dataclass
 class Page:
     url: str  # Host and path, without a scheme. A page begins at version 1.
     tags: list[str]
@@ -116,7 +123,7 @@ class Command:
     number: int
     intake: str
     # With its subject: move and a host, grant or revoke and a token's ID, add, rate or bound and a publisher,
-    # or bar and edges' names.
+    # bar and edges' names, or seat or unseat and an intake.
     kind: str
     subject: str
     value: str
@@ -258,7 +265,7 @@ class Phase:
 
 
 Traffic = Fetch | Read | Purge | Receipt | Command | TokenUse | Misuse | Listing | Visit | Recall | Search
-Event = Run | Page | Change | Traffic | Fault | Status | Stall | Turn | Phase
+Event = Run | Joined | Page | Change | Traffic | Fault | Status | Stall | Turn | Phase
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 
 

@@ -281,7 +281,7 @@ def issued_by(history: History, purge: Purge, read: Read) -> float:
             if fault.kind in RESTARTS and (intakes := history.reach.intakes & set(fault.nodes)):
                 restarted |= intakes
                 outage_s = max(outage_s, history.first_hit(read.edge, fault.latest) - fault.earliest)
-    latest = ended + doubt_s + (outage_s if restarted == history.reach.intakes else 0)
+    latest = ended + doubt_s + (outage_s if restarted >= history.reach.surely_seated(purge.sent) else 0)
     if not history.shields_of[read.edge]:
         return latest
     # Behind a shield, a purge that was kept away counts from its arrival. A hit past the bound shows that to be over.

@@ -20,6 +20,7 @@ from record import (
     Event,
     Fault,
     Fetch,
+    Joined,
     Listing,
     Misuse,
     Page,
@@ -174,6 +175,12 @@ class Story:
 
     def with_fault(self, kind: str, start: float, end: float, **fields: Any) -> "Story":
         self.events.append(Fault(kind, start, start, end, end, **fields))
+        return self
+
+    def with_intake(self, kind: str, name: str, sent: float, end: float) -> "Story":
+        if kind == "seat":
+            self.events.append(Joined({"name": name, "city": "c", "role": "intake"}))
+        self.events.append(Command(len(self.events) + 1000, "", kind, name, "", sent, end, 0, True))
         return self
 
     def with_two_wrong_clocks(self) -> "Story":
@@ -525,6 +532,33 @@ class CheckerTest(unittest.TestCase):
                 if cut:
                     story.with_fault("partition", 9, 11.5, sides=[["a"], ["c"]])
                 self.assertEqual(len(liveness.fast_95_percent(story.history()).violations), violations)
+
+    def test_a_majority_is_of_the_intakes_of_its_time(self) -> None:
+        # At 45 s, c is cut off from a and b. With two more intakes beside it, its side is the larger.
+        for sent, end, c_may, a_may, a_must in [
+            (30, 35, True, False, False),
+            (30, 50, True, True, False),
+            (50, 55, False, True, True),
+        ]:
+            with self.subTest(sent=sent, end=end):
+                story = Story().with_intake("seat", "d", sent, end).with_intake("seat", "e", sent, end)
+                found = safety.cut_off_intake_refuses(
+                    story.doctor("refused", status=200).history()
+                ).violations
+                allowed = [not any(f"intake='{name}'" in each for each in found) for name in "ca"]
+                self.assertEqual(allowed, [c_may, a_may])
+                late = liveness.accepts_in_split(story.doctor("majority", status=503).history())
+                self.assertEqual(bool(late.violations), a_must)
+
+    def test_a_removed_intake_acknowledges_nothing_and_a_change_excuses_nothing(self) -> None:
+        for each, story in [
+            (safety.cut_off_intake_refuses, Story().with_intake("unseat", "a", 91, 94)),
+            (safety.no_over_purge, Story().with_intake("unseat", "b", 20, 28).refetch("bystander")),
+            (liveness.accepts, Story().with_intake("seat", "d", 5, 11).doctor("purge", status=503)),
+            (safety.receipt, Story().with_intake("seat", "d", 5, 11).serve_first_copy("after receipt")),
+        ]:
+            with self.subTest(each.__name__):
+                self.assertTrue(each(story.history()).violations)
 
     def test_an_old_version_just_inside_the_bound_is_allowed(self) -> None:
         story = Story().serve_first_copy("sweep").doctor("sweep", start=20.09)
