@@ -39,19 +39,23 @@ class Site:
             }
             for each in publishers
         )
-        self.write("publishers.jsonl", "".join(json.dumps(row) + "\n" for row in rows))
+        if not (self.run / "publishers.jsonl").exists():
+            self.write("publishers.jsonl", "".join(json.dumps(row) + "\n" for row in rows))
 
-    def larkspur(self, role: str, secrets: Path) -> Path:
+    def larkspur(self, role: str, secrets: Path, released: str | None) -> Path:
         node = self.node
         lines = [f'address = "{node["udp"]}"', f'city = "{node["city"]}"']
         lines += [f'admin = "{address(node, "admin")}"', f'secrets = "{secrets}"']
+        lines += [f"index = {node['index']}"] if "index" in node else []
         for each in self.nodes:
-            if each["role"] == "intake":
+            if each["role"] == "intake" and "index" not in each:
                 lines += ["[[intakes]]", f'city = "{each["city"]}"', f'address = "{each["udp"]}"']
         listen = f'listen = "{address(node)}"'
+        data = f'data = "{self.data}"'
+        shields = f'shields = ["http://{self.shield}"]' if self.shield else ""
         sections = {
-            "intake": [listen, f'data = "{self.data}"'],
-            "edge": [listen, f'shields = ["http://{self.shield}"]' if self.shield else ""],
+            "intake": [listen, data],
+            "edge": [listen, shields, "" if released else data],
             "agent": [f'gate = "{self.run}/gate"', f'checkpoint = "{self.data}/checkpoint"'],
         }
         return self.write("config.toml", "\n".join([*lines, f"[{role}]", *sections[role], ""]))

@@ -39,9 +39,11 @@ def describe(place: str, role: str, kind: str, udp: int, http: int) -> Node:
 
 def fleet(args: argparse.Namespace) -> list[Node]:
     def edges(place: str) -> list[Node]:
-        return [describe(place, "edge", kind, 7410 + 10 * i, 8080 + i) for i, kind in enumerate(CACHES)]
+        return [describe(place, "edge", kind, 7410 + 10 * i, 8080 + i) for i, kind in enumerate(args.caches)]
 
-    nodes = [describe(place, "intake", "intake", 7400, 7402) for place in args.intake]
+    nodes = [describe(place, "intake", "intake", 7400, 7402) for place in args.intake + args.added]
+    for index in range(len(args.intake), len(nodes)):
+        nodes[index]["index"] = index
     shields = edges(args.shield) if args.shield else []
     for turn, place in enumerate(args.children):
         for index, child in enumerate(edges(place)):
@@ -73,7 +75,7 @@ def start(args: argparse.Namespace, node: Node, nodes: list[Node]) -> None:
     site = configs.Site(node, nodes, args.origin, args.run / name, args.data / name, args.binary.parent)
     for folder in (site.run, site.data):
         folder.mkdir(parents=True, exist_ok=True)
-    if node["role"] == "intake":
+    if node["role"] == "intake" or args.released == "0.1.0":
         site.write_publishers(publishers(args.secrets))
     role = "agent" if node["cache"] else node["role"]
     secrets = args.secrets
@@ -91,7 +93,7 @@ def start(args: argparse.Namespace, node: Node, nodes: list[Node]) -> None:
             secrets,
         ]
         subprocess.run(enrol, check=True, stdout=subprocess.DEVNULL)
-    launch(args, name, args.binary, role, "--config", site.larkspur(role, secrets))
+    launch(args, name, args.binary, role, "--config", site.larkspur(role, secrets, args.released))
     if node["cache"] and not args.agents:
         site.await_gate()
         launch(args, f"{name}-cache", *(site.varnish() if node["cache"] == "varnish" else site.nginx()))
@@ -112,9 +114,11 @@ def main() -> None:
     parser.add_argument("action", choices=["list", "start", "stop", "kill"], help="list prints cluster.json")
     places = parser.add_argument_group("the fleet, as CITY=CONTINENT=HOST. Each has one edge of every kind")
     places.add_argument("--intake", action="append", required=True)
+    places.add_argument("--added", action="append", default=[], help="intakes, in the order of their adding")
     places.add_argument("--edges", action="append", default=[], help="that ask the origin")
     places.add_argument("--children", action="append", default=[], help="that ask the shields")
     places.add_argument("--shield")
+    places.add_argument("--caches", nargs="+", choices=CACHES, default=CACHES, help="for fewer kinds")
     parser.add_argument("--origin", required=True, metavar="HOST:PORT", help="where drive.py will listen")
     parser.add_argument("--secrets", type=Path, required=True, help="from larkspur init")
     here = parser.add_argument_group("this machine, with absolute paths")
@@ -122,7 +126,7 @@ def main() -> None:
     here.add_argument(
         "--binary", type=Path, required=True, help="with the caches' modules and larkspur.vcl beside it"
     )
-    here.add_argument("--released", action="store_true", help="it is 0.2.0, whose edges share the secrets")
+    here.add_argument("--released", choices=["0.1.0", "0.2.0"], help="if the binary is an earlier release")
     here.add_argument("--suffix", default="", help="for the names under which edges are enrolled")
     here.add_argument("--data", type=Path, required=True, help="for logs of purges, checkpoints and copies")
     here.add_argument("--run", type=Path, required=True, help="on tmpfs, for configs and gates")

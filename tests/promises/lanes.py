@@ -42,6 +42,7 @@ QUICK = {
 FULL = QUICK | {
     "links": [
         "lossy",
+        "regional_loss",
         "stalling_heads",
         "lone_changes",
         "kill_heads",

@@ -39,6 +39,12 @@ class Phases:
         greedy = self.workload.flood(self.clients.any_intake(), GREEDY, 100_000, 4)
         await asyncio.gather(self.lose(10, 12), greedy)
 
+    async def regional_loss(self) -> None:
+        """Heavy loss on one continent excuses only its own nodes."""
+        for continent in self.random.sample(["na", "eu", "as"], 2):
+            with self.workload.also(self.workload.time_a_purge, 4):
+                await self.faults.apply("loss", 7, where=continent, percent=40)
+
     async def stalling_heads(self) -> None:
         """A stall may delay only the server that has it."""
         stalls = (self.faults.apply("stalls", 12, where=head, percent=30) for head in self.some_heads(4))
@@ -229,13 +235,15 @@ class Phases:
 
     async def lose_every_disk(self) -> None:
         """Beyond the guarantees, with the documented remedy: restart every edge."""
-        async with self.faults.signalled(signal.SIGKILL, list(self.faults.city_of)):
-            await asyncio.sleep(0.5)
         cities = sorted({self.faults.city_of[edge] for edge in self.clients.edges})
-        await asyncio.gather(
-            self.faults.on_intakes(self.random.choice(["wipe", "rollback"]), self.clients.intakes, 0.5),
-            self.faults.restart_edges(cities, 0.5),
-        )
+        for kind in ("rollback", "wipe"):
+            async with self.faults.signalled(signal.SIGKILL, list(self.faults.city_of)):
+                await asyncio.sleep(0.5)
+            await asyncio.gather(
+                self.faults.on_intakes(kind, self.clients.intakes, 0.5), self.faults.restart_edges(cities, 0.5)
+            )
+            await self.clients.settle()
+            await asyncio.sleep(5)
 
     async def control(self) -> None:
         """Beyond the guarantees, without the remedy. Changes and copies are really lost, and the checker should say so."""
