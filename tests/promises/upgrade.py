@@ -15,7 +15,9 @@ from typing import Any
 from clients import Clients
 from record import Fault, Recall
 from table_load import TABLE_SIZE
+from wire import Reply
 
+HISTORY_TRIES = 5
 INTAKES = ["washington", "chicago", "london", "frankfurt", "tokyo"]
 EDGES = ["london", "london", "paris", "paris", "paris", "sydney"]
 
@@ -146,6 +148,14 @@ async def recall(
         (purge.intake, purge.number % 3): (purge, id) for purge, id in clients.purge_ids if purge.end < before
     }
 
+    async def receipt(intake: str, host: str, id: str) -> Reply:
+        """It leaves `understood` out if the history takes over a second, which a busy machine can cause."""
+        for _ in range(HISTORY_TRIES):
+            reply = await clients.ask_intake(intake, host, f"/{id}?wait=applied&timeout_s=25")
+            if not had_history or reply.status != 200 or b'"understood"' in reply.body:
+                break
+        return reply
+
     async def ask(intake: str) -> None:
         metrics = (await clients.admin[intake].ask("/metrics")).body.decode()
         damage = float(re.findall(r"^larkspur_intake_log_damage\S* (\S+)", metrics, re.MULTILINE)[0])
@@ -154,10 +164,7 @@ async def recall(
             kept = bool(old) and all(
                 file.exists() and file.read_bytes().startswith(old[file]) for file in old
             )
-        path = "/{}?wait=applied&timeout_s=25"
-        replies = await asyncio.gather(
-            *(clients.ask_intake(intake, purge.host, path.format(id)) for purge, id in newest.values())
-        )
+        replies = await asyncio.gather(*(receipt(intake, purge.host, id) for purge, id in newest.values()))
         for (purge, _), reply in zip(newest.values(), replies, strict=True):
             done = reply.status == 200 and json.loads(reply.body)["done"]
             # A receipt takes this from the history.

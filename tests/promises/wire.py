@@ -56,7 +56,12 @@ class Client:
             if not reader.at_eof() and not writer.is_closing():
                 return reader, writer
             writer.close()
-        return await asyncio.open_connection(self.address.hostname, self.address.port)
+        reader, writer = await asyncio.open_connection(self.address.hostname, self.address.port)
+        # On loopback, a dead server's port can be drawn as the client's own.
+        if writer.get_extra_info("sockname") == writer.get_extra_info("peername"):
+            writer.transport.abort()
+            raise ConnectionRefusedError
+        return reader, writer
 
     async def ask(
         self,
