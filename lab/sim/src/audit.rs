@@ -82,15 +82,10 @@ pub struct CacheAudit {
 
 impl CacheAudit {
     /// Checks a frame as it is applied. Only one that is already acknowledged can show a broken promise.
-    pub fn judge(
-        &mut self,
-        frame: &FrameRef,
-        dates: Dates,
-        Host { env, nic, clock, is_bulk, .. }: &mut Host,
-    ) {
+    pub fn judge(&mut self, frame: &FrameRef, dates: Dates, Host { env, nic, clock, .. }: &mut Host) {
         let applied = &mut self.applied[usize::from(frame.stream)];
         let is_repeat = applied.contains(Span::at(frame.position));
-        if (env.shared.has_liars || *is_bulk) && is_repeat {
+        if env.shared.has_liars && is_repeat {
             return;
         }
         applied.insert(Span::at(frame.position));

@@ -71,6 +71,8 @@ impl Cache {
     /// What is left for the next process: the copies, unconfirmed.
     pub fn outlive_process(mut self) -> Self {
         self.withdraw_confirmation();
+        // What the next process applies again is judged in full.
+        self.audit.applied = Default::default();
         Self { flights: Vec::new(), gathering: Vec::new(), ..self }
     }
 

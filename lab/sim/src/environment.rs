@@ -132,12 +132,12 @@ impl Platform {
     #[inline]
     pub fn host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
         let Self { nic, cpu, paths, clock, process_number, .. } = self;
-        Host { env, nic, cpu, paths, clock, is_bulk: false, process_number: *process_number }
+        Host { env, nic, cpu, paths, clock, process_number: *process_number }
     }
 
     pub fn bulk_host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
         let Self { nic, bulk_cpu: cpu, bulk_paths: paths, clock, process_number, .. } = self;
-        Host { env, nic, cpu, paths, clock, is_bulk: true, process_number: *process_number }
+        Host { env, nic, cpu, paths, clock, process_number: *process_number }
     }
 }
 
@@ -148,8 +148,6 @@ pub struct Host<'a, 'run> {
     pub cpu: &'a mut Cpu,
     pub paths: &'a mut Paths,
     pub clock: &'a Clock,
-    /// Which of its threads this is.
-    pub is_bulk: bool,
     pub process_number: u32,
 }
 

@@ -33,6 +33,7 @@ pub mod kind {
     pub const LEASE_GRANTS: u8 = 26;
     pub const LEASE_GRANT: u8 = 27;
     pub const DIRECT_PUSH: u8 = 30;
+    pub const TABLE_FETCH: u8 = 33;
     pub const TABLE_PIECE: u8 = 34;
 }
 

@@ -50,7 +50,7 @@ fn members_get_a_purge_that_their_restarted_head_has_skipped() {
     net.restart(head);
     let took = net.run_until(secs(2), |net| !net.lacks(member, purge));
     assert!(role_changes(&net, &[member]) == 1, "the script has missed its aim");
-    assert!(took < ms(700), "{took:?}");
+    assert!(took < ms(450), "{took:?}");
 }
 
 #[test]

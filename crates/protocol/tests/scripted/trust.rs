@@ -112,12 +112,14 @@ fn an_edge_cannot_found_an_era() {
 fn an_edge_that_asks_for_the_secrets_gets_no_answer() {
     let large = [b's'; 5000];
     let mut requests = impostors().record(|net| _ = net.acknowledged_change(0, &large));
-    requests.retain(|packet| packet.from < 3 && packet.kind() == kind::TABLE_REQUEST);
-    let (mut net, _) = honest();
-    net.acknowledged_change(0, &large);
-    net.run(secs(1));
-    let sent = net.record(|net| assert!(replay(net, &requests, &[kind::TABLE_REQUEST]) > 0));
-    assert!(sent.iter().all(|packet| packet.kind() != kind::TABLE_PARCEL));
+    requests.retain(|packet| packet.from < 3);
+    for asked in [kind::TABLE_REQUEST, kind::TABLE_FETCH] {
+        let (mut net, _) = honest();
+        net.acknowledged_change(0, &large);
+        net.run(secs(1));
+        let sent = net.record(|net| assert!(replay(net, &requests, &[asked]) > 0));
+        assert!(sent.iter().all(|packet| !matches!(packet.kind(), kind::TABLE_PARCEL | kind::TABLE_PIECE)));
+    }
 }
 
 #[test]
