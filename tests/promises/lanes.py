@@ -54,7 +54,8 @@ FULL = QUICK | {
         "edges_bounce",
         "heads_leave",
     ],
-    "long": ["long_split", "filling_catch_up", "thin_links", "lose_every_disk"],
+    "wipes": [*QUICK["wipes"], "thin_links"],
+    "long": ["long_split", "filling_catch_up", "lose_every_disk"],
 }
 # It loses the table too, so it comes last, in a lane that leaves the table alone.
 LAST = "lose_every_disk"

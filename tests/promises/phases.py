@@ -240,7 +240,8 @@ class Phases:
             async with self.faults.signalled(signal.SIGKILL, list(self.faults.city_of)):
                 await asyncio.sleep(0.5)
             await asyncio.gather(
-                self.faults.on_intakes(kind, self.clients.intakes, 0.5), self.faults.restart_edges(cities, 0.5)
+                self.faults.on_intakes(kind, self.clients.intakes, 0.5),
+                self.faults.restart_edges(cities, 0.5),
             )
             await self.clients.settle()
             await asyncio.sleep(5)

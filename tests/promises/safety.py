@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from history import STALENESS_BOUND_S, Finding, Floors, History, settled_at
 from reach import RESTARTS
-from record import NO_REPLY, Fault, Purge, Read, Recall, Receipt, Stall, Visit
+from record import NO_REPLY, Command, Fault, Purge, Read, Recall, Receipt, Stall, Visit
 
 # For the wire and receive queues, on a machine that keeps up.
 TRANSIT_S = 0.5
@@ -154,10 +154,9 @@ def no_over_purge(history: History) -> Finding:
         # A 304 answers a soft purge. A hard one is about the body, and leaves nothing to revalidate.
         body_fetch = fetch if "fwd=stale" in read.cache_status else history.fetches[held.body_fetch]
         moves = history.commands["move", read.url.partition("/")[0]]
-        # Until a hit shows that the edge has had the move, it may have fetched for the former owner.
+        # Until the edge has had the move, it may have fetched for the former owner.
         moved = any(
-            move.sent <= read.end and body_fetch.asked <= history.first_hit(read.edge, settled_at(move))
-            for move in moves
+            move.sent <= read.end and body_fetch.asked <= had_by(history, read.edge, move) for move in moves
         )
         if not read.hit and was_overrun_by_catch_up(history, held):
             continue
@@ -190,6 +189,13 @@ def no_over_purge(history: History) -> Finding:
         f"and {len(checks)} copies checked once"
     )
     return finding
+
+
+def had_by(history: History, edge: str, change: Command) -> float:
+    """A hit shows that the edge has a settled change, unless its own slow clock has stretched an older lease."""
+    settled = settled_at(change)
+    stretch_s = history.clocks.longest_lease_s(edge, settled, STALENESS_BOUND_S) - STALENESS_BOUND_S
+    return history.first_hit(edge, settled + stretch_s)
 
 
 def was_overrun_by_catch_up(history: History, held: Read) -> bool:

@@ -560,6 +560,13 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(each.__name__):
                 self.assertTrue(each(story.history()).violations)
 
+    def test_a_hit_shows_that_an_edge_has_a_move_unless_its_own_clock_stopped(self) -> None:
+        for stopped, violations in [("near", 0), ("far", 1)]:
+            story = (
+                Story().refetch("moved, later").with_fault("clock_rate", 68, 70, nodes=[stopped], ppm=-1e6)
+            )
+            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
     def test_an_old_version_just_inside_the_bound_is_allowed(self) -> None:
         story = Story().serve_first_copy("sweep").doctor("sweep", start=20.09)
         del story.named["newer copy"]
