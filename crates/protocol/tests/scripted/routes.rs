@@ -223,6 +223,23 @@ fn a_lone_parent_that_falls_silent_is_stood_in_for_at_once_and_soon_replaced() {
 }
 
 #[test]
+fn a_parent_that_is_in_doubt_keeps_its_place_while_another_feeds_too() {
+    let mut world = World::new(1);
+    let World { hub, bypass, .. } = world;
+    let changes = |world: &World| world.net.status(world.far[0]).counters.route_changes;
+    world.burst(ms(500));
+    let before = changes(&world);
+    world.net[hub].is_paused = true;
+    world.burst(ms(200));
+    assert_eq!(world.fed_by(bypass), 0, "a common stall changes nothing");
+    world.burst(ms(120));
+    assert_eq!((world.fed_by(hub), world.fed_by(bypass)), (5, 5));
+    world.net[hub].is_paused = false;
+    world.burst_until(|world| world.fed_by(bypass) == 0);
+    assert_eq!(changes(&world), before);
+}
+
+#[test]
 fn sparse_traffic_survives_the_loss_of_both_usual_parents() {
     let mut world = World::tuned(Tuning::default());
     let World { hub, bypass, .. } = world;

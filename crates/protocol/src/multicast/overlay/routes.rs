@@ -45,6 +45,8 @@ pub(super) struct Candidate<'a> {
     pub toll_us: u32,
     /// It counts in choosing, and is no part of the route's cost.
     pub handicap_us: u32,
+    /// It may be dead or only stalled. It keeps its place, and a further parent feeds until that is known.
+    pub is_doubtful: bool,
 }
 
 /// A peer's route for a stream, unless it is too long to extend or passes through `city` already.
@@ -75,7 +77,8 @@ impl Choice {
             })
             .collect();
         let mut choice = Self::default();
-        while choice.parents.len() < parents.min(MAX_PARENTS) {
+        let mut wanted = parents;
+        while choice.parents.len() < wanted.min(MAX_PARENTS) {
             let advised = advised.get(choice.parents.len());
             let is_first = choice.parents.is_empty();
             let advice_us = if is_first { ADVICE_US } else { 3 * ADVICE_US };
@@ -96,6 +99,7 @@ impl Choice {
                 offers.retain(|(other, route, _)| other.toll_us <= best.toll_us || route.transit.is_empty());
             }
             choice.parents.push(best.address);
+            wanted += usize::from(best.is_doubtful);
             // Loss comes in spells that a pair of cities share.
             offers.retain(|(candidate, ..)| candidate.profile.city != best.profile.city);
         }
@@ -134,6 +138,7 @@ mod tests {
                 one_way_us: ms * 1000,
                 toll_us: 0,
                 handicap_us: 0,
+                is_doubtful: false,
             })
             .collect();
         Choice::new(0, city("here"), 2, &[], &candidates).parents.iter().map(SocketAddr::port).collect()

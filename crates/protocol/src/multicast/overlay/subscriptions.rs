@@ -13,7 +13,9 @@ use crate::config::Tuning;
 use crate::context::Context;
 use crate::event::{Event, RouteCause};
 use crate::position::PerIntake;
-use crate::timing::{BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, URGENT_SPACING};
+use crate::timing::{
+    BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, LONGEST_QUEUE, URGENT_SPACING,
+};
 use crate::wire::{Advice, Feed, LinkState, OverlayRole, Profile, Route, Spacing, Subscription};
 
 impl Overlay {
@@ -53,8 +55,9 @@ impl Overlay {
     pub fn revise(&mut self, now: Time, is_urgent: impl Fn(u8) -> bool, cx: &mut Context) {
         let link = self.health.state(now);
         let mut firsts = self.choices.iter().filter_map(|choice| choice.parents.first());
-        let has_lost_parent = firsts.any(|&parent| self.reach(now, parent).is_none());
-        if now < self.next_choice && link == self.link && !has_lost_parent {
+        let is_failing = |parent| self.reach(now, parent).is_none() || self.doubts(now, parent);
+        let has_failing_parent = firsts.any(|&parent| is_failing(parent));
+        if now < self.next_choice && link == self.link && !has_failing_parent {
             return;
         }
         self.next_choice = now + HOUSEKEEPING_INTERVAL;
@@ -79,6 +82,12 @@ impl Overlay {
         }
     }
 
+    /// Whether a peer has stopped both pushing and answering. A thin link has no room to act on that.
+    fn doubts(&self, now: Time, address: SocketAddr) -> bool {
+        let is_silent = |peer: &Peer| peer.contact.is_doubtful() && now - peer.heard > LONGEST_QUEUE;
+        !self.is_thin() && self.peers.all.get(&address).is_some_and(is_silent)
+    }
+
     fn choose(&self, now: Time, parents: usize) -> PerIntake<Choice> {
         let candidates: Vec<_> = (self.peers.live(now))
             .filter(|(_, profile)| !self.is_fellow_feeder(profile))
@@ -89,6 +98,7 @@ impl Overlay {
                     one_way_us: u32::try_from(contact.round_trip().as_micros() / 2).unwrap_or(u32::MAX),
                     toll_us: toll_us(profile.link, self.link)?,
                     handicap_us: handicap_us(self.way, profile, self.peers.all[&contact.address].is_suspect),
+                    is_doubtful: self.doubts(now, contact.address),
                 })
             })
             .collect();
