@@ -7,6 +7,7 @@ use larkspur_credentials::{EdgeId, IntakeKeys, MacKey};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
+use super::ask_batch::{AskBatch, PackedAsks};
 use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Log, Reading, Standing};
 use super::city::{CityId, CityView, Join, MemberReport, Placement};
 use super::digest::{Digest, StreamDigest};
@@ -14,12 +15,11 @@ use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce, OverlayRole, Profile, Pulse, Rank, Route};
 use super::frames::Bases;
 use super::lease::{
-    About, AskBatch, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk,
-    SignedGrant, Wants,
+    About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
+    Wants,
 };
 use super::message::{Body, EraStanding, Message, Pull, Report};
 use super::outbox::Outbox;
-use super::packed_asks::PackedAsks;
 use super::parity::Parity;
 use super::plan::{Advice, Distance, Links, Site};
 use super::sightings::{Sighting, Sightings};

@@ -13,7 +13,6 @@ use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use super::exchange::{MAX_TRANSIT_CITIES, Nonce, Pulse};
-use super::packed_asks::PackedAsks;
 use super::vouch::{Claims, Vouch};
 use crate::config::{City, MAX_CITY_NAME_BYTES};
 use crate::datagram::MAX_WHOLE_BYTES;
@@ -162,15 +161,6 @@ pub(crate) struct Probe {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct AskBatch {
-    pub intake: u8,
-    pub trail: Trail,
-    /// Without one, the intake only takes note of the asks. It neither answers them nor tells the others.
-    pub probe: Option<Probe>,
-    pub asks: PackedAsks,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct GrantBatch {
     pub trail: Trail,
     pub probe: Probe,
@@ -179,12 +169,6 @@ pub(crate) struct GrantBatch {
     /// The intake lags, loses much or is stopping, and another would serve better.
     pub is_poor: bool,
     pub grants: Option<(Confirmation, Vec<SignedGrant>)>,
-}
-
-impl AskBatch {
-    pub(super) fn fits(&self, intakes: usize) -> bool {
-        usize::from(self.intake) < intakes && self.asks.fits(intakes)
-    }
 }
 
 impl Confirmation {

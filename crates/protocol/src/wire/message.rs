@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use super::ask_batch::AskBatch;
 use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Reading};
 use super::city::Join;
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce};
-use super::lease::{AskBatch, Consignment, GrantBatch, Handout};
+use super::lease::{Consignment, GrantBatch, Handout};
 use super::parity::Parity;
 use super::plan::{Advice, Links};
 use super::sightings::Sightings;

@@ -1,5 +1,6 @@
 //! Messages as they travel. [`envelope`] has their layout, and the rule by which later releases add to them.
 
+mod ask_batch;
 mod chunks;
 mod city;
 #[cfg(test)]
@@ -12,7 +13,6 @@ mod intakes_only;
 mod lease;
 mod message;
 mod outbox;
-mod packed_asks;
 mod packer;
 mod parity;
 mod plan;
@@ -20,6 +20,7 @@ mod sightings;
 mod subscription;
 mod vouch;
 
+pub(crate) use ask_batch::{AskBatch, PackedAsks};
 pub(crate) use chunks::{
     ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Log, NAMES_IN_A_MESSAGE, READERS_IN_A_MESSAGE, Reading,
     Standing,
@@ -32,12 +33,11 @@ pub(crate) use exchange::{Answer, Ask, MAX_TRANSIT_CITIES, Nonce, OverlayRole, P
 pub(crate) use frames::{Pushed, chunk_frames, pushed_frames};
 pub(crate) use intakes_only::proven_tail;
 pub(crate) use lease::{
-    About, AskBatch, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk,
-    SignedGrant, Trail, Wants, in_datagrams,
+    About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
+    Trail, Wants, in_datagrams,
 };
 pub(crate) use message::{Body, EraStanding, Message, Pull, Report};
 pub(crate) use outbox::Outbox;
-pub(crate) use packed_asks::PackedAsks;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, MAX_SITES, Site};
 pub(crate) use sightings::{Sighting, Sightings};

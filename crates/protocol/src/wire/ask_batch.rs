@@ -3,9 +3,24 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::lease::{SignedAsk, Trail, encoded_bytes, room_beside};
+use super::lease::{Probe, SignedAsk, Trail, encoded_bytes, room_beside};
 use super::vouch::Claim;
 use crate::position::{PerIntake, Position};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AskBatch {
+    pub intake: u8,
+    pub trail: Trail,
+    /// Without one, the intake only takes note of the asks. It neither answers them nor tells the others.
+    pub probe: Option<Probe>,
+    pub asks: PackedAsks,
+}
+
+impl AskBatch {
+    pub(super) fn fits(&self, intakes: usize) -> bool {
+        usize::from(self.intake) < intakes && self.asks.fits(intakes)
+    }
+}
 
 /// The end of a proven prefix, and what is claimed beyond it.
 type Place = (Position, Option<Claim>);
