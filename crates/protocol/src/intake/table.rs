@@ -202,7 +202,13 @@ impl TableDuties {
             let is_silent = |&index: &u8| {
                 quorum.latest(index).is_none_or(|&(_, heard)| now - heard > INTAKE_OVERDUE_AFTER)
                     || replication.is_overdue(now, index, overlay)
+                    || !overlay.has_sound_link(now, index)
             };
+            let mut silent = overlay.other_intakes().filter(is_silent).collect::<PerIntake<u8>>();
+            // The fault is then this intake's own, and its bids would only spoil the others' turns.
+            if silent.len() >= quorum.voters().majority() {
+                silent.clear();
+            }
             let voting = Voting {
                 index: replication.index(),
                 epoch: quorum.epoch(),
@@ -212,7 +218,7 @@ impl TableDuties {
                 roster: node.cx.roster(),
                 next_roster: self.steward.wanted_after(node.cx.roster()),
                 is_in_touch: replication.has_majority() && replication.is_recovered(),
-                silent: &overlay.other_intakes().filter(is_silent).collect::<PerIntake<u8>>(),
+                silent: &silent,
                 confirmed_as_of: self.token_lease.as_of(),
             };
             let complete = |base, change| match self.offers.to_go_with(now, &change)[..] {

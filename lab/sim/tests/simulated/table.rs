@@ -89,3 +89,16 @@ fn a_bound_is_lowered_and_another_raised_during_a_split() {
         .recovers()
         .passes(&["table", "receipt-time"]);
 }
+
+#[test]
+fn proposers_behind_choked_links_hold_no_others_up() {
+    let cities = ["washington", "frankfurt", "san-jose", "tokyo", "london", "chicago", "osaka"];
+    let trial = Trial::lasting(11).args(|args| args.servers = Some(20)).bounds_s(&[10; 32]).burst(40_000);
+    let mut trial = trial.fault("bandwidth", 1.0..11.0, "where = 'eu', mbit_s = 1.5");
+    for (publisher, city) in (0..32).zip(cities.iter().cycle()) {
+        let fields = format!("publisher = {publisher}, seconds = 5, from = '{city}'");
+        trial = trial.change("set_bound", 2.0 + f64::from(publisher) / 4.0, &fields);
+    }
+    let run = trial.run();
+    assert!(run.is_safe().report.latency.change_in_force_ms.p95.0 < 1000.0, "{}", run.report);
+}

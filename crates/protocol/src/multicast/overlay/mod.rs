@@ -170,6 +170,11 @@ impl Overlay {
         self.reach(now, address).map(|(source, _)| source)
     }
 
+    /// Whether an intake answers, and finds nothing wrong with its link.
+    pub fn has_sound_link(&self, now: Time, intake: u8) -> bool {
+        self.reach(now, self.intake_address(intake)).is_some_and(|(_, it)| it.link == LinkState::Sound)
+    }
+
     /// Whether no other site has answered for long. It then lets another edge try, in case the fault is its own.
     pub fn is_isolated(&self) -> bool {
         TICK * self.silent_ticks > PEER_STALE_AFTER
