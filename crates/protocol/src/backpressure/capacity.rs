@@ -63,8 +63,7 @@ impl Capacity {
         let estimate = f64::from(self.purges_per_s);
         // A bunch of requests queues for a moment at any rate. That is no reason to cut a rate below the
         // least.
-        let median =
-            delays.get(delays.len().saturating_sub(1) / 2).filter(|_| self.mean_rate > LEAST_CAPACITY);
+        let median = delays.get(delays.len().saturating_sub(1) / 2).filter(|_| self.is_flood());
         let estimate = match median.filter(|&&delay| delay > QUEUEING_TARGET) {
             None => estimate * PROBING_GAIN,
             Some(_) if now - self.last_cut < BACKPRESSURE_LAG => estimate,
@@ -76,6 +75,11 @@ impl Capacity {
             }
         };
         self.purges_per_s = (estimate as u32).max(LEAST_CAPACITY);
+    }
+
+    /// Whether all streams together bring more than the network always has room for.
+    pub fn is_flood(&self) -> bool {
+        self.mean_rate > LEAST_CAPACITY
     }
 
     /// This intake's max-min fair share of the estimate, or of `limit` if that is lower.

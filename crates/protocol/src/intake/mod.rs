@@ -367,7 +367,7 @@ impl Intake {
             |stream| near.contains(&stream) || node.multicast.is_urgent(stream),
             &mut node.cx,
         );
-        self.overlay.plan(now, &mut node.cx, host);
+        self.overlay.plan(now, self.capacity.is_flood(), &mut node.cx, host);
         self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_sightings(now, host);

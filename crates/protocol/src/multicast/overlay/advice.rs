@@ -12,9 +12,10 @@ use crate::wire::{Advice, Body, Distance, LINKS_IN_A_MESSAGE, Links, Site};
 
 impl Overlay {
     /// An intake works on its stream's plan, and sends out a new one.
-    pub fn plan(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
+    pub fn plan(&mut self, now: Time, is_flood: bool, cx: &mut Context, network: &mut impl Network) {
         let Some(planner) = &mut self.planner else { return };
-        for (to, advice) in planner.revise(now, cx.tuning().wide_fan_out.max(2).into(), self.link) {
+        let children = cx.tuning().wide_fan_out.max(2).into();
+        for (to, advice) in planner.revise(now, children, self.link, is_flood) {
             cx.outbox.send(to, &Body::Advice(advice), network);
         }
     }

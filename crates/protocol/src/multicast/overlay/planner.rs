@@ -83,7 +83,13 @@ impl Planner {
     }
 
     /// Works on the next plan for a moment. Returns every site's advice if it has adopted one.
-    pub fn revise(&mut self, now: Time, children: usize, link: LinkState) -> Vec<(SocketAddr, Advice)> {
+    pub fn revise(
+        &mut self,
+        now: Time,
+        children: usize,
+        link: LinkState,
+        is_flood: bool,
+    ) -> Vec<(SocketAddr, Advice)> {
         let root = if link == LinkState::Sound { children } else { children / 2 };
         let fan_out = FanOut { root, others: children };
         if self.builder.is_none() && (self.next_plan <= now || fan_out != self.fan_out) {
@@ -102,8 +108,8 @@ impl Planner {
             return Vec::new();
         };
         let [new_us, old_us] = [&built.tree, &self.tree].map(|tree| built.mean_delay_us(tree));
-        // An intake's own bad link blurs every round trip to it.
-        let blur_us = if link == LinkState::Sound { 0 } else { LATE_AFTER.as_micros() as u64 };
+        // A busy link blurs the round trips, and has no room for both trees while one replaces the other.
+        let blur_us = if link == LinkState::Sound && !is_flood { 0 } else { LATE_AFTER.as_micros() as u64 };
         if new_us + new_us / LEAST_GAIN + blur_us >= old_us && built.fan_out == self.fan_out {
             return Vec::new();
         }
@@ -126,7 +132,7 @@ mod tests {
     use crate::wire::{CityId, Distance, OverlayRole, Way};
 
     /// Whether the last of twenty sites is moved to a direct link that saves it 3 ms.
-    fn takes_shortcut(one_way_ms: u64) -> bool {
+    fn takes_shortcut(one_way_ms: u64, is_flood: bool) -> bool {
         let site = |number: u16| {
             let city = CityId::of(&City { name: number.to_string(), location: None });
             Site { city, is_intake: number == 0 }
@@ -146,7 +152,7 @@ mod tests {
                 let distances = vec![(site(to), Distance::new(Duration::from_millis(2 * ms)))];
                 planner.hear(&Links { site: site(from), distances });
             }
-            planner.revise(now, 20, LinkState::Sound)
+            planner.revise(now, 20, LinkState::Sound, is_flood)
         };
         let near = (1..20).flat_map(|number| [(number, 0, 50), (number, number % 19 + 1, 1)]);
         assert_eq!(plan_with(near.chain([1, 2].map(|via| (20, via, one_way_ms - 48))).collect()).len(), 20);
@@ -155,6 +161,11 @@ mod tests {
 
     #[test]
     fn a_small_gain_changes_the_plan_only_for_a_site_near_the_promise() {
-        assert_eq!([90, 140].map(takes_shortcut), [false, true]);
+        assert_eq!([90, 140].map(|one_way_ms| takes_shortcut(one_way_ms, false)), [false, true]);
+    }
+
+    #[test]
+    fn no_small_gain_changes_it_in_a_flood() {
+        assert!(!takes_shortcut(140, true));
     }
 }
