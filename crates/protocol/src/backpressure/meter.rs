@@ -3,7 +3,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use super::LEAST_CAPACITY;
-use crate::position::PerIntake;
+use crate::position::{PerIntake, Position};
 use crate::streams::{Arrival, Streams};
 use crate::timing::{BASE_DELAY_WINDOW, LATE_AFTER, LOAD_INTERVAL, LONGEST_QUEUE, QUEUEING_SEVERE};
 
@@ -39,8 +39,8 @@ struct StreamMeter {
     transit_us: i64,
     /// In this window and the last, so that a longer route or a drifting clock is soon forgiven.
     base_us: [i64; 2],
-    /// When a frame last left no gap.
-    whole_at: Time,
+    /// A position that was the highest, and when. It is renewed once no gap is left below it.
+    mark: (Position, Time),
     /// When a frame last came.
     heard_at: Time,
 }
@@ -59,7 +59,7 @@ impl Meter {
             is_flood: false,
             transit_us: i64::MAX,
             base_us: [i64::MAX; 2],
-            whole_at: now,
+            mark: (Position(0), now),
             heard_at: now,
         };
         Self {
@@ -95,12 +95,12 @@ impl Meter {
         }
         // A full link lets some frames through. The gap after a long silence is a split's, and repair has yet to try it.
         let was_silent = now - std::mem::replace(&mut meter.heard_at, now) > BASE_DELAY_WINDOW / 4;
-        if was_silent || held.prefix() == held.highest() {
-            meter.whole_at = now;
+        if was_silent || held.prefix() >= meter.mark.0 {
+            meter.mark = (held.highest(), now);
         }
         // A link with no room to queue drops frames instead. That shows as gaps that repair never clears, and
         // counts as the longest delay.
-        if now - meter.whole_at < BASE_DELAY_WINDOW / 2 {
+        if now - meter.mark.1 < BASE_DELAY_WINDOW / 2 {
             meter.transit_us = meter.transit_us.min(transit_us);
         }
     }
@@ -141,7 +141,6 @@ mod tests {
     use super::*;
     use crate::disk::Stored;
     use crate::frame::Frame;
-    use crate::position::Position;
     use crate::streams::Check;
 
     /// The delay reported in each interval of 4 s, while a full frame is sent each millisecond.
@@ -164,6 +163,12 @@ mod tests {
     fn the_gap_of_a_split_is_not_reported_at_once() {
         let split = delays_ms(|ms| (!(500..3_200).contains(&ms)).then_some(30));
         assert!(split.len() > 8 && split.iter().all(|&delay| delay == 0), "{split:?}");
+    }
+
+    #[test]
+    fn gaps_that_overlap_are_not_reported_if_each_is_soon_repaired() {
+        let lossy = delays_ms(|ms| Some(if ms % 10 == 0 { 90 } else { 30 }));
+        assert!(lossy[..38].iter().all(|&delay| delay == 0), "{lossy:?}");
     }
 
     #[test]
