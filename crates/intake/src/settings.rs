@@ -107,7 +107,7 @@ impl Default for Limits {
             // A quarter above the 40,000 that one site may sustain, so that it can catch up after a stall.
             publisher_purges_per_s: 50_000,
             // Leaves room for bursts when a million a second come.
-            total_purges_per_s: 1_100_000,
+            total_purges_per_s: 1_050_000,
             longest_delay_ms: 1_000,
             connections: 32_768,
             body_memory_mib: 256,
