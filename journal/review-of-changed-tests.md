@@ -1,7 +1,7 @@
 # A review of the tests that changed after 0.2.0
 
 When a fault test fails, the system is mended. A test that is wrong, or that tests a deleted mechanism, may be replaced by one as strict,
-and someone who did not write the change checks it. This is that check, for 51850c5 to f2aea5e. It is a model-written review.
+and someone who did not write the change checks it. This is that check, for 51850c5 to f2aea5e and [from there on](#from-f2aea5e-on). It is a model-written review.
 
 **Method.** The authors' list of changes was compared with the diff. To find what it left out, the names of all tests were compared (1,300 before, 1,423 after),
 and so were the bodies of the unit tests that kept their names. Nothing was built or run: every finding comes from reading, and no planted fault confirms it.
@@ -92,20 +92,52 @@ CI runs only its safety checks and recovery. Speed, `not-hiding`, `catch-up`'s t
 
 Of these, the first to add are two wrong clocks in one split, a lying edge, and a revocation during faults. Each can end in a stale read or a false `done`, and each rests on code that is new since 0.2.0.
 
-## Mended after the review
+## What became of each finding
 
-The tables above describe f2aea5e. These strict forms have since been restored, and each passed with no change to the product.
+The tables above describe f2aea5e. Every strict form below is in force, and was read again and run.
 
 | Finding | Now |
 |---|---|
+| 1 | The audit and the scripts judge `drop_by` from below, and `DropBodiesEarly` is caught. The product failed that twice, and [was mended](no-clock-of-its-own.md). |
 | 2 | Until the 503, every read must be a 200 that made a request to the origin. |
-| 4 | The tests in `service`'s `questions.rs` search each datagram of short and long questions and answers, to an intake and to an edge. The same search finds the URL in a call that is not sealed. |
-| 6, in part | The row in `guarantees.md` is rewritten. This did not narrow the checker's excuse on thin links. |
+| 3 | Only errors that make a purge look older count, and only around the time out of touch. The report gives the oldest body excused. |
+| 4 | The tests in `service`'s `questions.rs` search each datagram of questions and answers. The same search finds the URL in a call that is not sealed. |
+| 5 | Mended, undone by 950e1cb, and mended again. See below. |
+| 6 | A thin link excuses a last resort only below 0.1 Mbit/s for 25 s, with cases on both sides. The guarantee is rewritten. |
 | 7 | A graceful stop has 7 s for intakes and in the wait for an era, and otherwise 2 s for edges. |
+| 8 | Only unconfirmed reads are excused, and only after a step of over 250 ms. |
+| 9 | One check for each copy and purge |
+| 10 | The relaying now outlasts the limit, and the script asserts that it does. |
+| 11 | 450 ms again. The product meets it. |
 | 12 | Both scripts name both kinds of push. |
 
-Finding 5 is mended too. The strict form of finding 1 was written (8695390 and b723c50), and is not in force, because the product fails it twice. In `racing-intake-202061.toml` a third node's racing clock
-moves `drop_by` 238 ms earlier than the edge's and the intake's own clocks explain. And after every intake's disk is lost, which is beyond the assumptions, `drop_by` is 11 s early with true clocks,
-apparently because the edge keeps the old epoch's offset. Dating the frames of an unheard epoch at `heard_by` may mend that, and has not been tried.
+## From f2aea5e on
 
-Since then both have been mended, and findings 1, 6 and 8 are in force in their strict forms: see [no-clock-of-its-own](no-clock-of-its-own.md).
+The same method, also model-written. This time the strict forms were run.
+
+### The checker's widenings
+
+| Change | Verdict |
+|---|---|
+| 950e1cb: a repeated frame is judged only by its dates | **Too wide, and narrowed.** The reason holds within one process: a repeat shows nothing of when the cache first had the frame. But the set of applied frames outlived the process, so an agent that was confirmed before it had applied a frame again was not judged. And a chunk worker's repeats were not judged at all. The set now ends with the process, and only runs with liars skip a repeat. The simulator's tests and about 800 `chaos` seeds pass the audit. |
+| After a restart, `drop_by` is excused by older clock errors, and by any intake's | **Accepted.** It is zero with true clocks, and never excuses `heard_by`. So it can hide an old body only if the origin also gives a wrong 304, which the guarantees except. It is wider than it need be, since it adds up every intake's gain, and no test shows where it ends. |
+| A full disk counts as missing before an era | **Accepted.** It excuses one refetch, and only if a majority has room and has waited 20 s. It has a case on each side. It follows the product and not physics. |
+| A purge counts as kept away until its intake acknowledges again, for 30 s at most | **Accepted.** It excuses one revalidation, and has cases on both sides. |
+| The only intake's receipt may wait while it hears no edge | **Accepted.** Its racing clock no longer excuses a false `done`, which is the better trade. |
+| d7fd317: `least_majority` | **Too wide, and open.** Once an intake has been removed, `saved` demands the smaller majority for the rest of the run, even after it is added again. Its disk counts as spoilt as well. The simulator should record the number of voters with each acknowledgement. The model of rosters and the outside lane `intakes` do count the voters of the time. |
+
+### Tests
+
+| Tests | Verdict |
+|---|---|
+| `an_edge_that_asks_for_the_secrets_gets_no_answer` | **Weaker, and mended.** Large tables moved to the bulk transport, and it tried only the request. It now forges the fetch too, and looks for pieces. |
+| `a_relay_can_change_no_byte_of_a_table` | It covers only a change that fits one datagram, as before. No test alters a table that goes in pieces. |
+| `a_feeder_that_carries_nothing_…`, `leases_cost_a_member_…` | **Looser, with the mechanism.** The first receipt may take 500 ms more, not 40, and later ones 20. A far member has up to 88 exchanges in 5 s, not 55. No promise moves. |
+| `a_steady_flow_that_pauses_while_its_path_shrinks_…` | **Gone with its rule.** A path that shrinks in a short pause now loses messages until a probe times out. The guarantees allow about a second. |
+| Eras on empty or old disks, in `recovery.rs`, `eras.rs` and `missing_intake.rs` | The promise changed: such a disk makes no majority, which is safer and less available. The scripts keep their bad disks by hiding their age. |
+| `an_edge_that_is_a_little_behind_…` | It waits 62 s, until changes are trimmed. So nothing asserts that a far-behind edge gets a snapshot sooner. That is only cost. |
+| An edge with another list of intakes | It now follows the network's, by design. An intake with another list still has no vote, and another fingerprint key is still not heard. |
+| The units of both windows | They went with their rules, and those of `bulk/pace.rs` grew. Whole transfers on thin, lossy and stalling links replace them. |
+| The only intake's clock, demands by links, bookmarks, the model's leaping clock, the caches' restarts | Stricter |
+| Empty messages in the test of trains | Justified: every message has a first byte. |
+| The outside checker's `upgrade-keeps-purges` and `no-over-purge` | Each was wrong once, and its own author changed it. See [the last runs](independent-check.md#the-last-runs). |
