@@ -6,9 +6,9 @@ use std::thread;
 use std::time::Duration;
 
 use larkspur_log::{Error, Log, Reader, TableStore};
-use larkspur_protocol::{Batch, Read, TableBatch};
+use larkspur_protocol::{Batch, Positions, Read, TableBatch};
 use larkspur_runtime::{Clock, Protocol};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::machine::{Command, Disk, IntakeMachine};
 
@@ -30,6 +30,7 @@ impl Failure {
 #[derive(Clone)]
 struct Writer {
     log: Arc<Mutex<Log>>,
+    spare: Arc<Mutex<Positions>>,
     protocol: Protocol<IntakeMachine>,
     failure: DiskFailure,
 }
@@ -46,22 +47,29 @@ impl Disk {
         let (reader, results) = (log.reader(), protocol.clone());
         thread::Builder::new().name("log-reader".into()).spawn(move || read(&reader, &requests, &results))?;
         let (table_writes, table_batches) = mpsc::channel();
-        let writer = Writer { log: Arc::new(Mutex::new(log)), protocol, failure };
+        let spare = Arc::<Mutex<_>>::default();
+        let writer = Writer { log: Arc::new(Mutex::new(log)), spare: spare.clone(), protocol, failure };
         let table_writer = writer.clone();
         thread::Builder::new()
             .name("table-writer".into())
             .spawn(move || table_writer.write_table(store, &table_batches))?;
         thread::Builder::new().name("log-writer".into()).spawn(move || writer.write(&clock, &batches))?;
-        Ok(Self { writes, reads, table_writes })
+        Ok(Self { writes, reads, table_writes, spare })
     }
 }
 
 impl Writer {
+    fn log(&self) -> MutexGuard<'_, Log> {
+        let mut log = self.log.lock();
+        log.set_spare(self.spare.lock().clone());
+        log
+    }
+
     fn write(&self, clock: &Clock, batches: &Receiver<Batch>) {
         for batch in batches {
             let mut is_appended = false;
             let committed = self.until_there_is_room(batches, || {
-                let mut log = self.log.lock();
+                let mut log = self.log();
                 let appended = if is_appended { Ok(()) } else { log.append(clock.now(), &batch) };
                 is_appended = appended.is_ok();
                 let synced = appended.and_then(|()| log.sync());
@@ -82,7 +90,7 @@ impl Writer {
             let written = self.until_there_is_room(batches, || {
                 loop {
                     match store.write(&batch) {
-                        Err(Error::Full) => self.log.lock().make_room()?,
+                        Err(Error::Full) => self.log().make_room()?,
                         written => return written,
                     }
                 }

@@ -14,6 +14,7 @@ use larkspur_protocol::{
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
 use larkspur_types::{Purge, Time};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -68,6 +69,8 @@ pub struct Disk {
     pub writes: mpsc::Sender<Batch>,
     pub reads: mpsc::Sender<Read>,
     pub table_writes: mpsc::Sender<TableBatch>,
+    /// How far the log may delete each stream to make room.
+    pub spare: Arc<Mutex<Positions>>,
 }
 
 /// What joins the protocol's table to the rest of the intake.
@@ -249,6 +252,7 @@ impl Machine for IntakeMachine {
         self.allowance.follow(&self.intake);
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
+            *self.disk.spare.lock() = self.intake.spare_frames(now);
             let status = self.intake.status(now);
             self.census.count(&status.cities);
             self.health.note_loss(now, &status.cities);

@@ -25,8 +25,8 @@ const STATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A full disk never takes these. One of the two holds the newest marks, even if the other has only just begun.
 const KEPT_SEGMENTS: usize = 2;
 
-/// The writing side. On a full disk it deletes its oldest segments. After any other failed write or sync it
-/// refuses all further ones.
+/// The writing side. On a full disk it deletes its oldest segments, if they are spare. After any other failed write or
+/// sync it refuses all further ones.
 pub struct Log {
     options: Options,
     shared: Arc<Shared>,
@@ -42,6 +42,8 @@ pub struct Log {
     phase: Phase,
     /// Present while the marks in memory must still be committed, with the frames that must go with them.
     owed: Option<Vec<Frame>>,
+    /// How far a full disk may delete each stream. `None` sets no limit.
+    spare: Option<Positions>,
 }
 
 enum Phase {
@@ -113,6 +115,7 @@ impl Log {
             phase: Phase::Synced,
             // The folder belongs to this intake from its first state on.
             owed: is_unwritten.then(Vec::new),
+            spare: None,
         };
         if let Some((name, records)) = unsettled {
             let file = log.shared.storage.open_to_write(&name.to_string())?;
@@ -219,6 +222,11 @@ impl Log {
         Ok(self.state.marks.discarded.clone())
     }
 
+    /// From now on a full disk keeps the frames above these positions, and waits for room instead.
+    pub fn set_spare(&mut self, spare: Positions) {
+        self.spare = Some(spare);
+    }
+
     /// Deletes the oldest segment, for another file on the same disk.
     pub fn make_room(&mut self) -> Result<(), Error> {
         if matches!(self.phase, Phase::Poisoned) {
@@ -253,7 +261,7 @@ impl Log {
     /// The discard mark goes first, into the checkpoint, which is overwritten in place. A copy-on-write file system
     /// may refuse even that. A crash before the next commit then looks like damage, and is mended as such.
     fn drop_oldest(&mut self) -> Result<(), Error> {
-        if self.shared.segments.read().len() <= KEPT_SEGMENTS {
+        if self.shared.segments.read().len() <= KEPT_SEGMENTS || !self.is_oldest_spare() {
             return Err(Error::Full);
         }
         let carried = self.discard(&Expiry { segments: 1, early: 1 });
@@ -262,6 +270,14 @@ impl Log {
         let oldest = self.shared.segments.read()[0].name.number;
         self.save_checkpoint(Some(oldest)).or_else(unless_full)?;
         self.delete_through(oldest)
+    }
+
+    /// Frames above a gap are no vote, and peers may never report them.
+    fn is_oldest_spare(&self) -> bool {
+        let oldest = &self.shared.segments.read()[0].index;
+        let votes =
+            self.held.iter().enumerate().map(|(stream, held)| oldest.highest(stream).min(held.prefix()));
+        self.spare.as_ref().is_none_or(|spare| spare.covers(&votes.collect()))
     }
 
     fn pay_owed(&mut self) -> Result<(), Error> {

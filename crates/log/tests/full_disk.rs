@@ -33,6 +33,20 @@ fn a_log_that_fills_its_disk_keeps_most_of_it_and_every_frame_above_its_mark() {
 }
 
 #[test]
+fn a_full_disk_waits_until_its_oldest_frames_are_spare() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, options());
+    fill(&mut log, 0..100).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    log.set_spare([Position(50)].into_iter().collect());
+    assert!(matches!(fill(&mut log, 100..101), Err(Error::Full)));
+    assert_eq!(read(&log, 0, span(0, 100)), Vec::from_iter(1..=100));
+
+    log.set_spare([Position(5000)].into_iter().collect());
+    assert!((51..=5000).contains(&log.sync().unwrap()[0].0));
+}
+
+#[test]
 fn a_lower_cap_frees_a_full_disk_at_every_restart() {
     let disk = MemoryDisk::default();
     fill(&mut open(&disk, options()).0, 0..400).unwrap();

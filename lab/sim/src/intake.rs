@@ -88,6 +88,9 @@ impl IntakeProcess {
 
     pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
         let Self { core, daemon, .. } = self;
+        if disk.is_full {
+            daemon.log.set_spare(core.spare_frames(now));
+        }
         match input {
             Input::Message(message) => {
                 core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon })

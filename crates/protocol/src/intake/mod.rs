@@ -255,6 +255,11 @@ impl Intake {
         self.node.cx.key_of(edge)
     }
 
+    /// How far a full disk may delete each stream, since enough other intakes have it.
+    pub fn spare_frames(&self, now: Time) -> Positions {
+        self.replication.spare_frames(now)
+    }
+
     /// The batch waits for room. Requests are refused until it is synced, so that publishers turn elsewhere.
     pub fn handle_disk_full(&mut self) {
         self.replication.handle_disk_full();

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod claimer;
+mod copies;
 mod era_timer;
 mod framer;
 mod mileage;
@@ -42,6 +43,7 @@ use crate::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
 use crate::wire::ChunkName;
 use backfill::Backfill;
 use claimer::Claimer;
+use copies::Copies;
 use era_timer::EraTimer;
 use framer::Framer;
 use pending::PendingQueue;
@@ -67,6 +69,7 @@ pub(crate) struct Replication {
     guard: RecoveryGuard,
     era_timer: EraTimer,
     backfill: Backfill,
+    copies: Copies,
     /// How far its own stream is saved, and whether a majority is in touch. Each request needs both, so they are
     /// kept from the last count of votes.
     saved: Position,
@@ -112,6 +115,7 @@ impl Replication {
             framer: None,
             pending: PendingQueue::default(),
             backfill: Backfill::new(intakes),
+            copies: Copies::new(now),
             saved: Position(0),
             has_majority: false,
             majority_heard: None,
@@ -182,6 +186,10 @@ impl Replication {
 
     pub fn discarded(&self) -> &Positions {
         self.writer.discarded()
+    }
+
+    pub fn spare_frames(&self, now: Time) -> Positions {
+        self.copies.spare(now, self.index, self.quorum.voters())
     }
 
     pub fn state(&self) -> IntakeState {

@@ -30,6 +30,7 @@ impl Replication {
         let sender =
             Sender { address: from, is_configured: config.intakes[usize::from(report.index)] == from };
         let is_newest = self.quorum.hear(now, report, sender);
+        self.copies.hear(now, report.index, &report.synced);
         if is_newest && report.recovered {
             self.mileages.note(report.index, report.mileage);
         }

@@ -54,6 +54,8 @@ pub(crate) const ERA_TURN: Duration = secs(1);
 pub(crate) const LOSS_AGREED_AFTER: Duration = ms(500);
 /// Frames that every peer's log has dropped are given up after this, since one may still be in a peer's memory.
 pub(crate) const DISCARDED_FRAMES_WAIT: Duration = secs(1);
+/// A full disk keeps frames for a peer that lacks them, until that has copied nothing for this long.
+pub(crate) const COPIES_AWAITED_FOR: Duration = secs(120);
 
 // Service returns within a minute, even if the first era is spoilt and the seventh intake must draw the second.
 fits!(MISSING_INTAKES_WAIT.saturating_mul(2), ERA_TURN.saturating_mul(12), REPLACED_AFTER => secs(60));
