@@ -16,7 +16,7 @@ use std::time::Duration;
 use larkspur_types::Time;
 
 use crate::contact::Source;
-use crate::position::PerIntake;
+use crate::position::{PerIntake, Positions};
 use crate::timing::{NEIGHBOURHOOD, SOURCE_SILENT_AFTER};
 use crate::wire::{ChunkName, ChunkSources, Log, READERS_IN_A_MESSAGE, Reading, Standing};
 
@@ -35,6 +35,8 @@ pub(crate) struct Surroundings {
     /// The other sites that answer, if this node is a site.
     pub sites: Option<Vec<Source>>,
     pub intakes: PerIntake<SocketAddr>,
+    /// How far other logs reach without a gap. Only an intake is told.
+    pub synced: Vec<(SocketAddr, Positions)>,
 }
 
 pub(super) struct Sources {
@@ -280,11 +282,16 @@ impl Sources {
             .or_else(|| may_relay.then(relay)?)
     }
 
-    /// The nearer logs share the work, so that none has to fill the link on which it pushes.
+    /// The nearer logs share the work, so that none has to fill the link on which it pushes. One that has gaps
+    /// there comes last, since it may supply a single frame.
     fn choose_log(&self, name: ChunkName, is_open: impl Fn(&SocketAddr) -> bool) -> Option<SocketAddr> {
         let near_ms = self.logs.iter().map(|log| log.round_trip_ms).min()?.saturating_mul(2);
         let open = self.logs.iter().filter(|log| is_open(&log.address));
-        open.min_by_key(|log| (log.round_trip_ms.max(near_ms), rank(name, hash(log.address))))
+        let has_gaps = |log: &Log| {
+            let mut synced = self.around.synced.iter();
+            synced.any(|(it, prefixes)| *it == log.address && prefixes[name.stream.into()] < name.position)
+        };
+        open.min_by_key(|log| (has_gaps(log), log.round_trip_ms.max(near_ms), rank(name, hash(log.address))))
             .map(|it| it.address)
     }
 }
