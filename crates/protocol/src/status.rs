@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::roster::{Roster, SignedRoster, Standing};
 use crate::symptom::Symptom;
-use crate::timing::{INTAKE_SHOWN_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
+use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 
 /// Totals since the process started. They serialise as a flat map, so exporters need not list them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -156,7 +156,7 @@ impl PeerStatus {
 
     /// Whether it can vote, apart from brief pauses.
     pub fn is_up(&self) -> bool {
-        self.recovered && self.is_heard_within(INTAKE_SHOWN_DOWN_AFTER)
+        self.recovered && self.is_heard_within(INTAKE_DOWN_AFTER)
     }
 
     fn is_heard_within(&self, limit: Duration) -> bool {

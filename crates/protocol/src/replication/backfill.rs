@@ -10,7 +10,7 @@ use crate::catch_up::CatchUp;
 use crate::event::Events;
 use crate::position::{Position, Positions};
 use crate::streams::Streams;
-use crate::timing::{DAMAGE_SOUGHT_FOR, DISCARDED_FRAMES_WAIT};
+use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 use crate::wire::ChunkName;
 
 const MAX_DAMAGED_CHUNKS: usize = 1024;
@@ -38,13 +38,13 @@ impl Backfill {
         Self {
             given_up: Positions::zero(intakes),
             damaged: Vec::new(),
-            patience: DAMAGE_SOUGHT_FOR * intakes as u32,
+            patience: INTAKE_DOWN_AFTER * intakes as u32,
         }
     }
 
     pub fn widen(&mut self, intakes: usize) {
         self.given_up.widen(intakes);
-        self.patience = DAMAGE_SOUGHT_FOR * intakes as u32;
+        self.patience = INTAKE_DOWN_AFTER * intakes as u32;
     }
 
     pub fn given_up(&self) -> &Positions {
@@ -91,7 +91,8 @@ impl Backfill {
 
     /// Gives up the frames that every peer that is ahead has dropped from its log.
     pub fn give_up_discarded(&mut self, now: Time, quorum: &Quorum, catch_up: &CatchUp) {
-        let is_stuck = catch_up.backlog().unreached_for(now) > DISCARDED_FRAMES_WAIT;
+        // One may still be in a peer's memory.
+        let is_stuck = catch_up.backlog().unreached_for(now) > INTAKE_UNHEARD_AFTER;
         for (stream, &own) in quorum.synced().iter().enumerate() {
             let ahead = quorum.in_touch(now).filter(|report| report.synced[stream] > own);
             let discarded_by_all = ahead.map(|report| report.discarded[stream]).min();

@@ -10,7 +10,7 @@ use larkspur_types::Time;
 use super::quorum::{Phase, Quorum};
 use crate::era::Era;
 use crate::position::MAX_INTAKES;
-use crate::timing::{INTAKE_UNHEARD_AFTER, REPLACED_AFTER, RIVAL_CLAIM_WAIT};
+use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 
 #[derive(Clone, Copy)]
 struct Word {
@@ -40,7 +40,7 @@ impl Claimer {
 
     /// For longer than a holder that has only just died would seem to be there.
     pub fn is_replaced(&self) -> bool {
-        self.held_elsewhere_for > REPLACED_AFTER
+        self.held_elsewhere_for > INTAKE_DOWN_AFTER
     }
 
     pub fn tick(&mut self, now: Time, quorum: &mut Quorum, rng: &mut fastrand::Rng) {
@@ -49,7 +49,7 @@ impl Claimer {
         }
         // Two processes that have spoiled each other's claims must not try again together.
         if self.claimed_in.take() == Some(quorum.era_marks().era) {
-            self.quiet_until = now + RIVAL_CLAIM_WAIT.mul_f32(rng.f32());
+            self.quiet_until = now + INTAKE_UNHEARD_AFTER.mul_f32(rng.f32());
             self.words.fill(None);
         }
         let words = || {

@@ -1,7 +1,7 @@
 use larkspur_types::Time;
 
 use super::quorum::Quorum;
-use crate::timing::{ERA_TURN, MISSING_INTAKES_WAIT};
+use crate::timing::{INTAKE_UNHEARD_AFTER, MISSING_INTAKES_WAIT};
 
 /// Decides when to stop waiting for the missing intakes, at the cost of every edge's cache.
 #[derive(Default)]
@@ -20,7 +20,9 @@ impl EraTimer {
         // Two that drew at once would spoil each other's era, so lower indexes go first.
         let earlier = quorum.in_touch(now).filter(|report| !report.recovered && report.index < own).count();
         // A peer that has just been cut off still counts as in touch, and an era cannot be taken back.
-        let due = self.stuck_since.map(|since| since + MISSING_INTAKES_WAIT + ERA_TURN * earlier as u32);
+        let due = self
+            .stuck_since
+            .map(|since| since + MISSING_INTAKES_WAIT + INTAKE_UNHEARD_AFTER * earlier as u32);
         due.is_some_and(|due| quorum.needs_era(now, due))
     }
 }

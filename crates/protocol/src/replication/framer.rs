@@ -10,11 +10,11 @@ use crate::frame::{Frame, MAX_FRAME_PURGES, Payload, PurgeId};
 use crate::host::{IntakeHost, Refusal};
 use crate::position::Position;
 use crate::streams::Stream;
-use crate::timing::{SAVE_TIMEOUT, WRITE_OFF_INTERVAL};
+use crate::timing::{INTAKE_DOWN_AFTER, SAVE_TIMEOUT};
 use crate::trailer::Link;
 
 /// About a second of the fastest load.
-const MAX_UNSAVED_PURGES: usize = 1 << 20;
+pub(super) const MAX_UNSAVED_PURGES: usize = 1 << 20;
 /// After a frame with fewer, the whole spacing would gather little, and the farthest cities have no time to spare.
 const BUSY_FRAME_PURGES: usize = 4;
 
@@ -145,7 +145,7 @@ impl Framer {
         // frame covers their positions from time to time, or every edge would be left with a gap for good.
         if self.unsaved.is_empty()
             && self.saved.next() < self.next
-            && now - self.last_sealed > WRITE_OFF_INTERVAL
+            && now - self.last_sealed > INTAKE_DOWN_AFTER
         {
             self.written_off = self.next;
             self.seal(now, self.next.0 - self.saved.next().0, self.links.front().copied(), &[]);

@@ -2,9 +2,8 @@ use std::collections::VecDeque;
 
 use larkspur_types::{Purge, Time};
 
+use super::framer::MAX_UNSAVED_PURGES;
 use crate::timing::PENDING_TIMEOUT;
-
-const MAX_PURGES: usize = 1 << 17;
 
 pub(super) struct Request {
     pub ticket: u64,
@@ -23,7 +22,7 @@ pub(super) struct PendingQueue {
 impl PendingQueue {
     /// Returns whether there was room.
     pub fn push(&mut self, now: Time, ticket: u64, purges: &[Purge]) -> bool {
-        let has_room = self.purges + purges.len() <= MAX_PURGES;
+        let has_room = self.purges + purges.len() <= MAX_UNSAVED_PURGES;
         if has_room {
             self.purges += purges.len();
             self.requests.push_back(Request {

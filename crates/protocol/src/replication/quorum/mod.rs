@@ -19,7 +19,7 @@ use crate::era::{Era, Home, Sender};
 use crate::position::{PerIntake, Positions};
 use crate::roster::Voters;
 use crate::table::Registers;
-use crate::timing::{INTAKE_DEAF_AFTER, INTAKE_UNHEARD_AFTER};
+use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 use crate::wire::{EraStanding, Nonce, Report};
 use founding::Founding;
 
@@ -145,7 +145,7 @@ impl Quorum {
         let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
         latest
             .filter(move |(report, heard)| {
-                now - *heard < INTAKE_UNHEARD_AFTER && self.answers_within(now, report, INTAKE_DEAF_AFTER)
+                now - *heard < INTAKE_UNHEARD_AFTER && self.answers_within(now, report, INTAKE_DOWN_AFTER)
             })
             .map(|(report, _)| report)
     }
