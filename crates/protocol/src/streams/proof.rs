@@ -235,7 +235,8 @@ impl Proof {
         if self.doubted.len() >= MAX_UNSETTLED {
             self.forget(.., |_, _| true);
         }
-        // No later vouch will name a frame inside such a run.
+        // Only a vouch that was overtaken, or comes from an intake that is behind, can name a frame inside such a run.
+        // The run is then fetched again.
         if may_join_run
             && tip.position <= self.vouched
             && !doubted.after.0.is_multiple_of(CHUNK_FRAMES)

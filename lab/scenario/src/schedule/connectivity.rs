@@ -12,7 +12,7 @@ use super::groups::Groups;
 use super::{CATCH_UP_US, IntakeSet, ScheduledFault, Standing, Timeline};
 use crate::{Micros, SECOND};
 
-/// A restarted edge counts as connected after this long. Its cache is empty meanwhile.
+/// A restarted edge counts as connected this long after it can first reach an intake. Its cache is empty meanwhile.
 const JOIN_US: Micros = 2 * SECOND;
 /// A restarted intake counts as recovered once it has been able to reach enough others for this long.
 const RECOVERY_US: Micros = 3 * SECOND;
@@ -121,6 +121,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     let removals = faults.iter().flat_map(ScheduledFault::removed).count() as Micros;
     let mut votes_after_us = vec![0; intakes];
     let mut is_empty = vec![false; intakes];
+    let mut joined_us = vec![Micros::MIN; nodes];
     let mut changes: BTreeSet<Micros> = faults
         .iter()
         .flat_map(|fault| {
@@ -146,17 +147,31 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 halted[node] |= halt_us.contains(&now);
                 // A proxy that still answers its readers relays as long as an intake would, which may be enough for an era.
                 halted_for_eras[node] |= fault.intake_halt_us().contains(&now);
-                if now < fault.felt_until_us() || (fault.restarts() && node >= intakes) {
+                if now < fault.felt_until_us() {
                     conditions[node].suffer(&fault.fault.kind);
+                }
+                if now <= fault.end_us && fault.restarts() && node >= intakes {
+                    joined_us[node] = Micros::MAX;
                 }
                 if now <= fault.end_us && fault.restarts() && node < intakes {
                     recovery[node] = Recovery::Waiting;
                 }
             }
         }
-        let standings: Vec<Standing> = conditions.into_iter().map(Condition::standing).collect();
         let now_ns = now as u64 * 1000;
         let links = links.during(now_ns..now_ns + 1);
+        // The lab's edges have no seeds, so a new process knows only the intakes' addresses.
+        for (edge, joined_us) in joined_us.iter_mut().enumerate() {
+            let is_in_reach = |intake: usize| {
+                !halted[intake] && !links.is_cut(edge, intake, now_ns) && !links.is_cut(intake, edge, now_ns)
+            };
+            if *joined_us == Micros::MAX && (0..intakes).any(is_in_reach) {
+                *joined_us = now + JOIN_US;
+                changes.insert(*joined_us);
+            }
+            conditions[edge].unusable |= now < *joined_us;
+        }
+        let standings: Vec<Standing> = conditions.into_iter().map(Condition::standing).collect();
         let sides = groups.sides(intakes, &links, now_ns, |node| standings[node] != Standing::Absent);
         let any_route = groups.sides(intakes, &links, now_ns, |_| true);
         let count = |side: Option<usize>, counts: &dyn Fn(usize) -> bool| {

@@ -40,6 +40,16 @@ fn one_node_can_be_cut_off_from_its_city() {
 }
 
 #[test]
+fn a_restarted_edge_counts_once_it_has_been_able_to_reach_an_intake_itself() {
+    let restart = "fault='kill', where='sydney-0', at_ms=12000, for_ms=1000";
+    assert_eq!(absences(&[restart], "sydney-0"), [(12.0, 15.0)]);
+    let [from_most, from_all] = ["[['oc'], ['na']]", "[['oc'], ['na', 'eu']]"].map(partition);
+    assert_eq!(absences(&[restart, &from_most], "sydney-0"), [(12.0, 15.0)]);
+    assert_eq!(absences(&[restart, &from_all], "sydney-0"), [(12.0, 32.0)]);
+    assert_eq!(absences(&[&from_all], "sydney-0"), []);
+}
+
+#[test]
 fn a_restarted_intake_counts_once_it_has_been_able_to_recover() {
     let restart = "fault='kill', where='chicago-intake', at_ms=12000, for_ms=1000";
     assert_eq!(absences(&[restart], "chicago-intake"), [(12.0, 16.0)]);

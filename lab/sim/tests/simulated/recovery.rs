@@ -93,6 +93,16 @@ fn a_full_disk_or_a_failed_sync_ends_voting() {
 }
 
 #[test]
+fn logs_that_heavy_loss_has_left_full_of_gaps_are_copied_within_three_seconds() {
+    for seed in 1..=3 {
+        let trial = Trial::lasting(27).args(|args| (args.servers, args.seed) = (Some(10), seed));
+        let trial = trial.and_load("purges_per_s = 1000, batch = 3");
+        let trial = trial.fault("loss", 1.0..18.6, "where = 'all', percent = 90, burst_ms = 44");
+        trial.intakes("kill", 19.0..22.0, &["all"]).run().is_safe().acknowledges(25.0..27.0, &["all"]);
+    }
+}
+
+#[test]
 fn intakes_crash_again_at_each_step_of_recovery() {
     for victims in [&THREE[..], &["all"]] {
         let mut trial = Trial::lasting(20).lossy(0.0..20.0).cut_off(1.0..19.0, &["oc"]);
