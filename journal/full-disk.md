@@ -29,3 +29,17 @@ On the same tmpfs all 150 requests were acknowledged, and 10 segments were dropp
 purges, lived through two restarts, and was ready 0.21 s after the room was freed. That is one run, on a busy machine.
 
 A single commit that is larger than the whole disk still waits for ever.
+
+## Frames that nobody else had
+
+Chaos then showed that "oldest" is not "spare". In seeds 1200320 and 1101306 a full disk deleted frames that the others had yet to copy, behind 90% loss or before a wipe. Every edge that lacked them took the last resort.
+
+| A segment may go once | Verdict |
+|---|---|
+| It is some minutes old | Needs no word from the protocol, but a split can last longer, and a small disk would refuse purges with every peer well |
+| A majority has saved it | That majority includes this disk. Of three intakes one copy is left, and one wipe loses it, as in 1101306 |
+| Every intake has it | One dead intake would stop every small disk |
+| **A majority has it without this disk** | Chosen. Deleting then takes nothing from what `saved` promises |
+
+Of three intakes that still means both others. So a peer that has copied nothing for two minutes is left out, since refusing every purge is worse than a risk of the last resort.
+The configured cap and retention do not wait. In `full-disk-and-a-wipe-1.toml` two caches were emptied before, and none now. These were reasoned, and only the last was built.
