@@ -1,6 +1,8 @@
 //! Intakes are added, removed and moved while the network runs.
 
-use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Skip, Standing};
+use std::collections::BTreeMap;
+
+use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Skip, Standing, Voters};
 use larkspur_types::{STALENESS_BOUND, lease_wait};
 
 use crate::network::{Disk, Net, NodeId, address, ms, secs};
@@ -295,6 +297,64 @@ fn a_replaced_machines_address_is_recorded_and_a_config_can_still_name_another()
     }
     net.settle();
     net.run_until(secs(3), |net| roster(net, moved[0]).addresses() == moved.map(address));
+}
+
+/// Operators at every intake ask for rival changes, to the roster and the table, while the network splits and intakes
+/// restart. The network checks the promises at every step.
+fn muddle(seed: u64) {
+    let (mut net, mut rng) = (network(3), fastrand::Rng::with_seed(seed));
+    net.step = ms(2);
+    let [edge] = net.add_city("north");
+    let mut intakes = vec![0, 1, 2];
+    for city in ["a", "b", "c"] {
+        let (node, _) = start_adding(&mut net, 0, city);
+        intakes.push(node);
+    }
+    let mut chosen = BTreeMap::new();
+    for _ in 0..600 {
+        let [one, other] = [(); 2].map(|()| intakes[rng.usize(..intakes.len())]);
+        let city = net[other].config.city.name.clone();
+        match rng.u8(..100) {
+            0..2 => net.isolate(&Vec::from_iter(net.ids().filter(|_| rng.u8(..3) == 0))),
+            2..4 => net.cut_one_way(one, other),
+            4..10 => net.heal(),
+            10 => net.restart(one),
+            11..20 => _ = ask(&mut net, one, RosterChange::Remove { city }),
+            20..40 => _ = ask(&mut net, one, RosterChange::Add { city, address: address(other) }),
+            40..60 => _ = net.propose(one, b"b"),
+            _ => _ = net.submit(one, 1),
+        }
+        // An intake that is leaving stops for long enough to be removed.
+        net[other].is_paused = standing(&net, one, &net[other].config.city.name) == Some(Standing::Leaving);
+        net.run(ms(rng.u64(..300)));
+        for roster in net.ids().map(|node| roster(&net, node)).filter(|roster| roster.version > 0) {
+            assert_eq!(*chosen.entry(roster.version).or_insert(roster.clone()), roster, "seed {seed}");
+        }
+    }
+    let voters = Vec::from_iter(chosen.values().map(|roster| roster.voters()));
+    let differences =
+        |[old, new]: &[Voters; 2]| (0..6).filter(|&it| old.contains(it) != new.contains(it)).count();
+    assert!(voters.array_windows().all(|pair| differences(pair) <= 1), "seed {seed}: {voters:?}");
+
+    net.heal();
+    intakes.iter().for_each(|&intake| net[intake].is_paused = false);
+    let is_working = |net: &Net, &intake: &NodeId| {
+        matches!(net.state(intake), IntakeState::Accepting | IntakeState::Unlisted)
+    };
+    net.run_until(secs(30), |net| {
+        net.is_serving(edge) && intakes.iter().all(|intake| is_working(net, intake))
+    });
+}
+
+#[test]
+fn rival_changes_amid_splits_and_restarts_keep_every_promise() {
+    (0..10).for_each(muddle);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn rival_changes_keep_every_promise_in_many_more_seeds() {
+    (10..400).for_each(muddle);
 }
 
 #[test]
