@@ -141,6 +141,7 @@ impl Agent {
         let protocol = self.node.run_with(
             protocol,
             EdgeMachine {
+                shown: Default::default(),
                 vitals,
                 core,
                 effects,

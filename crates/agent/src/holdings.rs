@@ -1,6 +1,6 @@
 //! Keeps the cache told of which purges it has applied, which is what an edge and its shield compare.
 
-use larkspur_protocol::{Edge, Holding, LinkedRun, MAX_INTAKES, MAX_LINKED_RUNS, Tip};
+use larkspur_protocol::{Edge, Holding, LinkedRun, MAX_INTAKES, MAX_LINKED_RUNS, Position, Tip};
 use larkspur_tier::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
 use larkspur_types::Time;
 
@@ -11,6 +11,9 @@ fn run(LinkedRun { after, through, link }: LinkedRun) -> Run {
     let length = after.and_then(|after| u32::try_from(through.0 - after.0).ok());
     Run { position: through.0, link: link.unwrap_or_default().0, length: length.unwrap_or(0) }
 }
+
+/// The edition of each stream that the holdings show.
+pub type Editions = [Option<(u64, Position)>; MAX_INTAKES];
 
 /// Has the holdings, in this process or in shared memory.
 pub trait Holder: Send + Sync {
@@ -33,12 +36,15 @@ pub trait Holder: Send + Sync {
         issued_by
     }
 
-    /// Call it whenever the edge may have applied or skipped frames, and before its worker is briefed.
-    fn follow(&self, edge: &Edge) {
+    /// Call it after each poll of the edge, before its worker is briefed.
+    fn follow(&self, edge: &Edge, shown: &mut Editions) {
         let frame = |Tip { position, link }| Run { position: position.0, link: link.0, length: 0 };
         self.update(&mut |holdings| {
             let Some(streams) = edge.held() else { return holdings.unsettle() };
             for (stream, held) in streams {
+                if shown[usize::from(stream)].replace(held.edition()) == Some(held.edition()) {
+                    continue;
+                }
                 let runs = held.runs().into_iter().map(run);
                 holdings.hold(Source::Stream(stream), held.proven().0, held.chain().map(frame), runs);
             }

@@ -12,7 +12,7 @@ use larkspur_service::{Bulk, Installer};
 use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
-use crate::holdings::Holder;
+use crate::holdings::{Editions, Holder};
 use crate::sink::Sink;
 use crate::vitals::Vitals;
 
@@ -22,6 +22,7 @@ pub struct EdgeMachine {
     pub bulk: Bulk,
     pub vitals: Vitals,
     pub freezes: FreezeWatch,
+    pub shown: Editions,
 }
 
 impl EdgeMachine {
@@ -63,7 +64,6 @@ impl Machine for EdgeMachine {
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
         self.watch_for_freeze(now, outbox);
         self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
-        self.effects.holder.follow(&self.core);
     }
 
     fn handle_command(&mut self, now: Time, done: Done, outbox: &mut Outbox) {
@@ -82,7 +82,7 @@ impl Machine for EdgeMachine {
             self.core.handle_note(now, note, &mut Host(&self.effects, outbox));
         }
         let due = self.core.poll(now, &mut Host(&self.effects, outbox));
-        self.effects.holder.follow(&self.core);
+        self.effects.holder.follow(&self.core, &mut self.shown);
         self.core.bookmark().inspect(|bookmark| self.effects.gate.set_bookmark(bookmark));
         self.bulk.brief(|| self.core.take_brief());
         due

@@ -32,6 +32,11 @@ pub struct Holding<'a> {
 }
 
 impl Holding<'_> {
+    /// While this stays the same, so does everything below.
+    pub fn edition(self) -> (u64, Position) {
+        (self.proof.edition(), self.applying)
+    }
+
     /// Every true frame up to here has been applied or skipped.
     pub fn proven(self) -> Position {
         self.proof.proven().prefix()
@@ -77,10 +82,9 @@ impl Holding<'_> {
     }
 
     fn all(self) -> LinkedRun {
-        let doubted = self.proof.doubted().next_back().map_or(Position(0), |(span, ..)| span.through);
         LinkedRun {
             after: None,
-            through: doubted.max(self.proof.proven().highest()).max(self.applying),
+            through: self.proof.last_doubted().max(self.proof.proven().highest()).max(self.applying),
             link: None,
         }
     }

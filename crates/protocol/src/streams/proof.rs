@@ -47,6 +47,8 @@ pub(crate) struct Proof {
     forgotten: Vec<(Tip, Span)>,
     false_frames: u64,
     wary_until: Time,
+    /// Rises whenever what is proven, doubted or claimed may have changed.
+    edition: u64,
 }
 
 struct Doubted {
@@ -84,9 +86,17 @@ impl Proof {
         self.claim
     }
 
+    pub(super) fn edition(&self) -> u64 {
+        self.edition
+    }
+
     /// The last position that an intake has vouched for.
     pub(super) fn vouched(&self) -> Position {
         self.vouched
+    }
+
+    pub(super) fn last_doubted(&self) -> Position {
+        self.doubted.last_key_value().map_or(Position(0), |(tip, _)| tip.position)
     }
 
     /// Of a frame that ends a span of proven ones.
@@ -174,6 +184,7 @@ impl Proof {
 
     /// Takes a frame that is known to be true.
     pub(super) fn add_proven(&mut self, after: Position, tip: Tip) {
+        self.edition += 1;
         self.proven.insert(Span { after, through: tip.position });
         self.ends.remove(&after);
         if !self.proven.contains(Span::at(tip.position.next())) {
@@ -191,6 +202,7 @@ impl Proof {
     pub(super) fn presume(&mut self, now: Time, tip: Tip) {
         if tip.position > self.proven.prefix() && self.wanted.range(..=tip.position).next().is_none() {
             self.doubted.insert(tip, Doubted { after: Position(0), follows: None, came: now });
+            self.edition += 1;
         }
     }
 
@@ -225,10 +237,12 @@ impl Proof {
         if self.wanted.range(doubted.after.next()..=tip.position).next().is_some() {
             return Reception::Refused;
         }
-        if self.doubted.contains_key(&tip) {
+        // Most frames are the newest, and need no search.
+        let is_newest = self.last_doubted() < tip.position;
+        if !is_newest && self.doubted.contains_key(&tip) {
             return Reception::Known;
         }
-        let is_crowded = self.doubted.range(Tip::all_at(tip.position)).count() >= MAX_RIVALS;
+        let is_crowded = !is_newest && self.doubted.range(Tip::all_at(tip.position)).count() >= MAX_RIVALS;
         if is_crowded || self.is_wary(now) && !is_in_chunk && !self.is_plausible(span) {
             return Reception::Refused;
         }
@@ -315,6 +329,7 @@ impl Proof {
         let span = |tip: &Tip, frame: &Doubted| Span { after: frame.after, through: tip.position };
         let gone = self.doubted.extract_if(among, |tip, frame| is_forgotten(span(tip, frame), frame.came));
         let before = self.forgotten.len();
+        self.edition += 1;
         self.forgotten.extend(gone.map(|(tip, frame)| (tip, span(&tip, &frame))));
         self.claim.take_if(|_| self.forgotten.len() > before);
         self.forgotten.len() - before
@@ -331,8 +346,12 @@ impl Proof {
     }
 
     fn extend_claim(&mut self) {
+        self.edition += 1;
         loop {
             let last = self.claim.map_or(self.proven.prefix(), |claim| claim.position);
+            if self.last_doubted() <= last {
+                return;
+            }
             let mut rivals = self.doubted.range(Tip::all_at(last.next()));
             let follows = |frame: &Doubted| {
                 self.claim.is_none_or(|claim| frame.after == last && frame.follows == Some(claim.link))

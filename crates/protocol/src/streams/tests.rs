@@ -308,6 +308,25 @@ proptest! {
 
 proptest! {
     #[test]
+    fn a_holding_changes_only_with_its_edition(steps in prop::collection::vec((step(), 0..20u8, 0..FRAMES), 0..120)) {
+        let (mut edge, frames) = (new_node(), true_frames(FRAMES as u64));
+        let look = |edge: &Streams| {
+            let held = edge.holding(0, Position(0));
+            (held.edition(), (held.proven(), Vec::from_iter(held.chain()), held.runs()))
+        };
+        for (step, kind, index) in steps {
+            let (before, tip) = (look(&edge), frames[index].borrowed().tip());
+            match kind {
+                0 => edge.skip_to(&[tip.position].into_iter().collect()),
+                1 => edge.presume(NOW, &[Some(tip)]),
+                _ => _ = play(&mut edge, &frames, &step),
+            }
+            let after = look(&edge);
+            prop_assert!(after.0 != before.0 || after.1 == before.1);
+        }
+    }
+
+    #[test]
     fn whatever_a_liar_sends_only_true_frames_count_and_repair_gets_them_all(
         steps in prop::collection::vec(step(), 0..120),
         is_late in any::<bool>(),
