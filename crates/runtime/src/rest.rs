@@ -9,8 +9,10 @@ use larkspur_types::Time;
 /// The kernel's timers stop while the machine is suspended, so no sleep is left to run for long.
 pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
-/// Commands that come closer together than this wait as long, and so share one wake-up.
-const NAP: Duration = Duration::from_micros(150);
+/// Commands that come closer together than this share one wake-up, after a nap.
+const RUSH_GAP: Duration = Duration::from_micros(150);
+/// It costs a purge nothing, since the thread also wakes when a frame is due.
+const NAP: Duration = Duration::from_micros(600);
 
 /// Its times are the machine's, so that a node whose own clock errs rests no longer.
 #[derive(Default)]
@@ -31,7 +33,7 @@ impl Rest {
 
     #[inline]
     pub fn took_command(&mut self, real: Time) {
-        if real - std::mem::replace(&mut self.last_command, real) < NAP {
+        if real - std::mem::replace(&mut self.last_command, real) < RUSH_GAP {
             self.commands_wait_until = real + NAP;
         }
     }
