@@ -15,7 +15,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [missing-intakes](missing-intakes.md) | Let any majority recover by founding an era, at the cost of every cache. | Partly by [sound-disks](sound-disks.md) |
 | [claims-and-homes](claims-and-homes.md) | Decide when a second machine for an index may claim it, or help to found an era. | |
 | [sound-disks](sound-disks.md) | Let no empty or provably old disk found an era, since nothing stands in for a lost revocation. | |
-| [remembering-intakes](remembering-intakes.md) | Keep moved intakes' addresses on disk, where nothing safe rests on them. | |
+| [remembering-intakes](remembering-intakes.md) | Keep moved intakes' addresses on disk, where nothing safe rests on them. | By [changing-intakes](changing-intakes.md) |
+| [changing-intakes](changing-intakes.md) | Agree on a roster through the table, and change one voter at a time. | |
 
 ## Leases, receipts and clocks
 

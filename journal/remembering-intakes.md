@@ -1,5 +1,7 @@
 # Remembering where intakes are
 
+Replaced by [Changing the intakes while they run](changing-intakes.md).
+
 **Problem.** Nodes learned a replaced intake's address only in memory. It was reported that a restart of seven intakes, after two had moved, founded an era and emptied every cache.
 
 I could not reproduce it with two. On loopback I tried 3, 4 and 7 intakes, with and without an edge, with kept and empty disks, and outages of 1 to 30 s, and six runs of the simulator.

@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::recent::Recent;
 use crate::record::{Request, Spot, wall_ms};
-use crate::row::{Lane, Range, Rows, Source, Wanted};
+use crate::row::{Cursor, Lane, Range, Rows, Source, Wanted};
 use crate::search::{Findings, Found, Query};
 use crate::store::Store;
 use crate::writer::{self, BATCH_BYTES, MEMORY_BYTES, Options, Queue, Shared, is_damage};
@@ -103,14 +103,41 @@ impl Recorder {
     pub async fn rows_for(&self, wanted: Wanted) -> Result<Rows> {
         let (wanted, mut written) = (Arc::new(wanted), self.shared.written.subscribe());
         loop {
-            written.wait_for(|cursors| cursors.iter().any(|cursor| wanted.after(cursor).is_some())).await?;
+            let has_ended = {
+                let is_due = |cursor: &Cursor| wanted.after(cursor).is_some() || self.is_own_end(cursor);
+                let cursors = written.wait_for(|cursors| cursors.iter().any(is_due)).await?;
+                cursors.iter().any(|cursor| self.is_own_end(cursor))
+            };
             let asked = Arc::clone(&wanted);
             let rows = self.read(move |store| store.rows_for(&asked)).await?;
             if !rows.is_empty() {
                 return Ok(rows);
             }
+            if has_ended {
+                let lane = (wanted.stream, wanted.lane);
+                self.shared
+                    .copied
+                    .send_modify(|copied| copied.extend((!copied.contains(&lane)).then_some(lane)));
+            }
             written.changed().await?;
         }
+    }
+
+    fn is_own_end(&self, cursor: &Cursor) -> bool {
+        cursor.has_ended && cursor.source.run().0 == self.shared.run.load(Relaxed)
+    }
+
+    /// Call it after [`Self::end`]. Waits until other intakes hold every row of the first `streams`.
+    pub async fn copied(&self, streams: usize) {
+        let lane = |cursor: &Cursor| (cursor.source.stream(), cursor.source.lane());
+        let mut lanes = Vec::from_iter(self.shared.written.borrow().iter().map(lane));
+        lanes.retain(|&(stream, _)| usize::from(stream) < streams);
+        _ = self
+            .shared
+            .copied
+            .subscribe()
+            .wait_for(|copied| lanes.iter().all(|it| copied.contains(it)))
+            .await;
     }
 
     /// Keeps another intake's reply to [`Self::wanted`].

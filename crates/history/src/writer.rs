@@ -18,7 +18,7 @@ use crate::eviction::Eviction;
 use crate::packer::Packer;
 use crate::record::wall_ms;
 use crate::records::Records;
-use crate::row::{Cursor, Gap, Range, Row, Rows, owner};
+use crate::row::{Cursor, Gap, Lane, Range, Row, Rows, owner};
 use crate::store::{FILE_NAME, Store};
 
 /// The longest that a record waits to be written. The first after a pause does not wait.
@@ -58,6 +58,8 @@ pub(crate) struct Shared {
     pub readers: Mutex<Vec<Store>>,
     /// How far the file has come in each source.
     pub written: watch::Sender<Vec<Cursor>>,
+    /// The lanes of streams of which another intake has held every row, since this run ended.
+    pub copied: watch::Sender<Vec<(u8, Lane)>>,
     pub expired_ms: AtomicU64,
     pub disk_bytes: AtomicU64,
     pub failures: AtomicU64,
@@ -100,10 +102,20 @@ struct Writer {
 
 pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
     let packer = Packer::new(wall_ms(), options.random, options.stream);
-    let (queue, done, readers, written, expired_ms, disk_bytes, failures) = Default::default();
+    let (queue, done, readers, written, copied, expired_ms, disk_bytes, failures) = Default::default();
     let run = packer.run().0.into();
-    let shared =
-        Arc::new(Shared { options, run, queue, done, readers, written, expired_ms, disk_bytes, failures });
+    let shared = Arc::new(Shared {
+        options,
+        run,
+        queue,
+        done,
+        readers,
+        written,
+        copied,
+        expired_ms,
+        disk_bytes,
+        failures,
+    });
     let writer = Writer {
         shared: Arc::clone(&shared),
         packer,

@@ -162,7 +162,7 @@ impl Daemon {
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
         let admin = take_changes(config, intake_config, &node, service, started_empty);
         let routes = admin.routes.merge(keeper::routes(Arc::clone(&census), Arc::clone(&node.verifier)));
-        let routes = routes.merge(roster::routes(protocol.clone(), Arc::clone(&node.verifier)));
+        let routes = routes.merge(roster::routes(config, protocol.clone(), Arc::clone(&node.verifier)));
         tokio::spawn(
             shutdown
                 .clone()
@@ -208,6 +208,7 @@ impl Daemon {
         while self.protocol.call(IntakeMachine::hand_over).await == Some(false) {
             tokio::time::sleep(HAND_OVER_POLL).await;
         }
+        roster::hand_over_history(&self.protocol, &self.recorder).await;
         self.protocol.stop().await;
         try_join_all(self.delivering).await?;
         // It has logged any failure.

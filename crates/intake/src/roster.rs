@@ -1,5 +1,6 @@
 //! Lets an operator change who the intakes are, and stops one that has been removed.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +8,15 @@ use axum::body::Body;
 use axum::routing::post;
 use axum::{Json, Router};
 use http::{HeaderMap, StatusCode};
+use larkspur_history::Recorder;
 use larkspur_protocol::{IntakeState, PeerStatus, RosterChange, Standing};
 use larkspur_runtime::Protocol;
-use larkspur_service::{CancellationToken, Verifier, check_city};
+use larkspur_service::{CancellationToken, Config, Verifier, check_city};
 use larkspur_types::Time;
-use tokio::time::sleep;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
+use crate::Settings;
 use crate::machine::IntakeMachine;
 
 /// Takes a [`RosterChange`] or `null`, and gives each intake's status. The change is asked for until that shows it.
@@ -22,9 +26,20 @@ pub const ROSTER_PATH: &str = "/intakes";
 const NOTICE: Duration = Duration::from_secs(1);
 
 /// For the admin port.
-pub fn routes(protocol: Protocol<IntakeMachine>, verifier: Arc<Verifier>) -> Router {
+pub fn routes(
+    config: &Config<Settings>,
+    protocol: Protocol<IntakeMachine>,
+    verifier: Arc<Verifier>,
+) -> Router {
+    let lone_config: Option<PathBuf> = config.path.clone().filter(|_| founds_alone(config));
     let change = async move |headers: HeaderMap, body: Body| {
         let change: Option<RosterChange> = verifier.signed_json(&headers, body).await?;
+        if let (Some(RosterChange::Add { .. }), Some(path)) = (&change, lone_config.clone()) {
+            let checked = spawn_blocking(move || check_lone_config(&path))
+                .await
+                .unwrap_or_else(|error| Err(error.into()));
+            checked.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))?;
+        }
         let call = protocol.call(move |machine, now| answer(machine, now, change));
         let not_ready =
             || (StatusCode::SERVICE_UNAVAILABLE, "this intake is not accepting purges".to_owned());
@@ -51,6 +66,22 @@ fn answer(
     })
 }
 
+fn founds_alone(config: &Config<Settings>) -> bool {
+    config.index.is_none() && config.intakes.len() == 1
+}
+
+/// On an empty or old disk only the config can say that the network has grown. It counts from the next start, so the
+/// file is read afresh and nothing need restart.
+fn check_lone_config(path: &Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !founds_alone(&Config::load(path)?),
+        "first put `index = 0` at the top of {}, with no restart. Without it, that intake would start a \
+         network of its own if it lost its disk",
+        path.display()
+    );
+    Ok(())
+}
+
 fn check(change: &RosterChange, is_ipv4: bool) -> anyhow::Result<()> {
     let RosterChange::Add { city, address } = change else { return Ok(()) };
     anyhow::ensure!(
@@ -75,4 +106,21 @@ pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: Canc
     }
     tracing::info!("this intake has been removed from the network, and stops");
     shutdown.cancel();
+}
+
+/// If the intake is leaving, waits until others have its history. They copy from it for as long as it runs.
+pub async fn hand_over_history(protocol: &Protocol<IntakeMachine>, recorder: &Recorder) {
+    let streams_if_leaving = |machine: &mut IntakeMachine, _| {
+        (machine.core().standing() == Standing::Leaving).then(|| machine.core().roster().members.len())
+    };
+    if protocol.call(streams_if_leaving).await.flatten().is_none() || recorder.end().await.is_err() {
+        return;
+    }
+    tracing::info!("waiting until the other intakes have copied the history of purges");
+    while let Some(streams) = protocol.call(streams_if_leaving).await.flatten() {
+        if timeout(NOTICE, recorder.copied(streams)).await.is_ok() {
+            return;
+        }
+    }
+    tracing::warn!("it was out of touch for too long, so some of the history may be only on this disk");
 }

@@ -67,6 +67,9 @@ pub struct Config<S> {
     /// Where the file is. Paths in `lab` are relative to it.
     #[serde(skip)]
     pub folder: PathBuf,
+    /// The file, if it was loaded from one.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
     #[serde(rename = "edge", alias = "intake", alias = "agent", skip_serializing)]
     pub role: S,
 }
@@ -112,13 +115,15 @@ impl<S: RoleSettings> Config<S> {
             lab: None,
             warnings: Vec::new(),
             folder: PathBuf::new(),
+            path: None,
             role,
         }
     }
 
     pub fn load(path: &Path) -> Result<Self> {
-        Self::parse(&files::read_text(path)?, files::folder_of(path))
-            .with_context(|| format!("in {}", path.display()))
+        let config = Self::parse(&files::read_text(path)?, files::folder_of(path))
+            .with_context(|| format!("in {}", path.display()))?;
+        Ok(Self { path: Some(path.into()), ..config })
     }
 
     pub fn parse(text: &str, folder: &Path) -> Result<Self> {

@@ -67,7 +67,7 @@ impl Lineup {
 /// What an operator does by hand on a real network.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum IntakeStep {
-    /// Finds the machine's address.
+    /// Finds the machine's address, and gives an only intake its `index`.
     Locate,
     Start {
         index: u8,
@@ -80,6 +80,14 @@ pub async fn take_step(fleet: &Fleet, city: &str, step: IntakeStep) -> Result<So
     let blueprint = &fleet.blueprint;
     let node = blueprint.world.find_city(city)?;
     match step {
+        IntakeStep::Locate if !blueprint.runs(node) => {
+            if let [only] = blueprint.lineup.founders[..]
+                && blueprint.lineup.present().get(&only) == Some(&None)
+            {
+                blueprint.lineup.edit(|present| _ = present.insert(only, Some(0)))?;
+                blueprint.write_node(only)?;
+            }
+        }
         IntakeStep::Start { index } if !blueprint.runs(node) => {
             blueprint.lineup.edit(|present| _ = present.insert(node, Some(index)))?;
             blueprint.write_node(node)?;

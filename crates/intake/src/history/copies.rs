@@ -41,13 +41,18 @@ fn cities(roster: &Roster) -> Vec<String> {
     roster.members.iter().map(|member| member.city.clone()).collect()
 }
 
-/// The stream's own intake and the next voter, or the next two once it has been removed. The list is a ring.
+/// The stream's own intake and the next voter, or the next two once it is leaving. The list is a ring.
 fn keepers(roster: &Roster, stream: u8) -> Vec<u8> {
     let ring =
         roster.with_indexes().map(|(index, _)| index).cycle().skip(stream.into()).take(roster.members.len());
-    ring.filter(|&index| roster.voters().contains(index) || index == stream && roster.has(index))
+    let is_joining = |index: u8| roster.members[usize::from(index)].standing == Standing::Joining;
+    ring.filter(|&index| roster.voters().contains(index) || index == stream && is_joining(index))
         .take(2)
         .collect()
+}
+
+fn leavers(roster: &Roster) -> impl Iterator<Item = u8> {
+    roster.with_indexes().filter(|(_, member)| member.standing == Standing::Leaving).map(|(index, _)| index)
 }
 
 impl History {
@@ -68,7 +73,8 @@ impl History {
         history
     }
 
-    /// A stream's two keepers copy it from each other, which also brings back what a disk has lost.
+    /// A stream's two keepers copy it from each other, which also brings back what a disk has lost. They copy
+    /// it from any intake that is leaving too, since that may hold the only copy.
     async fn follow_roster(self: Arc<Self>) {
         let (mut followed, mut copiers) = (None, JoinSet::new());
         loop {
@@ -79,10 +85,15 @@ impl History {
                 copiers.shutdown().await;
                 for (stream, _) in roster.with_indexes() {
                     let keepers = keepers(&roster, stream);
-                    let other = keepers.iter().find(|&&keeper| keeper != self.peers.own);
-                    let Some(&other) = other.filter(|_| keepers.contains(&self.peers.own)) else { continue };
-                    for lane in [Lane::Quiet, Lane::Bulk] {
-                        copiers.spawn(Arc::clone(&self).copy(stream, lane, other));
+                    if !keepers.contains(&self.peers.own) {
+                        continue;
+                    }
+                    for other in
+                        keepers.into_iter().chain(leavers(&roster)).filter(|&it| it != self.peers.own)
+                    {
+                        for lane in [Lane::Quiet, Lane::Bulk] {
+                            copiers.spawn(Arc::clone(&self).copy(stream, lane, other));
+                        }
                     }
                 }
             }

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod intakes;
 mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]
 mod network;

@@ -28,9 +28,13 @@ impl Drop for Daemon {
 impl Site {
     /// Intakes on machines 0 to 2, and an edge on machine 3.
     pub fn init(subnet: usize) -> Self {
-        let site = Self { folder: tempfile::tempdir().unwrap(), subnet };
+        let site = Self::empty(subnet);
         site.ok(&site.init_command());
         site
+    }
+
+    pub fn empty(subnet: usize) -> Self {
+        Self { folder: tempfile::tempdir().unwrap(), subnet }
     }
 
     pub fn init_command(&self) -> String {

@@ -33,7 +33,7 @@ pub enum Action {
         #[command(flatten)]
         network: Network,
     },
-    /// Remove an intake, running or dead. Its process stops by itself
+    /// Remove an intake, running or dead. Its process hands its history over, and stops
     Remove {
         city: String,
         #[command(flatten)]
@@ -152,7 +152,19 @@ impl Network {
         if let Some(dir) = &self.operator.dir {
             change_intake(dir, city, IntakeStep::Retire)?;
         }
-        eprintln!("The intake in {} votes no longer, and stops by itself.", city.escape_debug());
+        eprintln!(
+            "The intake in {} votes no longer. It stops once its history is copied.",
+            city.escape_debug()
+        );
+        // The intake that answers may be the one that stops.
+        let (began, is_leaving) = (Instant::now(), |(_, standing)| standing == Standing::Leaving);
+        while list(&self.operator).is_ok_and(|intakes| find(&intakes, city).is_some_and(is_leaving)) {
+            if began.elapsed().as_secs() >= self.timeout_s.into() {
+                eprintln!("It has yet to stop. See its log, and run this again.");
+                return Ok(false);
+            }
+            sleep(POLL_INTERVAL);
+        }
         Ok(true)
     }
 

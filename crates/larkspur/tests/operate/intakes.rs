@@ -1,0 +1,55 @@
+//! What a change to the intakes must not lose.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::common::eventually;
+use crate::site::Site;
+
+#[test]
+fn an_intake_that_leaves_hands_over_history_of_which_it_has_the_only_copy() {
+    let site = Site::init(38);
+    // Tokyo is next in the list, and can keep no copy.
+    fs::create_dir_all(site.path().join("data/intake-tokyo/history/history.sqlite")).unwrap();
+    let mut daemons = site.start_all();
+    let token = site.add_publisher();
+    assert_eq!(site.purge(0, &token), 200);
+    site.ok("intakes remove london");
+    eventually("London has stopped", || daemons[0].0.try_wait().unwrap().is_some_and(|it| it.success()));
+    let listing = String::from_utf8(site.run("history --tag front").stdout).unwrap();
+    assert!(listing.contains("tag front"), "{listing}");
+}
+
+#[test]
+fn an_intake_that_began_alone_starts_no_second_network_on_an_empty_disk() {
+    let site = Site::empty(39);
+    site.ok(&format!("init --dir . --intake london={}", site.ip(0)));
+    let config = fs::read_to_string(site.path().join("intake-london.toml")).unwrap();
+    let london = site.start("intake-london");
+    site.await_status(0, |status| status["ready"] == true);
+    let token = site.add_publisher();
+    site.ok("publisher pull");
+
+    let add = format!("intakes add oslo={}:7400", site.ip(1));
+    assert!(site.refused(&format!("{add} --no-wait")).contains("put `index = 0` at the top"));
+    fs::write(site.path().join("intake-london.toml"), format!("index = 0\n{config}")).unwrap();
+    let index = site.ok(&format!("{add} --no-wait"));
+    let (own, intakes) = config.split_once("[[intakes]]").unwrap();
+    let (intakes, role) = intakes.split_once("[intake]").unwrap();
+    let [own, role] =
+        [own, role].map(|text| text.replace("london", "oslo").replace(&site.ip(0), &site.ip(1)));
+    let config = format!("{index}\n{own}[[intakes]]{intakes}[intake]{role}");
+    fs::write(site.path().join("intake-oslo.toml"), config).unwrap();
+    let oslo = site.start("intake-oslo");
+    site.ok(&add);
+
+    drop((london, oslo));
+    fs::remove_dir_all(site.path().join("data/intake-london")).unwrap();
+    let _london = site.start("intake-london");
+    site.await_status(0, |_| true);
+    sleep(Duration::from_secs(3));
+    assert_eq!(site.purge(0, &token), 503);
+    let _oslo = site.start("intake-oslo");
+    eventually("London takes purges again", || site.purge(0, &token) == 200);
+}
