@@ -7,7 +7,7 @@ use super::quorum::{Phase, Quorum};
 use crate::disk::Stored;
 use crate::position::{Position, Positions};
 use crate::streams::Stream;
-use crate::timing::{FIRST_EPOCH_WAIT, INTAKE_UNHEARD_AFTER, MENDING_ENDS_AFTER};
+use crate::timing::{FIRST_EPOCH_WAIT, LOSS_AGREED_AFTER, MENDING_ENDS_AFTER};
 
 /// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
 /// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
@@ -61,7 +61,7 @@ impl RecoveryGuard {
     /// have to empty its cache for the greater.
     fn agrees_on_loss(&self, now: Time, quorum: &Quorum) -> bool {
         self.gave_up.is_none_or(|at| {
-            now - at >= INTAKE_UNHEARD_AFTER
+            now - at >= LOSS_AGREED_AFTER
                 && quorum.in_touch(now).all(|report| quorum.synced().covers(&report.discarded))
         })
     }

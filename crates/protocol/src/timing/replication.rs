@@ -41,6 +41,8 @@ pub(crate) const FIRST_EPOCH_WAIT: Duration = ms(500);
 pub(crate) const MENDING_ENDS_AFTER: Duration = secs(2);
 /// How long a bare majority waits for the missing intakes, before it founds an era at the cost of every edge's cache.
 pub(crate) const MISSING_INTAKES_WAIT: Duration = secs(20);
+/// Logs that give frames up together have heard each other's losses after this.
+pub(crate) const LOSS_AGREED_AFTER: Duration = ms(500);
 /// A full disk keeps frames for a peer that lacks them, until that has copied nothing for this long.
 pub(crate) const COPIES_AWAITED_FOR: Duration = secs(120);
 
