@@ -13,25 +13,11 @@ use std::{io, thread};
 use larkspur_service::files;
 use larkspur_shm::Attendance;
 
+use crate::cache_state::CacheState;
 use crate::listeners;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-const NEVER_SEEN: &str = "no cache with the module has been seen here, so one may be running without it";
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum CacheState {
-    Guarded,
-    Down,
-    /// With the reason.
-    Unguarded(String),
-}
-
-impl Default for CacheState {
-    fn default() -> Self {
-        Self::Unguarded(NEVER_SEEN.into())
-    }
-}
 
 pub struct CacheWatch {
     gate: Arc<Shared>,

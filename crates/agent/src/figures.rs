@@ -12,7 +12,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-use crate::cache_watch::CacheState;
+use crate::cache_state::CacheState;
 use crate::checkpoints::Saving;
 use crate::shared::Shared;
 

@@ -22,6 +22,7 @@
 
 mod agent;
 mod cache_keys;
+mod cache_state;
 mod cache_watch;
 mod checkpoints;
 mod daemon;

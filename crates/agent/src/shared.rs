@@ -12,7 +12,7 @@ use larkspur_tier::Holdings;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
-use crate::cache_watch::CacheState;
+use crate::cache_state::CacheState;
 use crate::holdings::Holder;
 use crate::sink::Sink;
 

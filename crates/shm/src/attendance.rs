@@ -5,17 +5,13 @@
 
 use std::fs::{self, File, TryLockError};
 use std::os::fd::BorrowedFd;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
 
 use crate::note::Note;
-use crate::region::Region;
 
 /// A cache repeats its fault twenty times as often.
 const FAULT_LASTS: Duration = Duration::from_secs(1);
@@ -63,7 +59,7 @@ pub struct Sockets {
 
 impl Sockets {
     /// Returns whether this process has any.
-    fn add_own(&self) -> bool {
+    pub fn add_own(&self) -> bool {
         let numbers = fs::read_dir("/proc/self/fd").into_iter().flatten();
         let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
         let mut has_any = false;
@@ -84,37 +80,4 @@ fn inode_if_listening(number: i32) -> Option<u64> {
     let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
     rustix::net::sockopt::socket_acceptconn(descriptor).ok().filter(|&is_listening| is_listening)?;
     Some(rustix::fs::fstat(descriptor).ok()?.st_ino)
-}
-
-struct Taken {
-    file: File,
-    has_named_sockets: bool,
-}
-
-/// A cache's handle on the file, while it holds the lock.
-#[derive(Default)]
-pub struct Seat(Mutex<Option<Taken>>);
-
-impl Seat {
-    fn taken(&self) -> MutexGuard<'_, Option<Taken>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Locks `path`, if that is still the region's file.
-    pub fn take(&self, path: &Path, region: &Region) {
-        let is_it = |file: &File| file.metadata().is_ok_and(|file| file.ino() == region.inode);
-        let mut taken = self.taken();
-        if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
-            let file = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());
-            *taken = file.map(|file| Taken { file, has_named_sockets: false });
-        }
-        // Varnish loads its VCL before it listens.
-        if let Some(taken) = taken.as_mut().filter(|taken| !taken.has_named_sockets) {
-            taken.has_named_sockets = region.header().cache_sockets.add_own();
-        }
-    }
-
-    pub fn leave(&self) {
-        *self.taken() = None;
-    }
 }

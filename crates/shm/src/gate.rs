@@ -14,12 +14,12 @@ use larkspur_gate::{Verdict, rule};
 use larkspur_keys::PublisherKeys;
 use larkspur_types::Time;
 
-use crate::attendance::Seat;
 use crate::fetch::Fetch;
 use crate::listing;
 use crate::per_core::PerCore;
 use crate::region::Region;
 use crate::request::{Request, RequestKeys};
+use crate::seat::Seat;
 use crate::stamp::Stamp;
 
 /// How often an unconfirmed cache looks for a new agent's file.

@@ -48,6 +48,7 @@ mod purger;
 mod recent;
 mod region;
 mod request;
+mod seat;
 mod slices;
 mod stamp;
 mod tier;
