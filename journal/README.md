@@ -160,6 +160,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [slow-moments-in-chaos](slow-moments-in-chaos.md) | Trace each miss of `fast` to its cause, against the floor under the faults. | |
 | [what-chaos-still-misses](what-chaos-still-misses.md) | Sort the misses of `fast` again, keep the direct push on under jitter, and ask all peers when a parent is lost. | |
 | [model-check](model-check.md) | Search a copy of the quorum's rules, and run the real ones in lockstep. | **Partly**, by [leases-from-end-to-end](leases-from-end-to-end.md): the model of leases through grantors. |
+| [the-last-two-faults](the-last-two-faults.md) | Copy a log's gaps from an intake that has none there, and leave a frame that is applied twice alone. | |
 | [unsafe-seeds-in-chaos](unsafe-seeds-in-chaos.md) | Draw episodes of several faults, and mend what they break. | **Partly**, by [two-dates](two-dates.md): the mends and excuses for dating frames. |
 | [intakes-in-chaos](intakes-in-chaos.md) | Mend the intakes' misses in chaos, and shorten the default lease to 7.13 s. | **Partly**, by [two-dates](two-dates.md): the mends to dating. Those to grantors gave way to [leases-from-end-to-end](leases-from-end-to-end.md). |
 

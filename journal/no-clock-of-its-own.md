@@ -47,11 +47,11 @@ At b375435, five failed the new audit and ten `no-over-purge`.
 | 1101027, 1101373 | An intake returned with a reading from before another's clock lost time, and the new epoch began from it | None. A clock was wrong, so the audit counts its error from when that intake left |
 | 1100106, 1100136, 1100387, 1101134, 1102534 | A restarted agent refused its own bookmark | Mended with the bookmark's witness |
 | 1100482 | An era began as two full disks had room again | The checker counts them as missing until they are heard |
-| 1101306 | A last resort after one disk was full, one wiped, and the third was still copying | None. A later seed, 1200320, shows the flaw: a full disk drops frames that no other intake has copied, and all must then skip them. It should keep what no majority has saved |
-| 1101058 | One check too many, after 90% loss and a restart of every intake | Not diagnosed |
+| 1101306 | A last resort after one disk was full, one wiped, and the third was still copying | None. A later seed, 1200320, shows the flaw: a full disk drops frames that no other intake has copied, and all must then skip them. [Mended later](full-disk.md#frames-that-nobody-else-had) |
+| 1101058 | One check too many, after 90% loss and a restart of every intake | [Found later](the-last-two-faults.md) |
 
 **A false alarm.** Behind a delay of 3.3 s, one seed in three seemed to say `done` up to 225 ms early. In all nine that I traced, the frame had been applied already and came again.
-The audit now judges a repeat only by its dates. Why the edge took it for new is not known.
+The audit now judges a repeat only by its dates. [The cause](the-last-two-faults.md#a-frame-that-is-applied-twice) was found later.
 
 ## Six seeds that failed `no-over-purge`
 

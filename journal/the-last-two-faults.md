@@ -1,0 +1,40 @@
+# The last two known faults
+
+All figures are simulated. One fault was [a full disk](full-disk.md#frames-that-nobody-else-had). This is the other, and two loose ends.
+
+## One check too many
+
+**Problem.** In seed 1101058 an edge checked a copy that it had fetched 44 s after the page's last purge. I expected a fault of dating.
+
+Rebuilt at b375435 and watched, the edge had done right: the purge reached it only after that fetch. The intakes had taken 22 to 25 s to copy a few thousand frames from each other, with no fault in force.
+After 90% loss each log holds scattered frames of the other streams. A chunk is cut as the run around the position asked for, and the nearest log was asked first. Some intakes gained two or three frames in two seconds.
+
+**Mend.** Reports already say how far each log reaches without a gap. A log that falls short of the position is now asked last.
+Always asking the stream's own intake would need no reports, but that one may be dead or wiped, so it was not built.
+
+| Seven intakes, 90% loss for 17.7 s, then all restart | Before | After |
+|---|---|---|
+| The slowest intakes' copying, in three seeds | 2.3 to 4.5 s | 2.0 to 2.1 s |
+| Seeds that miss `accepts` | 3 | 0 |
+
+That scenario is milder than the seed, which no longer fails on later builds with or without the mend. So the cause is shown, and the mend only on its milder form.
+The same slow copying probably lay behind five seeds for which [the checker was widened](no-clock-of-its-own.md#six-seeds-that-failed-no-over-purge).
+
+## A frame that is applied twice
+
+I guessed at a race between the chunk worker and repair. A trace of four seeds of `applied-twice-22.toml` showed none. All 44 repeats, in three of the seeds, lay in a run of frames in doubt that had just been forgotten.
+
+A late run keeps only its last link. As the long delay ends, it seems that an overtaken vouch names a frame inside it. The edge cannot check that one, so it drops the run, of 4 to 10 frames here, and fetches it again.
+The repeat is dated by the same mention and the same clock, so it should remove nothing more, and the audit checks its dates.
+
+It was left alone. Ignoring a vouch below the highest would avoid it, but if the highest came from an intake that then died for good, the run could never be proven.
+
+## An edge that starts with no intake in reach
+
+`fast` judged it from 2 s after its start, if any route through other cities was left. A new process knows only the addresses in its config, and the guarantees assume that it reaches one.
+So the checker was wrong, and now counts from when it can. That is wider than before: it hides a slow join in the 2 s after such a heal. Giving the lab's edges `seeds` would have tested a config that few will write.
+
+## Fewer timings
+
+Eight timings among the intakes were each one of two things: the second in which all that are in touch hear any news, or the three that no brief pause explains. Those are now the only names, with no value changed.
+The wait for logs to agree on a loss was doubled to join them, and a test of recovery time refused that.
