@@ -14,7 +14,7 @@ use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::streams::Streams;
 use crate::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
 use crate::trailer::Tip;
-use crate::witness::Witness;
+use crate::witness::{Trial, Witness};
 
 /// How far a cache has applied every purge.
 #[derive(Clone, Debug)]
@@ -29,6 +29,10 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
+    pub(crate) fn trial(&self) -> Option<Trial> {
+        Trial::new(self.witness?, &self.landmark, &self.positions)
+    }
+
     /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
     pub fn words(&self) -> impl Iterator<Item = u64> {
         // No word moves when an intake is added.

@@ -6,7 +6,6 @@
 
 use crate::frame::FrameRef;
 use crate::position::{Position, Positions};
-use crate::start::Bookmark;
 use crate::streams::Streams;
 use crate::trailer::Link;
 use crate::wire::Vouch;
@@ -49,10 +48,9 @@ pub(crate) struct Trial {
 }
 
 impl Trial {
-    pub fn of(bookmark: &Bookmark) -> Option<Self> {
-        let witness = bookmark.witness?;
+    pub fn new(witness: Witness, landmark: &Positions, applied: &Positions) -> Option<Self> {
         let stream = usize::from(witness.stream());
-        let (position, applied) = (*bookmark.landmark.get(stream)?, *bookmark.positions.get(stream)?);
+        let (position, applied) = (*landmark.get(stream)?, *applied.get(stream)?);
         Some(Self { witness, position, applied, finding: Finding::Open })
     }
 

@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 use crate::index::Claim;
 use crate::listing;
 use crate::region::Region;
-use crate::request::{Digests, HeaderLine, Request, RequestKeys, Spelling};
-use crate::stamp::Stamp;
+use crate::request::{HeaderLine, Request, RequestKeys, Spelling};
+use crate::stamp::{Digests, Stamp};
 
 /// Each costs the copy a key for every tag.
 const MAX_INHERITED_HOSTS: usize = 16;

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::child::Child;
 use crate::region::Region;
+use crate::stamp::Digests;
 
 /// A URL, as a reader or a cache's config wrote it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,17 +26,6 @@ impl<'a> Spelling<'a> {
     fn without_query(self) -> Self {
         Self { target: &self.target[..self.target.len() - self.query().len()], ..self }
     }
-}
-
-/// What a stamp keeps of the request that brought its body.
-#[derive(Clone, Copy)]
-pub(crate) struct Digests {
-    /// Of all but its URLs' queries.
-    pub stem: u64,
-    /// `None` if it had none.
-    pub queries: Option<u64>,
-    /// Its last URL had no query, as when the config drops it.
-    pub ends_bare: bool,
 }
 
 #[derive(Clone, Copy)]

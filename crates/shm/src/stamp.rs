@@ -11,7 +11,6 @@ use smallvec::{SmallVec, smallvec};
 use crate::index::{Carried, Claim};
 use crate::listing;
 use crate::region::{CLOCK_ID, Region};
-use crate::request::Digests;
 
 const DIGITS: usize = 16;
 
@@ -24,6 +23,17 @@ const HAS_REQUEST: u64 = 1 << 60;
 const HAS_AT_ORIGIN: u64 = 1 << 61;
 const HAS_QUERIES: u64 = 1 << 62;
 const ENDS_BARE: u64 = 1 << 63;
+
+/// What a stamp keeps of the request that brought its body.
+#[derive(Clone, Copy)]
+pub(crate) struct Digests {
+    /// Of all but its URLs' queries.
+    pub stem: u64,
+    /// `None` if it had none.
+    pub queries: Option<u64>,
+    /// Its last URL had no query, as when the config drops it.
+    pub ends_bare: bool,
+}
 
 pub struct Stamp {
     /// `None` if the copy was dead from the start.

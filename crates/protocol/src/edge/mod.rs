@@ -60,7 +60,7 @@ impl Edge {
     /// For a cache that has kept its copies, with the [`Self::bookmark`] of an earlier process.
     pub fn resume(config: Config, now: Time, bookmark: Option<Bookmark>) -> Self {
         let mut node = Node::new(config, None, now);
-        let trial = bookmark.as_ref().and_then(Trial::of);
+        let trial = bookmark.as_ref().and_then(Bookmark::trial);
         node.catch_up.reserved = trial.as_ref().map(Trial::reach).unwrap_or_default();
         Self {
             city: Membership::new(now, &node.cx),
