@@ -6,7 +6,7 @@ use larkspur_types::Time;
 
 use super::link::Link;
 use super::messages::{Blob, Fetch, Limits, Piece, Received};
-use super::pace::{MODEST_BYTES_PER_S, Pace};
+use super::pace::Pace;
 use super::transfer::Transfer;
 use crate::timing::{BULK_BURST, ROUND_TRIPS_KEPT_FOR};
 
@@ -78,7 +78,7 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         self.next_transfer = self.next_transfer.wrapping_add(1);
         if self.links.is_empty() {
             // The link may have changed since it was last used.
-            self.pace = Pace::new(now, MODEST_BYTES_PER_S, self.most_bytes_per_s);
+            self.pace = Pace::cautious(now, self.most_bytes_per_s);
         }
         let link = self
             .links

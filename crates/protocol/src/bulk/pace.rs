@@ -20,8 +20,8 @@ use crate::timing::{BULK_BURST, TARGET_QUEUEING};
 
 /// Enough to notice that a link has been mended.
 const LEAST_BYTES_PER_S: f32 = 16e3;
-/// Where a reader begins, and the highest floor. A thinner link is flooded for a round trip, and 100 MB take 12 s.
-pub(super) const MODEST_BYTES_PER_S: f32 = 8e6;
+/// The highest floor. 100 MB then take 3 s.
+const FLOOR_BYTES_PER_S: f32 = 32e6;
 /// So many late answers in a row are no accident.
 const LEAST_STREAK: usize = 4;
 /// What "a little" multiplies or divides by.
@@ -64,7 +64,7 @@ pub(super) struct Pace {
 /// Since the last answer that was on time.
 #[derive(Default)]
 struct Streak {
-    first_asked: Option<Time>,
+    began: Option<Time>,
     answers: usize,
     /// Those behind a queue that has grown.
     behind_growth: usize,
@@ -79,13 +79,18 @@ impl Pace {
             bytes_per_s: 0.0,
             most_bytes_per_s,
             safe_bytes_per_s: 0.0,
-            floor_bytes_per_s: MODEST_BYTES_PER_S,
+            floor_bytes_per_s: FLOOR_BYTES_PER_S,
             changed: now,
             answered_bytes: 0,
             streak: Streak::default(),
         };
         pace.set(now, bytes_per_s);
         pace
+    }
+
+    /// For a link of which nothing is known. A thinner one is flooded for a round trip.
+    pub fn cautious(now: Time, most_bytes_per_s: f32) -> Self {
+        Self::new(now, FLOOR_BYTES_PER_S / LEAP, most_bytes_per_s)
     }
 
     fn set(&mut self, now: Time, bytes_per_s: f32) {
@@ -127,7 +132,7 @@ impl Pace {
             if is_proven && self.bytes_per_s < self.most_bytes_per_s {
                 self.set(now, self.bytes_per_s * step);
                 self.floor_bytes_per_s = self.floor_bytes_per_s.max(self.bytes_per_s / (2.0 * LEAP));
-                self.floor_bytes_per_s = self.floor_bytes_per_s.min(MODEST_BYTES_PER_S);
+                self.floor_bytes_per_s = self.floor_bytes_per_s.min(FLOOR_BYTES_PER_S);
             } else {
                 self.answered_bytes += answer.pieces_sent * answer.piece_bytes;
             }
@@ -135,7 +140,7 @@ impl Pace {
         }
         streak.answers += 1;
         streak.behind_growth += usize::from(delay.grown > TARGET_QUEUEING);
-        let lasted = answer.asked - *streak.first_asked.get_or_insert(answer.asked);
+        let lasted = now - *streak.began.get_or_insert(now);
         if streak.answers >= LEAST_STREAK && lasted >= TARGET_QUEUEING {
             self.follow_queue(now);
         }
@@ -167,7 +172,7 @@ mod tests {
     /// How many kB it asks for in the third second. For each millisecond, `trouble` gives how much the delay has grown,
     /// how much stands, and how many pieces in ten come.
     fn kilobytes(trouble: impl Fn(u32) -> (u64, u64, usize)) -> usize {
-        let (mut pace, mut kilobytes) = (Pace::new(Time::ZERO, 1e7, 1e8), 0);
+        let (mut pace, mut kilobytes) = (Pace::new(Time::ZERO, 4e7, 1e8), 0);
         for step in 0..3000 {
             let now = Time::ZERO + Duration::from_millis(1) * step;
             let mut pieces_sent = 0;
@@ -196,7 +201,7 @@ mod tests {
 
     #[test]
     fn a_queue_that_it_cannot_drain_slows_it_and_one_that_overflows_nearly_stops_it_until_that_is_gone() {
-        assert!((7900..8100).contains(&kilobytes(|_| (30, 30, 9))));
+        assert!((31_900..32_100).contains(&kilobytes(|_| (30, 30, 9))));
         assert!(kilobytes(|_| (0, 30, 5)) < 20);
         assert!(kilobytes(|step| if step < 500 { (30, 30, 2) } else { (0, 0, 9) }) >= 99_000);
     }
