@@ -38,3 +38,16 @@ So the checker was wrong, and now counts from when it can. That is wider than be
 
 Eight timings among the intakes were each one of two things: the second in which all that are in touch hear any news, or the three that no brief pause explains. Those are now the only names, with no value changed.
 The wait for logs to agree on a loss was doubled to join them, and a test of recovery time refused that.
+
+## Sweeps
+
+Seeds in which a check failed, before these mends. No other check did.
+
+| Build | First seed | Seeds | `audit` | `no-over-purge` | `fast` | `accepts` | `not-hiding` | `in-force` | `accepts-in-split` | `catch-up` | `receipt-time` |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| b375435 | 1100000 | 3,960 | **5** | **10** | **252** | 29 | 22 | 13 | 11 | 11 | 6 |
+| 950e1cb2 | 1200000 | 330 | 0 | **1** | **12** | 2 | 2 | **4** | 3 | 1 | 1 |
+| 42a32fa5 | 1400000 | 230 | 0 | 0 | **8** | 1 | 1 | 0 | 0 | 0 | 0 |
+
+After them, about 430 seeds from 2100000 at 6fb8248 failed no safety check, and 20 missed `fast`. Those were not reduced. In 2100305 the only intake's disk was full while an agent was down.
+That forces the last resort, which `no-over-purge` allows and `catch-up` and `not-hiding` count.
