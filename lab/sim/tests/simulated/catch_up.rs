@@ -18,6 +18,7 @@ fn it_is_exact() {
     run.recovers().passes(&["catch-up"]).hits(0.0..85.0, &["na", "as"]);
     assert!(run.outcome.summary.counters["frames_caught_up"] > 0);
     assert_eq!(run.report.bystanders_kept_ratio.0, 1.0);
+    assert_eq!(run.report.role_changes, 0);
 }
 
 #[test]
