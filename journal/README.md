@@ -60,6 +60,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [loss-timer](loss-timer.md) | Every sign of a missing frame starts one timer, with one backoff. | |
 | [repair-after-a-split](repair-after-a-split.md) | Keep the repair of a long gap from starving that of fresh frames. | |
 | [catch-up-as-a-download](catch-up-as-a-download.md) | Readers share the download, by a tree for each chunk. | |
+| [a-thread-below-the-push](a-thread-below-the-push.md) | Give catch-up a thread of its own, at a lower priority. | |
+| [feeders-send-too-much](feeders-send-too-much.md) | Have members supply a city's second feeder. | |
 | [repair](repair.md) | Repair once for each city, within a budget. | **Partly**, by [loss-timer](loss-timer.md): the triggers and dampers. |
 | [catch-up](catch-up.md) | Read through a tree of caches, and keep a minute of frames on only a few edges. | **Partly**, by [catch-up-as-a-download](catch-up-as-a-download.md): who reads from whom, and at what pace. |
 | [catch-up-collapse](catch-up-collapse.md) | Take chunks in any order, so that stragglers need no streams of their own. | **Partly**, by [catch-up-as-a-download](catch-up-as-a-download.md): the laps, the transport and the limit of 60 s. |

@@ -91,6 +91,5 @@ Sieves cannot come back as they were, since an edge now [verifies frames](../doc
 
 ## Left
 
-- The transport runs on the protocol's thread. One of its own at a lower priority should spare `fast` on a full machine better than the pace does. It needs a socket lane and an emulator of its own.
-- A late purge goes through the gate twice, once for each of its dates.
+- The thread, the pace and the two passes through the gate are in [a later entry](a-thread-below-the-push.md).
 - An intake could publish a filter of a long gap, for edges to test their own keys against. That is the one way that I see to send most edges fewer bytes.
