@@ -64,7 +64,11 @@ impl Sockets {
         let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
         let mut has_any = false;
         for inode in numbers.filter_map(inode_if_listening) {
-            self.inodes[self.count.fetch_add(1, Relaxed) as usize % self.inodes.len()].store(inode, Relaxed);
+            // Every worker names the same ones, and would push out those of another cache.
+            if !self.inodes().contains(&inode) {
+                let place = self.count.fetch_add(1, Relaxed) as usize % self.inodes.len();
+                self.inodes[place].store(inode, Relaxed);
+            }
             has_any = true;
         }
         has_any
@@ -80,4 +84,18 @@ fn inode_if_listening(number: i32) -> Option<u64> {
     let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
     rustix::net::sockopt::socket_acceptconn(descriptor).ok().filter(|&is_listening| is_listening)?;
     Some(rustix::fs::fstat(descriptor).ok()?.st_ino)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_caches_many_workers_do_not_crowd_out_anothers_socket() {
+        let sockets = Sockets { count: 1.into(), inodes: Default::default() };
+        sockets.inodes[0].store(u64::MAX, Relaxed);
+        let _listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!((0..32).all(|_| sockets.add_own()));
+        assert!(sockets.inodes().contains(&u64::MAX));
+    }
 }
