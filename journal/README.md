@@ -172,5 +172,6 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [baseline](baseline.md) | Take c3445d8, the first working version, as the baseline. | |
 | [four-thousand-processes](four-thousand-processes.md) | Runs on 4,000 real servers, and why they were slower than the simulator. | |
+| [earlier-comparisons](earlier-comparisons.md) | Past runs against 0.1.0, of receipts, and of Varnish and nginx. | **Wholly**, by [performance.md](../docs/performance.md). |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | The simulated, chaos and real figures of the push with one head. | **Wholly**, by [performance.md](../docs/performance.md). |
 | [nats-comparison](nats-comparison.md) | Test against NATS the premise that TCP cannot do this job on lossy links. | |

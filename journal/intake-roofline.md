@@ -51,6 +51,27 @@ On loopback every save waits for that. Beside a real majority's round trip it is
 Marking every stream urgent at intakes, which is one line in `intake/mod.rs`, took that p50 from 4.5 ms to 2.8 and 3.6 in two pairs on a busy machine. In `sim lossy --servers 100 --seconds 5`
 it took 4 ms off acknowledgements, for 5% more datagrams. It is not in the product, since it has not been tried on thin links or under a flood.
 
+## Votes, naps and threads
+
+Near intakes now do hurry each other's streams. These switches were then tried in one scratch build, in three rounds on a quiet machine. Each row from the fourth on also has the third.
+
+| | Thousands of single requests a second | Others' p99 from a flood's start, ms |
+|---|---|---|
+| 0.1.0 | 134, 132, 131 | 15.5, 12.0, 10.8 |
+| No switch | 100, 126, 118 | 15.8, 11.2, 12.1 |
+| **Votes spaced by 0.25 ms, not 2** | 105, 128, 121 | 16.7, 11.9, 10.3 |
+| **A nap of 0.6 ms in a rush, not 0.15** | 118, 123, 108 | 10.0, 9.7, 9.7 |
+| Frames every millisecond | 100, 115, 119 | 14.4, 13.3, 10.6 |
+| No datagram waits for the beat | 102, 119, 124 | 15.8, 14.5, 11.8 |
+| No second sync | 114, 116, 127 | 12.8, 11.6, 9.4 |
+| Nothing recorded in the history | 107, 122, 122 | 13.1, 13.4, 10.2 |
+| HTTP threads at nice 10 | 106, 127, 113 | 14.0, 13.7, 11.0 |
+
+Votes spaced like frames fell a frame behind. The shorter spacing took the p50 with no flood from 2.9 ms to 2.2 in every round, which is 0.1.0's. The nap took about a sixth off the protocol thread. Its gain in p99 did not show in the final runs.
+
+No switch moved the rate beyond the noise, not even dropping the second sync, which I had blamed above. The profile is flat, and a request costs about what it did. The gap is mostly 3.4 cores in use against 3.7.
+Work stealing, pinned threads, short scheduler slices for the protocol and the log, and smaller batches of replies were tried too, but that machine's host was so busy that 0.1.0 itself gave 63,000 to 147,000. Those runs settle nothing.
+
 ## The roofline
 
 For a million purges a second in batches of 250, which is 4,000 requests. URLs are 60 bytes, with 16 random hex digits in each.

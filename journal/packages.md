@@ -17,3 +17,6 @@
 - `ProtectKernelTunables` mounts `/proc` afresh. In a container that gave the agent another boot ID than its caches, which then refused the gate and cached nothing.
   It is gone, with `ProtectControlGroups`: the user could write to neither.
 - An intake and an agent on one machine both kept a file named `checkpoint` in `/var/lib/larkspur`. `init` now gives the intake a folder below that.
+
+A third showed only now and then, on 32 cores. A Varnish that had started without the module counted as down, and so held up no receipt. The gate keeps 16 of the caches' sockets, and each of nginx's workers
+named its own again. A unit test shows that this pushes another cache's out. A socket is now named once.

@@ -39,6 +39,22 @@ The simulator does not charge for the hash, which is one SHA-256 of each new fra
 
 Receipts did not slow because progress carries a claim: the link of the last frame applied, which the intake compares with its own. Counting only proven frames would have added a confirmation's round trip.
 
+## Cost on a quiet machine
+
+`bench burst --servers 120 --seconds 6` on 32 idle cores, with switches in one scratch build, in turn. One switch made every MAC and link a constant and passed every signature. The other also left the trailer off and counted each frame as proven.
+
+| Cores for all nodes | Runs | More than with neither |
+|---|---|---|
+| Neither cryptography nor proofs | 11.27, 10.41, 10.20 | |
+| No cryptography | 12.02, 11.62, 11.67 | 7, 12, 14% |
+| As built | 12.57, 11.62, 11.76 | 12, 12, 15% |
+
+So the hashes, which were all that the design had costed, are about 1%. The rest is the trailer's bytes and the bookkeeping of frames in doubt.
+
+A profile of a development build put 4.6% of the protocol threads in the holdings that shields compare, which were worked out for every stream after every datagram. Since f765b1c that happens once a poll, for streams that have changed.
+I expected that to be most of the cost, and its commit says so. **It was wrong:** the next three pairs gave 18, 12 and 12%, so no gain shows. In a release build the holdings still had 3.1% of the samples, and `Proof` with its trees about 3%.
+A leaf's datagram changes most streams anyway. Not tried: a plain queue for frames that come in order, and holdings that only shields and their children keep.
+
 ## What the lying edge found
 
 With edges that believe every frame, the four tests in `liars.rs` leave up to two thirds of the last reads stale. With the proof no run left an old copy, and all of these were about recovering.

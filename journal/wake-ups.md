@@ -94,7 +94,7 @@ So the p95 is predicted to within 1 ms, always a little low, and the p99.9 of he
 
 ## Result
 
-[performance.md](../docs/performance.md#against-010) has the comparison with 0.1.0, whose nodes took 17.5 to 18.1 cores. They now take 7.8 to 8.1. By the kernel's ticks, the whole machine with
+[Earlier comparisons](earlier-comparisons.md#against-010) has the comparison with 0.1.0, whose nodes took 17.5 to 18.1 cores. They now take 7.8 to 8.1. By the kernel's ticks, the whole machine with
 the harness went from 18.1 to 19.9 cores to 6.7 to 7.4, but that is less than the nodes alone, so ticks miss some short turns.
 
 To separate the emulator's share, a build in which every datagram between cities wakes its receiver on arrival, as in 0.1.0, ran in turn with the others. It took 10.1 to 10.8 cores. So at least three
