@@ -22,7 +22,8 @@ An entry's decision still stands unless the last column says otherwise.
 
 | Entry | Decision | Replaced |
 |---|---|---|
-| [leases-from-end-to-end](leases-from-end-to-end.md) | Each edge has its lease from an intake, and couriers only carry it. | |
+| [leases-from-end-to-end](leases-from-end-to-end.md) | Each edge has its lease from an intake, and couriers only carry it. | **Partly**, by [leases-in-rounds](leases-in-rounds.md): how asks are carried. |
+| [leases-in-rounds](leases-in-rounds.md) | One feeder polls its city, and repeats only what was lost. | |
 | [no-clock-of-its-own](no-clock-of-its-own.md) | An intake ends a wait only on other nodes' clocks, and only a stream's own clock ages its frames. | |
 | [two-dates](two-dates.md) | Clocks choose between dropping and checking a copy, and never decide that it is served. | Partly by [no-clock-of-its-own](no-clock-of-its-own.md): how the estimate moves. |
 | [starting-in-a-split](starting-in-a-split.md) | A new edge reads on from the first positions that it hears. | |
@@ -36,7 +37,8 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [two-ways](two-ways.md) | Every frame travels two ways, through different machines. | |
 | [calm-gossip](calm-gossip.md) | Ask few peers while all is well, and plan in steps. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): the alert. |
-| [back-pressure](back-pressure.md) | Admit no more than the push can carry, and hold back the reply, not the purge. | |
+| [a-million-a-second](a-million-a-second.md) | Fit a flood to the links, and take no beat or brief gap for a queue. | |
+| [back-pressure](back-pressure.md) | Admit no more than the push can carry, and hold back the reply, not the purge. | **Partly**, by [a-million-a-second](a-million-a-second.md): the thresholds and the limit. |
 | [small-mtu](small-mtu.md) | Probe each path, and send fragments where it is small. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): when probes are sent. |
 | [udp-loop](udp-loop.md) | Run the protocol on one thread, with batched system calls and no Tokio. | |
 | [routing](routing.md) | Route through other cities by path vectors, with two parents. | **Partly**, by [fan-out](fan-out.md): how parents are chosen. The third parent gave way to [two-ways](two-ways.md). |
@@ -82,7 +84,7 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [admission](admission.md) | Share rates max-min fairly, and put heavy publishers through a turnstile. | |
 | [intake-hot-path](intake-hot-path.md) | Parse and fingerprint on the HTTP threads, and give the protocol 8 bytes a purge. | |
-| [intake-roofline](intake-roofline.md) | Grow the table of descriptors at the start, and allow 1,250,000 purges a second. | |
+| [intake-roofline](intake-roofline.md) | Grow the table of descriptors at the start, and allow 1,250,000 purges a second. | **Partly**, by [a-million-a-second](a-million-a-second.md): the limit. |
 | [intake-placement](intake-placement.md) | Keep the seven intakes where they are. | |
 | [fingerprints](fingerprints.md) | Carry a purge as a keyed hash of one normal spelling. | |
 | [what-a-purge-means](what-a-purge-means.md) | Purge every reading of a key, and refuse one that cannot be expressed. | |
@@ -171,6 +173,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [baseline](baseline.md) | Take c3445d8, the first working version, as the baseline. | |
+| [proof-on-4000-servers](proof-on-4000-servers.md) | What the runs of two ways and the download on 4,000 real servers revealed. | |
 | [four-thousand-processes](four-thousand-processes.md) | Runs on 4,000 real servers, and why they were slower than the simulator. | |
 | [earlier-comparisons](earlier-comparisons.md) | Past runs against 0.1.0, of receipts, and of Varnish and nginx. | **Wholly**, by [performance.md](../docs/performance.md). |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | The simulated, chaos and real figures of the push with one head. | **Wholly**, by [performance.md](../docs/performance.md). |

@@ -71,3 +71,9 @@ The outside check then found 3 of 111 changes late. Both of its cases were repro
 The daemon renews offers only while it holds its turn. Renewing at any time would be simpler, but could offer a command just after it was refused.
 
 When those hundred changes all revoked tokens of just three publishers, 7% were still late. I did not find out why.
+
+## A proposer behind a choked link
+
+The outside check found changes at healthy intakes taking 1.4 s while two of seven were behind 1.5 Mbit/s. To a choked intake every peer looks silent, so it outbid them at once, while they sat out its turns.
+Now no turn is left to an intake whose link is bad, and one that finds a majority silent leaves a turn to all. With four commands a second in eight simulated seeds, p95 fell from between 0.9 and 2.4 s to between 0.6 and 1.1.
+A scripted test with a plain delay did not show the fault, which needs loss and contention too. On real processes one run in six still missed `in-force`, against one in four, on a crowded machine.

@@ -48,8 +48,8 @@ Every server that missed was on a starved machine. A second set of machines, aft
 
 That build also had the new leases, which doubled an intake's processor time and reported twice as often as they do now. In the flood the median machine was 75% busy and the busiest 98%.
 
-A third set, with verified frames as well, is in [performance.md](../docs/performance.md#real-processes-4000-servers). Over the five `burst` pairs on all three sets, two trees had the better p99.9 in three and fewer misses in one.
-So real machines have not borne the design out. It ended the storms of role changes, but a starved machine now has more to do: an edge receives 1.3 to 1.6 times the datagrams, and checks each frame's hash.
+A third set, with verified frames as well, is in [the proof](proof-on-4000-servers.md#before). Over the five `burst` pairs on all three sets, two trees had the better p99.9 in three and fewer misses in one.
+So real machines had not yet borne the design out, as they later did in bursts. It ended the storms of role changes, but a starved machine now has more to do: an edge receives 1.3 to 1.6 times the datagrams, and checks each frame's hash.
 That is a guess at the cause, since the push, the leases and the proofs have not been timed apart on one set of machines.
 
 ## Each step's gain, simulated
@@ -86,7 +86,7 @@ A purge costs about 10 bytes on the wire, so a million a second is about 80 Mbit
 | Leaf | None. It receives two | 160 in | 80 in |
 
 So above 50,000 a second the ways take turns, and a stall then costs a repair. On 600 simulated servers for 2 s, all of a million purges a second were acknowledged, at 6.3 ms over the floor and
-with no miss. The busiest sender used 841 Mbit/s, and a leaf 42% of a core. That was before frames carried proofs. With them, on 1,000 servers, the busiest sender reached 946 Mbit/s, 7% of purges were refused and 408 servers missed. Which of the two changes did that is not known.
+with no miss. The busiest sender used 841 Mbit/s, and a leaf 42% of a core. That was before frames carried proofs. With them, on 1,000 servers, the busiest sender reached 946 Mbit/s, 7% of purges were refused and 408 servers missed. [A later entry](a-million-a-second.md) has the causes.
 Spacing a flood's datagrams by 4 ms made it worse (p99.9 of 335 against 176, and 4 misses), and parity inside cities gained nothing.
 Feeders in the intake's own city get half the usual children, since they share its link.
 
@@ -100,6 +100,40 @@ A feeder tells that its link is full from frames that queue and leave gaps. But 
 Answers from other cities tell the two apart, since they meet only the node's own queue. The same queue also crept into the children's round trips to that intake, so its plan changed every second,
 and half of each plan was lost on the full link. So an intake with a bad link keeps its plan unless another is far better. Asking for the plan more often did nothing.
 Freezing round trips to an impaired peer (d5f0fec) also mended it, but raised the median of a fleet with thin links from 85 to 88 ms. That test passes by only 1.2 ms.
+
+## Trains
+
+A parent's datagrams to one child were of uneven sizes, so each went down the network stack alone and woke the child again. They are now packed to one size and padded, and leave as one train (bce0f55).
+These are single runs of 560 real servers in 14 cities on 36 machines, without link-time optimisation.
+
+| Scenario | Version | p95 / p99.9 | Last | Servers that miss | A leaf, % of a core |
+|---|---|---|---|---|---|
+| `lossy` | Old | 132.3 / 151.6 | 158 | 4 | 2.3 |
+| | Two ways, in trains | 130.5 / 145.5 | 147.4 | 0 | 4.3 |
+| `burst` | Old | 124.2 / 182.3 | 161 | | 4.0 |
+| | Two ways, in trains | 123.3 / 146 | 144.5 | | 4.7 |
+
+Without the padding a leaf in `burst` woke 563 times a second, against 495. A wake-up costs it about 110 µs there, of which 70% is in user space, with no hot function.
+So the goal of 3% needs fewer wake-ups. These one-line variants were not kept:
+
+| Variant | A leaf in `lossy` | Why not |
+|---|---|---|
+| At least 4 ms between datagrams in a city | 4.0 | The last server is 2.4 ms later, simulated |
+| No quicker frames for a light stream, and two copies for three | 3.9 | Too little gain |
+| A third of the time left before 146 ms, in place of a quarter before 142 | 3.5 | 2 ms later |
+| No pair of hosts for each machine | | Machines were 42% busy for 44 in `lossy`, and 49 for 42 in `burst` |
+
+## A parent in doubt
+
+In a real `peak-failure` São Paulo went unfed for half a second, since its one living feeder had lost both its parents, and a verdict takes ten unanswered asks. A quicker verdict would take stalls for deaths.
+So a parent that has been silent for 250 ms keeps its place, and a further one feeds until it answers. Simulated, on 700 servers for 3 s, in five seeds:
+
+| | p99.9 | Last |
+|---|---|---|
+| Before | 151, 144, 147, 192, 157 | 188, 194, 188, 268, 187 |
+| With a further parent | 145, 143, 144, 163, 149 | 169, 188, 177, 214, 160 |
+
+The slowest single purge did not improve in every seed, and hardly at all in São Paulo, which is 110 ms from its nearest neighbour.
 
 ## Wrong guesses
 
