@@ -37,6 +37,8 @@ pub(crate) struct Surroundings {
     pub intakes: PerIntake<SocketAddr>,
     /// How far other logs reach without a gap. Only an intake is told.
     pub synced: Vec<(SocketAddr, Positions)>,
+    /// This node is an intake that has yet to recover. Edges may be waiting for it, so it must not wait for them.
+    pub is_recovering: bool,
 }
 
 pub(super) struct Sources {
@@ -80,6 +82,10 @@ impl Sources {
 
     pub fn is_site(&self) -> bool {
         self.around.sites.is_some()
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.around.is_recovering
     }
 
     pub fn standing(&self) -> Standing {

@@ -312,7 +312,9 @@ impl ChunkWorker {
             (self.last_read, self.last_used) = (Some(now), Some(now));
         }
         // Publishers may be waiting for an intake, and a few chunks cost the other logs nothing.
-        self.sources.prefers_logs = self.view.is_wary || self.has_log() && self.lacking < FEW_CHUNKS as u32;
+        self.sources.prefers_logs = self.view.is_wary
+            || self.sources.is_recovering()
+            || self.has_log() && self.lacking < FEW_CHUNKS as u32;
         if self.last_used.take_if(|used| now - *used > CHUNKS_KEPT_FOR).is_some() {
             self.shelf.clear();
         }
