@@ -432,25 +432,49 @@ The other changes to the checkers are stricter. Since `fast` and `accepts` chang
 - That edges see the same versions of the table, and routes through six cities.
 - Varnish, nginx and shields, which `scripts/test caches` runs, and every figure for speed or scale.
 
-## The last run
+## The last runs
 
-`--full --released`, once, on a release build of a05933e with seed 25290. The load average was 6 to 35 on 32 cores. The harness stalled for 0.2 s at most, and skipped 287 of 19,210 stories.
-All 21 safety checks passed on 1,131,008 reads and 35,068 purge requests, the three upgrades included. 179 results were excused to a node's own clock.
-Of the other 15 checks **`in-force` failed, so the run as a whole did not pass.** It was late on 39 of 1,744 reads, which belong to 3 of 111 commands. None is mended.
+The promises were listed again from the goals and the guarantees. These had no check from outside, and now have one:
 
-| Command | Saved after, by the nodes' logs | Beside it | Whose fault |
-|---|---|---|---|
-| At Tokyo | 1.05 s | No fault of links or intakes. Nine other commands began in that second, and two of their versions were chosen without it. | The product's: commands given at once did not share a version. The margin is small enough for the machine to have tipped it. |
-| At Washington, and at Chicago | 1.02 and 1.33 s | A one-way split muted Frankfurt and London just after Frankfurt had saved a version. The harness did not stall. | The product's. Probably they left the muted leader its turn of 400 to 800 ms, which the logs do not show. |
-
-The check is right. Those intakes had a majority throughout, and none is over 200 ms from another.
-
-| Check | Result |
+| Promise | Phase |
 |---|---|
-| `fast` | 7 of 14,314 were late at 150 ms, and none of 14,284 at 1 s. 303 and 517 got more time, by a slower floor or a late read. |
-| `accepts`, `accepts-in-split` | None of 5,297 and 6,027 missed |
-| `refuses` | The slowest of 2,006 took 2.03 s. The excuse of c71b440 hid no silence of a cut-off intake. |
-| `receipt-time` | None of 1,678 missed. The slowest took 9.64 s. |
-| `not-hiding`, `catch-up` | None of 80,104 missed. Catch-up took at most 3.4 s, and a bare majority served within 22 s. |
-| `bounded-cost` | At most 20.5 MiB, and no needless last resort. At 70b69ec, ten new edges had taken one after segments were lost from every log. |
-| `copies-kept` | Only 20 reads, since this run has no agents |
+| Intakes are added, removed and moved, and no cache is emptied | The lane `intakes` |
+| Loss in one region does not slow another | `regional_loss` |
+| A change is in force within 1 s beside thin links | `thin_links` had run only in the lane that leaves the table alone |
+| Service returns after every disk is rolled back | It was drawn in half the runs, and is now in each |
+
+All builds were release builds. Lanes that ran at a high load average say little about speed.
+
+| Commit | Run | Reads | Safety | Liveness |
+|---|---|---|---|---|
+| 4942f45 | Full, with upgrades from 0.2.0. Load up to 400 on 32 cores. | 683,360 | `upgrade-keeps-purges` 2 of 50, the checker's fault | Nine checks late, with two thirds of the stories skipped |
+| 4942f45 | Full, each lane on a four-core machine of its own, with upgrades from both releases | 1,712,352 | `no-over-purge` 1, the checker's fault | Passed, but `segments` and `wipes` were cut short, and four edges there never came back: clients had taken their ports |
+| 4942f45 | `thin_links` and four other phases. Load about 40. | 163,574 | Passed | `in-force`: one change, at Chicago, was saved after 1.4 s. c5bb2f7 shortened that. |
+| 4942f45 | [17 machines](../docs/performance.md#faults-from-outside), and two upgrades there | 562,835 | Passed | Passed |
+| 6fb8248 | Full, with agents and upgrades from both releases, four lanes at a time. Seed 1634, load 55 to 655. | 1,480,948 | **`no-over-purge` 1** | **`in-force`** 13 of 2,508. `accepts` 35 of 9,016, `accepts-in-split` 171 of 8,561, and `open-loop`. |
+| 6fb8248 | Its four most starved lanes again. Load 30 to 158. | 802,326 | Passed | **`in-force`** 25 of 835. `accepts` 85 of 5,431, and `open-loop`. |
+
+### Open
+
+**A body was dropped that should have been checked.** Tokyo was cut off while Vienna became an intake. Vienna took a hard purge, and an edge in Tokyo fetched the page 3.4 s later.
+At the heal that edge dropped the body, while a neighbour kept one of about that age. The load average was 550, but the harness stalled for 0.11 s at most after that fetch.
+Perhaps the frame came before the edge knew Vienna's clock, and so counted as new. Three runs of that phase with many more such copies did not show it again.
+
+**`in-force` beside bad links.** In the second run at 6fb8248, two changes were late while another continent lost 40%: one at Chicago and one at Tokyo. Intakes on the lossy continent were taking commands too,
+and the harness did not stall. The late change of the first run was at Chicago, during `one_way_splits`, at a load average of 650.
+
+The misses of `accepts` at 6fb8248 came in a few bunches, most just after stalls of the harness. Most were 429s, for a burst that it then sent all at once. With a machine for each lane, one request in 20,880 missed.
+That was a 503 about 4 s after every disk was rolled back, where an earlier run had had 9 s of them.
+
+### Where the checker was wrong
+
+| It said | But | Now |
+|---|---|---|
+| An upgrade lost a purge from the history | A receipt may leave `understood` out after a second. Three other intakes gave it. | It asks up to five times. |
+| An edge fetched a moved host's page needlessly | It took a hit for proof that the edge had the move. That edge's own clock had stopped, and stretched its lease. | Such a hit counts only once the lost time has passed. |
+
+It also found a fault of the lab: `larkspur up` lost track of an intake that was removed and added again. dec5ff6 mended it.
+
+### The long model checks
+
+`cargo test -p larkspur-model -- --ignored` passed all 20 at 267a362, and again at 6fb8248.

@@ -119,11 +119,12 @@ The same method, also model-written. This time the strict forms were run.
 
 | Change | Verdict |
 |---|---|
-| 950e1cb: a repeated frame is judged only by its dates | **Too wide, and narrowed.** The reason holds within one process: a repeat shows nothing of when the cache first had the frame. But the set of applied frames outlived the process, so an agent that was confirmed before it had applied a frame again was not judged. And a chunk worker's repeats were not judged at all. The set now ends with the process, and only runs with liars skip a repeat. The simulator's tests and about 800 `chaos` seeds pass the audit. |
+| 950e1cb: a repeated frame is judged only by its dates | **Too wide, and narrowed.** The reason holds within one process: a repeat shows nothing of when the cache first had the frame. But the set of applied frames outlived the process, so an agent that was confirmed before it had applied a frame again was not judged. And a chunk worker's repeats were not judged at all. The set now ends with the process, and only runs with liars skip a repeat. The simulator's tests pass, and so do 120 `chaos` seeds, with no failure in the 570 or so more of a sweep that was cut short. |
 | After a restart, `drop_by` is excused by older clock errors, and by any intake's | **Accepted.** It is zero with true clocks, and never excuses `heard_by`. So it can hide an old body only if the origin also gives a wrong 304, which the guarantees except. It is wider than it need be, since it adds up every intake's gain, and no test shows where it ends. |
 | A full disk counts as missing before an era | **Accepted.** It excuses one refetch, and only if a majority has room and has waited 20 s. It has a case on each side. It follows the product and not physics. |
 | A purge counts as kept away until its intake acknowledges again, for 30 s at most | **Accepted.** It excuses one revalidation, and has cases on both sides. |
 | The only intake's receipt may wait while it hears no edge | **Accepted.** Its racing clock no longer excuses a false `done`, which is the better trade. |
+| 736ea6f: a restarted edge counts as connected only once it can reach an intake itself | **Accepted.** The guarantees already assumed it, it excuses no old copy, and it has cases on both sides. Such an edge is no longer held to `fast` in a partial split. |
 | d7fd317: `least_majority` | **Too wide, and open.** Once an intake has been removed, `saved` demands the smaller majority for the rest of the run, even after it is added again. Its disk counts as spoilt as well. The simulator should record the number of voters with each acknowledgement. The model of rosters and the outside lane `intakes` do count the voters of the time. |
 
 ### Tests
@@ -139,5 +140,6 @@ The same method, also model-written. This time the strict forms were run.
 | An edge with another list of intakes | It now follows the network's, by design. An intake with another list still has no vote, and another fingerprint key is still not heard. |
 | The units of both windows | They went with their rules, and those of `bulk/pace.rs` grew. Whole transfers on thin, lossy and stalling links replace them. |
 | The only intake's clock, demands by links, bookmarks, the model's leaping clock, the caches' restarts | Stricter |
+| The floor of the pace, the sources of a feeder's host, the bench's placement | Each changed with its rule. What feeders send in a catch-up is now bounded more tightly. |
 | Empty messages in the test of trains | Justified: every message has a first byte. |
 | The outside checker's `upgrade-keeps-purges` and `no-over-purge` | Each was wrong once, and its own author changed it. See [the last runs](independent-check.md#the-last-runs). |
