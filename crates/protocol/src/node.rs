@@ -362,7 +362,8 @@ impl Node {
     pub fn answer(
         &mut self,
         now: Time,
-        (from, ask): (SocketAddr, &Ask),
+        from: SocketAddr,
+        ask: &Ask,
         overlay: Option<(&Overlay, Profile)>,
         placement: Option<Placement>,
         network: &mut impl Network,

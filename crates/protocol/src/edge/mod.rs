@@ -115,7 +115,7 @@ impl Edge {
             }
             Body::Forward { intake, hops_left } => {
                 if let Some(overlay) = city.overlay() {
-                    forward(overlay, (intake, hops_left), tail, &mut node.cx.outbox, host);
+                    forward(overlay, intake, hops_left, tail, &mut node.cx.outbox, host);
                 }
             }
             Body::TableParcel(announced) => {
@@ -182,10 +182,10 @@ impl Edge {
     fn handle_ask(&mut self, now: Time, from: SocketAddr, ask: &Ask, host: &mut impl EdgeHost) {
         let placement = self.city.hear_ask(now, from, ask, &mut self.node.cx);
         let overlay = self.city.overlay().zip(self.city.profile(&self.node.cx));
-        self.node.answer(now, (from, ask), overlay, placement, host);
+        self.node.answer(now, from, ask, overlay, placement, host);
         let source = self.city.source(now, from, ask.profile.is_some());
         self.review_bookmark(now, &prefixes(&ask.digest), false, host);
-        self.read_offers(now, (&ask.digest, ask.table), source);
+        self.read_offers(now, &ask.digest, ask.table, source);
     }
 
     fn handle_answer(&mut self, now: Time, from: SocketAddr, mut answer: Answer, host: &mut impl EdgeHost) {
@@ -200,11 +200,11 @@ impl Edge {
         }
         self.city.hear_answer(now, from, &mut answer, &mut self.node.cx);
         let source = self.city.source(now, from, is_far);
-        self.read_offers(now, (&answer.digest, answer.table), source);
+        self.read_offers(now, &answer.digest, answer.table, source);
     }
 
     /// The table is fetched even before the first confirmation, since no request can be served without it.
-    fn read_offers(&mut self, now: Time, (digest, table): (&Digest, u64), source: Option<Source>) {
+    fn read_offers(&mut self, now: Time, digest: &Digest, table: u64, source: Option<Source>) {
         if let Some(source) = source.filter(|_| table > self.node.table.offered()) {
             self.node.table.follow(source, table);
             // A member hears few digests, and would otherwise queue at the head while its neighbours hold the table.

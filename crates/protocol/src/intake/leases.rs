@@ -126,7 +126,7 @@ impl Intake {
         for sightings in Sightings::pack(self.unshared.drain(..)) {
             let body = Body::Sightings(sightings);
             for intake in self.overlay.other_intakes() {
-                send_to_intake(now, &self.overlay, intake, (&body, &[]), &mut self.node.cx.outbox, network);
+                send_to_intake(now, &self.overlay, intake, &body, &[], &mut self.node.cx.outbox, network);
             }
         }
     }

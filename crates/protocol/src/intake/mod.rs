@@ -122,7 +122,7 @@ impl Intake {
             Body::Advice(advice) => overlay.handle_advice(advice),
             Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
             Body::Forward { intake, hops_left } => {
-                forward(overlay, (intake, hops_left), tail, &mut node.cx.outbox, host)
+                forward(overlay, intake, hops_left, tail, &mut node.cx.outbox, host)
             }
             Body::TableRequest(request) if request.wants_secrets => {
                 self.table.answer_intake(now, from, *request, overlay, node, host)
@@ -152,7 +152,7 @@ impl Intake {
             self.replication.hear_of(now, index, from);
         }
         let overlay = self.profile().map(|profile| (&self.overlay, profile));
-        self.node.answer(now, (from, ask), overlay, None, network);
+        self.node.answer(now, from, ask, overlay, None, network);
         self.node.read_digest(now, &ask.digest, self.overlay.source(now, from));
     }
 
@@ -322,7 +322,7 @@ impl Intake {
         self.count_progress(now);
         let (node, overlay) = (&mut self.node, &self.overlay);
         let table_due =
-            self.table.poll(now, (&self.replication, self.receipts.done().table), overlay, node, host);
+            self.table.poll(now, &self.replication, self.receipts.done().table, overlay, node, host);
         let applied = (self.receipts.progress(), self.receipts.settled(), self.receipts.circle());
         self.replication.send_reports(now, applied, overlay, &node.streams, &mut node.cx, host);
         seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
@@ -411,7 +411,7 @@ impl Intake {
         let cx = &mut self.node.cx;
         let leave = Body::IntakeLeave { incarnation: cx.incarnation() };
         for index in (0..GOODBYES).flat_map(|_| self.overlay.other_intakes()) {
-            send_to_intake(now, &self.overlay, index, (&leave, &[]), &mut cx.outbox, network);
+            send_to_intake(now, &self.overlay, index, &leave, &[], &mut cx.outbox, network);
         }
     }
 

@@ -84,7 +84,7 @@ impl TableDuties {
         network: &mut impl Network,
     ) {
         if self.offers.add(now, edit, Some(node.table.installed())) {
-            send_to_intakes(now, overlay, (&Body::TableOffer, &self.keys.seal(SECRETS, edit)), node, network);
+            send_to_intakes(now, overlay, &Body::TableOffer, &self.keys.seal(SECRETS, edit), node, network);
         }
     }
 
@@ -102,7 +102,7 @@ impl TableDuties {
         network: &mut impl Network,
     ) {
         for edit in self.offers.tick(now, node.table.installed()) {
-            send_to_intakes(now, overlay, (&Body::TableOffer, &self.keys.seal(SECRETS, edit)), node, network);
+            send_to_intakes(now, overlay, &Body::TableOffer, &self.keys.seal(SECRETS, edit), node, network);
         }
     }
 
@@ -175,8 +175,8 @@ impl TableDuties {
         let Some(index) = overlay.other_intake_at(from) else { return };
         if let Some((parcel, bytes)) = node.table.answer(now, from, request, self.voter.proposal()) {
             node.cx.counters.table_bytes_sent += bytes.len() as u64;
-            let message = (&Body::TableParcel(parcel), &self.keys.seal(SECRETS, &bytes)[..]);
-            send_to_intake(now, overlay, index, message, &mut node.cx.outbox, network);
+            let (body, sealed) = (Body::TableParcel(parcel), self.keys.seal(SECRETS, &bytes));
+            send_to_intake(now, overlay, index, &body, &sealed, &mut node.cx.outbox, network);
         }
     }
 
@@ -192,7 +192,8 @@ impl TableDuties {
     pub fn poll(
         &mut self,
         now: Time,
-        (replication, done): (&Replication, u64),
+        replication: &Replication,
+        done: u64,
         overlay: &Overlay,
         node: &mut Node,
         host: &mut impl IntakeHost,
@@ -229,7 +230,8 @@ impl TableDuties {
                 send_to_intakes(
                     now,
                     overlay,
-                    (&Body::TableParcel(parcel), &self.keys.seal(SECRETS, &bytes)),
+                    &Body::TableParcel(parcel),
+                    &self.keys.seal(SECRETS, &bytes),
                     node,
                     host,
                 );
@@ -253,7 +255,8 @@ impl TableDuties {
                         now,
                         overlay,
                         index,
-                        (&body, &self.keys.seal(SECRETS, tail)),
+                        &body,
+                        &self.keys.seal(SECRETS, tail),
                         &mut cx.outbox,
                         host,
                     );
@@ -268,11 +271,12 @@ impl TableDuties {
 fn send_to_intakes(
     now: Time,
     overlay: &Overlay,
-    message: (&Body, &[u8]),
+    body: &Body,
+    tail: &[u8],
     node: &mut Node,
     network: &mut impl Network,
 ) {
     for index in overlay.other_intakes() {
-        send_to_intake(now, overlay, index, message, &mut node.cx.outbox, network);
+        send_to_intake(now, overlay, index, body, tail, &mut node.cx.outbox, network);
     }
 }

@@ -13,7 +13,8 @@ pub(crate) fn send_to_intake(
     now: Time,
     overlay: &Overlay,
     intake: u8,
-    (body, tail): (&Body, &[u8]),
+    body: &Body,
+    tail: &[u8],
     outbox: &mut Outbox,
     network: &mut impl Network,
 ) {
@@ -23,14 +24,15 @@ pub(crate) fn send_to_intake(
     network.send(&[address], message);
     if round_trip.is_none() {
         let message = message.to_vec();
-        forward(overlay, (intake, MAX_TRANSIT_CITIES as u8), &message, outbox, network);
+        forward(overlay, intake, MAX_TRANSIT_CITIES as u8, &message, outbox, network);
     }
 }
 
 /// Passes a whole message one hop nearer to the intake.
 pub(crate) fn forward(
     overlay: &Overlay,
-    (intake, hops_left): (u8, u8),
+    intake: u8,
+    hops_left: u8,
     message: &[u8],
     outbox: &mut Outbox,
     network: &mut impl Network,

@@ -52,7 +52,7 @@ pub(super) struct Framer {
 
 impl Framer {
     /// Opens the epoch with a frame that covers everything above what recovery has copied.
-    pub fn open(now: Time, (stream, own): (u8, &Stream), epoch: u32, cx: &Context) -> Self {
+    pub fn open(now: Time, stream: u8, own: &Stream, epoch: u32, cx: &Context) -> Self {
         let opening = Position::new(epoch, 0);
         let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
         // A random start keeps two networks' first frames from being alike, so that a bookmark can tell them apart.

@@ -272,7 +272,7 @@ impl Replication {
         if recovery.is_some() {
             self.mileages.count_write(self.index, self.quorum.epoch());
             self.framer =
-                Some(Framer::open(now, (self.index, streams.get(self.index)), self.quorum.epoch(), cx));
+                Some(Framer::open(now, self.index, streams.get(self.index), self.quorum.epoch(), cx));
         }
         debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
         recovery.map(|recovery| (self.quorum.epoch(), recovery))

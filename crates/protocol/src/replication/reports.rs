@@ -123,7 +123,7 @@ impl Replication {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        send_to_intake(now, overlay, index, (body, &[]), &mut cx.outbox, network);
+        send_to_intake(now, overlay, index, body, &[], &mut cx.outbox, network);
         // Near cities are often behind the same cut, so each message tries another.
         let relays = self.reporter.needs_detour(now, index).then(|| overlay.list(now, &mut cx.rng));
         if let Some(relay) = relays.and_then(|relays| cx.rng.choice(relays)) {

@@ -67,7 +67,7 @@ impl Steward {
         let wished = wish.and_then(|(change, _)| roster.after(change).ok()).filter(|next| next != roster);
         let is_over = wished.is_none();
         let chores = roster.with_indexes().filter_map(|(index, member)| {
-            Some(roster.with(index, chore(now, (index, member), config, quorum, overlay)?))
+            Some(roster.with(index, chore(now, index, member, config, quorum, overlay)?))
         });
         self.wanted = wished.into_iter().chain(chores).find(is_allowed);
         self.wish.take_if(|_| is_over);
@@ -77,7 +77,8 @@ impl Steward {
 /// What should become of a member with no operator's word. The first other intake that works sees to that.
 fn chore(
     now: Time,
-    (index, member): (u8, &Member),
+    index: u8,
+    member: &Member,
     config: &Config,
     quorum: &Quorum,
     overlay: &Overlay,
