@@ -58,3 +58,4 @@ With 16 edges and three intakes on four cores, the higher floor made 13 miss, ag
 - The pace is no simpler. It needs a sign of a queue that scheduling cannot fake, such as the kernel's time of sending.
 - Unfinished chunks are counted by a guess until their first piece comes. When chunks grew threefold, a feeder held 30 MB of them, not 16.
 - With huge pages an edge's resident size grows by about 65 MiB, of which its purge state is 22 to 34.
+- On 4,000 real servers [it collapsed](proof-on-4000-servers.md#catch-up-collapsed).
