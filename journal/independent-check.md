@@ -453,6 +453,7 @@ All builds were release builds. Lanes that ran at a high load average say little
 | 4942f45 | [17 machines](../docs/performance.md#faults-from-outside), and two upgrades there | 562,835 | Passed | Passed |
 | 6fb8248 | Full, with agents and upgrades from both releases, four lanes at a time. Seed 1634, load 55 to 655. | 1,480,948 | **`no-over-purge` 1** | **`in-force`** 13 of 2,508. `accepts` 35 of 9,016, `accepts-in-split` 171 of 8,561, and `open-loop`. |
 | 6fb8248 | Its four most starved lanes again. Load 30 to 158. | 802,326 | Passed | **`in-force`** 25 of 835. `accepts` 85 of 5,431, and `open-loop`. |
+| 2255936 | Full, each lane on a machine of its own, with agents and upgrades from both releases. Seed 7351. | 1,856,144 | Passed | **`in-force`** 142 of 2,769. `open-loop` in one lane, at 5.6%. |
 
 ### Open
 
@@ -462,6 +463,9 @@ Perhaps the frame came before the edge knew Vienna's clock, and so counted as ne
 
 **`in-force` beside bad links.** In the second run at 6fb8248, two changes were late while another continent lost 40%: one at Chicago and one at Tokyo. Intakes on the lossy continent were taking commands too,
 and the harness did not stall. The late change of the first run was at Chicago, during `one_way_splits`, at a load average of 650.
+
+At 2255936, 13 changes were late: five in `regional_loss`, two each in `partial_split`, `racing_clocks` and `revoked_in_split`, and one each in `kill_heads` and `lone_changes`. Only the last fell in a long stall of the harness.
+**That is probably a regression.** On the same kind of machines, 4942f45 had none late of 3,194 reads, though with another seed. It was not bisected. c5bb2f7 changed when proposers leave each other a turn, and 62f3874 the timings.
 
 The misses of `accepts` at 6fb8248 came in a few bunches, most just after stalls of the harness. Most were 429s, for a burst that it then sent all at once. With a machine for each lane, one request in 20,880 missed.
 That was a 503 about 4 s after every disk was rolled back, where an earlier run had had 9 s of them.
@@ -477,4 +481,4 @@ It also found a fault of the lab: `larkspur up` lost track of an intake that was
 
 ### The long model checks
 
-`cargo test -p larkspur-model -- --ignored` passed all 20 at 267a362, and again at 6fb8248.
+`cargo test -p larkspur-model -- --ignored` passed all 20 at 267a362, and again at 6fb8248. Neither the model nor the rules that it compiles changed from there to 2255936.
