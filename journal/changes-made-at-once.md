@@ -75,5 +75,15 @@ When those hundred changes all revoked tokens of just three publishers, 7% were 
 ## A proposer behind a choked link
 
 The outside check found changes at healthy intakes taking 1.4 s while two of seven were behind 1.5 Mbit/s. To a choked intake every peer looks silent, so it outbid them at once, while they sat out its turns.
-Now no turn is left to an intake whose link is bad, and one that finds a majority silent leaves a turn to all. With four commands a second in eight simulated seeds, p95 fell from between 0.9 and 2.4 s to between 0.6 and 1.1.
-A scripted test with a plain delay did not show the fault, which needs loss and contention too. On real processes one run in six still missed `in-force`, against one in four, on a crowded machine.
+A scripted test with a plain delay did not show the fault, which needs loss and contention too.
+
+My first mend (c5bb2f7) left no turn to any intake that did not answer directly or had a bad link. Two intakes could then each say so of the other, and they duelled. I had tried it only on the fault that it was for,
+and the next outside check had 142 late reads where it had had none. The rule must be one-sided. These are the p95 of the time until a change is in force, in seconds, with four commands a second, in five or six simulated seeds:
+
+| Rule | Thin links in Europe | 40% loss in Europe | Europe cut from North America |
+|---|---|---|---|
+| Before | 1.1 to 2.6 | 0.6 to 0.9 | 0.6 |
+| The first mend | 0.6 to 0.9 | 0.5 to 1.7 | 2.6 to 2.8 |
+| Only: an intake that finds a majority silent leaves a turn to all | 0.7 to 1.3 | 0.5 to 1.1 | 0.6 |
+| And none is left to an intake whose link is worse | 0.8 to 1.1 | 0.6 to 0.7 | 0.6 |
+| **And one whose own link is bad leaves a turn to all** | 0.6 to 0.8 | 0.6 to 0.7 | 0.6 |

@@ -203,11 +203,11 @@ impl TableDuties {
             let is_silent = |&index: &u8| {
                 quorum.latest(index).is_none_or(|&(_, heard)| now - heard > INTAKE_OVERDUE_AFTER)
                     || replication.is_overdue(now, index, overlay)
-                    || !overlay.has_sound_link(now, index)
+                    || overlay.has_worse_link(now, index)
             };
             let mut silent = overlay.other_intakes().filter(is_silent).collect::<PerIntake<u8>>();
             // The fault is then this intake's own, and its bids would only spoil the others' turns.
-            if silent.len() >= quorum.voters().majority() {
+            if silent.len() >= quorum.voters().majority() || !overlay.is_sound() {
                 silent.clear();
             }
             let voting = Voting {

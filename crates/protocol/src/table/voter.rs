@@ -30,7 +30,7 @@ pub(crate) struct Voting<'a> {
     pub roster: &'a Roster,
     pub next_roster: Option<&'a Roster>,
     pub is_in_touch: bool,
-    /// The peers that have stopped reporting or answering, or whose links are bad. No turn is left to one of those.
+    /// The peers that have stopped reporting or answering, or whose links are worse. No turn is left to one of those.
     pub silent: &'a [u8],
     /// It has every version that was saved before this.
     pub confirmed_as_of: Time,

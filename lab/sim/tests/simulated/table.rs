@@ -90,15 +90,27 @@ fn a_bound_is_lowered_and_another_raised_during_a_split() {
         .passes(&["table", "receipt-time"]);
 }
 
-#[test]
-fn proposers_behind_choked_links_hold_no_others_up() {
+/// Four commands a second, at every intake in turn.
+#[track_caller]
+fn rival_changes_are_in_force_in_time(trial: Trial) {
     let cities = ["washington", "frankfurt", "san-jose", "tokyo", "london", "chicago", "osaka"];
-    let trial = Trial::lasting(11).args(|args| args.servers = Some(20)).bounds_s(&[10; 32]).burst(40_000);
-    let mut trial = trial.fault("bandwidth", 1.0..11.0, "where = 'eu', mbit_s = 1.5");
+    let mut trial = trial.args(|args| args.servers = Some(20)).bounds_s(&[10; 32]);
     for (publisher, city) in (0..32).zip(cities.iter().cycle()) {
         let fields = format!("publisher = {publisher}, seconds = 5, from = '{city}'");
         trial = trial.change("set_bound", 2.0 + f64::from(publisher) / 4.0, &fields);
     }
     let run = trial.run();
     assert!(run.is_safe().report.latency.change_in_force_ms.p95.0 < 1000.0, "{}", run.report);
+}
+
+#[test]
+fn proposers_behind_choked_links_hold_no_others_up() {
+    let trial = Trial::lasting(11).burst(40_000);
+    rival_changes_are_in_force_in_time(trial.fault("bandwidth", 1.0..11.0, "where = 'eu', mbit_s = 1.5"));
+}
+
+#[test]
+fn proposers_that_reach_each_other_only_through_a_third_do_not_duel() {
+    let trial = Trial::lasting(11).fault("partition", 1.0..11.0, "sides = [['eu'], ['na']]");
+    rival_changes_are_in_force_in_time(trial);
 }

@@ -170,9 +170,9 @@ impl Overlay {
         self.reach(now, address).map(|(source, _)| source)
     }
 
-    /// Whether an intake answers, and finds nothing wrong with its link.
-    pub fn has_sound_link(&self, now: Time, intake: u8) -> bool {
-        self.reach(now, self.intake_address(intake)).is_some_and(|(_, it)| it.link == LinkState::Sound)
+    /// Whether an intake finds its link worse than this node finds its own. Two nodes cannot both say so.
+    pub fn has_worse_link(&self, now: Time, intake: u8) -> bool {
+        self.reach(now, self.intake_address(intake)).is_some_and(|(_, it)| it.link > self.link)
     }
 
     /// Whether no other site has answered for long. It then lets another edge try, in case the fault is its own.
@@ -194,6 +194,10 @@ impl Overlay {
 
     pub fn is_overflowing(&self) -> bool {
         !self.health.queue().is_zero()
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.link == LinkState::Sound
     }
 
     pub fn is_thin(&self) -> bool {
