@@ -90,14 +90,14 @@ fn a_bound_is_lowered_and_another_raised_during_a_split() {
         .passes(&["table", "receipt-time"]);
 }
 
-/// Four commands a second, at every intake in turn.
+/// `at_s` says when each command is given. They go to every intake in turn.
 #[track_caller]
-fn rival_changes_are_in_force_in_time(trial: Trial) {
+fn rival_changes_are_in_force_in_time(trial: Trial, at_s: impl Fn(u32) -> f64) {
     let cities = ["washington", "frankfurt", "san-jose", "tokyo", "london", "chicago", "osaka"];
     let mut trial = trial.args(|args| args.servers = Some(20)).bounds_s(&[10; 32]);
     for (publisher, city) in (0..32).zip(cities.iter().cycle()) {
         let fields = format!("publisher = {publisher}, seconds = 5, from = '{city}'");
-        trial = trial.change("set_bound", 2.0 + f64::from(publisher) / 4.0, &fields);
+        trial = trial.change("set_bound", at_s(publisher), &fields);
     }
     let run = trial.run();
     assert!(run.is_safe().report.latency.change_in_force_ms.p95.0 < 1000.0, "{}", run.report);
@@ -106,11 +106,12 @@ fn rival_changes_are_in_force_in_time(trial: Trial) {
 #[test]
 fn proposers_behind_choked_links_hold_no_others_up() {
     let trial = Trial::lasting(11).burst(40_000);
-    rival_changes_are_in_force_in_time(trial.fault("bandwidth", 1.0..11.0, "where = 'eu', mbit_s = 1.5"));
+    let trial = trial.fault("bandwidth", 1.0..11.0, "where = 'eu', mbit_s = 1.5");
+    rival_changes_are_in_force_in_time(trial, |number| 2.0 + f64::from(number) / 4.0);
 }
 
 #[test]
 fn proposers_that_reach_each_other_only_through_a_third_do_not_duel() {
     let trial = Trial::lasting(11).fault("partition", 1.0..11.0, "sides = [['eu'], ['na']]");
-    rival_changes_are_in_force_in_time(trial);
+    rival_changes_are_in_force_in_time(trial, |number| 2.0 + f64::from(number) / 8.0);
 }
