@@ -1,6 +1,6 @@
 # Every way in which nginx keeps a reply
 
-**Problem.** With no fault at all, a receipt said `done` and nginx served the old page. `tests/caches/test_nginx_configs.py` was written first,
+**Problem.** With no fault at all, a receipt said `done` and nginx served the old page. The tests in `tests/caches/test_nginx_*.py` were written first,
 and 50 of its first 60 tests failed on 0.2.0. Two of those only lacked a new directive, and 18 repeat others for uwsgi and SCGI.
 `tests/caches/generate.py` passed 4 of 40 cases there.
 

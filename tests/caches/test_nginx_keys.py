@@ -1,0 +1,184 @@
+"""nginx under cache keys that give one copy to many URLs."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from nginx_case import SLICED, ConfigTest, etag_of_a_new_file, needs_slice, start_cluster
+from rig import PAGES, WITHHELD, Page, eventually
+from sites import Site
+
+setUpModule = start_cluster
+
+
+class Keys(ConfigTest):
+    def test_a_purge_of_the_path_reaches_every_query_that_the_key_ignores(self) -> None:
+        keys = {
+            "plain": "proxy_cache_key $host$uri;",
+            "map": "proxy_cache_key $host$path_alone;",
+            "set": "set $language en; proxy_cache_key $host$uri$language;",
+            "argument": "proxy_cache_key $host$uri$arg_size;",
+        }
+        locations = [
+            f"location /v2/{name} {{ proxy_pass http://origin; {key} }}" for name, key in keys.items()
+        ]
+        site = self.nginx("".join(locations), r'map $request_uri $path_alone { "~^([^?]*)" $1; }')
+        for name in keys:
+            for reader in "", "?v2", "?v3":
+                with self.subTest(name, reader=reader):
+                    path = f"/v2/{name}{len(reader)}{reader[-1:]}.css"
+                    site.warm(f"{path}?v2")
+                    self.change(path)
+                    self.assertEqual(site.get(path + reader).body, b"2")
+
+    def test_a_purge_of_the_path_spares_queries_that_the_key_keeps(self) -> None:
+        settings = {
+            "default": "proxy_pass http://origin;",
+            "argument": "proxy_pass http://origin; proxy_cache_key $uri$arg_q;",
+            "map": "proxy_pass http://origin; proxy_cache_key $uri$query;",
+            "set": "proxy_pass http://origin; set $key $request_uri; proxy_cache_key $key;",
+            "pass": "proxy_pass http://origin$request_uri;",
+        }
+        locations = [f"location /kept/{name} {{ {lines} }}" for name, lines in settings.items()]
+        site = self.nginx("".join(locations), "map $arg_q $query { default other; '' none; }")
+        for name in settings:
+            with self.subTest(name):
+                site.warm(f"/kept/{name}?q=1")
+                self.change(f"/kept/{name}")
+                self.assertTrue(site.get(f"/kept/{name}?q=1").is_hit)
+
+    def test_working_out_the_key_again_leaves_the_request_as_it_was(self) -> None:
+        site = self.nginx(
+            r"""location ~ ^/captured/(\w+) {
+                proxy_pass http://origin;
+                proxy_cache_key $uri$is_bare;
+                proxy_set_header Seen "$1 $args $request_uri $is_bare";
+            }""",
+            r'map $args $is_bare { "~^(x?)$" yes; default no; }',
+        )
+        site.get("/captured/a?b=c")
+        self.assertEqual(PAGES["/captured/a"].requests[0]["Seen"], "a b=c /captured/a?b=c no")
+
+    def test_a_reader_of_a_purged_spelling_gets_the_new_page_whoever_filled_the_copy(self) -> None:
+        site = self.nginx("location / { proxy_pass http://origin; proxy_cache_key $uri; }")
+        self.cluster.publisher("set", "p6", "--host", "shop.test,www.shop.test")
+        purges: list[dict[str, object]] = [
+            {"urls": ["www.shop.test/folded?b"]},
+            {"prefixes": ["www.shop.test/folded"]},
+            {"hosts": ["www.shop.test"]},
+            {"all": True},
+        ]
+        for filler in "www.shop.test", "shop.test", "127.0.0.1", "p0.example":
+            for purge in purges:
+                with self.subTest(filler=filler, purge=purge):
+                    self.cluster.purge("p6", all=True)
+                    site.get("/folded?a", filler)
+                    PAGES["/folded"].version += 1
+                    self.cluster.purge("p6", True, **purge)
+                    self.assertEqual(
+                        int(site.get("/folded?b", "www.shop.test").body), PAGES["/folded"].version
+                    )
+
+    def test_publishers_that_share_a_key_fetch_once_each_and_purge_by_their_own_tags(self) -> None:
+        site = self.nginx("location / { proxy_pass http://origin; proxy_cache_key $uri; }")
+        page = PAGES["/shared"] = Page(headers={"Cache-Tag": "shared"})
+        for host in ["p0.example", "p1.example"] * 3:
+            site.get("/shared", host)
+        self.assertEqual(len(page.requests), 2)
+        self.change("/shared", tags=["shared"])
+        self.assertEqual(site.get("/shared").body, b"2")
+
+    def test_random_queries_do_not_defeat_a_key_that_ignores_them(self) -> None:
+        site = self.nginx("location / { proxy_pass http://origin; proxy_cache_key $host$uri; }")
+        site.warm("/random")
+        self.cluster.purge(urls=[f"p0.example/random?other={number}" for number in range(200)])
+        for number in range(200):
+            site.get(f"/random?mine={number}")
+        self.assertEqual(len(PAGES["/random"].requests), 1)
+
+    @needs_slice
+    def test_every_slice_is_purged(self) -> None:
+        site = self.nginx(SLICED)
+        for text in "0123456789", "abcdefghij":
+            PAGES["/sliced"].text = text
+            self.change("/sliced")
+            site.warm("/sliced")
+            self.assertEqual(site.get("/sliced").body.decode(), text)
+
+    @needs_slice
+    def test_a_download_is_of_one_version(self) -> None:
+        site = self.nginx(SLICED)
+        for name, purged, reader in ("bare", "", ""), ("query", "?v3", "?v3"), ("filler", "?v2", "?v3"):
+            with self.subTest(name):
+                path = f"/v2/{name}.bin"
+                PAGES[path].text = "0123456789"
+                site.get(f"{path}?v2", Range="bytes=0-3")
+                site.get(f"{path}?v4")
+                PAGES[path].text = "abcdefghij"
+                self.change(path, urls=[f"p0.example{path}{purged}"])
+                self.assertEqual(site.get(path + reader).body, b"abcdefghij")
+
+    @needs_slice
+    def test_a_download_that_began_with_an_old_slice_fails_once(self) -> None:
+        site = self.nginx(SLICED)
+        PAGES["/late.bin"].text = "0123456789"
+        site.get("/late.bin?a", Range="bytes=0-3")
+        site.get("/late.bin?b")
+        PAGES["/late.bin"].text = "abcdefghij"
+        self.change("/late.bin", urls=["p0.example/late.bin?b"])
+        self.download_fails(site, "/late.bin?c")
+        self.assertEqual(site.get("/late.bin?c").body, b"abcdefghij")
+
+    def download_fails(self, site: Site, path: str) -> None:
+        with self.assertRaisesRegex(Exception, "IncompleteRead|closed connection"):
+            site.get(path)
+
+    @needs_slice
+    def test_slices_with_no_sure_validator_are_not_joined_across_a_purge(self) -> None:
+        site = self.nginx(SLICED)
+        for kind, headers in ("none", {"ETag": WITHHELD}), ("coarse", etag_of_a_new_file()):
+            with self.subTest(kind, old="the first slice"):
+                page = PAGES[path := f"/{kind}/first"] = Page(text="0123456789", headers=headers)
+                site.get(f"{path}?a", Range="bytes=0-3")
+                site.get(f"{path}?b")
+                page.text = "abcdefghij"
+                self.change(path, urls=[f"p0.example{path}?b"])
+                self.download_fails(site, f"{path}?c")
+                self.assertEqual(site.get(f"{path}?c").body, b"abcdefghij")
+
+            with self.subTest(kind, old="the later slices"):
+                page = PAGES[path := f"/{kind}/later"] = Page(text="0123456789", headers=headers)
+                site.get(f"{path}?a")
+                page.text = "abcdefghij"
+                self.change(path, urls=[f"p0.example{path}?b"])
+                site.get(f"{path}?b", Range="bytes=0-3")
+                self.assertEqual([site.get(f"{path}?c").body for _ in range(2)], [b"abcdefghij"] * 2)
+                self.assertEqual(len(page.requests), 6)
+
+    @needs_slice
+    def test_a_purge_ends_a_download_unless_a_validator_shows_that_the_file_is_the_same(self) -> None:
+        site = self.nginx(SLICED)
+        for etag in WITHHELD, '"same"':
+            path = f"/midway/{len(etag)}"
+            page = PAGES[path] = Page(text="0123456789", headers={"ETag": etag})
+            site.get(path, Range="bytes=0-3")
+            page.hold = threading.Event()
+            with self.subTest(etag), ThreadPoolExecutor() as pool:
+                download = pool.submit(site.get, path)
+                eventually("the second slice is asked for", lambda it: len(it.requests) == 2, page)
+                page.text = "abcdefghij" if etag == WITHHELD else page.text
+                self.change(path)
+                page.hold.set()
+                if etag == WITHHELD:
+                    self.assertRaisesRegex(Exception, "IncompleteRead|closed connection", download.result)
+                else:
+                    self.assertEqual(download.result().body.decode(), page.text)
+                self.assertEqual(site.get(path).body.decode(), page.text)
+
+    @needs_slice
+    def test_slices_may_differ_in_an_etag_that_the_operator_hides(self) -> None:
+        site = self.nginx(f"proxy_hide_header ETag; {SLICED}")
+        page = PAGES["/mirrored.bin"] = Page(text="0123456789")
+        site.get("/mirrored.bin", Range="bytes=0-3")
+        page.headers["ETag"] = '"another mirror"'
+        self.assertEqual([site.get("/mirrored.bin").body for _ in range(2)], [b"0123456789"] * 2)
+        self.assertEqual(len(page.requests), 3)

@@ -1,0 +1,82 @@
+"""nginx with and without the module, and the lines that pass a PURGE on."""
+
+import contextlib
+import json
+import unittest
+from urllib.parse import urlsplit
+
+import sites
+from nginx_case import (
+    PLAIN,
+    ConfigTest,
+    start_cluster,
+    without_module,
+)
+from rig import PAGES, Cluster, eventually, free_port, send
+from sites import Site
+
+setUpModule = start_cluster
+
+
+class Presence(unittest.TestCase):
+    def test_a_server_is_guarded_only_while_its_nginx_has_the_module(self) -> None:
+        own = Cluster(self.enterContext(contextlib.ExitStack()), "nginx")
+        admin_port = urlsplit(own.edge["admin"]).port or 0
+
+        def is_guarded() -> bool:
+            return not json.loads(send(admin_port, "GET", "/status", {}).body)["details"]["cache_fault"]
+
+        eventually("the cluster's own nginx is seen", is_guarded)
+        where = {"where": own.edge["city"], "role": "edge", "count": 1}
+        own.apply({"fault": "kill", "for_ms": 600_000, **where}, strike="cache")
+        site = sites.write_nginx(sites.beside(own), PLAIN)
+        guarded = (site.folder / "nginx.conf").read_text()
+        self.enterContext(site.running(*sites.nginx_command(site)))
+        for config in without_module(guarded), guarded, without_module(guarded):
+            sites.reload_nginx(site, config)
+            self.assertEqual(site.get("/presence").status, 200)
+            eventually("the agent knows", lambda wanted: is_guarded() == wanted, config == guarded)
+
+
+class Purges(ConfigTest):
+    """The lines from docs/nginx.md, among others that would lead a PURGE to the origin."""
+
+    def passing(self, *ports: int) -> Site:
+        servers = "".join(f"server 127.0.0.1:{port};" for port in ports)
+        return self.nginx(
+            """rewrite ^/old/(.*) /new/$1 last;
+            recursive_error_pages on;
+            proxy_intercept_errors on;
+            error_page 401 403 502 503 504 = @origin;
+            location / { proxy_pass http://origin; }
+            location @origin { proxy_pass http://origin; }
+            larkspur_purge_location @intakes;
+            location @intakes {
+                proxy_pass http://intakes;
+                proxy_next_upstream error timeout http_503;
+                proxy_connect_timeout 1s;
+                proxy_intercept_errors off;
+                proxy_set_header Host $host;
+                proxy_set_header Larkspur-Sender $larkspur_sender;
+            }""",
+            f"upstream intakes {{ {servers} }}",
+        )
+
+    def purge(self, site: Site, method: str, path: str, token: str) -> int:
+        return send(site.port, method, path, {"Host": "p0.example", "Fastly-Key": token}).status
+
+    def test_a_purge_goes_on_to_the_next_intake(self) -> None:
+        refusing = self.nginx("return 503;")
+        site = self.passing(free_port(), refusing.port, self.cluster.intake_port)
+        site.warm("/old/page")
+        PAGES["/new/page"].version = 2
+        self.assertEqual(self.purge(site, "PURGE", "/old/page", self.cluster.tokens["p0"]), 200)
+        eventually("it has landed", lambda: site.get("/old/page").body == b"2")
+
+    def test_no_purge_reaches_the_origin(self) -> None:
+        # The origin would answer 501.
+        for port, status in (self.cluster.intake_port, 401), (free_port(), 502):
+            site = self.passing(port)
+            for method in "PURGE", "BAN", "URIBAN", "PURGEKEYS", "PURGETAGS":
+                with self.subTest(method, status=status):
+                    self.assertEqual(self.purge(site, method, "/old/page", "wrong"), status)
