@@ -88,16 +88,21 @@ fn edges_with_nowhere_to_write_catch_up_all_the_same() {
     finish(&mut net, &edges, secs(8));
 }
 
+/// How long the rest of a city takes, once the edge at `place` has served some chunks and then met `trouble`.
+fn time_after_trouble(place: usize, trouble: fn(&mut Net, NodeId)) -> std::time::Duration {
+    let (mut net, edges) = returning_city(20_000, |_, _| {});
+    let mut rest = edges.to_vec();
+    let victim = rest.remove(place);
+    net.run_until(secs(3), |net| net.status(victim).counters.catch_up_bytes_sent > 1 << 20);
+    trouble(&mut net, victim);
+    let began = net.now();
+    finish(&mut net, &rest, secs(5));
+    net.now() - began
+}
+
 #[test]
 fn a_member_that_dies_or_is_paused_midway_costs_the_rest_under_a_second_or_so() {
-    let time_with = |trouble: fn(&mut Net, NodeId)| {
-        let (mut net, edges) = returning_city(20_000, |_, _| {});
-        net.run_until(secs(3), |net| net.status(edges[7]).counters.catch_up_bytes_sent > 1 << 20);
-        trouble(&mut net, edges[7]);
-        let began = net.now();
-        finish(&mut net, &edges[..7], secs(5));
-        net.now() - began
-    };
+    let time_with = |trouble: fn(&mut Net, NodeId)| time_after_trouble(7, trouble);
     let usual = time_with(|_, _| {});
     assert!(time_with(Net::crash) < usual + ms(1200));
     assert!(time_with(|net, edge| net[edge].is_paused = true) < usual + ms(1200));
@@ -105,14 +110,7 @@ fn a_member_that_dies_or_is_paused_midway_costs_the_rest_under_a_second_or_so() 
 
 #[test]
 fn a_feeder_that_dies_or_is_paused_midway_costs_the_rest_little_more() {
-    let time_with = |trouble: fn(&mut Net, NodeId)| {
-        let (mut net, edges) = returning_city(20_000, |_, _| {});
-        net.run_until(secs(3), |net| net.status(edges[0]).counters.catch_up_bytes_sent > 1 << 20);
-        trouble(&mut net, edges[0]);
-        let began = net.now();
-        finish(&mut net, &edges[1..], secs(5));
-        net.now() - began
-    };
+    let time_with = |trouble: fn(&mut Net, NodeId)| time_after_trouble(0, trouble);
     let pause = |net: &mut Net, edge: NodeId| net[edge].is_paused = true;
     let times = [time_with(|_, _| {}), time_with(Net::crash), time_with(pause)];
     assert!(times.iter().all(|&time| time < times[0] + ms(1500)), "{times:?}");
