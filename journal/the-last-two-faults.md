@@ -51,3 +51,9 @@ Seeds in which a check failed, before these mends. No other check did.
 
 After them, about 430 seeds from 2100000 at 6fb8248 failed no safety check, and 20 missed `fast`. Those were not reduced. In 2100305 the only intake's disk was full while an agent was down.
 That forces the last resort, which `no-over-purge` allows and `catch-up` and `not-hiding` count.
+
+## A recovering intake waits for no edge
+
+Once other changes had slowed catch-up's start a little, the test of gappy logs failed: copying took 2.3 to 3.3 s. For over a second of that nothing came.
+An intake that lacked many chunks ordered them from nearby feeders, which were behind too. It now goes to the logs until it has recovered, and takes 0.8 to 1.3 s in four simulated seeds.
+I first blamed the size of a download's first request. Putting that back gained 0.4 s at most. This has not been run on a fleet of real machines.
