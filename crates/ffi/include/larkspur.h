@@ -31,7 +31,7 @@ typedef struct {
 
 /* One reader's request. Zero what does not apply. No call keeps a pointer into it. */
 typedef struct {
-    /* From larkspur_now(). */
+    /* From larkspur_now(). A child counts as having arrived no sooner than its demand was met. */
     uint64_t arrived;
     /* The URL as the reader sent it, and as the config has rewritten it. Repeats do no harm. */
     const larkspur_url *urls;
@@ -47,6 +47,8 @@ typedef struct {
     larkspur_child *child;
     /* The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy. */
     bool is_last_url_canonical;
+    /* For a label: the reply is that of this request's own fetch, and not a hit or another reader's fetch. */
+    bool has_fetched;
 } larkspur_request;
 
 typedef enum {
@@ -122,7 +124,7 @@ const char *larkspur_forward_status(larkspur_finding finding);
  */
 larkspur_fetch *larkspur_fetch_begin(const larkspur_gate *gate, const larkspur_request *request);
 
-/* Names a further URL whose purge is to remove the copy, whoever reads it. */
+/* Names a further URL whose purge is to remove the copy, whoever reads it. It voids any demand made before. */
 void larkspur_fetch_url(larkspur_fetch *fetch, larkspur_text host, larkspur_text path_and_query);
 
 /* Names the old copy, if there is one. Up to 16 other publishers whose readers shared that can then share the new. */
@@ -130,6 +132,9 @@ void larkspur_fetch_replaces(larkspur_fetch *fetch, larkspur_text stamp);
 
 /* Give it every line of the reply's headers. It picks out the tags, and judges the validators. */
 void larkspur_fetch_header(larkspur_fetch *fetch, larkspur_text name, larkspur_text value);
+
+/* Ask after the label and the headers. If it is false, store nothing, and give the reply to no reader that waits. */
+bool larkspur_fetch_may_store(const larkspur_fetch *fetch);
 
 /*
  * The stamp to store with the reply: printable ASCII with no full stop, valid until the next call on `fetch`.
@@ -151,11 +156,20 @@ void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_tex
 
 /* Fetching through a shield. docs/shields.md has the rules. */
 
-/* For the header Larkspur-Demand, which only a shield may get. Give every URL first. It is valid as long as `fetch`. */
+/*
+ * Has the shield keep apart all that this cache's key does. `sent` are those parts of the request that any shield goes
+ * by: its URL, its host and its range, in that order. Call it before the demand is made.
+ */
+void larkspur_fetch_cache_key(larkspur_fetch *fetch, larkspur_text key, const larkspur_text *sent, size_t count);
+
+/* For the header Larkspur-Demand, which only a shield may get. It is valid until `fetch` is freed or given a URL. */
 larkspur_text larkspur_fetch_demand(const larkspur_gate *gate, larkspur_fetch *fetch);
 
 /* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
 bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
+
+/* Whether the shield may have fetched its reply for another reader. If this cache may not store it, ask the origin. */
+bool larkspur_fetch_is_shared(const larkspur_fetch *fetch);
 
 /* Being a shield. */
 
@@ -168,12 +182,16 @@ larkspur_child *larkspur_child_admit(const larkspur_gate *gate, larkspur_text de
  */
 int larkspur_child_standing(const larkspur_gate *gate, const larkspur_child *child);
 
+/* Add it to the cache key of each lookup for this child. It may be empty, and is valid as long as `child`. */
+larkspur_text larkspur_child_partition(const larkspur_child *child);
+
 /* Seconds for which to hold a child back next, so that children share revalidations while the gate is unconfirmed. */
 double larkspur_gather_s(const larkspur_gate *gate, larkspur_text host);
 
 /*
- * For the header Larkspur-Label, valid until the next call for that child. Give no stamp if the reply is not one copy,
- * such as a page assembled from fragments. Send a child no Cache-Status, which it would store.
+ * For the header Larkspur-Label, valid until the next call for that child. It is empty unless the demand was met. Give no
+ * stamp if this cache would not store the reply, or if that is not one copy, such as a page assembled from fragments.
+ * Send a child no Cache-Status, which it would store.
  */
 larkspur_text larkspur_child_label(const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
 

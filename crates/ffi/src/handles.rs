@@ -21,7 +21,7 @@ impl Text {
     }
 }
 
-unsafe fn slice<'a, T>(first: *const T, length: usize) -> &'a [T] {
+pub(crate) unsafe fn slice<'a, T>(first: *const T, length: usize) -> &'a [T] {
     // SAFETY: the caller's items outlive the call that it passed them to.
     if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(first, length) } }
 }
@@ -49,6 +49,7 @@ pub struct Request {
     earlier: *const Fetch,
     pub(crate) child: *mut Child,
     is_last_url_canonical: bool,
+    pub(crate) has_fetched: bool,
 }
 
 impl Request {
@@ -77,6 +78,7 @@ impl Request {
 
 pub struct Child {
     pub(crate) child: larkspur_shm::Child,
+    pub(crate) partition: String,
     pub(crate) label: String,
 }
 

@@ -141,6 +141,8 @@ pub unsafe extern "C" fn larkspur_fetch_begin(gate: &Gate, request: &Request) ->
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_fetch_url(fetch: &mut Fetch, host: Text, target: Text) {
+    // A shield that met it has not heard of this URL.
+    fetch.demand = None;
     unsafe { fetch.fetch.add_url(Spelling { host: host.bytes(), target: target.bytes() }) }
 }
 
@@ -152,6 +154,11 @@ pub unsafe extern "C" fn larkspur_fetch_replaces(fetch: &mut Fetch, stamp: Text)
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_fetch_header(fetch: &mut Fetch, name: Text, value: Text) {
     unsafe { fetch.fetch.add_header(HeaderLine { name: name.bytes(), value: value.bytes() }) }
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_may_store(fetch: &Fetch) -> bool {
+    fetch.fetch.may_store()
 }
 
 #[unsafe(no_mangle)]

@@ -3,9 +3,19 @@
 use larkspur_shm::Gate;
 use larkspur_tier::{POLL_INTERVAL, Standing};
 
-use crate::handles::{Child, Fetch, Request, Text};
+use crate::handles::{Child, Fetch, Request, Text, slice};
 
 const MET: i32 = 0;
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_fetch_cache_key(
+    fetch: &mut Fetch,
+    key: Text,
+    sent: *const Text,
+    count: usize,
+) {
+    unsafe { fetch.fetch.set_cache_key(key.bytes(), slice(sent, count).iter().map(|part| part.bytes())) }
+}
 
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_demand(gate: &Gate, fetch: &mut Fetch) -> Text {
@@ -23,8 +33,19 @@ pub unsafe extern "C" fn larkspur_fetch_label(fetch: &mut Fetch, label: Text) ->
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_is_shared(fetch: &Fetch) -> bool {
+    fetch.fetch.is_shared()
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_child_admit(gate: &Gate, demand: Text) -> Box<Child> {
-    Box::new(Child { child: gate.admit(unsafe { demand.bytes() }), label: String::new() })
+    let child = gate.admit(unsafe { demand.bytes() });
+    Box::new(Child { partition: child.partition().to_text(), child, label: String::new() })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_partition(child: &Child) -> Text {
+    Text::of(&child.partition)
 }
 
 #[unsafe(no_mangle)]
@@ -43,7 +64,7 @@ pub unsafe extern "C" fn larkspur_gather_s(gate: &Gate, host: Text) -> f64 {
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_child_label(gate: &Gate, request: &Request, stamp: Text) -> Text {
-    let label = unsafe { request.lend(|request| gate.label(request, stamp.bytes())) };
+    let label = unsafe { request.lend(|lent| gate.label(lent, stamp.bytes(), request.has_fetched)) };
     let Some(child) = (unsafe { request.child.as_mut() }) else { return Text::of("") };
     child.label = label.unwrap_or_default();
     Text::of(&child.label)

@@ -37,7 +37,11 @@ pub fn label(child: Option<&Demand>, object: &Object, mut response: Response) ->
     if let Some(child) = child {
         response.headers_mut().extend(object.hidden.clone());
         let (keys, age) = (object.stamp.keys().collect(), child.age_of(object.at_origin));
-        insert(child, &Label::Known(Provenance { keys, age, trust: object.trust }), &mut response);
+        insert(
+            child,
+            &Label::Known(Provenance { keys, age, trust: object.trust, is_own: false }),
+            &mut response,
+        );
     }
     response
 }

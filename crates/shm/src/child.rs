@@ -1,5 +1,7 @@
+use std::sync::OnceLock;
+
 use larkspur_clock::boot_time;
-use larkspur_tier::{Demand, Refusal};
+use larkspur_tier::{Demand, Partition, Refusal};
 use larkspur_types::{Fingerprint, Time};
 
 use crate::region::Region;
@@ -9,6 +11,8 @@ use crate::stamp::Stamp;
 pub struct Child {
     pub(crate) demand: Result<Demand, Refusal>,
     pub(crate) arrived: Time,
+    /// When the demand was found to be met. Only from then on is the child a reader.
+    pub(crate) met: OnceLock<Time>,
 }
 
 /// On the machine's clock. The gate's stood still between its epochs, so it cannot date an earlier one's copies.
@@ -23,6 +27,16 @@ pub fn at_origin(region: &Region, stamp: &Stamp) -> Time {
 impl Child {
     pub(crate) fn demand(&self) -> Option<&Demand> {
         self.demand.as_ref().ok()
+    }
+
+    /// To be added to the cache key.
+    pub fn partition(&self) -> Partition {
+        self.demand().map_or(Partition::NONE, Demand::partition)
+    }
+
+    /// A fetch from while the child waited may lack the very purge that it waited for.
+    pub(crate) fn was_met_before(&self, began: Time) -> bool {
+        self.met.get().is_some_and(|&met| met < began)
     }
 
     pub(crate) fn keys(&self) -> &[Fingerprint] {

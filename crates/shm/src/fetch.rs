@@ -6,7 +6,7 @@ use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
-use larkspur_tier::Provenance;
+use larkspur_tier::{Partition, Provenance};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
@@ -36,8 +36,9 @@ pub struct Fetch {
     validators: ValidatorLines,
     /// What a shield has said of its copy.
     pub(crate) shields_copy: Option<Provenance>,
-    /// The reply came through another cache, which has not named all that purges it.
-    pub(crate) lacks_keys: bool,
+    /// The reply came through another cache, which has not said that it may be shared, or named all that purges it.
+    pub(crate) is_for_one_reader: bool,
+    pub(crate) partition: Partition,
 }
 
 /// The copy that a 304 refers to.
@@ -103,7 +104,8 @@ impl Fetch {
             tags: Vec::new(),
             validators: ValidatorLines::default(),
             shields_copy: None,
-            lacks_keys: false,
+            is_for_one_reader: false,
+            partition: Partition::NONE,
         }
     }
 
@@ -127,10 +129,15 @@ impl Fetch {
 
     /// Takes one line of the reply's headers.
     pub fn add_header(&mut self, line: HeaderLine<'_>) {
-        self.lacks_keys |=
+        self.is_for_one_reader |=
             line.name.eq_ignore_ascii_case(b"cache-status") && larkspur_tier::names_larkspur(line.value);
         self.validators.add(line);
         line.read_tags(|tag| self.tags.push(tag));
+    }
+
+    /// If not, no reader but the fetch's own may have the reply. Ask after giving it the headers.
+    pub fn may_store(&self) -> bool {
+        !self.is_for_one_reader
     }
 
     /// The stamp for the reply. It already shows any purge that overtook the fetch. To make another, as after
@@ -142,7 +149,7 @@ impl Fetch {
             None => Some(self.keys_of_new_copy(region, &stamp)),
             Some(renewal) => self.renew(region, &mut stamp, renewal),
         };
-        let keys = keys.filter(|keys| !self.lacks_keys && keys.len() <= MAX_TAGS);
+        let keys = keys.filter(|keys| self.may_store() && keys.len() <= MAX_TAGS);
         if keys.as_ref().and_then(|keys| self.index(region, &mut stamp, keys)).is_some() {
             stamp.epoch = self.epoch;
         } else {
@@ -163,7 +170,8 @@ impl Fetch {
         let inherited = if shields_copy.is_some() { &[][..] } else { &self.inherited };
         Stamp {
             epoch: None,
-            began: self.began,
+            // Readers that waited may have a dead copy, if it is merely too old for later ones.
+            began: if self.may_store() { self.began } else { Time::ZERO },
             indexed: Time::NEVER,
             body_began: began,
             validated: began,
@@ -171,8 +179,9 @@ impl Fetch {
             request: self.digests,
             trust: shields_copy.map_or(trust, |copy| copy.trust.min(trust)),
             is_second_hand: shields_copy.is_some(),
+            is_from_shield: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
-            hosts: self.asked.hosts.iter().map(|host| host.tenure).chain(inherited.iter().copied()).collect(),
+            hosts: self.asked.tenures().chain(inherited.iter().copied()).collect(),
             claims: SmallVec::new(),
         }
     }
@@ -213,10 +222,12 @@ impl Fetch {
             validated,
             at_origin: if old.epoch == self.epoch { old.at_origin } else { Time::ZERO },
             is_second_hand: true,
+            is_from_shield: stamp.is_from_shield,
             ..old
         };
+        let is_confirmed = region.is_confirmed_for(now, renewed.hosts.iter().copied());
         // Asking the shield again would not help.
-        if !is_vouched_for && renewed.purges(region, now) != Verdict::Serve {
+        if !is_vouched_for && renewed.purges(region, now).given(is_confirmed) != Verdict::Serve {
             return None;
         }
         // It gains no spellings, or readers with random queries would make it grow for ever.

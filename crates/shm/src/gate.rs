@@ -1,5 +1,6 @@
 //! The cache's side.
 
+use std::iter::once_with;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
@@ -12,8 +13,9 @@ use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Verdict, rule};
 use larkspur_keys::PublisherKeys;
-use larkspur_types::Time;
+use larkspur_types::{Fingerprint, Time};
 
+use crate::child::at_origin;
 use crate::fetch::Fetch;
 use crate::listing;
 use crate::per_core::PerCore;
@@ -38,7 +40,7 @@ pub struct Gate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Finding {
     pub verdict: Verdict,
-    /// Whether the cache is confirmed, under the copy's own bound.
+    /// Whether the cache is confirmed, under the bounds of the copy's publishers and the reader's.
     pub is_confirmed: bool,
     pub validators: Usable,
     /// No purge can reach the copy.
@@ -124,6 +126,14 @@ impl Gate {
 
     /// Judges a copy for one reader. Call it on every read, before any stale fallback too.
     pub fn check(&self, request: &Request<'_>, stamp: &[u8]) -> Finding {
+        let mut finding = self.judge(request, stamp);
+        if request.child.is_some_and(|child| !child.was_met_before(finding.began)) {
+            finding.began = Time::ZERO;
+        }
+        finding
+    }
+
+    fn judge(&self, request: &Request<'_>, stamp: &[u8]) -> Finding {
         let now = boot_time();
         // A copy from before this cache was first a shield has no list of keys, so a child may not have it.
         let stamp =
@@ -138,11 +148,14 @@ impl Gate {
                 began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
             };
         };
-        let entries = stamp.hosts.iter().filter_map(|&host| region.hosts().find(host));
-        let is_confirmed = rule::covers(region.confirmed_for(now), entries.map(|entry| entry.shortening()));
+        let readers_hosts = once_with(|| request.keys(region).hosts).flatten().map(|host| host.tenure);
+        let is_confirmed = region.is_confirmed_for(now, stamp.hosts.iter().copied().chain(readers_hosts));
         let purges = stamp.purges(region, now);
-        let fits_reader = (fits_by_digests(region, stamp, request)
-            || fits(region, stamp, &request.keys(region)))
+        // An unconfirmed cache has only its last fetch to go by. The origin answers for every key, but a shield does not.
+        let trusts_ledger = is_confirmed || !stamp.is_from_shield;
+        let is_clean = |key| trusts_ledger && region.ledger().clean_from(key) <= stamp.at_origin;
+        let fits_reader = (fits_by_digests(region, stamp, request, is_clean)
+            || fits(region, stamp, &request.keys(region), is_clean))
             && request.child.is_none_or(|child| child.is_answered_by(region, stamp));
         let verdict = if fits_reader { purges.given(is_confirmed) } else { Verdict::Refetch };
         Finding {
@@ -150,14 +163,19 @@ impl Gate {
             is_confirmed,
             validators: stamp.trust.usable(verdict),
             lacks_publisher: stamp.lacks_publisher,
-            // Whoever vouched for an old body did not know of this reader's keys.
-            began: if fits_reader || !stamp.is_second_hand { stamp.began } else { Time::ZERO },
+            // Whoever vouched for an old body did not know of this reader's keys, so only the body's own age counts.
+            began: if fits_reader || !stamp.is_second_hand { stamp.began } else { at_origin(region, stamp) },
         }
     }
 }
 
 /// The short way to [`fits`], for a request that differs from the copy's own in its queries at most.
-fn fits_by_digests(region: &Region, stamp: &Stamp, request: &Request<'_>) -> bool {
+fn fits_by_digests(
+    region: &Region,
+    stamp: &Stamp,
+    request: &Request<'_>,
+    is_clean: impl Fn(Fingerprint) -> bool,
+) -> bool {
     let Some(earlier) = stamp.request.filter(|earlier| earlier.stem == request.stem(region)) else {
         return false;
     };
@@ -165,21 +183,17 @@ fn fits_by_digests(region: &Region, stamp: &Stamp, request: &Request<'_>) -> boo
         Some(queries) => request.queries(region) == Some(queries),
         None => !request.has_query(),
     };
-    is_same || {
-        let ledger = region.ledger();
-        let is_clean = |key| ledger.clean_from(key) <= stamp.at_origin;
-        stamp.owners(region).all(|owner| request.all_query_keys(&earlier, owner, is_clean))
-    }
+    is_same || stamp.owners(region).all(|owner| request.all_query_keys(&earlier, owner, &is_clean))
 }
 
 /// Whether a copy that was fetched for another request is clean of every purge that only this one's keys show.
-fn fits(region: &Region, stamp: &Stamp, asked: &RequestKeys) -> bool {
+fn fits(region: &Region, stamp: &Stamp, asked: &RequestKeys, is_clean: impl Fn(Fingerprint) -> bool) -> bool {
     // A cache key may leave the host out, and a copy has only the tags of the publishers that it was fetched for.
     let is_known =
         |owner: PublisherKeys| stamp.owners(region).any(|known| known.to_bits() == owner.to_bits());
     let has_tags = asked.page_owner.map_or_else(|| asked.owners().all(is_known), is_known);
-    let (carried, ledger) = (stamp.carried(region), region.ledger());
+    let carried = stamp.carried(region);
     let tenures = asked.hosts.iter().filter(|host| host.owner.is_some()).map(|host| host.tenure);
     let mut others = asked.keys.iter().copied().chain(tenures).filter(|&key| !carried.contains(key));
-    has_tags && others.all(|key| ledger.clean_from(key) <= stamp.at_origin)
+    has_tags && others.all(is_clean)
 }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 use larkspur_clock::{Clock, FreezeWatch};
+use larkspur_gate::rule;
 use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::Holdings;
 use larkspur_types::{Fingerprint, Time};
@@ -295,6 +296,12 @@ impl Region {
         // Reads that queued during a freeze may be handled before the agent has run.
         self.freezes.check(|| self.withdraw_confirmation());
         Time::from_nanos(self.header().confirmed_until.load(Acquire)) - now
+    }
+
+    /// Under the bounds of the hosts with these tenure keys. It seldom needs to read them.
+    pub fn is_confirmed_for(&self, now: Time, tenures: impl Iterator<Item = Fingerprint>) -> bool {
+        let entries = tenures.filter_map(|tenure| self.hosts().find(tenure));
+        rule::covers(self.confirmed_for(now), entries.map(HostEntry::shortening))
     }
 
     pub fn withdraw_confirmation(&self) {

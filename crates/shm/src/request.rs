@@ -193,6 +193,10 @@ impl RequestKeys {
         }
     }
 
+    pub fn tenures(&self) -> impl Iterator<Item = Fingerprint> {
+        self.hosts.iter().map(|host| host.tenure)
+    }
+
     pub fn owners(&self) -> impl Iterator<Item = PublisherKeys> {
         self.hosts.iter().filter_map(|host| host.owner)
     }

@@ -16,6 +16,7 @@ const DIGITS: usize = 16;
 
 // The third word has the count of claims, that of hosts, and then these. Release 0.2.0 left them all zero.
 const HOSTS_SHIFT: u32 = 32;
+const IS_FROM_SHIELD: u64 = 1 << 55;
 const TRUST_SHIFT: u32 = 56;
 const IS_SECOND_HAND: u64 = 1 << 58;
 const LACKS_PUBLISHER: u64 = 1 << 59;
@@ -38,7 +39,8 @@ pub(crate) struct Digests {
 pub struct Stamp {
     /// `None` if the copy was dead from the start.
     pub epoch: Option<u64>,
-    /// On the machine's clock, or zero if that was another boot's. The other times are the gate's.
+    /// On the machine's clock. Zero if that was another boot's, or the reply is for one reader only. The other times
+    /// are the gate's.
     pub began: Time,
     /// When the index had all that it needs to know of this copy.
     pub indexed: Time,
@@ -52,6 +54,8 @@ pub struct Stamp {
     pub trust: Trust,
     /// The body is older than `began`: it is a shield's, or a 304 has renewed it.
     pub is_second_hand: bool,
+    /// A shield answered its last fetch, and vouched for no keys but those that it carries.
+    pub is_from_shield: bool,
     pub lacks_publisher: bool,
     /// The tenure key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
@@ -68,6 +72,7 @@ impl Stamp {
             | (self.hosts.len() as u64) << HOSTS_SHIFT
             | (self.trust as u64) << TRUST_SHIFT
             | flag(IS_SECOND_HAND, self.is_second_hand)
+            | flag(IS_FROM_SHIELD, self.is_from_shield)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
             | flag(HAS_REQUEST, self.request.is_some())
             | flag(HAS_AT_ORIGIN, at_origin.is_some())
@@ -106,6 +111,7 @@ impl Stamp {
             request: stem.map(|stem| Digests { stem, queries, ends_bare: shape & ENDS_BARE != 0 }),
             trust: Trust::from_number(shape >> TRUST_SHIFT & 3),
             is_second_hand: shape & IS_SECOND_HAND != 0,
+            is_from_shield: shape & IS_FROM_SHIELD != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
             hosts: hosts.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             claims: claims.iter().map(|bytes| Claim(word(bytes))).collect(),

@@ -1,14 +1,16 @@
 //! A cache as the child of a shield, and as a shield.
 
 use std::net::IpAddr;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::{GATHER, rule};
 use larkspur_keys::{Host, SenderKey};
-use larkspur_tier::{Demand, Label, Member, Provenance, Refusal, Spellings, Standing, TierKeys};
+use larkspur_tier::{Demand, Label, Member, Partition, Provenance, Refusal, Spellings, Standing, TierKeys};
 use larkspur_types::Fingerprint;
+use memchr::memmem;
 
 use crate::child::{Child, at_origin};
 use crate::fetch::{Fetch, distinct};
@@ -25,15 +27,17 @@ impl Gate {
         Some(Member { keys: TierKeys([first.get()?, second.get()?, third.get()?]), id: self.id })
     }
 
-    /// For the request of a fetch that goes to a shield. Give the fetch its URLs first.
+    /// For the request of a fetch that goes to a shield. Give the fetch its URLs and its cache key first.
     pub fn demand(&self, fetch: &Fetch) -> Demand {
         let demand = |region: &Region| {
             let owners: Vec<_> = fetch.asked.owners().map(|owner| owner.everything()).collect();
             let keys = distinct(fetch.asked.keys.iter().copied());
             let spellings = || {
+                let is_confirmed = region.is_confirmed_for(boot_time(), fetch.asked.tenures());
                 let clean_from = keys.iter().map(|&key| region.ledger().clean_from(key)).max();
                 let clean_for = region.lineage().time(fetch.began) - clean_from.unwrap_or_default();
-                Spellings { keys, clean_for }
+                let clean_for = if is_confirmed { clean_for } else { Duration::ZERO };
+                Spellings { keys, clean_for, partition: fetch.partition }
             };
             Some(self.member(region)?.demand(region.holdings(), fetch.began, &owners, spellings))
         };
@@ -56,7 +60,8 @@ impl Gate {
             }
             Ok(demand)
         };
-        Child { demand: self.region(arrived).as_deref().map_or(Err(Refusal::Behind), admit), arrived }
+        let demand = self.region(arrived).as_deref().map_or(Err(Refusal::Behind), admit);
+        Child { demand, arrived, met: OnceLock::new() }
     }
 
     pub fn standing(&self, child: &Child) -> Standing {
@@ -66,7 +71,11 @@ impl Gate {
             (_, None) => Standing::Refused(Refusal::Behind),
             (Ok(demand), Some(region)) => {
                 let is_confirmed = !region.confirmed_for(now).is_zero();
-                demand.standing(region.holdings(), is_confirmed, now - child.arrived)
+                let standing = demand.standing(region.holdings(), is_confirmed, now - child.arrived);
+                if standing == Standing::Met {
+                    child.met.get_or_init(boot_time);
+                }
+                standing
             }
         }
     }
@@ -85,15 +94,16 @@ impl Gate {
         GATHER - Duration::from_nanos(now.as_nanos() % GATHER.as_nanos() as u64)
     }
 
-    /// For a child's reply that is the copy with this stamp and nothing else. Any other reply has no stamp.
-    pub fn label(&self, request: &Request<'_>, stamp: &[u8]) -> Option<String> {
-        let demand = request.child?.demand()?;
+    /// For a child's reply that is the copy with this stamp and nothing else. Any other reply has no stamp, nor has one
+    /// that this cache would not store. `is_own` says that the request made the fetch. `None` unless the demand was met.
+    pub fn label(&self, request: &Request<'_>, stamp: &[u8], is_own: bool) -> Option<String> {
+        let demand = request.child.filter(|child| child.met.get().is_some())?.demand()?;
         let provenance = |region: &Region| {
             let (mut keys, stamp) = (listing::keys(stamp)?, Stamp::parse(stamp)?);
             // The child must see the purges of the URL as this cache has rewritten it, too.
             keys.extend(request.keys(region).keys);
             let age = demand.age_of(at_origin(region, &stamp));
-            Some(Provenance { keys: distinct(keys), age, trust: stamp.trust })
+            Some(Provenance { keys: distinct(keys), age, trust: stamp.trust, is_own })
         };
         let region = self.region(boot_time());
         let region = region.as_deref()?;
@@ -121,12 +131,34 @@ impl Fetch {
         self.shields_copy.as_ref().map_or(&[], |copy| &copy.keys)
     }
 
+    /// Has a shield keep apart all that this cache's `key` does. `sent` are those parts of the request that any shield
+    /// goes by: its URL, its host and its range.
+    pub fn set_cache_key<'a>(&mut self, key: &[u8], sent: impl IntoIterator<Item = &'a [u8]>) {
+        let Some(region) = &self.region else { return };
+        let mut rest = key.to_vec();
+        for part in sent {
+            if let Some(start) = memmem::find(&rest, part) {
+                rest.drain(start..start + part.len());
+            }
+        }
+        // Every child of the network has the publisher's keys, so those with one config share a copy.
+        let mut digest = self.asked.owners().next().unwrap_or_else(|| region.nobody()).digest();
+        digest.add(&rest);
+        let is_separators = rest.iter().all(|&byte| byte.is_ascii_punctuation() || byte == b' ');
+        self.partition = if is_separators { Partition::NONE } else { Partition::by_digest(digest.finish()) };
+    }
+
+    /// Whether the shield may have fetched its reply for another reader.
+    pub fn is_shared(&self) -> bool {
+        self.shields_copy.as_ref().is_some_and(|copy| !copy.is_own)
+    }
+
     /// Takes the label of a shield's reply. If it returns false, the reply must not be used.
     #[must_use]
     pub fn accept_label(&mut self, demand: &Demand, label: &[u8]) -> bool {
         match demand.read_label(label) {
             Some(Label::Known(copy)) => self.shields_copy = Some(copy),
-            Some(Label::Unknown | Label::Assembled(_)) => self.lacks_keys = true,
+            Some(Label::Unknown | Label::Assembled(_)) => self.is_for_one_reader = true,
             None => return false,
         }
         true

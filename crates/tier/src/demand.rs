@@ -7,6 +7,7 @@ use larkspur_types::{Fingerprint, Time};
 use siphasher::sip::SipHasher24;
 
 use crate::holdings::{Holdings, Run};
+use crate::partition::Partition;
 use crate::words;
 
 pub const DEMAND_HEADER: &str = "larkspur-demand";
@@ -70,8 +71,9 @@ pub struct Demand {
 #[derive(Default)]
 pub struct Spellings {
     pub keys: Vec<Fingerprint>,
-    /// The child has applied no purge of any of them that is newer than this.
+    /// None of them has been purged within this time. Zero unless the child is confirmed, since it cannot know.
     pub clean_for: Duration,
+    pub partition: Partition,
 }
 
 /// Why a shield does not serve a request with a demand. The child then asks the origin.
@@ -105,7 +107,7 @@ pub enum Standing {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Label {
     Known(Provenance),
-    /// The shield cannot name all that purges the reply, so the child must not reuse it.
+    /// The shield cannot name all that purges the reply, or may not share it. The child gives it to one reader only.
     Unknown,
     /// The same, of a reply that may be made of copies. It has the key for everything of each publisher whose tags
     /// those carry. A child reads it as [`Self::Unknown`].
@@ -114,6 +116,8 @@ pub enum Label {
 
 /// In the place of a label's trust.
 const ASSEMBLED: u64 = u64::MAX;
+/// Beside a label's trust.
+const IS_OWN: u64 = 1 << 8;
 
 /// What a child needs to know of a shield's copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,6 +128,9 @@ pub struct Provenance {
     pub age: Duration,
     /// The child cannot judge that alone, since a shield may have changed `Date`.
     pub trust: Trust,
+    /// The origin made the reply for this very request. If not, a child whose own rules forbid storing it must ask
+    /// the origin, since it may be another reader's page.
+    pub is_own: bool,
 }
 
 impl Provenance {
@@ -189,7 +196,11 @@ impl Member {
             wanted.push(runs.as_chunks().0.iter().copied().map(Run::from_words).collect());
             keys = rest;
         }
-        let spellings = Spellings { keys: fingerprints(keys), clean_for: Duration::from_nanos(clean_for_ns) };
+        let spellings = Spellings {
+            keys: fingerprints(keys),
+            clean_for: Duration::from_nanos(clean_for_ns),
+            partition: Partition(sources >> Partition::SHIFT),
+        };
         Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new() })
     }
 }
@@ -220,7 +231,8 @@ impl Demand {
             [runs.len() as u64].into_iter().chain(runs.iter().flat_map(|run| run.to_words()))
         });
         let keys = self.keys().iter().map(|key| key.to_bits());
-        [self.sender, nanos(self.spellings.clean_for), self.wanted.len() as u64]
+        let sources = self.wanted.len() as u64 | self.partition().0 << Partition::SHIFT;
+        [self.sender, nanos(self.spellings.clean_for), sources]
             .into_iter()
             .chain(wanted)
             .chain(keys)
@@ -234,6 +246,10 @@ impl Demand {
     /// A copy that the shield fetches for this child carries these, since the child may have rewritten the URL.
     pub fn keys(&self) -> &[Fingerprint] {
         &self.spellings.keys
+    }
+
+    pub fn partition(&self) -> Partition {
+        self.spellings.partition
     }
 
     /// The most that the child's clock can have counted from `at_origin`, when the origin was asked for a copy's
@@ -267,7 +283,9 @@ impl Demand {
     /// It repeats the signature, so a label that some cache in between has stored answers no other demand.
     pub fn label_text(&self, label: &Label) -> String {
         let (keys, age_ns, trust) = match label {
-            Label::Known(Provenance { keys, age, trust }) => (keys, nanos(*age), *trust as u64),
+            Label::Known(Provenance { keys, age, trust, is_own }) => {
+                (keys, nanos(*age), *trust as u64 | if *is_own { IS_OWN } else { 0 })
+            }
             Label::Assembled(owners) => (owners, 0, ASSEMBLED),
             Label::Unknown => return words::to_text([self.signature]),
         };
@@ -285,7 +303,12 @@ impl Demand {
                 let has_owners = self.owners.iter().all(|owner| keys.contains(owner));
                 has_owners.then(|| match trust {
                     ASSEMBLED => Label::Unknown,
-                    _ => Label::Known(Provenance { keys, age, trust: Trust::from_number(trust) }),
+                    _ => Label::Known(Provenance {
+                        keys,
+                        age,
+                        trust: Trust::from_number(trust & !IS_OWN),
+                        is_own: trust & IS_OWN != 0,
+                    }),
                 })
             }
             _ => None,

@@ -24,6 +24,7 @@
 mod demand;
 mod holdings;
 pub mod key_list;
+mod partition;
 mod words;
 
 pub use demand::{
@@ -31,3 +32,4 @@ pub use demand::{
     Standing, TierKeys, names_larkspur,
 };
 pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
+pub use partition::Partition;

@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use larkspur_tier::{Demand, Holdings, Label, Member, Refusal, Run, Source, Spellings, Standing, TierKeys};
+use larkspur_tier::{
+    Demand, Holdings, Label, Member, Partition, Refusal, Run, Source, Spellings, Standing, TierKeys,
+};
 use larkspur_types::{Fingerprint, Time};
 
 const STREAM: Source = Source::Stream(2);
@@ -111,7 +113,11 @@ fn a_shield_waits_only_a_moment_and_only_while_it_is_confirmed() {
 
 #[test]
 fn only_another_cache_of_the_same_network_is_admitted() {
-    let spellings = || Spellings { keys: vec![Fingerprint::from_hash(2)], clean_for: Duration::MAX };
+    let spellings = || Spellings {
+        keys: vec![Fingerprint::from_hash(2)],
+        clean_for: Duration::MAX,
+        partition: Partition::by_digest(3),
+    };
     let text = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings).to_text();
     let refusal = |shield: Member, text: &[u8]| shield.admit(text, Time::ZERO).err();
     assert_eq!(refusal(member(1), text.as_bytes()), Some(Refusal::Loop));

@@ -75,7 +75,9 @@ async fn a_replayed_demand_cannot_claim_the_address_that_a_purge_came_from() {
 #[tokio::test]
 async fn a_copy_that_lacks_a_childs_spelling_must_be_newer_than_the_last_purge_of_that() {
     let rig = Rig::new().await;
-    let spelled = |spelling: &str, clean_for| demand_for(Spellings { keys: vec![url(spelling)], clean_for });
+    let spelled = |spelling: &str, clean_for| {
+        demand_for(Spellings { keys: vec![url(spelling)], clean_for, ..Spellings::default() })
+    };
     let (long, short) = (Duration::from_secs(3600), Duration::ZERO);
     rig.miss_as(&spelled("www.test/?a", long), "/", FRESH, "old").await;
     for demand in [spelled("www.test/?a", short), spelled("www.test/?b", long)] {
@@ -93,7 +95,12 @@ async fn a_child_trusts_no_etag_that_its_shield_distrusts() {
         assert!(!asked.head.contains("if-none-match"));
         let text = asked.head.lines().find_map(|line| line.strip_prefix("larkspur-demand: ")).unwrap();
         let demand = Member { keys: TierKeys::new([7]), id: 1 }.admit(text.as_bytes(), boot_time());
-        let copy = Provenance { keys: vec![keys().everything()], age: Duration::ZERO, trust: Trust::None };
+        let copy = Provenance {
+            keys: vec![keys().everything()],
+            age: Duration::ZERO,
+            trust: Trust::None,
+            is_own: false,
+        };
         let label = demand.unwrap().label_text(&Label::Known(copy));
         let headers = format!("Cache-Control: max-age=60\nETag: \"1\"\nxkey: t\nLarkspur-Label: {label}");
         asked.reply(200, &headers, "page").await;

@@ -255,3 +255,18 @@ fn the_agent_knows_whether_a_cache_consults_the_gate() {
     cache.0.attend(Some(b"no include\r\nX: y"));
     assert_eq!(agent.attendance(), Attendance::Unguarded("no include".into()));
 }
+
+#[test]
+fn a_copy_that_publishers_share_is_held_to_the_bound_of_each_reader() {
+    let (mut site, tickets) = (Site::unconfirmed(ROOMY), Host::parse("tickets.example").unwrap());
+    assert!(site.agent.set_owner(&tickets, keys("tickets"), 1));
+    site.agent.set_bound(&tickets, Duration::from_secs(2), Time::ZERO);
+    tick();
+    site.agent.confirm(boot_time() - Duration::from_secs(2));
+    let stamp = site.cache.fill("a");
+    let verdict = |host| {
+        let urls = [url(host, "/"), url("news.example", "/")];
+        site.cache.verdict_for(&Request { is_last_url_canonical: true, ..asking(&urls) }, &stamp)
+    };
+    assert_eq!(["news.example", "tickets.example"].map(verdict), [Verdict::Serve, UNCONFIRMED]);
+}

@@ -1,6 +1,7 @@
 //! A child that sends its shield one URL for all the spellings that its readers use.
 
-use larkspur_tier::{Source, Standing, TierKeys};
+use larkspur_shm::Child;
+use larkspur_tier::{Demand, Partition, Source, Standing, TierKeys};
 
 use super::readers::{WWW, asking, tick, url, url_purge};
 use super::*;
@@ -57,6 +58,23 @@ impl Tiers {
         tick();
     }
 
+    /// The child asks, and the shield has yet to see whether it meets the demand.
+    fn ask(&self, fetch: &Fetch) -> (Demand, Child) {
+        let demand = self.child.cache.0.demand(fetch);
+        let admitted = self.shield.cache.0.admit(demand.to_text().as_bytes());
+        (demand, admitted)
+    }
+
+    /// A fetch of the child's, which the shield has answered with this stamp.
+    fn answered(&self, stamp: &str, is_own: bool) -> Fetch {
+        let (mut fetch, shield) = (self.child.cache.begin(), &self.shield.cache.0);
+        let (demand, admitted) = self.ask(&fetch);
+        assert_eq!(shield.standing(&admitted), Standing::Met);
+        let label = shield.label(&Request { child: Some(&admitted), ..HOME }, stamp.as_bytes(), is_own);
+        assert!(fetch.accept_label(&demand, label.unwrap().as_bytes()));
+        fetch
+    }
+
     fn read(&mut self, target: &str) -> u32 {
         let urls = [url(WWW, target), url("news.example", "/")];
         let (request, child, shield) = (asking(&urls), &self.child.cache, &self.shield.cache);
@@ -66,8 +84,7 @@ impl Tiers {
             return copy.version;
         }
         let mut fetch = child.0.begin_fetch(&request);
-        let demand = child.0.demand(&fetch);
-        let admitted = shield.0.admit(demand.to_text().as_bytes());
+        let (demand, admitted) = self.ask(&fetch);
         assert_eq!(shield.0.standing(&admitted), Standing::Met);
         self.shield_requests += 1;
         let sent = Request { child: Some(&admitted), ..HOME };
@@ -76,9 +93,8 @@ impl Tiers {
             self.origin_requests += 1;
             Copy { version: self.at_origin, stamp: finish(shield.0.begin_fetch(&sent), "a") }
         });
-        assert!(
-            fetch.accept_label(&demand, shield.0.label(&sent, copy.stamp.as_bytes()).unwrap().as_bytes())
-        );
+        let label = shield.0.label(&sent, copy.stamp.as_bytes(), false).unwrap();
+        assert!(fetch.accept_label(&demand, label.as_bytes()));
         self.at_child.insert(Copy { version: copy.version, stamp: finish(fetch, "a") }).version
     }
 }
@@ -134,11 +150,83 @@ fn a_shields_304_answers_no_soft_purge_of_a_spelling_that_it_was_not_asked_about
     let mut fetch = child.cache.begin();
     let demand = child.cache.0.demand(&fetch);
     let admitted = shield.cache.0.admit(demand.to_text().as_bytes());
-    let label = shield.cache.0.label(&Request { child: Some(&admitted), ..HOME }, at_shield.stamp.as_bytes());
+    assert_eq!(shield.cache.0.standing(&admitted), Standing::Met);
+    let label =
+        shield.cache.0.label(&Request { child: Some(&admitted), ..HOME }, at_shield.stamp.as_bytes(), false);
     assert!(fetch.accept_label(&demand, label.unwrap().as_bytes()));
     let renewed = fetch.stamp(Some(Renewal { stamp: old.stamp.as_bytes(), by_etag: true }));
 
     let urls = [url(WWW, "/?b"), url("news.example", "/")];
     let finding = child.cache.0.check(&asking(&urls), renewed.as_bytes());
     assert_eq!((finding.verdict, finding.is_newer_than(arrived)), (Verdict::Refetch, false));
+}
+
+#[test]
+fn a_reply_that_the_shield_would_not_share_goes_to_no_reader_that_waited() {
+    let (tiers, arrived) = (Tiers::new(), boot_time());
+    let fetch = tiers.answered("", true);
+    assert!(!fetch.may_store());
+    let finding = tiers.child.cache.0.check(&HOME, finish(fetch, "a").as_bytes());
+    assert_eq!((finding.verdict, finding.is_newer_than(arrived)), (Verdict::Refetch, false));
+}
+
+#[test]
+fn a_child_learns_whether_the_reply_was_made_for_its_own_reader() {
+    let mut tiers = Tiers::new();
+    tiers.read("/");
+    let stamp = tiers.at_shield.take().unwrap().stamp;
+    assert_eq!([true, false].map(|is_own| tiers.answered(&stamp, is_own).is_shared()), [false, true]);
+}
+
+#[test]
+fn an_unconfirmed_child_does_not_vouch_for_a_spelling() {
+    let mut tiers = Tiers::settled();
+    tiers.read("/?a");
+    tiers.child.agent.withdraw_confirmation();
+    tiers.at_origin += 1;
+    assert_eq!(tiers.read("/?b"), 2);
+}
+
+#[test]
+fn nor_does_it_give_its_shields_old_copy_to_a_reader_that_waited_with_another_spelling() {
+    let mut tiers = Tiers::settled();
+    tiers.read("/?a");
+    tiers.child.agent.withdraw_confirmation();
+    let arrived = boot_time();
+    tiers.read("/?a");
+    let may_have = |target| {
+        let urls = [url(WWW, target), url("news.example", "/")];
+        let stamp = tiers.at_child.as_ref().unwrap().stamp.as_bytes();
+        tiers.child.cache.0.check(&asking(&urls), stamp).is_newer_than(arrived)
+    };
+    assert_eq!(["/?a", "/?b"].map(may_have), [true, false]);
+}
+
+#[test]
+fn a_child_gets_no_label_and_no_copy_from_before_its_demand_was_met() {
+    let tiers = Tiers::new();
+    tiers.child.agent.holdings().hold_through(Source::Stream(0), 2);
+    let (arrived, (_, admitted)) = (boot_time(), tiers.ask(&tiers.child.cache.begin()));
+    let (shield, sent) = (&tiers.shield.cache, Request { child: Some(&admitted), ..HOME });
+    assert_ne!(shield.0.standing(&admitted), Standing::Met);
+    let early = shield.fill("a");
+    assert_eq!(shield.0.label(&sent, early.as_bytes(), false), None);
+    tiers.shield.agent.holdings().hold_through(Source::Stream(0), 2);
+    assert_eq!(shield.0.standing(&admitted), Standing::Met);
+    let is_newer = |stamp: String| shield.0.check(&sent, stamp.as_bytes()).is_newer_than(arrived);
+    assert_eq!([early, shield.fill("a")].map(is_newer), [false, true]);
+}
+
+#[test]
+fn a_shield_is_told_what_a_childs_key_has_besides_the_url() {
+    let partition = |key: &str, range: &str| {
+        let tiers = Tiers::new();
+        let mut fetch = tiers.child.cache.begin();
+        fetch.set_cache_key(key.as_bytes(), [b"/page", HOST, range.as_bytes()]);
+        tiers.ask(&fetch).1.partition()
+    };
+    assert_eq!(partition("news.example|/page", ""), Partition::NONE);
+    assert_ne!(partition("news.example/page:alice", ""), partition("news.example/page:bob", ""));
+    let slices = ["bytes=0-9", "bytes=10-19"].map(|range| partition(&format!("https/page{range}"), range));
+    assert_eq!(slices[0], slices[1]);
 }
