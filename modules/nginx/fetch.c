@@ -3,7 +3,7 @@
 #include "bare_url.h"
 #include "headers.h"
 #include "names.h"
-#include "reader.h"
+#include "shields.h"
 
 #define TROUBLE_LOG_INTERVAL_S 10
 
@@ -37,7 +37,7 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
         conf->cache_use_stale = 0;
         conf->cache_revalidate = 1;
         c->stale_error = 0;
-        c->valid_sec = c->updating_sec = c->error_sec = 0;
+        take_lifetime(c);
         u->cache_status = reader->finding.verdict == LARKSPUR_PURGED ? NGX_HTTP_CACHE_MISS : NGX_HTTP_CACHE_EXPIRED;
     }
     /* nginx sends validators through these variables. A variable that is already "not found" is not worked out. */
@@ -62,11 +62,9 @@ static void stop_storing(reader_t *reader) {
 
 static void end_fetch(void *untyped) {
     reader_t *reader = untyped;
-    /* A filter has redirected the request in the middle of its body, so finalize_request did not find the reader. */
-    if (reader->fetch->is_storing) {
-        stop_storing(reader);
-        ngx_http_file_cache_free(reader->cache, reader->upstream->pipe->temp_file);
-    }
+    /* If a filter has redirected the request, finalize_request did not find the reader, nor nginx the cache. */
+    stop_storing(reader);
+    ngx_http_file_cache_free(reader->cache, reader->upstream->pipe->temp_file);
     larkspur_fetch_free(reader->fetch->call);
 }
 
@@ -85,29 +83,17 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     if (ngx_larkspur_add_bare_urls(r, &reader->request, fetch->call) != NGX_OK)
         return NGX_ERROR;
     bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
-    return has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
+    ngx_int_t outcome = has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
+    if (outcome == NGX_OK && fetch->asks_shield)
+        ngx_larkspur_ask_for_framing(r->upstream, fetch);
+    return outcome;
 }
 
 /* The reply's headers ----------------------------------------------------- */
 
-static bool is_shields_reply(ngx_http_request_t *r, const fetch_t *fetch) {
-    const ngx_http_upstream_headers_in_t *reply = &r->upstream->headers_in;
-    if (larkspur_fetch_label(fetch->call, value_of(first_line(&reply->headers, "Larkspur-Label"))))
-        return true;
-    ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no label that fits",
-                  reply->status_n);
-    return false;
-}
-
 static bool is_intercepted(ngx_http_request_t *r) {
-    ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
-    if (!r->upstream->conf->intercept_errors || !core->error_pages)
-        return false;
-    ngx_http_err_page_t *pages = core->error_pages->elts;
-    for (ngx_uint_t page = 0; page < core->error_pages->nelts; page++)
-        if (pages[page].status == (ngx_int_t)r->upstream->headers_in.status_n)
-            return true;
-    return false;
+    const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
+    return r->upstream->conf->intercept_errors && error_page_for(core, r->upstream->headers_in.status_n);
 }
 
 static bool forbids_storing(const ngx_http_upstream_t *u) {
@@ -141,14 +127,22 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     else
         fetch->may_store_renewal = ngx_http_test_predicates(r, u->conf->no_cache) == NGX_OK;
     r->cache->valid_sec -= age_at_shield(r, fetch);
+    fetch->renewed_lifetime = take_lifetime(r->cache);
     ngx_larkspur_stamp_reply(r, reader);
+    /*
+     * After sending a copy for a 304, nginx uses r->cache, which is gone if a filter has redirected the request. Its way
+     * of sending one for an error is sound, so it is shown an error that counts against no server. renewal.c does the rest.
+     */
+    u->headers_in.status_n = NGX_HTTP_NOT_FOUND;
+    u->conf->cache_use_stale = NGX_HTTP_UPSTREAM_FT_HTTP_404;
+    u->conf->next_upstream = 0;
     return NGX_OK;
 }
 
 ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
-    if (fetch->asks_shield && !is_shields_reply(r, fetch))
+    if (fetch->asks_shield && !ngx_larkspur_accept_shields_reply(r, fetch))
         return NGX_HTTP_UPSTREAM_INVALID_HEADER;
     ngx_uint_t status = u->headers_in.status_n;
     if (status == NGX_HTTP_NOT_MODIFIED && u->cache_status == NGX_HTTP_CACHE_EXPIRED && u->conf->cache_revalidate)
@@ -227,8 +221,11 @@ static void finish_fetch(ngx_http_request_t *r, reader_t *reader, ngx_int_t outc
     if (has_file && !ngx_larkspur_is_superseded(r, reader))
         ngx_http_file_cache_update(r, u->pipe->temp_file);
     /* nginx would keep its own error in shared memory, where no purge finds it. */
-    if (outcome == NGX_HTTP_BAD_GATEWAY || outcome == NGX_HTTP_GATEWAY_TIME_OUT)
+    if (outcome == NGX_HTTP_BAD_GATEWAY || outcome == NGX_HTTP_GATEWAY_TIME_OUT) {
         u->cacheable = 0;
+        if (reader->fetch->asks_shield && !u->header_sent)
+            ngx_larkspur_leave_shield(r);
+    }
 }
 
 void ngx_larkspur_finalize_request(ngx_http_request_t *r, ngx_int_t outcome) {

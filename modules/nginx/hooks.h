@@ -18,6 +18,9 @@ void ngx_larkspur_add_reply_filter(void);
 /* purges.c: a handler for the first phase. */
 ngx_int_t ngx_larkspur_divert_purge(ngx_http_request_t *r);
 
+/* slices.c: a handler for the rewrite phases. */
+ngx_int_t ngx_larkspur_restore_slice(ngx_http_request_t *r);
+
 /* attendance.c: for each process that nginx starts. */
 ngx_int_t ngx_larkspur_attend(ngx_cycle_t *cycle);
 

@@ -29,6 +29,8 @@ static void look_again(ngx_http_request_t *r, reader_t *reader) {
     ngx_pool_run_cleanup_file(r->pool, c->file.fd);
     c->file.fd = NGX_INVALID_FILE;
     c->body_start = MAX_BODY_START;
+    c->stale_updating = c->stale_error = 0;
+    take_lifetime(c);
     r->cached = 0;
     r->upstream->buffer = (ngx_buf_t){0};
     r->upstream->cache_status = NGX_HTTP_CACHE_MISS;

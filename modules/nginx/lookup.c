@@ -47,7 +47,7 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     if (!reader)
         return NGX_ERROR;
     ngx_http_upstream_t *u = r->upstream;
-    bool is_renewed = u->cache_status == NGX_HTTP_CACHE_REVALIDATED;
+    bool is_renewed = reader->fetch && reader->fetch->renewal;
     if (r->cached && !is_renewed) {
         ngx_larkspur_judge(r, reader);
         if (reader->joint == LARKSPUR_FIRST_IS_PURGED)
@@ -71,7 +71,10 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
 
 static ngx_int_t reinit_request(ngx_http_request_t *r) {
     reader_t *reader = reader_of(r);
-    return reader ? call_with_own_parser(r, reader, reader->reinit_request) : NGX_ERROR;
+    if (!reader)
+        return NGX_ERROR;
+    take_lifetime(reader->cache);
+    return call_with_own_parser(r, reader, reader->reinit_request);
 }
 
 ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
@@ -90,7 +93,7 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         .finalize_request = u->finalize_request,
         .request = {.arrived = child ? ngx_larkspur_visit(r)->arrived : larkspur_now(), .child = child},
     };
-    if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK)
+    if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_note_slice(r) != NGX_OK)
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

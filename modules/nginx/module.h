@@ -14,7 +14,7 @@ typedef struct {
     ngx_str_t path;
     larkspur_gate *gate;
     /* Places in a request's variables. */
-    ngx_int_t visit_index, etag_index, last_modified_index;
+    ngx_int_t visit_index, etag_index, last_modified_index, demand_index;
 } main_conf_t;
 
 typedef struct {
@@ -23,11 +23,18 @@ typedef struct {
 
 typedef struct {
     ngx_http_complex_value_t *url;
+    bool asks_shield;
 } location_conf_t;
 
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */
 typedef struct {
     struct trail *trails;
+    /* Of a request that is on its way from a shield's location to the origin's. */
+    struct detour *detour;
+    bool has_left_shield;
+    /* The subrequest for a download's latest slice, and the slice module's context for it. */
+    const ngx_http_request_t *slice;
+    void *slice_context;
     /* If this nginx is the reader's shield. */
     larkspur_child *child;
     bool is_admitted, has_gathered;
@@ -60,6 +67,14 @@ static inline bool is_same_text(ngx_str_t one, ngx_str_t other) {
 /* A slice, or a background update: it stands for its parent's URL, in its parent's location. */
 static inline bool is_clone(const ngx_http_request_t *r) {
     return r->parent && r->uri.data == r->parent->uri.data;
+}
+
+static inline const ngx_http_err_page_t *error_page_for(const ngx_http_core_loc_conf_t *location, ngx_int_t status) {
+    const ngx_array_t *pages = location->error_pages;
+    for (ngx_uint_t place = 0; pages && place < pages->nelts; place++)
+        if (((ngx_http_err_page_t *)pages->elts)[place].status == status)
+            return (ngx_http_err_page_t *)pages->elts + place;
+    return NULL;
 }
 
 /* Has `end` called with `data` when the request's pool goes. The last one added runs first. */

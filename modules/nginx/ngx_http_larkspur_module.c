@@ -3,32 +3,42 @@
  *
  * caches.c has each cached request call lookup.c, which wraps the callbacks of its upstream. names.c gives the
  * request's URLs, and cache_file.c the copy's stamp. A reader whose copy is refused waits for another's fetch in lock.c,
- * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date.
+ * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shields.c has what is special to
+ * a child, and children.c to a shield.
  */
 
 #include "children.h"
 #include "hooks.h"
 #include "names.h"
+#include "shields.h"
 
 #define DEFAULT_GATE "/run/larkspur/gate"
 
-static ngx_int_t add_handler(ngx_conf_t *cf, ngx_http_phases phase, ngx_http_handler_pt handler) {
-    ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
-    ngx_http_handler_pt *place = ngx_array_push(&core->phases[phase].handlers);
-    if (!place)
-        return NGX_ERROR;
-    *place = handler;
-    return NGX_OK;
-}
+/* In each phase the last one runs first. */
+static const struct {
+    ngx_http_phases phase;
+    ngx_http_handler_pt handler;
+} hooks[] = {
+    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_divert_purge},
+    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_admit},
+    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_note_step},
+    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_restore_slice},
+    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_note_step},
+    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_restore_slice},
+    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_reach_origin},
+    {NGX_HTTP_PRECONTENT_PHASE, ngx_larkspur_choose_route},
+};
 
-/* In each phase the last handler that is added runs first. */
 static ngx_int_t add_hooks(ngx_conf_t *cf) {
+    ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
+    for (size_t index = 0; index < sizeof hooks / sizeof *hooks; index++) {
+        ngx_http_handler_pt *place = ngx_array_push(&core->phases[hooks[index].phase].handlers);
+        if (!place)
+            return NGX_ERROR;
+        *place = hooks[index].handler;
+    }
     ngx_larkspur_add_reply_filter();
-    bool is_added = add_handler(cf, NGX_HTTP_POST_READ_PHASE, ngx_larkspur_divert_purge) == NGX_OK &&
-                    add_handler(cf, NGX_HTTP_POST_READ_PHASE, ngx_larkspur_admit) == NGX_OK &&
-                    add_handler(cf, NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_note_step) == NGX_OK &&
-                    add_handler(cf, NGX_HTTP_REWRITE_PHASE, ngx_larkspur_note_step) == NGX_OK;
-    return is_added ? NGX_OK : NGX_ERROR;
+    return NGX_OK;
 }
 
 static void *create_main_conf(ngx_conf_t *cf) {
@@ -64,7 +74,7 @@ static char *merge_server_conf(ngx_conf_t *cf, void *parent, void *child) {
 }
 
 static void *create_location_conf(ngx_conf_t *cf) {
-    location_conf_t *conf = ngx_palloc(cf->pool, sizeof *conf);
+    location_conf_t *conf = ngx_pcalloc(cf->pool, sizeof *conf);
     if (conf)
         conf->url = NGX_CONF_UNSET_PTR;
     return conf;
@@ -73,6 +83,7 @@ static void *create_location_conf(ngx_conf_t *cf) {
 /* Runs after the upstream modules' own merges, so that no location with a cache can be left out. */
 static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
+    ((location_conf_t *)child)->asks_shield = ngx_larkspur_asks_shield(cf);
     return ngx_larkspur_guard_location(cf);
 }
 

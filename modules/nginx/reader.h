@@ -26,6 +26,11 @@ typedef struct {
     struct fetch *fetch;
 } reader_t;
 
+/* What nginx has read of a copy's or a reply's lifetime. */
+typedef struct {
+    time_t valid_sec, updating_sec, error_sec;
+} lifetime_t;
+
 typedef struct fetch {
     larkspur_fetch *call;
     /* From larkspur_now(). */
@@ -34,6 +39,8 @@ typedef struct fetch {
     larkspur_text stamp;
     /* The request has $larkspur_demand. */
     bool asks_shield;
+    /* It goes to the shield in HTTP/1.1, and not in HTTP/2. */
+    bool is_http1;
     /* The request has the copy's own ETag. */
     bool has_etag;
     /* The reply is being written to a file. */
@@ -41,12 +48,20 @@ typedef struct fetch {
     /* The headers of a 304 that renews the copy, and whether the config lets them be stored. */
     ngx_list_t *renewal;
     bool may_store_renewal;
+    lifetime_t renewed_lifetime;
 } fetch_t;
 
 /* NULL unless the request's present upstream has a cache. */
 static inline reader_t *reader_of(ngx_http_request_t *r) {
     reader_t *reader = ngx_http_get_module_ctx(r, ngx_http_larkspur_module);
     return reader && reader->upstream == r->upstream ? reader : NULL;
+}
+
+/* nginx takes any lifetime that is left in `c` for one that the next reply has named, and so would store that reply. */
+static inline lifetime_t take_lifetime(ngx_http_cache_t *c) {
+    lifetime_t lifetime = {c->valid_sec, c->updating_sec, c->error_sec};
+    c->valid_sec = c->updating_sec = c->error_sec = 0;
+    return lifetime;
 }
 
 /* lookup.c */
@@ -67,6 +82,8 @@ typedef struct {
     time_t last_modified;
 } slice_t;
 
+/* Keeps what makes a subrequest a slice, which a redirect clears. */
+ngx_int_t ngx_larkspur_note_slice(ngx_http_request_t *r);
 /* Sound for any request but a later slice of a download. */
 larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next);
 ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r);

@@ -125,8 +125,24 @@ static ngx_list_t *all_changes(ngx_http_request_t *r, const reader_t *reader) {
     return overlay(r->pool, earlier, latest);
 }
 
+/* As the 304 gives it, or else the stored headers, or else the config. */
+static void extend_life(ngx_http_request_t *r, lifetime_t lifetime) {
+    ngx_http_cache_t *c = r->cache;
+    if (!lifetime.valid_sec)
+        lifetime = take_lifetime(c);
+    time_t configured = ngx_http_file_cache_valid(r->upstream->conf->cache_valid, r->upstream->headers_in.status_n);
+    if (!lifetime.valid_sec && !configured)
+        return;
+    c->valid_sec = lifetime.valid_sec ? lifetime.valid_sec : ngx_time() + configured;
+    c->updating_sec = lifetime.updating_sec;
+    c->error_sec = lifetime.error_sec;
+    c->date = ngx_time();
+    ngx_http_file_cache_update_header(r);
+}
+
 ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     fetch_t *fetch = reader->fetch;
+    r->upstream->cache_status = NGX_HTTP_CACHE_REVALIDATED;
     const ngx_list_t *changes = all_changes(r, reader);
     if (changes && fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader)) {
         note_t note = {.stamp = fetch->stamp, .room = reader->note.room};
@@ -134,6 +150,8 @@ ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
         /* The old note may lack a tag that the page has now. */
         if (!note.changes.data || !ngx_larkspur_rewrite_note(r, note))
             ngx_larkspur_delete_copy(r->cache);
+        else
+            extend_life(r, fetch->renewed_lifetime);
     }
     return apply(r, changes);
 }

@@ -1,6 +1,30 @@
 /* Keeps a `slice` download to one version of its file. Each slice is a copy of its own, so a purge may reach only some. */
 
+#include "hooks.h"
 #include "reader.h"
+
+/* An nginx may be built without it. */
+extern ngx_module_t ngx_http_slice_filter_module __attribute__((weak));
+
+/* Without its context, a slice asks for the whole file, and any reply at all is sent in its place. */
+ngx_int_t ngx_larkspur_note_slice(ngx_http_request_t *r) {
+    void *context = &ngx_http_slice_filter_module && r != r->main ? ngx_http_get_module_ctx(r, ngx_http_slice_filter_module) : NULL;
+    if (!context)
+        return NGX_OK;
+    visit_t *visit = ngx_larkspur_begin_visit(r);
+    if (!visit)
+        return NGX_ERROR;
+    visit->slice = r;
+    visit->slice_context = context;
+    return NGX_OK;
+}
+
+ngx_int_t ngx_larkspur_restore_slice(ngx_http_request_t *r) {
+    const visit_t *visit = ngx_larkspur_visit(r);
+    if (visit && visit->slice == r)
+        ngx_http_set_ctx(r, visit->slice_context, ngx_http_slice_filter_module);
+    return NGX_DECLINED;
+}
 
 /* The validator that a download's slices are compared by, if the first has any. */
 static const ngx_table_elt_t *validator_of(const ngx_http_upstream_t *u) {

@@ -33,7 +33,8 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
     if (reader && !reader->fetch && !reader->finding.is_newer) {
         status = larkspur_hit_status(reader->finding);
         /* After its shield has failed a request looks again, and may now find a copy that it can use. */
-        ending = r->error_page && r->upstream_states ? "; detail=after-error" : "";
+        const visit_t *visit = ngx_larkspur_visit(r);
+        ending = (r->error_page || (visit && visit->has_left_shield)) && r->upstream_states ? "; detail=after-error" : "";
     } else if (reader) {
         status = larkspur_forward_status(reader->finding);
         ending = fate_of_reply(r, reader->fetch);
@@ -46,7 +47,7 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
     return set(value, (larkspur_text){whole, length});
 }
 
-/* A request that is not cached, such as a POST, has none. The shield then takes it for a reader's. */
+/* A request that is not cached has none. If it has no other way to the origin, the shield takes it for a reader's. */
 static ngx_int_t demand_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
     const reader_t *reader = reader_of(r);
     if (!reader || !reader->fetch)
@@ -86,5 +87,7 @@ ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf) {
     conf->visit_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("larkspur_visit"));
     conf->etag_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("upstream_cache_etag"));
     conf->last_modified_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("upstream_cache_last_modified"));
-    return conf->visit_index < 0 || conf->etag_index < 0 || conf->last_modified_index < 0 ? NGX_ERROR : NGX_OK;
+    conf->demand_index = ngx_http_get_variable_index(cf, &(ngx_str_t)ngx_string("larkspur_demand"));
+    bool has_all = conf->visit_index >= 0 && conf->etag_index >= 0 && conf->last_modified_index >= 0 && conf->demand_index >= 0;
+    return has_all ? NGX_OK : NGX_ERROR;
 }

@@ -1,13 +1,14 @@
 """What the tests of nginx's configs share. Each test runs an nginx of its own, beside one cluster."""
 
 import contextlib
+import re
 import time
 import unittest
 from email.utils import formatdate
 from typing import ClassVar
 
 import sites
-from rig import PAGES, PATIENCE_S, Cluster
+from rig import MODULES, PAGES, PATIENCE_S, Cluster
 from sites import Site
 
 PLAIN = "location / { proxy_pass http://origin; }"
@@ -31,6 +32,13 @@ def etag_of_a_new_file() -> dict[str, str]:
     """As nginx makes it of a file's time and length, while the file may yet change within that second."""
     soon = int(time.time()) + PATIENCE_S
     return {"ETag": f'"{soon:x}-1"', "Last-Modified": formatdate(soon, usegmt=True)}
+
+
+def lines_in_manual(page: str, word: str) -> str:
+    """The one block of nginx's config on that page of the manual which has this word."""
+    blocks = re.findall(r"```nginx\n(.*?)```", (MODULES.parent / "docs" / page).read_text(), re.DOTALL)
+    [block] = (block for block in blocks if word in block)
+    return str(block)
 
 
 def without_module(config: str) -> str:

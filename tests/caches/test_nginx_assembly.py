@@ -39,6 +39,19 @@ class Errors(ConfigTest):
         self.change("/failover")
         self.assertEqual(site.get("/failover").body, b"2")
 
+    def test_a_renewed_copy_may_lead_to_an_error_page(self) -> None:
+        ways = {"made": "return 200 sorry;", "fetched": "proxy_pass http://origin;"}
+        ways["uncached"] = f"proxy_cache off; {ways['fetched']}"
+        PAGES["/sorry"].text = "sorry"
+        for name, way in ways.items():
+            with self.subTest(name):
+                site = self.nginx(f"error_page 412 /sorry; location = /sorry {{ {way} }} {PLAIN}")
+                site.warm(path := f"/resumed/{name}")
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                reply = site.get(path, If_Match='"an earlier version"')
+                self.assertEqual((reply.status, reply.body), (412, b"sorry"))
+                self.assertEqual((site.get(path).is_hit, len(PAGES[path].requests)), (True, 2))
+
     def test_a_reload_that_brings_the_module_in_distrusts_all_that_nginx_has(self) -> None:
         site = sites.write_nginx(
             sites.beside(self.cluster), f"proxy_cache_valid any 10m; proxy_read_timeout 1s; {PLAIN}"

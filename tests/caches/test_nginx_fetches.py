@@ -15,7 +15,7 @@ from typing import ClassVar
 import sites
 from gateways import gateway
 from nginx_case import LONG_AGO, PLAIN, ConfigTest, etag_of_a_new_file, start_cluster
-from rig import PAGES, Page, eventually, free_port
+from rig import PAGES, WITHHELD, Page, eventually, free_port
 from sites import Site
 
 setUpModule = start_cluster
@@ -123,6 +123,31 @@ class Proxy(ConfigTest):
             self.page.hold.set()
             self.assertEqual({reader.result().body for reader in readers}, {b"1"})
         self.assertEqual(self.conditions(), [None, '"1"'])
+
+    def test_a_reader_who_waited_behind_a_purged_copy_stores_no_reply_for_what_was_left_of_its_life(
+        self,
+    ) -> None:
+        site = self.cache("cache_lock on", "cache_lock_timeout 60s", "cache_lock_age 60s")
+        site.warm(self.path)
+        self.page.headers["Cache-Control"] = WITHHELD
+        self.change(self.path)
+        self.page.hold = threading.Event()
+        with ThreadPoolExecutor() as pool:
+            readers = [pool.submit(site.get, self.path) for _ in range(2)]
+            eventually("the origin is asked", lambda: len(self.page.requests) > 1)
+            time.sleep(0.3)
+            self.page.hold.set()
+            self.assertEqual({reader.result().body for reader in readers}, {b"2"})
+        self.page.text = "the next reader's own"
+        self.assertEqual(site.get(self.path).body.decode(), self.page.text)
+
+    def test_a_304_gives_a_copy_a_new_life(self) -> None:
+        site, self.page.headers = self.cache("cache_revalidate on"), {"Cache-Control": "max-age=1"}
+        site.warm(self.path)
+        self.page.headers = {}
+        eventually("it is revalidated", lambda: site.get(self.path) and len(self.page.requests) > 1)
+        time.sleep(2.1)
+        self.assertEqual((site.get(self.path).is_hit, self.conditions()), (True, [None, '"1"']))
 
     def test_an_overtaken_fetch_leaves_a_newer_copy_in_place(self) -> None:
         site, hold = self.cache(), threading.Event()

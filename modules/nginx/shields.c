@@ -1,0 +1,167 @@
+#include "shields.h"
+#include "children.h"
+#include "headers.h"
+
+/* An nginx may be built without it. */
+extern ngx_module_t ngx_http_proxy_module __attribute__((weak));
+
+/* How the proxy module's private settings begin. */
+typedef struct {
+    ngx_http_upstream_conf_t upstream;
+    ngx_array_t *body_flushes, *body_lengths, *body_values;
+    ngx_str_t body_source;
+    struct {
+        /* The indexes of the variables in proxy_set_header. */
+        ngx_array_t *flushes;
+        ngx_array_t *lengths, *values;
+        ngx_hash_t hash;
+    } headers, headers_cache;
+    ngx_array_t *headers_source;
+    /* Releases differ here, but in all the second is part of the script of a proxy_pass with variables. */
+    void *before_script, *script;
+} proxy_conf_t;
+
+/* What a redirect to the origin's location would lose. */
+typedef struct detour {
+    const ngx_http_request_t *request;
+    ngx_uint_t err_status;
+    bool has_had_error_page;
+} detour_t;
+
+/* Which way a request goes ------------------------------------------------ */
+
+bool ngx_larkspur_asks_shield(ngx_conf_t *cf) {
+    const proxy_conf_t *proxy = &ngx_http_proxy_module ? ngx_http_conf_get_module_loc_conf(cf, ngx_http_proxy_module) : NULL;
+    if (!proxy || !(proxy->upstream.upstream || proxy->script) || !proxy->headers.flushes)
+        return false;
+    const main_conf_t *conf = ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module);
+    const ngx_int_t *variables = proxy->headers.flushes->elts;
+    for (ngx_uint_t place = 0; place < proxy->headers.flushes->nelts; place++)
+        if (variables[place] == conf->demand_index)
+            return true;
+    return false;
+}
+
+static bool is_shields_location(void **settings) {
+    return ((const location_conf_t *)settings[ngx_http_larkspur_module.ctx_index])->asks_shield;
+}
+
+/* The named location that takes this status from another and passes the request on, if there is one. */
+static ngx_http_core_loc_conf_t *fallback_of(ngx_http_request_t *r, void **settings, ngx_int_t status) {
+    const ngx_http_err_page_t *page = error_page_for(settings[ngx_http_core_module.ctx_index], status);
+    const ngx_http_core_srv_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_core_module);
+    /* Only a bare `=` gives the reader that location's own reply. */
+    if (!page || page->overwrite)
+        return NULL;
+    for (ngx_http_core_loc_conf_t **named = server->named_locations; named && *named; named++)
+        if (is_same_text((*named)->name, page->value.value))
+            return (*named)->handler && !is_shields_location((*named)->loc_conf) ? *named : NULL;
+    return NULL;
+}
+
+static ngx_http_core_loc_conf_t *origins_location(ngx_http_request_t *r) {
+    return fallback_of(r, r->loc_conf, NGX_HTTP_BAD_GATEWAY);
+}
+
+/* It has inherited the error_page that leads to it, and so would ask the origin again. */
+static bool is_own_fallback(ngx_http_request_t *r, const ngx_http_core_loc_conf_t *origin) {
+    return fallback_of(r, origin->loc_conf, NGX_HTTP_BAD_GATEWAY) == origin ||
+           fallback_of(r, origin->loc_conf, NGX_HTTP_GATEWAY_TIME_OUT) == origin;
+}
+
+static bool is_safe(const ngx_http_request_t *r) {
+    return r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD);
+}
+
+/* A shield would not keep such a request from its own cache. */
+static bool avoids_cache(ngx_http_request_t *r, const ngx_http_upstream_conf_t *conf) {
+    ngx_str_t zone;
+    if (!conf->cache_zone && (ngx_http_complex_value(r, conf->cache_value, &zone) != NGX_OK || !zone.len ||
+                              is_same_text(zone, (ngx_str_t)ngx_string("off"))))
+        return true;
+    /* The first condition is the guard. */
+    ngx_array_t operators = *conf->cache_bypass;
+    operators.elts = (ngx_http_complex_value_t *)operators.elts + 1;
+    operators.nelts--;
+    return ngx_http_test_predicates(r, &operators) != NGX_OK;
+}
+
+static ngx_int_t pass_to_origin(ngx_http_request_t *r) {
+    ngx_str_t *name = &origins_location(r)->name;
+    ngx_larkspur_leave_shield(r);
+    return ngx_http_named_location(r, name);
+}
+
+ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r) {
+    if (!is_shields_location(r->loc_conf))
+        return NGX_DECLINED;
+    const ngx_http_upstream_conf_t *conf = ngx_http_get_module_loc_conf(r, ngx_http_proxy_module);
+    /* A location with no cache may only have inherited the demand, and have a backend of its own. */
+    bool may_divert = conf->cache > 0 && (is_safe(r) || !larkspur_is_purge(text(r->method_name)));
+    /* There are two tiers at most. */
+    if (may_divert && (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf)) && origins_location(r))
+        r->content_handler = pass_to_origin;
+    else if (!is_safe(r) && origins_location(r))
+        /* A redirect would send it a second time. */
+        r->error_page = 1;
+    return NGX_DECLINED;
+}
+
+/* Passing a shield over --------------------------------------------------- */
+
+void ngx_larkspur_leave_shield(ngx_http_request_t *r) {
+    const ngx_http_core_loc_conf_t *origin = origins_location(r);
+    visit_t *visit = origin ? ngx_larkspur_begin_visit(r) : NULL;
+    if (!visit || !(visit->detour = ngx_palloc(r->pool, sizeof(detour_t))))
+        return;
+    visit->has_left_shield = true;
+    *visit->detour = (detour_t){
+        .request = r,
+        .err_status = r->err_status,
+        .has_had_error_page = r->error_page || is_own_fallback(r, origin),
+    };
+    r->error_page = 0;
+}
+
+ngx_int_t ngx_larkspur_reach_origin(ngx_http_request_t *r) {
+    visit_t *visit = ngx_larkspur_visit(r);
+    const detour_t *detour = visit ? visit->detour : NULL;
+    if (!detour || detour->request != r)
+        return NGX_DECLINED;
+    visit->detour = NULL;
+    r->err_status = detour->err_status;
+    r->error_page = detour->has_had_error_page;
+    return NGX_DECLINED;
+}
+
+/* The shield's reply ------------------------------------------------------ */
+
+/* Under HTTP/1.0 a body of unstated length ends with its connection, and so does one that broke off. */
+void ngx_larkspur_ask_for_framing(ngx_http_upstream_t *u, fetch_t *fetch) {
+    static const char stem[] = " HTTP/1.";
+    const ngx_buf_t *head = u->request_bufs->buf;
+    u_char *version = u->uri.data + u->uri.len;
+    fetch->is_http1 = version > head->pos && version + sizeof stem < head->last && !ngx_memcmp(version, stem, sizeof stem - 1);
+    if (fetch->is_http1)
+        version[sizeof stem - 1] = '1';
+}
+
+static bool shows_its_end(const ngx_http_upstream_t *u, const fetch_t *fetch) {
+    const ngx_http_upstream_headers_in_t *reply = &u->headers_in;
+    bool has_body = reply->status_n != NGX_HTTP_NO_CONTENT && reply->status_n != NGX_HTTP_NOT_MODIFIED;
+    return !fetch->is_http1 || !has_body || reply->chunked || reply->content_length_n >= 0;
+}
+
+bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch) {
+    const ngx_http_upstream_t *u = r->upstream;
+    bool asks_for_body = r->method != NGX_HTTP_HEAD || u->method.len;
+    const char *fault = NULL;
+    if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label"))))
+        fault = "no label that fits";
+    else if (asks_for_body && !shows_its_end(u, fetch))
+        fault = "a body that is neither chunked nor of a stated length";
+    if (fault)
+        ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and %s",
+                      u->headers_in.status_n, fault);
+    return !fault;
+}

@@ -1,0 +1,171 @@
+"""An nginx with the lines of docs/shields.md, as they stand there. Its shield's failure must do no harm."""
+
+import os
+import signal
+import socket
+import struct
+import threading
+import time
+from http.client import IncompleteRead
+
+import sites
+from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
+from rig import PAGES, Origin, OriginServer, Page, free_port, send
+from sites import Site
+
+setUpModule = start_cluster
+
+HOST = "proxy_set_header Host $host;"
+RANGE = "proxy_set_header Range $slice_range;"
+SLICES = "slice 4; proxy_cache_key $host$uri$slice_range;"
+
+
+class Shop(Origin):
+    """It takes orders too, and breaks off the first reply for each path under /broken/."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self) -> None:
+        self.headers["Order"] = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        self.do_GET()
+
+    do_PUT = do_DELETE = do_POST
+
+    def do_GET(self) -> None:
+        if not self.path.startswith("/broken/") or PAGES[self.path].requests:
+            return super().do_GET()
+        PAGES[self.path].requests.append(self.headers)
+        self.wfile.write(
+            b"HTTP/1.1 200 OK\r\nCache-Control: max-age=99\r\nTransfer-Encoding: chunked\r\n\r\n"
+        )
+        self.wfile.write(b"4\r\nhalf\r\n")
+        time.sleep(0.2)
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.rfile.close()
+        self.connection.close()
+        self.close_connection = True
+
+
+class ChildTest(ConfigTest):
+    def setUp(self) -> None:
+        shop = self.enterContext(OriginServer(("127.0.0.1", 0), Shop))
+        threading.Thread(target=shop.serve_forever, args=[0.05], daemon=True).start()
+        self.addCleanup(shop.shutdown)
+        self.place = sites.beside(self.cluster)
+        self.place.origin_port = shop.server_port
+
+    def shield(self, server: str = "") -> Site:
+        common = f"proxy_http_version 1.1; {HOST} add_header Via shield always;"
+        return self.enterContext(sites.nginx(self.place, f"{common} {server} {PLAIN}"))
+
+    def child(self, shield_port: int, server: str = "", edit: tuple[str, str] = ("", "")) -> Site:
+        lines = lines_in_manual("shields.md", "Larkspur-Demand")
+        self.assertIn(edit[0], lines)
+        upstream = f"upstream shields {{ server 127.0.0.1:{shield_port} max_fails=0; }}"
+        return self.enterContext(sites.nginx(self.place, server + lines.replace(*edit), upstream))
+
+
+class Routes(ChildTest):
+    def test_an_unsafe_request_goes_once_and_straight_to_the_origin(self) -> None:
+        child = self.child(self.shield().port, edit=("read_timeout 5s", "read_timeout 100ms"))
+        for method in "POST", "PUT", "DELETE":
+            with self.subTest(method):
+                page = PAGES[path := f"/order/{method}"] = Page(hold=(hold := threading.Event()))
+                threading.Timer(0.4, hold.set).start()
+                reply = send(child.port, method, path, {"Host": "p0.example"}, "tickets=2")
+                self.assertEqual((reply.status, reply.headers["Via"]), (200, None))
+                self.assertEqual([request["Order"] for request in page.requests], ["tickets=2"])
+
+    def test_an_unsafe_request_is_not_repeated_by_an_inherited_error_page_or_with_the_cache_off(self) -> None:
+        shield, impatient = self.shield(), "proxy_read_timeout 100ms;"
+        configs = {
+            "inherited": (f"error_page 502 504 = @origin; recursive_error_pages off; {impatient}", ("", "")),
+            "off": ("proxy_cache off;", ("proxy_read_timeout 5s;", impatient)),
+        }
+        for name, (server, edit) in configs.items():
+            with self.subTest(name):
+                page = PAGES[path := f"/once/{name}"] = Page(hold=(hold := threading.Event()))
+                self.addCleanup(hold.set)
+                child = self.child(shield.port, server, edit)
+                self.assertEqual(send(child.port, "POST", path, {"Host": "p0.example"}, "1").status, 504)
+                self.assertEqual(len(page.requests), 1)
+
+    def test_a_request_that_avoids_the_childs_cache_avoids_the_shields(self) -> None:
+        shield = self.shield()
+        configs = {
+            "bypass": "proxy_cache_bypass $http_session; proxy_no_cache $http_session;",
+            "zone": "set $zone pages; if ($http_session) { set $zone off; } proxy_cache $zone;",
+        }
+        for name, server in configs.items():
+            with self.subTest(name):
+                child, page = self.child(shield.port, server), PAGES[path := f"/session/{name}"]
+                page.text = "a guest's"
+                self.assertEqual(child.get(path).headers["Via"], "shield")
+                page.text = "alice's"
+                self.assertEqual(child.get(path, Session="alice").body, b"alice's")
+                self.assertEqual(shield.get(path).body, b"a guest's")
+
+    def test_a_shield_that_is_named_by_a_variable_is_no_different(self) -> None:
+        child = self.child(self.shield().port, "set $tier shields;", ("http://shields", "http://$tier"))
+        self.assertEqual(child.get("/variable").headers["Via"], "shield")
+        reply = send(child.port, "POST", "/variable", {"Host": "p0.example"}, "1")
+        self.assertEqual((reply.status, reply.headers["Via"]), (200, None))
+
+
+class DeadShield(ChildTest):
+    def test_a_url_is_rewritten_once(self) -> None:
+        rewrite = "rewrite ^/(.*) /site/$1 break;"
+        child = self.child(
+            free_port(), "rewrite ^/(.*) /en/$1;", ("location / {", f"location / {{ {rewrite}")
+        )
+        PAGES["/site/en/page"].text = "the page"
+        self.assertEqual(child.get("/page").body, b"the page")
+        self.assertEqual(send(child.port, "POST", "/page", {"Host": "p0.example"}, "1").body, b"the page")
+
+    def test_the_operators_error_pages_still_apply(self) -> None:
+        child = self.child(free_port(), "proxy_intercept_errors on; error_page 404 /sorry;")
+        PAGES["/missing"].status, PAGES["/sorry"].text = 404, "sorry"
+        reply = child.get("/missing")
+        self.assertEqual((reply.status, reply.body), (404, b"sorry"))
+
+
+class Bodies(ChildTest):
+    def test_a_body_that_breaks_off_at_the_shield_is_never_taken_for_whole(self) -> None:
+        shields = {"nginx": self.shield(), "varnish": self.enterContext(sites.varnish(self.place, ""))}
+        for name, shield in shields.items():
+            with self.subTest(name):
+                child = self.child(shield.port)
+                self.assertRaises((IncompleteRead, ConnectionError), child.get, f"/broken/{name}")
+                self.assertEqual(child.get(f"/broken/{name}").body, b"1")
+
+    def test_a_shield_that_would_not_show_where_a_body_ends_is_passed_over(self) -> None:
+        child = self.child(self.shield("chunked_transfer_encoding off;").port)
+        self.assertEqual([child.get("/broken/unframed").body for _ in range(2)], [b"1", b"1"])
+
+    def test_a_shield_compresses_nothing_that_the_child_would_give_to_every_reader(self) -> None:
+        child = self.child(self.shield("gzip on; gzip_min_length 1;").port)
+        child.get("/compressible", Accept_Encoding="gzip")
+        reply = child.get("/compressible")
+        self.assertEqual((reply.body, reply.is_hit), (b"1", True))
+
+
+@needs_slice
+class Slices(ChildTest):
+    def test_a_download_goes_on_from_the_origin_when_its_shield_dies(self) -> None:
+        shield = self.shield(SLICES + RANGE)
+        child = self.child(shield.port, SLICES, (HOST, HOST + RANGE))
+        page = PAGES["/film"] = Page(text="aaaabbbbccccdddd")
+        child.get("/film", Range="bytes=0-3")
+        os.kill(shield.pid, signal.SIGTERM)
+        os.waitid(os.P_PID, shield.pid, os.WEXITED | os.WNOWAIT)
+        self.assertEqual(child.get("/film").body.decode(), page.text)
+        ranges = [request["Range"] for request in page.requests]
+        self.assertEqual(ranges, ["bytes=0-3", "bytes=4-7", "bytes=8-11", "bytes=12-15"])
+
+    def test_no_error_page_takes_the_place_of_a_slice(self) -> None:
+        sorry = "error_page 500 502 /sorry; location = /sorry { return 200 sorry; }"
+        child = self.child(free_port(), SLICES + sorry, (HOST, HOST + RANGE))
+        page = PAGES["/clip"] = Page(text="aaaabbbb")
+        child.get("/clip", Range="bytes=0-3")
+        page.version = 2
+        self.assertRaises((IncompleteRead, ConnectionError), child.get, "/clip")
