@@ -32,7 +32,7 @@ impl Tag {
                 add_words(&unescaped);
             }
         };
-        match name {
+        match name.strip_prefix("x-").unwrap_or(name) {
             _ if !Self::is_header(name) => {}
             "cache-groups" => group_names(line).iter().for_each(|group| add(group)),
             "typo3-pid" => add(&Self::of_typo3_page(line)),

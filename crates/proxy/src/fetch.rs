@@ -1,31 +1,29 @@
-//! One origin request on behalf of the cache: ask, judge the reply, store it and hand it out.
+//! One origin request on behalf of the cache: judge the reply, store it and hand it out.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{
-    CACHE_STATUS, CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE, RETRY_AFTER,
-};
+use http::header::{CACHE_STATUS, CONTENT_LENGTH, RANGE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use larkspur_gate::validators::{Trust, Usable};
-use larkspur_tier::{Label, Spellings};
+use larkspur_gate::validators::Trust;
+use larkspur_tier::Label;
 use larkspur_types::Fingerprint;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use crate::ask::{Answer, Asker};
 use crate::body::{Body, Chunks};
-use crate::cache::{Content, Fill, Filled, Object, Partial, Unshared};
+use crate::cache::{Fill, Filled, Object, Partial, Unshared};
 use crate::flight::{Flight, FlightKey, Outcome};
 use crate::metrics::Unstored;
-use crate::origin::{Failure, Reply};
+use crate::origin::Failure;
 use crate::read::Read;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, credentials, fields, tags};
-use crate::shields::PassedOver;
 use crate::{Proxy, children};
 
 /// How long readers of a URL that could not be shared go straight to the origin, without waiting for each other.
@@ -38,21 +36,12 @@ pub struct Job {
     pub proxy: Arc<Proxy>,
     pub read: Arc<Read>,
     pub flight: Arc<Flight>,
-    /// The copy that this fetch is to renew or replace.
-    pub held: Option<Arc<Object>>,
     /// Where other readers can find the flight.
     pub listed: Option<FlightKey>,
     /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
     pub as_sent: bool,
     /// If not, readers who come later cannot have the reply.
     pub is_confirmed: bool,
-}
-
-/// A whole reply. After a 304 it is the held copy with its headers brought up to date.
-struct Answer {
-    reply: Reply,
-    origin_status: StatusCode,
-    renewed_body: Option<Content>,
 }
 
 /// What it takes to store a reply.
@@ -69,18 +58,20 @@ struct Arriving {
     object: Arc<Object>,
     fill: Arc<Fill>,
     source: Chunks,
-    has_late_headers: Arc<AtomicBool>,
     stored: bool,
 }
 
 impl Job {
     pub async fn run(self, leader: oneshot::Sender<Response>) {
-        let (outcome, own, arriving) = match self.ask().await {
+        let asker = self.asker();
+        let answer = if self.as_sent { asker.as_sent().await.map(Some) } else { asker.whole().await };
+        let (outcome, own, arriving) = match answer {
             Err(failure) => {
                 self.proxy.metrics.fetch_failures.inc();
-                (Outcome::Failed(failure), None, None)
+                (self.failed(failure), None, None)
             }
-            Ok(answer) => match self.judge(&answer) {
+            Ok(None) => (Outcome::Void, None, None),
+            Ok(Some(answer)) => match self.judge(&answer) {
                 Ok(accepted) => self.share(answer, accepted),
                 Err(cause) => {
                     let (outcome, own) = self.keep_to_leader(answer, cause).await;
@@ -88,7 +79,7 @@ impl Job {
                 }
             },
         };
-        let Self { proxy, read, flight, listed, held, is_confirmed, .. } = self;
+        let Self { proxy, read, flight, listed, is_confirmed, .. } = self;
         match listed {
             // While it stays listed, readers gather for the next fetch.
             Some(key) if outcome.is_failure() || !is_confirmed && outcome.serves_others() => {
@@ -102,108 +93,30 @@ impl Job {
             None => {}
         }
         let _ = flight.outcome.set(outcome);
-        drop((flight, held, own.map(|response| leader.send(response))));
+        drop((flight, own.map(|response| leader.send(response))));
         if let Some(arriving) = arriving {
             receive(&proxy, &read, arriving).await;
         }
     }
 
-    async fn ask(&self) -> Result<Answer, Failure> {
-        let mut headers = self.read.headers.clone();
-        if !self.as_sent {
-            for name in [RANGE, IF_RANGE, IF_NONE_MATCH, IF_MODIFIED_SINCE] {
-                headers.remove(name);
-            }
-        }
-        if let Some(held) = self.held.as_deref()
-            && let Some(body) = held.body.get()
-            && held.trust.usable(held.stamp.check(self.proxy.clock.now())) != Usable::None
-            && let Some(question) = conditional::question(&held.headers)
-        {
-            let mut conditional = headers.clone();
-            conditional.extend([question]);
-            let mut reply = self.get(conditional).await?;
-            let origin_status = reply.status;
-            if origin_status != StatusCode::NOT_MODIFIED {
-                return Ok(Answer { reply, origin_status, renewed_body: None });
-            }
-            if let Some(updated) = self.renewed_headers(held, reply.headers) {
-                reply = Reply {
-                    status: held.status,
-                    headers: updated,
-                    length: Some(body.bytes.len() as u64),
-                    ..reply
-                };
-                return Ok(Answer { reply, origin_status, renewed_body: Some(body.clone()) });
-            }
-        }
-        let reply = self.get(headers).await?;
-        Ok(Answer { origin_status: reply.status, reply, renewed_body: None })
+    fn asker(&self) -> Asker<'_> {
+        Asker { proxy: &self.proxy, read: &self.read, fetch: &self.flight.fetch }
     }
 
-    /// `None` if only a whole reply will do. Origins often answer 304 before the code that adds tags or
-    /// `Vary` has run, and believing it would hide the copy from purges, or show it to other readers.
-    fn renewed_headers(&self, held: &Object, not_modified: HeaderMap) -> Option<HeaderMap> {
-        if !conditional::is_about(&not_modified, &held.headers) {
-            return None;
-        }
-        let mut updated = held.headers.clone();
-        updated.extend(held.hidden.clone());
-        conditional::update(&mut updated, not_modified);
-        let tags_of = |headers| tags::fingerprints(headers, &self.read.publisher);
-        let (old_tags, new_tags) = (tags_of(&held.hidden)?, tags_of(&updated)?);
-        let keeps_tags = old_tags.iter().all(|tag| new_tags.binary_search(tag).is_ok());
-        let keeps_readers = Variant::of(&updated, &self.read.headers)?.lies_within(&held.variant);
-        (keeps_tags && keeps_readers).then_some(updated)
-    }
-
-    async fn get(&self, headers: HeaderMap) -> Result<Reply, Failure> {
-        let reply = if let Some(outcome) = self.ask_shield(&headers).await {
-            outcome?
-        } else {
-            self.proxy.metrics.fetches.inc();
-            self.proxy.origins.send(&self.read, Method::GET, headers, Body::EMPTY).await?
-        };
-        let has_fallback =
-            || self.held.as_ref().is_some_and(|held| held.serves_on_error(self.proxy.clock.now()));
-        if freshness::is_failure(reply.status) && has_fallback() {
-            reply.discard();
-            Err(Failure::BadReply)
-        } else {
-            Ok(reply)
-        }
-    }
-
-    /// `None` if the origin must be asked instead.
-    async fn ask_shield(&self, headers: &HeaderMap) -> Option<Result<Reply, Failure>> {
-        let Self { proxy, read, flight, .. } = self;
-        if !proxy.asks_a_shield(read) {
-            return None;
-        }
-        let asking = async {
-            let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
-            let demand = proxy.member().demand(
-                &proxy.holdings,
-                flight.fetch.began(),
-                &[read.publisher.everything()],
-                Spellings::default,
-            );
-            proxy.metrics.shield_requests.inc();
-            shield.get(read, &demand, headers.clone()).await
-        };
-        Box::pin(asking).await.inspect_err(|&cause| _ = proxy.metrics.passed_over[cause as usize].inc()).ok()
+    fn failed(&self, failure: Failure) -> Outcome {
+        Outcome::Failed { failure, had_credentials: credentials::are_in(&self.read.headers) }
     }
 
     /// Besides its tags, a copy answers to what purges it at the shield, and at the child that it is fetched for.
-    fn keys(&self, Answer { reply, renewed_body, .. }: &Answer) -> Option<Vec<Fingerprint>> {
+    fn keys(&self, Answer { reply, renewed, .. }: &Answer) -> Option<Vec<Fingerprint>> {
         let mut keys = tags::fingerprints(&reply.headers, &self.read.publisher)?;
         match &reply.label {
             Some(Label::Known(copy)) => keys.extend(&copy.keys),
             Some(Label::Unknown | Label::Assembled(_)) => return None,
             None => {}
         }
-        match self.held.as_ref().filter(|_| renewed_body.is_some()) {
-            Some(held) => keys.extend(held.stamp.keys()),
+        match renewed {
+            Some((held, _)) => keys.extend(held.stamp.keys()),
             None => keys.extend(self.read.child.iter().flat_map(|child| child.keys())),
         }
         keys.sort_unstable();
@@ -211,9 +124,11 @@ impl Job {
         (keys.len() <= MAX_KEYS).then_some(keys)
     }
 
-    fn judge(&self, answer @ Answer { reply, renewed_body, .. }: &Answer) -> Result<Accepted, Unstored> {
+    fn judge(&self, answer @ Answer { reply, renewed, .. }: &Answer) -> Result<Accepted, Unstored> {
         let storable =
             freshness::storable(reply.status, &reply.headers, &self.read.headers, self.proxy.default_ttl_s);
+        // A child may give such a page a lifetime of its own.
+        let storable = storable.filter(|storable| storable.has_a_use || self.read.child.is_some());
         let (storable, variant) =
             storable.zip(Variant::of(&reply.headers, &self.read.headers)).ok_or(Unstored::Rules)?;
         // Another edge has taken the tags off its reply.
@@ -224,16 +139,17 @@ impl Job {
         let tags = tags.ok_or(Unstored::Tags)?;
         let admit =
             || self.proxy.budget.admit(self.read.publisher.everything(), reply.length).ok_or(Unstored::Size);
-        Ok(Accepted { storable, variant, tags, partial: renewed_body.is_none().then(admit).transpose()? })
+        Ok(Accepted { storable, variant, tags, partial: renewed.is_none().then(admit).transpose()? })
     }
 
     fn share(
         &self,
-        Answer { mut reply, origin_status, renewed_body }: Answer,
+        Answer { mut reply, origin_status, renewed }: Answer,
         Accepted { storable, variant, tags, partial }: Accepted,
     ) -> (Outcome, Option<Response>, Option<Arriving>) {
         let Self { proxy, read, .. } = self;
-        let renewed = self.held.as_ref().filter(|_| renewed_body.is_some());
+        let (renewed, renewed_body) = renewed.unzip();
+        let renewed = renewed.as_ref();
         let mut stamp = self.flight.fetch.finish(tags, renewed.map(|held| &held.stamp));
         let own_trust = conditional::trust(reply.status, &reply.headers);
         let (at_origin, trust) = match (renewed, &reply.label) {
@@ -252,7 +168,8 @@ impl Job {
         if let Some(length) = reply.length.filter(|_| reply.status != StatusCode::NO_CONTENT) {
             reply.headers.insert(CONTENT_LENGTH, length.into());
         }
-        let fill = partial.map(Fill::new);
+        let new_fill = partial.map(|partial| Fill::new(partial, reply.has_late_headers));
+        let fill = new_fill.clone().or_else(|| renewed?.fill.upgrade());
         let object = Arc::new(Object {
             stamp,
             at_origin,
@@ -262,25 +179,26 @@ impl Job {
             status: reply.status,
             headers: detached(&reply.headers, &storable.unshared_fields),
             hidden: detached(&hidden, &[]),
-            body: renewed_body.map_or_else(OnceLock::new, OnceLock::from),
+            body: renewed.map_or_else(Arc::default, |held| Arc::clone(&held.body)),
             fill: fill.as_ref().map_or_else(Weak::new, Arc::downgrade),
         });
-        let stored = object.stamp.may_store() && proxy.store.insert(&read.key, &read.headers, &object);
+        let is_of_use = storable.has_a_use && !freshness::is_failure(reply.status);
+        if !storable.has_a_use {
+            self.drop_superseded();
+        }
+        let stored = storable.has_a_use
+            && object.stamp.may_store()
+            && proxy.store.insert(&read.key, &read.headers, &object);
         if !stored {
-            let cause =
-                if freshness::is_failure(reply.status) { Unstored::Rules } else { Unstored::Overtaken };
-            proxy.metrics.unstored(cause).inc();
+            proxy.metrics.unstored(if is_of_use { Unstored::Overtaken } else { Unstored::Rules }).inc();
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
-        let own = object.open().map(|body| self.for_leader(reply.status, reply.headers, body));
-        let own = own.map(|response| children::label(read.child.as_deref(), &object, response));
-        let arriving = fill.clone().map(|fill| Arriving {
-            object: Arc::clone(&object),
-            fill,
-            source: reply.body,
-            has_late_headers: reply.has_late_headers,
-            stored,
-        });
+        let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
+        let own = body.map(|body| self.for_leader(reply.status, reply.headers, body));
+        let own = own
+            .map(|response| children::of_copy(read.child.as_deref(), &object, renewed.is_none(), response));
+        let arriving =
+            new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
         (Outcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
     }
 
@@ -289,33 +207,59 @@ impl Job {
         proxy.metrics.unstored(cause).inc();
         let had_credentials = credentials::are_in(&read.headers);
         let wants_part = read.method == Method::GET && read.headers.contains_key(RANGE) && !self.as_sent;
-        if !freshness::is_failure(answer.origin_status) {
-            if let Some(held) = &self.held {
-                proxy.store.remove(&read.key, held);
+        let tags = || tags::fingerprints(&answer.reply.headers, &read.publisher).unwrap_or_default();
+        let renewed = answer.renewed.as_ref().map(|(held, _)| &held.stamp);
+        let is_failure = freshness::is_failure(answer.origin_status);
+        let is_marked = !is_failure && (wants_part || flight.is_joined());
+        if !is_failure {
+            self.drop_superseded();
+        }
+        if is_marked || renewed.is_some() {
+            let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch.finish(tags(), renewed));
+            if renewed.is_some() && !stamp.may_store() {
+                return (Outcome::Void, None);
             }
-            if wants_part || flight.is_joined() {
-                let tags = tags::fingerprints(&answer.reply.headers, &read.publisher).unwrap_or_default();
-                let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch.finish(tags, None));
+            if is_marked {
                 proxy.store.mark_unshared(&read.key, Unshared { until, stamp, had_credentials });
             }
         }
+        let mut is_only_large = matches!(cause, Unstored::Size);
         // Reading up to the wanted part of a huge body could take minutes.
         if wants_part && answer.origin_status == StatusCode::OK {
             drop(answer);
-            answer = match self.get(read.headers.clone()).await {
-                Ok(reply) => Answer { origin_status: reply.status, reply, renewed_body: None },
-                Err(failure) => return (Outcome::Failed(failure), None),
+            is_only_large = false;
+            answer = match self.asker().as_sent().await {
+                Ok(answer) => answer,
+                Err(failure) => return (self.failed(failure), None),
             };
         }
-        let Answer { mut reply, origin_status, renewed_body } = answer;
-        fields::take_hidden(&mut reply.headers);
-        let body = renewed_body.map_or(Body::Stream(reply.body), |body| Body::Whole(body.bytes));
+        let keys = is_only_large.then(|| self.keys(&answer)).flatten();
+        let Answer { mut reply, origin_status, renewed } = answer;
+        let trust = conditional::trust(reply.status, &reply.headers);
+        if read.child.is_none() {
+            fields::take_hidden(&mut reply.headers);
+        }
+        let body = renewed.map_or(Body::Stream(reply.body), |(_, body)| body);
         let outcome = if freshness::is_failure(origin_status) {
             Outcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
         } else {
             Outcome::Unshared { origin_status, had_credentials }
         };
-        (outcome, Some(self.for_leader(reply.status, reply.headers, body)))
+        let mut response = self.for_leader(reply.status, reply.headers, body);
+        // A body of a stated length has no trailer, so its keys are all known.
+        if let Some(mut keys) = keys.filter(|_| read.child.is_some() && reply.length.is_some()) {
+            keys.extend(read.publisher.implicit(&read.url));
+            response = children::straight_from_origin(keys, trust, response);
+        }
+        (outcome, Some(response))
+    }
+
+    /// The origin has answered, so the copy from before this fetch is out of date even if none replaces it.
+    fn drop_superseded(&self) {
+        let Self { proxy, read, flight, .. } = self;
+        if let Some(held) = proxy.held(read).filter(|held| held.stamp.began() <= flight.fetch.began()) {
+            proxy.store.remove(&read.key, &held);
+        }
     }
 
     fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: Body) -> Response {
@@ -324,20 +268,20 @@ impl Job {
 }
 
 async fn receive(proxy: &Proxy, read: &Read, arriving: Arriving) {
-    let Arriving { object, fill, mut source, has_late_headers, stored } = arriving;
-    match fill.collect(&mut source, || stored && !object.stamp.is_dead()).await {
-        Filled::Complete(_) if has_late_headers.load(Ordering::Relaxed) => {
+    let Arriving { object, fill, mut source, stored } = arriving;
+    let filled = fill.collect(&mut source, || stored && !object.stamp.is_dead()).await;
+    let _ =
+        object.body.set(if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None });
+    match filled {
+        Filled::Complete(_) => proxy.store.reweigh(&read.key),
+        Filled::Broken => proxy.store.restore_displaced(&read.key, &object),
+        Filled::LateHeaders => {
             proxy.metrics.unstored(Unstored::Tags).inc();
-            proxy.store.remove(&read.key, &object);
-        }
-        Filled::Complete(body) => {
-            let _ = object.body.set(body);
             proxy.store.reweigh(&read.key);
         }
-        Filled::Broken => proxy.store.remove(&read.key, &object),
         Filled::Overflowed(chunk) => {
             proxy.metrics.unstored(Unstored::Size).inc();
-            proxy.store.remove(&read.key, &object);
+            proxy.store.reweigh(&read.key);
             fill.relay(chunk, source).await;
         }
     }

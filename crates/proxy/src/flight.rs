@@ -61,16 +61,21 @@ pub enum Outcome {
         origin_status: StatusCode,
         retry_after: Option<HeaderValue>,
     },
-    Failed(Failure),
+    /// A 304 for a copy that can no longer be served. Its readers start over.
+    Void,
+    Failed {
+        failure: Failure,
+        had_credentials: bool,
+    },
 }
 
 impl Outcome {
     pub fn is_failure(&self) -> bool {
         match self {
             Self::Shared { origin_status, .. } => freshness::is_failure(*origin_status),
-            Self::Unshared { .. } => false,
+            Self::Unshared { .. } | Self::Void => false,
             Self::Declined { .. } => true,
-            Self::Failed(failure) => *failure != Failure::Overloaded,
+            Self::Failed { failure, .. } => *failure != Failure::Overloaded,
         }
     }
 

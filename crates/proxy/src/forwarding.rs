@@ -44,6 +44,7 @@ const METHOD_OVERRIDES: [&str; 3] = ["http-method", "http-method-override", "met
 pub struct Peer<'a> {
     address: IpAddr,
     trusted_proxies: &'a [IpNet],
+    pub is_tls: bool,
     /// The scheme that the reader used.
     pub is_https: bool,
     /// What it has demanded, if it is an edge for which this one is a shield.
@@ -58,7 +59,7 @@ impl<'a> Peer<'a> {
         child: Option<&'a Arc<Demand>>,
         request: &HeaderMap,
     ) -> Self {
-        let mut peer = Self { address, trusted_proxies, is_https: is_tls, child };
+        let mut peer = Self { address, trusted_proxies, is_tls, is_https: is_tls, child };
         if peer.trusts(address)
             && let Some(scheme) = fields::list(request, &X_FORWARDED_PROTO).next()
         {

@@ -2,6 +2,7 @@
 //!
 //! `rules` is HTTP caching with no state, `cache` holds copies, and every decision about purges is the gate's.
 
+mod ask;
 mod body;
 mod cache;
 mod children;
@@ -25,6 +26,7 @@ mod settings;
 mod shares;
 mod shields;
 mod state;
+mod waiting;
 
 pub use daemon::run;
 pub use settings::{Listen, Settings};

@@ -19,6 +19,7 @@ use crate::read::Read;
 use crate::reply::{self, Forward, Reason, Refusal, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
+use crate::waiting::Place;
 use crate::{Proxy, children};
 
 enum Step {
@@ -34,17 +35,17 @@ struct Miss {
     reader: Reader,
     /// Set when the reader first has to wait.
     reason: Option<Reason>,
-    /// The copy that it could not be given.
-    held: Option<Arc<Object>>,
+    /// Taken before it waits for a fetch, or for a body that is still arriving.
+    place: Option<Place>,
     /// Learned from a reply that turned out to be another variant.
     variant: Option<Variant>,
-    /// The origin has declined one fetch that this reader waited for.
-    was_declined: bool,
+    /// The origin has failed one fetch that this reader waited for.
+    saw_failure: bool,
 }
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
     let reader = proxy.gate.reader(proxy.clock.now());
-    let mut miss = Miss { proxy, read, reader, reason: None, held: None, variant: None, was_declined: false };
+    let mut miss = Miss { proxy, read, reader, reason: None, place: None, variant: None, saw_failure: false };
     loop {
         let response = match miss.next_step() {
             Step::Answer(response) => Some(response),
@@ -59,7 +60,10 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
             }
         };
         if let Some(response) = response {
-            return response;
+            return match miss.place {
+                Some(place) => place.until_end_of(response),
+                None => response,
+            };
         }
     }
 }
@@ -71,9 +75,12 @@ impl Miss {
         let mut flights = proxy.flights.lock();
         let now = proxy.clock.now();
         let resource = proxy.store.get(&read.key).unwrap_or_default();
-        self.held =
-            resource.select(&read.headers).filter(|held| held.is_fit_for(read.child.as_deref())).cloned();
-        if let Some(response) = self.unchecked(Object::is_hit, now, reply::HIT, &proxy.metrics.hits) {
+        let held = resource.select(&read.headers).filter(|held| held.is_fit_for(read.child.as_deref()));
+        if self.place.is_none() {
+            self.place = proxy.waiting.admit(&read);
+        }
+        let held = held.filter(|held| self.may_open(held));
+        if let Some(response) = self.unchecked(held, Object::is_hit, now, reply::HIT, &proxy.metrics.hits) {
             return Step::Answer(response);
         }
         let expected = || resource.newest().map(|object| object.variant.expected_for(&read.headers));
@@ -81,7 +88,9 @@ impl Miss {
         let key = (Arc::clone(&read.key), variant, proxy.asks_a_shield(&read));
 
         let (cache_status, count) = (reply::HIT_WHILE_REVALIDATING, &proxy.metrics.stale);
-        if let Some(response) = self.unchecked(Object::serves_while_revalidating, now, cache_status, count) {
+        if let Some(response) =
+            self.unchecked(held, Object::serves_while_revalidating, now, cache_status, count)
+        {
             if !flights.contains_key(&key) {
                 flights.insert(key.clone(), self.begin(now, Some(key), false).0);
             }
@@ -93,13 +102,16 @@ impl Miss {
             );
         }
         if self.reason.is_none() {
-            let reason = reason(&resource, self.held.as_deref(), now);
+            let reason = reason(&resource, held.map(Arc::as_ref), now);
             proxy.metrics.forwarded(reason).inc();
             self.reason = Some(reason);
         }
+        if self.place.is_none() {
+            return Step::Answer(self.fail(Failure::Overloaded));
+        }
 
-        let as_sent = self.held.is_none() && resource.is_unshared(&read.headers, now);
-        let step = if as_sent || self.held.as_ref().is_some_and(|held| held.freshness.is_single_use()) {
+        let as_sent = held.is_none() && resource.is_unshared(&read.headers, now);
+        let step = if as_sent || held.is_some_and(|held| held.freshness.is_single_use()) {
             gate::Step::FetchAlone
         } else {
             self.reader.next_step(now, flights.get(&key).map(|flight| (&flight.fetch, flight.state())))
@@ -133,7 +145,6 @@ impl Miss {
             proxy: Arc::clone(&self.proxy),
             read: Arc::clone(&self.read),
             flight: Arc::clone(&flight),
-            held: self.held.clone(),
             listed,
             as_sent,
             is_confirmed: self.reader.is_confirmed_for(&flight.fetch),
@@ -145,16 +156,23 @@ impl Miss {
     /// Answers from the held copy. For a reader who has waited on the origin, that is no hit.
     fn unchecked(
         &self,
+        held: Option<&Arc<Object>>,
         allowed: fn(&Object, Time) -> bool,
         now: Time,
         cache_status: &'static str,
         count: &Counter,
     ) -> Option<Response> {
+        let held = held.filter(|held| allowed(held, now))?;
         if self.reason.is_some() {
-            self.held.as_ref().filter(|held| self.reader.may_have(&held.stamp))?;
-            return Some(self.collapsed(self.held_if(allowed, now, None)?, None));
+            self.reader.may_have(&held.stamp).then_some(())?;
+            return Some(self.collapsed(self.reply_from(held, now, None)?, None));
         }
-        self.held_if(allowed, now, Some(cache_status)).inspect(|_| _ = count.inc())
+        self.reply_from(held, now, Some(cache_status)).inspect(|_| _ = count.inc())
+    }
+
+    /// Without a place, it can have only what needs no wait.
+    fn may_open(&self, object: &Object) -> bool {
+        self.place.is_some() || object.content().is_some()
     }
 
     fn collapsed(&self, response: Response, origin_status: Option<StatusCode>) -> Response {
@@ -162,20 +180,15 @@ impl Miss {
         Forward { collapsed: true, ..self.forward(origin_status) }.label(response)
     }
 
-    fn held_if(
+    fn reply_from(
         &self,
-        allowed: fn(&Object, Time) -> bool,
+        object: &Arc<Object>,
         now: Time,
         cache_status: Option<&'static str>,
     ) -> Option<Response> {
-        let object = self.held.as_deref().filter(|object| allowed(object, now))?;
-        self.reply_from(object, now, cache_status)
-    }
-
-    fn reply_from(&self, object: &Object, now: Time, cache_status: Option<&'static str>) -> Option<Response> {
         let Read { method, headers, child, .. } = &*self.read;
         let response = reply::from_object(object, method, headers, now, cache_status)?;
-        Some(children::label(child.as_deref(), object, response))
+        Some(children::of_copy(child.as_deref(), object, false, response))
     }
 
     fn forward(&self, origin_status: Option<StatusCode>) -> Forward {
@@ -185,7 +198,8 @@ impl Miss {
     /// `None` means to start over, here and in `take_shared`.
     fn take_own(&mut self, outcome: &Outcome, own: Option<Response>) -> Option<Response> {
         match *outcome {
-            Outcome::Failed(failure) => Some(self.fail(failure)),
+            Outcome::Void => None,
+            Outcome::Failed { failure, .. } => Some(self.fail(failure)),
             Outcome::Unshared { origin_status, .. } | Outcome::Declined { origin_status, .. } => {
                 Some(self.forward(Some(origin_status)).label(own?))
             }
@@ -198,7 +212,14 @@ impl Miss {
 
     fn take_shared(&mut self, outcome: &Outcome) -> Option<Response> {
         match *outcome {
-            Outcome::Failed(failure) => return Some(self.fail(failure)),
+            Outcome::Failed { failure, had_credentials } => {
+                // A page for one account may fail where another's does not.
+                let may_differ = had_credentials || credentials::are_in(&self.read.headers);
+                if !may_differ || std::mem::replace(&mut self.saw_failure, true) {
+                    return Some(self.fail(failure));
+                }
+                return self.fallback();
+            }
             Outcome::Shared { ref object, .. } if !object.variant.matches(&self.read.headers) => {
                 self.variant = Some(object.variant.expected_for(&self.read.headers));
             }
@@ -211,7 +232,7 @@ impl Miss {
             Outcome::Declined { origin_status, ref retry_after } => {
                 let fallback = self.fallback();
                 // The other reader may have caused it, so the first time these readers ask again, together.
-                if fallback.is_some() || !std::mem::replace(&mut self.was_declined, true) {
+                if fallback.is_some() || !std::mem::replace(&mut self.saw_failure, true) {
                     return fallback;
                 }
                 let mut response = Refusal(origin_status, "the origin is failing or overloaded").response();
@@ -220,6 +241,7 @@ impl Miss {
                 }
                 return Some(self.collapsed(response, Some(origin_status)));
             }
+            Outcome::Void => {}
             // Guests may still share a fetch of their own.
             Outcome::Unshared { had_credentials: true, .. } if !credentials::are_in(&self.read.headers) => {}
             Outcome::Shared { .. } | Outcome::Unshared { .. } => self.reader.stop_joining(),
@@ -232,7 +254,10 @@ impl Miss {
     }
 
     fn fallback(&self) -> Option<Response> {
-        self.held_if(Object::serves_on_error, self.proxy.clock.now(), Some(reply::STALE_IF_ERROR))
+        let now = self.proxy.clock.now();
+        let held =
+            self.proxy.held(&self.read).filter(|held| held.serves_on_error(now) && self.may_open(held))?;
+        self.reply_from(&held, now, Some(reply::STALE_IF_ERROR))
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }
 

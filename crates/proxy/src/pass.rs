@@ -13,12 +13,14 @@ use larkspur_types::Purge;
 
 use crate::Proxy;
 use crate::body::Body;
+use crate::origin::Failure;
 use crate::read::Read;
 use crate::reply::{self, Forward, Reason, Refusal, Response};
 use crate::rules::fields;
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Response {
     proxy.metrics.forwarded(Reason::Bypass).inc();
+    let Some(place) = proxy.waiting.admit(&read) else { return fail(Failure::Overloaded) };
     let mut headers = read.headers.clone();
     // The framing is stated anew, so the origin cannot read the body differently from the edge.
     match body.size_hint().exact() {
@@ -40,15 +42,21 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
             if !read.method.is_safe() && reply.status.as_u16() < 400 {
                 invalidate(&proxy, &read, &reply.headers);
             }
-            fields::take_hidden(&mut reply.headers);
+            if read.child.is_none() {
+                fields::take_hidden(&mut reply.headers);
+            }
             let response = reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
-            Forward::new(Reason::Bypass, Some(reply.status)).label(response)
+            Forward::new(Reason::Bypass, Some(reply.status)).label(place.until_end_of(response))
         }
         Err(failure) => {
             proxy.metrics.fetch_failures.inc();
-            Forward::new(Reason::Bypass, None).label(Refusal::of(failure, Reason::Bypass).response())
+            fail(failure)
         }
     }
+}
+
+fn fail(failure: Failure) -> Response {
+    Forward::new(Reason::Bypass, None).label(Refusal::of(failure, Reason::Bypass).response())
 }
 
 /// RFC 9111, section 4.4. It reaches this edge alone: a reader must not be able to purge the world.

@@ -62,14 +62,14 @@ impl Proxy {
         let peer = Peer::new(address, is_tls, &self.trusted_proxies, child.as_ref(), &request.headers);
         let response = match self.route(&request, body.is_end_stream(), peer) {
             Ok(Route::Answered(response)) => response,
-            Ok(Route::Miss(read)) => Box::pin(miss::answer(self, read)).await,
-            Ok(Route::Pass(read)) => Box::pin(pass::answer(self, read, body)).await,
-            Ok(Route::Relay(read)) => Box::pin(relay::answer(self, *read, body)).await,
+            Ok(Route::Miss(read)) => Box::pin(miss::answer(Arc::clone(&self), read)).await,
+            Ok(Route::Pass(read)) => Box::pin(pass::answer(Arc::clone(&self), read, body)).await,
+            Ok(Route::Relay(read)) => Box::pin(relay::answer(Arc::clone(&self), *read, body)).await,
             Err(refusal) if is_probe(&request, refusal) => return self.readiness(),
             Err(refusal) => return self.refuse(refusal),
         };
         match child {
-            Some(child) => children::finish(&child, response),
+            Some(child) => Box::pin(children::label(&child, response, self.clock.now())).await,
             None => response,
         }
     }
@@ -111,6 +111,7 @@ impl Proxy {
         if is_cacheable
             && let Some(resource) = self.store.get(&aim.key(site, peer))
             && let Some(object) = resource.select(headers)
+            && object.content().is_some()
             && let now = self.clock.now()
             && object.is_hit(now)
             && object.is_fit_for(peer.child.map(Arc::as_ref))
@@ -118,7 +119,12 @@ impl Proxy {
         {
             self.metrics.hits.inc();
             self.per_publisher.add(&site.publisher.id, [1, 1]);
-            return Ok(Route::Answered(children::label(peer.child.map(Arc::as_ref), object, response)));
+            return Ok(Route::Answered(children::of_copy(
+                peer.child.map(Arc::as_ref),
+                object,
+                false,
+                response,
+            )));
         }
         self.per_publisher.add(&site.publisher.id, [1, 0]);
         let mut read = Read::new(request, aim, site, peer, &self.fingerprinter)?;

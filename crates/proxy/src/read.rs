@@ -8,7 +8,7 @@ use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use larkspur_keys::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
 use larkspur_publishers::Site;
-use larkspur_tier::Demand;
+use larkspur_tier::{Demand, Partition};
 use smallvec::SmallVec;
 
 use crate::cache::Key;
@@ -44,7 +44,11 @@ impl<'a> Aim<'a> {
     /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
     /// Readers with credentials have their own copies: those that the origin marked as shared.
     pub fn key(&self, site: Site<'_>, peer: Peer<'_>) -> SmallVec<[u8; 256]> {
-        store_key(self.authority, peer.is_https, self.authorised, site, self.target)
+        let mut key = store_key(self.authority, peer.is_https, self.authorised, site, self.target);
+        if let Some(child) = peer.child {
+            key.extend_from_slice(child.partition().beyond_class().to_text().as_bytes());
+        }
+        key
     }
 }
 
@@ -73,6 +77,10 @@ pub struct Read {
     pub headers: HeaderMap,
     pub publisher: PublisherKeys,
     pub child: Option<Arc<Demand>>,
+    /// The readers whom this edge keeps apart, and so must a shield with other rules.
+    pub partition: Partition,
+    /// What it keeps of the readers' memory while it waits.
+    pub held_bytes: usize,
 }
 
 impl Read {
@@ -85,13 +93,16 @@ impl Read {
     ) -> Result<Self, Refusal> {
         let invalid = Refusal(StatusCode::BAD_REQUEST, "the URL is not valid");
         let authority = HeaderValue::from_bytes(&aim.authority.to_ascii_lowercase()).map_err(|_| invalid)?;
+        let class = [peer.is_https, aim.authorised, credentials::are_in(&request.headers)];
         Ok(Self {
+            partition: Partition::by_class(class.into_iter().rfold(0, |bits, bit| bits << 1 | u8::from(bit))),
             method: request.method.clone(),
             key: Key::from(&aim.key(site, peer)[..]),
             origin_uri: origin_uri(&site.publisher.origin, aim.target).ok_or(invalid)?,
             headers: forwarding::headers(request, authority, peer),
             publisher: fingerprinter.publisher(&site.publisher.id),
             child: peer.child.cloned(),
+            held_bytes: larkspur_service::http::held_bytes(request.version, peer.is_tls),
             url: Url::from_request(aim.host, aim.target),
         })
     }

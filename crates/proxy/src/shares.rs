@@ -1,9 +1,14 @@
-//! How `memory_mib` is divided.
+//! How `memory_mib` and the limit on open files are divided.
+
+use rustix::process::{Resource, getrlimit};
 
 /// With less, the process itself would leave no room for work.
 const LEAST_PROCESS_BYTES: usize = 64 << 20;
 
-/// The most bytes for each use.
+/// For listeners, the admin port, lookups of names and the files that a node reads.
+const SPARE_FILES: usize = 128;
+
+/// The most bytes or descriptors for each use.
 #[derive(Clone, Copy)]
 pub struct Shares {
     pub process: usize,
@@ -17,10 +22,19 @@ pub struct Shares {
     pub fetches: usize,
     pub idle_origin_connections: usize,
     pub wide_buffers: usize,
+    pub reader_files: usize,
+    pub fetch_files: usize,
+    pub idle_origin_files: usize,
 }
 
 impl Shares {
     pub fn of(memory_mib: usize) -> Self {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        Self::within(memory_mib, files)
+    }
+
+    fn within(memory_mib: usize, files: usize) -> Self {
+        let origin_files = files / 2 - SPARE_FILES.min(files / 4);
         let cache = memory_mib << 20;
         let process = cache.max(LEAST_PROCESS_BYTES);
         Self {
@@ -34,6 +48,22 @@ impl Shares {
             fetches: process / 2,
             idle_origin_connections: process / 4,
             wide_buffers: process / 8,
+            reader_files: files / 2,
+            fetch_files: origin_files / 4 * 3,
+            idle_origin_files: origin_files / 4,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_leave_descriptors_for_everything_else() {
+        for files in [256, 4096, 20_000] {
+            let shares = Shares::within(1024, files);
+            assert!(shares.reader_files + shares.fetch_files + shares.idle_origin_files <= files - 64);
         }
     }
 }

@@ -1,21 +1,24 @@
 //! This edge as a child: it asks a shield before the origin, and passes over one that is dead or behind.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::HOST;
-use http::{HeaderMap, HeaderValue, Method};
-use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER};
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, Label, Provenance};
 use larkspur_types::Fingerprint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
-use crate::body::Body;
+use crate::body::{Body, Chunks};
 use crate::origin::{Failure, Origins, Reply};
 use crate::read::{Read, origin_uri};
+use crate::rules::freshness;
 
 /// A shield that keeps a request this long may be waiting for the origin, or may be frozen. A probe tells which.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -78,7 +81,11 @@ impl Shield {
         };
         let mut reply = match outcome {
             Ok(reply) => reply,
-            Err(failure @ (Failure::Timeout | Failure::Overloaded)) => return Ok(Err(failure)),
+            Err(Failure::Overloaded) => return Ok(Err(Failure::Overloaded)),
+            Err(Failure::Timeout) => {
+                self.doubt();
+                return Ok(Err(Failure::Timeout));
+            }
             Err(Failure::Unreachable | Failure::BadReply) => {
                 self.doubt();
                 return Err(PassedOver::Down);
@@ -91,8 +98,30 @@ impl Shield {
             reply.discard();
             return Err(PassedOver::Refused);
         };
+        // A shield with laxer rules has stored it, so it may have been made for another reader.
+        if matches!(label, Label::Known(Provenance { is_own: false, .. }))
+            && reply.status != StatusCode::NOT_MODIFIED
+            && freshness::is_personal(&reply.headers, &read.headers)
+        {
+            reply.discard();
+            return Err(PassedOver::Refused);
+        }
         reply.label = Some(label);
+        reply.body = self.while_up(reply.body);
         Ok(Ok(reply))
+    }
+
+    /// New readers join a body that is arriving, so it must not outlast its shield.
+    fn while_up(self: &Arc<Self>, body: Chunks) -> Chunks {
+        let next = |(mut body, shield): (Chunks, Arc<Self>)| async move {
+            let chunk = tokio::select! {
+                biased;
+                chunk = body.try_next() => chunk?,
+                () = shield.found_dead() => return Err(io::Error::other("the shield has fallen silent")),
+            };
+            Ok(chunk.map(|chunk| (chunk, (body, shield))))
+        };
+        stream::try_unfold((body, Arc::clone(self)), next).boxed()
     }
 
     async fn send(&self, publisher: Fingerprint, target: &str, headers: HeaderMap) -> Result<Reply, Failure> {

@@ -12,16 +12,16 @@ use larkspur_runtime::{Clock, FreezeWatch};
 use larkspur_service::http::Capacity;
 use larkspur_service::{LivePublishers, PerPublisher};
 use larkspur_tier::{Holdings, Member};
-use rustix::process::{Resource, getrlimit};
 
 use crate::Settings;
-use crate::cache::{Budget, Store};
+use crate::cache::{Budget, Object, Store};
 use crate::flight::Flights;
 use crate::metrics::Metrics;
 use crate::origin::Origins;
 use crate::read::Read;
 use crate::shares::Shares;
 use crate::shields::Shields;
+use crate::waiting::Waiting;
 
 /// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
 pub struct Proxy {
@@ -32,6 +32,7 @@ pub struct Proxy {
     pub(crate) budget: Budget,
     pub(crate) shares: Shares,
     pub(crate) readers: Arc<Capacity>,
+    pub(crate) waiting: Waiting,
     pub(crate) flights: Flights,
     pub(crate) origins: Arc<Origins>,
     pub(crate) shields: Shields,
@@ -53,15 +54,14 @@ impl Proxy {
     pub fn new(settings: &Settings, guard: Guard) -> Result<Arc<Self>> {
         let Guard { gate, clock, publishers, fingerprinter, holdings, keys, name } = guard;
         let shares = Shares::of(settings.memory_mib);
-        // The other half of the descriptors is for origins.
-        let max_readers = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
         let origins = Arc::new(Origins::new(settings, shares, clock.clone())?);
         Ok(Arc::new(Self {
             // A quarter more than the largest body leaves room for its headers and keys.
             store: Store::new(shares.copies, shares.largest_body + shares.largest_body / 4),
             budget: Budget::new(shares),
             shares,
-            readers: Capacity::new(max_readers, shares.readers),
+            readers: Capacity::new(shares.reader_files, shares.readers),
+            waiting: Waiting::new(shares),
             freezes: FreezeWatch::new(clock.clone()),
             flights: Flights::default(),
             shields: Shields::new(&settings.shields, &origins),
@@ -88,6 +88,12 @@ impl Proxy {
 
     pub(crate) fn member(&self) -> Member {
         Member { keys: self.keys.read().tier, id: self.member_id }
+    }
+
+    /// The copy that a read would be given, were it fresh. Looking does not count as reading it.
+    pub(crate) fn held(&self, read: &Read) -> Option<Arc<Object>> {
+        let resource = self.store.peek(&read.key)?;
+        resource.select(&read.headers).filter(|held| held.is_fit_for(read.child.as_deref())).cloned()
     }
 
     /// A child's request goes no further than the origin, so no request can go round a circle of shields.

@@ -16,6 +16,7 @@ use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 pub use tokio_rustls::TlsAcceptor;
+use tokio_rustls::TlsConnector;
 
 use crate::files::{Watch, read_text};
 
@@ -42,8 +43,8 @@ impl TlsFiles {
 
     /// It takes up new and renewed certificates without a restart, which would cost an edge its cache.
     pub fn acceptor(&self) -> Result<TlsAcceptor> {
-        let mut default = Identity::new(&self.certificate, &self.key);
-        default.load()?;
+        let mut default = Identity::new([&*self.certificate, &self.key]);
+        default.load(read_identity)?;
         if let Some(folder) = &self.hosts {
             folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
         }
@@ -58,49 +59,57 @@ impl TlsFiles {
     }
 }
 
-/// A certificate and its key, which follow their files.
+/// What was last loaded from some files, which it follows.
 #[derive(Debug)]
-struct Identity {
-    certificate: Watch,
-    key: Watch,
-    loaded: Option<Arc<CertifiedKey>>,
+struct Followed<T> {
+    files: Vec<Watch>,
+    loaded: Option<T>,
     /// Until a load succeeds, since a failure may be passing.
     behind: bool,
     next_look: Time,
 }
 
-impl Identity {
-    fn new(certificate: &Path, key: &Path) -> Self {
-        let (certificate, key) = (Watch::new(certificate), Watch::new(key));
-        Self { certificate, key, loaded: None, behind: true, next_look: Time::ZERO }
+impl<T: Clone> Followed<T> {
+    fn new<'a>(paths: impl IntoIterator<Item = &'a Path>) -> Self {
+        let files = paths.into_iter().map(Watch::new).collect();
+        Self { files, loaded: None, behind: true, next_look: Time::ZERO }
     }
 
-    fn load(&mut self) -> Result<()> {
-        let (certificate, key) = (&self.certificate.path, &self.key.path);
-        // The parser's own message can quote a line of the key.
-        let secret = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
-            .ok()
-            .with_context(|| format!("{} holds no unencrypted PEM private key", key.display()))?;
-        let loaded = CertifiedKey::from_der(certificates(certificate)?, secret, &provider())
-            .with_context(|| format!("cannot use {} with {}", certificate.display(), key.display()))?;
-        (self.loaded, self.behind) = (Some(Arc::new(loaded)), false);
+    fn load(&mut self, read: impl FnOnce(&[Watch]) -> Result<T>) -> Result<()> {
+        (self.loaded, self.behind) = (Some(read(&self.files)?), false);
         Ok(())
     }
 
     /// The last good one.
-    fn current(&mut self) -> Option<Arc<CertifiedKey>> {
+    fn current(&mut self, read: impl FnOnce(&[Watch]) -> Result<T>) -> Option<T> {
         let now = boot_time();
         if now >= self.next_look {
             self.next_look = now + RENEWAL_INTERVAL;
-            self.behind |= self.certificate.changed() | self.key.changed();
+            for file in &mut self.files {
+                self.behind |= file.changed();
+            }
             if self.behind
-                && let Err(error) = self.load()
+                && let Err(error) = self.load(read)
             {
                 tracing::error!(error = format!("{error:#}"), "cannot load a certificate");
             }
         }
         self.loaded.clone()
     }
+}
+
+/// Follows a certificate's file and its key's, in that order.
+type Identity = Followed<Arc<CertifiedKey>>;
+
+fn read_identity(files: &[Watch]) -> Result<Arc<CertifiedKey>> {
+    let (certificate, key) = (&files[0].path, &files[1].path);
+    // The parser's own message can quote a line of the key.
+    let secret = PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())
+        .ok()
+        .with_context(|| format!("{} holds no unencrypted PEM private key", key.display()))?;
+    let identity = CertifiedKey::from_der(certificates(certificate)?, secret, &provider())
+        .with_context(|| format!("cannot use {} with {}", certificate.display(), key.display()))?;
+    Ok(Arc::new(identity))
 }
 
 #[derive(Debug)]
@@ -118,20 +127,58 @@ impl Identities {
         let wildcard = name.split_once('.').map(|(_, parent)| format!("_.{parent}.pem"));
         let files = [format!("{name}.pem")].into_iter().chain(wildcard);
         let path = files.map(|file| folder.join(file)).find(|path| path.is_file())?;
-        self.hosts.lock().entry(path).or_insert_with_key(|path| Identity::new(path, path)).current()
+        self.hosts
+            .lock()
+            .entry(path)
+            .or_insert_with_key(|path| Identity::new([&**path; 2]))
+            .current(read_identity)
     }
 }
 
 impl ResolvesServerCert for Identities {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        hello.server_name().and_then(|name| self.for_host(name)).or_else(|| self.default.lock().current())
+        hello
+            .server_name()
+            .and_then(|name| self.for_host(name))
+            .or_else(|| self.default.lock().current(read_identity))
+    }
+}
+
+/// Whom a daemon trusts as a client: the system's authorities, and those in a file that it follows.
+pub struct Authorities {
+    /// Read at the start, since later there may be no descriptor for it.
+    system: RootCertStore,
+    config: Mutex<Followed<Arc<ClientConfig>>>,
+}
+
+impl Authorities {
+    pub fn load(extra_ca: Option<&Path>) -> Result<Self> {
+        let authorities = Self { system: system_roots(), config: Followed::new(extra_ca).into() };
+        authorities.config.lock().load(|files| authorities.read(files))?;
+        Ok(authorities)
+    }
+
+    pub fn connector(&self) -> TlsConnector {
+        self.config.lock().current(|files| self.read(files)).expect("it was loaded at the start").into()
+    }
+
+    fn read(&self, files: &[Watch]) -> Result<Arc<ClientConfig>> {
+        trusting(self.system.clone(), files.first().map(|file| &*file.path)).map(Arc::new)
     }
 }
 
 /// Trusts the system's authorities, and those in `extra_ca`.
 pub fn client_config(extra_ca: Option<&Path>) -> Result<ClientConfig> {
+    trusting(system_roots(), extra_ca)
+}
+
+fn system_roots() -> RootCertStore {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    roots
+}
+
+fn trusting(mut roots: RootCertStore, extra_ca: Option<&Path>) -> Result<ClientConfig> {
     if let Some(path) = extra_ca {
         for certificate in certificates(path)? {
             roots.add(certificate).with_context(|| format!("cannot trust {}", path.display()))?;

@@ -1,4 +1,4 @@
-use std::sync::{OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use http::{HeaderMap, StatusCode};
@@ -6,6 +6,7 @@ use larkspur_gate::validators::Trust;
 use larkspur_gate::{Stamp, Verdict};
 use larkspur_tier::Demand;
 use larkspur_types::Time;
+use tokio::sync::SetOnce;
 
 use super::{Content, Fill};
 use crate::body::Body;
@@ -26,15 +27,29 @@ pub struct Object {
     pub headers: HeaderMap,
     /// The tags and other headers that readers do not get. A 304 need not repeat them.
     pub hidden: HeaderMap,
-    /// Set once all of it has arrived.
-    pub body: OnceLock<Content>,
+    /// Set once all of it has arrived, or to `None` once it is known that it cannot be kept. A 304 passes it on.
+    pub body: Arc<SetOnce<Option<Content>>>,
     pub fill: Weak<Fill>,
 }
 
 impl Object {
+    pub fn content(&self) -> Option<&Content> {
+        self.body.get()?.as_ref()
+    }
+
+    /// Whether it can never be used again.
+    pub fn is_lost(&self) -> bool {
+        self.stamp.is_dead() || matches!(self.body.get(), Some(None))
+    }
+
+    /// Waits for a body that is still arriving.
+    pub async fn whole(&self) -> Option<&Content> {
+        self.body.wait().await.as_ref()
+    }
+
     /// `None` if the body broke off or outgrew the cache.
     pub fn open(&self) -> Option<Body> {
-        let whole = || self.body.get().map(|body| Body::Whole(body.bytes.clone()));
+        let whole = || self.content().map(|body| Body::Whole(body.bytes.clone()));
         // The fill may end between the first two looks.
         whole().or_else(|| self.fill.upgrade()?.open()).or_else(whole)
     }
@@ -66,6 +81,6 @@ impl Object {
             + fields::bytes(&self.hidden)
             + self.stamp.bytes()
             + self.variant.bytes()
-            + self.body.get().map_or(0, |body| body.bytes.len())
+            + self.content().map_or(0, |body| body.bytes.len())
     }
 }

@@ -20,6 +20,8 @@ const ENTRY_BYTES: usize = 256;
 pub struct Resource {
     /// Newest first.
     objects: SmallVec<[Arc<Object>; 1]>,
+    /// Copies whose bodies are arriving, each with the one to put back if its body breaks off.
+    displaced: Vec<(Arc<Object>, Arc<Object>)>,
     unshared: Option<Arc<Unshared>>,
 }
 
@@ -34,6 +36,10 @@ pub struct Unshared {
 impl Resource {
     pub fn select(&self, request: &HeaderMap) -> Option<&Arc<Object>> {
         self.objects.iter().find(|object| object.variant.matches(request))
+    }
+
+    fn displaced_by(&self, object: &Arc<Object>) -> Option<&Arc<Object>> {
+        self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
     }
 
     pub fn objects(&self) -> &[Arc<Object>] {
@@ -87,6 +93,8 @@ impl Store {
             is_stored = resource.select(request).is_none_or(|held| object.stamp.may_replace(&held.stamp))
                 && !(freshness::is_failure(object.status) && resource.objects.iter().any(is_page));
             if is_stored {
+                let old = resource.select(request).map(|held| resource.displaced_by(held).unwrap_or(held));
+                resource.displaced.extend(old.cloned().map(|old| (Arc::clone(object), old)));
                 resource.objects.retain(|held| !held.variant.matches(request));
                 resource.objects.insert(0, Arc::clone(object));
                 resource.unshared.take_if(|mark| !mark.had_credentials || !object.variant.is_for_guests());
@@ -95,13 +103,24 @@ impl Store {
         is_stored
     }
 
-    /// Counts a body that has finished arriving.
+    /// Counts a body that has finished arriving, or drops the copies that it was for.
     pub fn reweigh(&self, key: &Key) {
         self.update(key, |_| ());
     }
 
     pub fn remove(&self, key: &Key, object: &Arc<Object>) {
         self.update(key, |resource| resource.objects.retain(|held| !Arc::ptr_eq(held, object)));
+    }
+
+    /// Removes a copy whose body broke off. The one before it returns, unless a purge has named the new one.
+    pub fn restore_displaced(&self, key: &Key, object: &Arc<Object>) {
+        self.update(key, |resource| {
+            let old = resource.displaced_by(object).filter(|_| object.stamp.may_store()).cloned();
+            if let Some(place) = resource.objects.iter().position(|held| Arc::ptr_eq(held, object)) {
+                resource.objects.remove(place);
+                resource.objects.insert_many(place, old);
+            }
+        });
     }
 
     pub fn mark_unshared(&self, key: &Key, mark: Unshared) {
@@ -124,10 +143,17 @@ impl Store {
             let mut bytes = resource.unshared.as_ref().map_or(0, |mark| mark.stamp.bytes());
             resource.objects.retain(|object| {
                 let with_object = bytes + object.bytes();
-                let keep = with_object <= self.max_resource_bytes && !object.stamp.is_dead();
+                let keep = with_object <= self.max_resource_bytes && !object.is_lost();
                 bytes = if keep { with_object } else { bytes };
                 keep
             });
+            let Resource { objects, displaced, .. } = &mut resource;
+            displaced.retain(|(new, old)| {
+                let is_arriving =
+                    new.content().is_none() && objects.iter().any(|held| Arc::ptr_eq(held, new));
+                is_arriving && old.content().is_some() && !old.stamp.is_dead()
+            });
+            bytes += displaced.iter().map(|(_, old)| old.bytes()).sum::<usize>();
             let is_empty = resource.objects.is_empty() && resource.unshared.is_none();
             (!is_empty).then_some((resource, ENTRY_BYTES + key.len() + bytes))
         });

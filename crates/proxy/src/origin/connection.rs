@@ -4,7 +4,7 @@ use std::future::ready;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::{Request, Response, Uri};
@@ -13,19 +13,19 @@ use hyper::client::conn::http1;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use larkspur_service::pool::Pool;
-use larkspur_service::tls;
+use larkspur_service::tls::Authorities;
 use larkspur_types::Fingerprint;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 use tower::{ServiceExt, service_fn};
 
 use super::Failure;
 use super::idle::Idle;
 use super::metered::{HeadCount, Metered};
 use super::names::{Names, Resolver};
-use super::route::{Connection, Route};
+use super::route::{Connection, PLAIN_BYTES, Route};
 use crate::body::Body;
+use crate::rules::fields;
 use crate::shares::Shares;
 
 /// For the name, and then for the connection with its TLS handshake.
@@ -34,14 +34,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// Keeps firewalls from forgetting a quiet connection, and finds out if one has.
 const KEEPALIVE: Duration = Duration::from_secs(10);
-/// Some origins send a header line for each tag.
-const MAX_HEADER_LINES: usize = 8192;
 
 pub struct Connections {
     names: Names,
     idle: Arc<Idle>,
-    /// Made when first needed, since loading the system's authorities takes time and memory.
-    tls: OnceLock<TlsConnector>,
+    authorities: Authorities,
     /// For each request in progress, by publisher.
     pub memory: Pool<Fingerprint>,
     wide_buffers: Pool<Fingerprint>,
@@ -49,11 +46,12 @@ pub struct Connections {
 
 impl Connections {
     pub fn new(shares: Shares, extra_ca: Option<&Path>, resolver: Resolver) -> anyhow::Result<Self> {
-        let tls = extra_ca.map(|path| tls_connector(Some(path))).transpose()?;
         Ok(Self {
             names: Names::new(resolver),
-            idle: Idle::new(shares.idle_origin_connections),
-            tls: tls.map_or_else(OnceLock::new, OnceLock::from),
+            idle: Idle::new(
+                shares.idle_origin_connections.min(shares.idle_origin_files.saturating_mul(PLAIN_BYTES)),
+            ),
+            authorities: Authorities::load(extra_ca)?,
             memory: Pool::new(shares.fetches),
             wide_buffers: Pool::new(shares.wide_buffers),
         })
@@ -121,10 +119,8 @@ impl Connections {
         if !route.is_tls {
             return self.start(socket, address, publisher).await;
         }
-        let tls =
-            self.tls.get_or_init(|| tls_connector(None).expect("only an extra authority can be invalid"));
         let name = route.host().to_owned().try_into().map_err(io::Error::other)?;
-        self.start(tls.connect(name, socket).await?, address, publisher).await
+        self.start(self.authorities.connector().connect(name, socket).await?, address, publisher).await
     }
 
     async fn start(
@@ -136,7 +132,7 @@ impl Connections {
         let head = HeadCount::default();
         let (long_head, wide_buffers) = (self.memory.open(publisher), self.wide_buffers.open(publisher));
         let (sender, connection) = http1::Builder::new()
-            .max_headers(MAX_HEADER_LINES)
+            .max_headers(fields::MAX_REPLY_LINES)
             // A proxy is to mend both (RFC 9112, sections 5.1 and 5.2).
             .allow_spaces_after_header_name_in_responses(true)
             .allow_obsolete_multiline_headers_in_responses(true)
@@ -158,8 +154,4 @@ async fn reach<T>(route: &Route, step: impl Future<Output = io::Result<T>>) -> R
 fn bad_reply(route: &Route, error: &hyper::Error) -> Failure {
     tracing::debug!(origin = %route.authority, ?error, "an origin request failed");
     Failure::BadReply
-}
-
-fn tls_connector(extra_ca: Option<&Path>) -> anyhow::Result<TlsConnector> {
-    Ok(Arc::new(tls::client_config(extra_ca)?).into())
 }

@@ -75,7 +75,7 @@ impl Origins {
     pub fn new(settings: &Settings, shares: Shares, clock: Clock) -> Result<Self> {
         Ok(Self {
             connections: Connections::new(shares, settings.origin_ca.as_deref(), names::system_resolver())?,
-            slots: Pool::new(settings.max_fetches),
+            slots: Pool::new(settings.max_fetches.min(shares.fetch_files)),
             timeout: Duration::from_millis(settings.origin_timeout_ms),
             clock,
         })

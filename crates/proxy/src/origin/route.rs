@@ -10,6 +10,9 @@ use hyper::client::conn::http1::SendRequest;
 use super::metered::HeadCount;
 use crate::body::Body;
 
+/// The least that a connection is charged.
+pub const PLAIN_BYTES: usize = 40 << 10;
+
 /// Requests with the same route can use the same connections.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Route {
@@ -27,7 +30,7 @@ impl Route {
 
     /// The buffers and tasks of a connection with narrow reads.
     pub fn connection_bytes(&self) -> usize {
-        if self.is_tls { 64 << 10 } else { 40 << 10 }
+        if self.is_tls { 64 << 10 } else { PLAIN_BYTES }
     }
 
     /// A request that cannot be repeated gets only a connection that was alive a moment ago.

@@ -5,26 +5,32 @@ use http::header::{AUTHORIZATION, CONNECTION};
 
 use super::fields;
 
+/// Anywhere in a name, since people write `X-Auth-Token`, `X-AuthToken` and `X-Sessionid` alike. Taking a guest
+/// for a member costs only a fetch.
+const NAME_PARTS: [&str; 15] = [
+    "auth",
+    "bearer",
+    "cert",
+    "cookie",
+    "credential",
+    "jwt",
+    "key",
+    "login",
+    "passw",
+    "secret",
+    "sess",
+    "signature",
+    "ticket",
+    "token",
+    "user",
+];
+
 /// Cookies, `Authorization`, and headers named like `X-API-Key` or `Private-Token`.
 pub fn are_in(request: &HeaderMap) -> bool {
-    request.keys().flat_map(fields::words).any(|word| {
-        matches!(
-            word,
-            "apikey"
-                | "auth"
-                | "authentication"
-                | "authorization"
-                | "cert"
-                | "cookie"
-                | "jwt"
-                | "key"
-                | "password"
-                | "secret"
-                | "session"
-                | "signature"
-                | "token"
-        )
-    })
+    // Every browser sends these.
+    let is_anonymous = |name: &str| name.ends_with("user-agent") || name == "sec-fetch-user";
+    let is_credential = |name: &str| !is_anonymous(name) && NAME_PARTS.iter().any(|part| name.contains(part));
+    request.keys().any(|name| is_credential(name.as_str()))
 }
 
 /// Whether the origin will get `Authorization`, which it does not if `Connection` names it.

@@ -17,6 +17,16 @@ pub static SURROGATE_CONTROL: HeaderName = HeaderName::from_static("surrogate-co
 pub static X_FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 pub static X_FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
 
+/// Some origins send a header line for each tag.
+pub const MAX_REPLY_LINES: usize = 8192;
+const MAX_REPLY_BYTES: usize = 400 << 10;
+
+/// Whether an origin could have sent these in one reply.
+pub fn fit_one_reply(headers: &HeaderMap) -> bool {
+    let text = headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    headers.len() <= MAX_REPLY_LINES && text.sum::<usize>() <= MAX_REPLY_BYTES
+}
+
 /// The memory that headers take.
 pub fn bytes(headers: &HeaderMap) -> usize {
     // A header's place in its map, and the rounding of its allocations.

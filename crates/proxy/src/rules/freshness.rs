@@ -25,6 +25,8 @@ pub struct Storable {
     pub unshared_fields: Vec<HeaderName>,
     /// The origin did not say that the reply may be shared, so readers with credentials must not get it.
     pub is_for_guests: bool,
+    /// If not, nothing forbids storing it, but it has neither a lifetime nor a validator.
+    pub has_a_use: bool,
 }
 
 /// Each method takes the time since the copy's fetch began.
@@ -51,7 +53,7 @@ impl Freshness {
     }
 }
 
-/// `None` if a shared cache must not store the reply, or could never use it. The reply has a `Date`.
+/// `None` if a shared cache must not store the reply, or its lifetime leaves no use for it. The reply has a `Date`.
 pub fn storable(
     status: StatusCode,
     reply: &HeaderMap,
@@ -60,16 +62,10 @@ pub fn storable(
 ) -> Option<Storable> {
     let said = Directives::of(reply)?;
     let is_understood = !said.must_understand || status.canonical_reason().is_some();
-    let sets_cookie = reply.contains_key(SET_COOKIE) && !said.unshared_fields.contains(&SET_COOKIE);
-    if !is_about_the_url(status) || !is_understood || said.no_store || said.private || sets_cookie {
+    if !is_about_the_url(status) || !is_understood || is_personal_by(&said, reply, request) {
         return None;
     }
     let stated = stated_lifetime(reply, &said);
-    let is_public = said.public || said.s_maxage.is_some();
-    let is_for_guests = stated.is_none_or(|seconds| seconds == 0 && !is_public);
-    if is_for_guests && credentials::are_in(request) || !is_public && request.contains_key(AUTHORIZATION) {
-        return None;
-    }
     // `s-maxage` implies `proxy-revalidate` (RFC 9111, section 5.2.2.10).
     let allow_stale = !(said.no_cache || said.must_revalidate || said.s_maxage.is_some());
     let freshness = Freshness {
@@ -83,11 +79,35 @@ pub fn storable(
         || conditional::trust(status, reply) > Trust::None;
     // Such a failure would send each of its readers to the origin alone.
     let is_useless_failure = is_failure(status) && freshness.is_single_use();
-    (has_a_use && !is_useless_failure).then_some(Storable {
+    let is_for_guests = is_for_guests(&said, reply);
+    ((has_a_use || stated.is_none()) && !is_useless_failure).then_some(Storable {
         freshness,
         unshared_fields: said.unshared_fields,
         is_for_guests,
+        has_a_use,
     })
+}
+
+/// Whether the reply may go only to the reader for whom it was made.
+pub fn is_personal(reply: &HeaderMap, request: &HeaderMap) -> bool {
+    Directives::of(reply).is_none_or(|said| is_personal_by(&said, reply, request))
+}
+
+fn is_personal_by(said: &Directives, reply: &HeaderMap, request: &HeaderMap) -> bool {
+    let sets_cookie = reply.contains_key(SET_COOKIE) && !said.unshared_fields.contains(&SET_COOKIE);
+    said.no_store
+        || said.private
+        || sets_cookie
+        || is_for_guests(said, reply) && credentials::are_in(request)
+        || !is_public(said) && request.contains_key(AUTHORIZATION)
+}
+
+fn is_public(said: &Directives) -> bool {
+    said.public || said.s_maxage.is_some()
+}
+
+fn is_for_guests(said: &Directives, reply: &HeaderMap) -> bool {
+    stated_lifetime(reply, said).is_none_or(|seconds| seconds == 0 && !is_public(said))
 }
 
 /// The origin is down or shedding load, which says nothing about the page.

@@ -9,6 +9,9 @@ use smallvec::SmallVec;
 use super::credentials;
 use super::fields::{self, X_FORWARDED_FOR};
 
+/// Every read of a URL compares this many headers for each of its variants.
+const MAX_NAMES: usize = 64;
+
 type Text = SmallVec<[u8; 64]>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -23,15 +26,20 @@ impl Variant {
     /// `None` if no other request could safely select the reply.
     pub fn of(reply: &HeaderMap, request: &HeaderMap) -> Option<Self> {
         let parse = |name| HeaderName::from_bytes(name).ok().filter(|_| fields::is_token(name));
-        let mut names = fields::list(reply, &VARY).map(parse).collect::<Option<Vec<_>>>()?;
+        let listed = fields::list(reply, &VARY).map(parse).collect::<Option<Vec<_>>>()?;
         // Origins often leave `Vary` off a reply that they compressed, or that names the reader's site.
         let echoes_origin =
             request.get(ORIGIN).is_some_and(|site| reply.get(ACCESS_CONTROL_ALLOW_ORIGIN) == Some(site));
-        for (name, applies) in
-            [(ACCEPT_ENCODING, reply.contains_key(CONTENT_ENCODING)), (ORIGIN, echoes_origin)]
-        {
-            if applies && !names.contains(&name) {
+        let implied = [(ACCEPT_ENCODING, reply.contains_key(CONTENT_ENCODING)), (ORIGIN, echoes_origin)];
+        let implied = implied.into_iter().filter_map(|(name, applies)| applies.then_some(name));
+        // Each name costs a copy of the reader's value, so none counts twice.
+        let mut names = Vec::new();
+        for name in listed.into_iter().chain(implied) {
+            if !names.contains(&name) {
                 names.push(name);
+            }
+            if names.len() > MAX_NAMES {
+                return None;
             }
         }
         // The origin may have read `Accept_Language` as `Accept-Language`.

@@ -5,7 +5,7 @@ use larkspur_proxy::Settings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::rig::{FRESH, Got, Rig, exchange, request, until};
+use crate::rig::{FRESH, Got, Rig, exchange, request, tag, until};
 
 const CHUNKED: &str = "Cache-Control: max-age=3600\nTransfer-Encoding: chunked";
 
@@ -150,4 +150,36 @@ async fn stalled_large_bodies_leave_room_for_small_pages() {
     }
     rig.miss("/", FRESH, &"x".repeat(4_000)).await;
     rig.hit("/").await;
+}
+
+#[tokio::test]
+async fn a_broken_body_leaves_the_copy_before_it_unless_a_purge_has_named_the_new_one() {
+    for (is_purged, status) in [(false, 200), (true, 502)] {
+        let rig = Rig::new().await;
+        rig.miss("/", "Cache-Control: max-age=10, stale-if-error=3600\nAge: 20", "old").await;
+        let reader = rig.stream("/");
+        let mut origin = rig.asked().await;
+        origin.start(200, &format!("{FRESH}\nContent-Length: 99")).await;
+        let reader = reader.await.unwrap();
+        if is_purged {
+            rig.purge(tag("t"), false);
+        }
+        drop(origin);
+        assert!(reader.collect().await.is_err());
+        let reader = rig.get("/");
+        drop(rig.asked().await);
+        assert_eq!(reader.await.unwrap().status, status);
+    }
+}
+
+#[tokio::test]
+async fn a_body_whose_trailer_forbids_sharing_is_whole_only_for_its_own_reader() {
+    let rig = Rig::new().await;
+    let first = rig.stream("/");
+    let mut origin = rig.asked().await;
+    origin.start(200, CHUNKED).await;
+    let (first, second) = (first.await.unwrap(), rig.stream("/").await.unwrap());
+    origin.write("4\r\npage\r\n0\r\nSurrogate-Key: late\r\n\r\n").await;
+    assert_eq!(Got::read(first).await.body, "page");
+    assert!(second.collect().await.is_err());
 }

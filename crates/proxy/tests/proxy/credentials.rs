@@ -5,8 +5,17 @@ use tokio::io::AsyncReadExt;
 
 use crate::rig::{DATED, Rig};
 
-const MEMBERS: [&str; 5] =
-    ["Cookie: id=1", "Authorization: a", "X-API-Key: a", "x_auth_token: a", "Private-Token: a"];
+const MEMBERS: [&str; 9] = [
+    "Cookie: id=1",
+    "Authorization: a",
+    "X-API-Key: a",
+    "x_auth_token: a",
+    "Private-Token: a",
+    "X-AuthToken: a",
+    "X-SessionId: a",
+    "X-AccessToken: a",
+    "X-UserId: a",
+];
 
 #[tokio::test]
 async fn without_a_stated_lifetime_only_guests_share_a_page() {
@@ -22,7 +31,10 @@ async fn without_a_stated_lifetime_only_guests_share_a_page() {
     ];
     let mut leaks = Vec::new();
     for headers in unstated {
-        assert!(rig.reuses("User-Agent: a", "User-Agent: b", 200, headers).await, "{headers}");
+        assert!(
+            rig.reuses("User-Agent: a", "User-Agent: b\nSec-Fetch-User: ?1", 200, headers).await,
+            "{headers}"
+        );
         for member in MEMBERS {
             for (first, second) in [(member, ""), ("", member), (member, member)] {
                 if rig.reuses(first, second, 200, headers).await {
@@ -113,4 +125,20 @@ async fn a_connection_that_one_reader_logged_in_is_not_used_again() {
         rig.miss("/", "", "guest").await;
         assert_eq!(asked.stream.read(&mut [0]).await.unwrap(), 0);
     }
+}
+
+#[tokio::test]
+async fn a_request_that_breaks_the_origin_for_one_account_fails_no_other() {
+    let rig = Rig::new().await;
+    let first = rig.send("GET", "/", "Authorization: a");
+    let asked = rig.asked().await;
+    let mut second = rig.send("GET", "/", "Authorization: b");
+    rig.until_forwarded(2).await;
+    drop(asked);
+    assert_eq!(first.await.unwrap().status, 502);
+    tokio::select! {
+        asked = rig.asked() => asked.reply(200, "Cache-Control: private", "b").await,
+        got = &mut second => panic!("the other account got {}", got.unwrap().status),
+    }
+    assert_eq!(second.await.unwrap().body, "b");
 }

@@ -143,3 +143,14 @@ async fn an_edge_that_has_yet_to_learn_of_a_hosts_new_owner_does_not_show_it_the
     assert!(matches!(look("p0"), Holding::Copies(copies) if copies[0].tags == ["t"]));
     assert!(matches!(look("p1"), Holding::UnknownHost));
 }
+
+#[tokio::test]
+async fn a_tag_header_reads_the_same_with_an_x_before_its_name() {
+    let rig = Rig::new().await;
+    for (header, name) in [("X-TYPO3-Pid: 7", "pageId_7"), ("X-Cache-Groups: \"shoes\";v=1", "shoes")] {
+        let target = format!("/{name}");
+        rig.miss(&target, &format!("{FRESH}\n{header}"), "old").await;
+        rig.purge(tag(name), false);
+        rig.miss(&target, FRESH, "new").await;
+    }
+}

@@ -7,7 +7,7 @@ use larkspur_service::{TlsFiles, tls};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 
-use crate::rig::{Asked, FRESH, Got, Rig, exchange, publishers, request};
+use crate::rig::{Asked, FRESH, Got, Rig, exchange, publishers, request, tag};
 
 #[tokio::test]
 async fn bad_requests_and_purges_are_refused_without_asking_the_origin() {
@@ -80,6 +80,20 @@ async fn an_origin_that_hangs_stops_neither_hits_nor_other_publishers() {
 }
 
 #[tokio::test]
+async fn the_readers_of_a_hung_origin_take_only_their_publishers_share_of_connections() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    // Leaves readers a quarter of their 32 MiB, of which half is 170 connections.
+    rig.proxy.fit(usize::MAX);
+    let readers: Vec<_> = (0..200).map(|_| rig.get("/")).collect();
+    let asked = rig.asked().await;
+    rig.until_forwarded(200).await;
+    rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
+    asked.reply(200, FRESH, "page").await;
+    let got = futures_util::future::try_join_all(readers).await.unwrap();
+    assert_eq!(got.iter().filter(|got| got.status == 503).count(), 30);
+}
+
+#[tokio::test]
 async fn tls_works_on_both_sides_and_an_untrusted_origin_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let [trusted, untrusted] = ["trusted", "untrusted"].map(|name| {
@@ -88,14 +102,23 @@ async fn tls_works_on_both_sides_and_an_untrusted_origin_is_refused() {
         std::fs::write(&path, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
         TlsFiles { certificate: path.clone(), key: path, hosts: None }
     });
-    let origin_ca = Some(trusted.certificate.clone());
+    let authority = folder.path().join("authority");
+    std::fs::copy(&trusted.certificate, &authority).unwrap();
+    let origin_ca = Some(authority.clone());
     let client =
         tokio_rustls::TlsConnector::from(Arc::new(tls::client_config(origin_ca.as_deref()).unwrap()));
     let rig = Rig::with(Settings { tls: Some(trusted.clone()), origin_ca, ..Settings::default() }).await;
     rig.publishers
         .replace(publishers(&format!("https://{}", rig.origin.local_addr().unwrap()), ["p0", "p1"]));
 
-    for (files, status) in [(untrusted, 502), (trusted, 200)] {
+    for (files, status, is_new_authority) in
+        [(&untrusted, 502, false), (&trusted, 200, false), (&untrusted, 200, true)]
+    {
+        if is_new_authority {
+            std::fs::copy(&files.certificate, &authority).unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+            rig.purge(tag("t"), false);
+        }
         let socket = TcpStream::connect(rig.edge).await.unwrap();
         let stream = client.connect("p0.example".try_into().unwrap(), socket).await.unwrap();
         let reader = tokio::spawn(exchange(stream, request("GET", "/", "")));

@@ -3,6 +3,8 @@
 use larkspur_proxy::Settings;
 use larkspur_runtime::boot_time;
 use larkspur_types::Purge;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::rig::{FRESH, Got, Rig, tag};
 
@@ -108,4 +110,75 @@ async fn a_304_does_not_make_a_weak_etag_fit_for_joining_ranges() {
     rig.purge(tag("t"), true);
     renew(&rig, "ETag: \"1\"").await;
     assert_eq!(rig.hit_as("Range: bytes=1-\nIf-Range: \"1\"", "/").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_304_that_cannot_be_stored_does_not_send_a_body_that_was_purged_meanwhile() {
+    for (purged, soft) in [("t", false), ("t", true), ("added", false)] {
+        let rig = Rig::new().await;
+        rig.miss("/", &format!("{FRESH}\nAge: 9999"), "retracted").await;
+        let mut reader = rig.get("/");
+        let asked = rig.asked().await;
+        rig.purge(tag(purged), soft);
+        asked.reply(304, "Set-Cookie: id=1\nxkey: added", "").await;
+        tokio::select! {
+            asked = rig.asked() => asked.reply(200, FRESH, "new").await,
+            got = &mut reader => panic!("{purged}: got {:?}", got.unwrap().body),
+        }
+        assert_eq!(reader.await.unwrap().body, "new");
+    }
+}
+
+#[tokio::test]
+async fn the_headers_of_304s_do_not_add_up_beyond_those_of_one_reply() {
+    let rig = Rig::new().await;
+    let lines = |round| (0..5000).map(|number| format!("h{round}-{number}: 1\n")).collect::<String>();
+    let mut statuses = Vec::new();
+    for round in 0..2 {
+        // A reader's own parser would refuse so many lines.
+        let mut reader = TcpStream::connect(rig.edge).await.unwrap();
+        reader.write_all(b"GET / HTTP/1.0\r\nHost: p0.example\r\n\r\n").await.unwrap();
+        let (mut text, headers) = (String::new(), format!("{FRESH}\nAge: 9999\n{}", lines(round)));
+        let mut reading = std::pin::pin!(reader.read_to_string(&mut text));
+        loop {
+            tokio::select! {
+                _ = &mut reading => break,
+                asked = rig.asked() => {
+                    let status = if asked.head.contains("if-none-match") { 304 } else { 200 };
+                    statuses.push(status);
+                    asked.reply(status, &headers, "").await;
+                }
+            }
+        }
+    }
+    assert_eq!(statuses, [200, 304, 200]);
+}
+
+#[tokio::test]
+async fn a_copy_that_is_evicted_during_its_revalidation_is_freed() {
+    let rig = Rig::with(Settings { memory_mib: 1, ..Settings::default() }).await;
+    rig.miss("/", &format!("{FRESH}\nAge: 9999\nxkey: {}", "a b c d e f g h"), &"x".repeat(64 << 10)).await;
+    let (reader, asked) = (rig.get("/"), rig.asked().await);
+    let keys = rig.metric("gate_keys");
+    rig.proxy.fit(usize::MAX);
+    assert_eq!(rig.metric("cache_urls"), 0);
+    assert_eq!(rig.metric("gate_keys"), keys - 9, "the copy is still in memory");
+    rig.proxy.fit(0);
+    asked.reply(304, "", "").await;
+    rig.asked().await.reply(200, FRESH, "page").await;
+    assert_eq!(reader.await.unwrap().body, "page");
+}
+
+#[tokio::test]
+async fn a_copy_whose_body_is_still_arriving_is_revalidated() {
+    let rig = Rig::unconfirmed(Settings::default()).await;
+    let first = rig.stream("/");
+    let mut download = rig.asked().await;
+    download.start(200, &format!("{FRESH}\nContent-Length: 4")).await;
+    let _first = first.await.unwrap();
+    let (second, asked) = (rig.get("/"), rig.asked().await);
+    assert!(asked.head.contains("if-none-match"), "it is downloaded again");
+    asked.reply(304, "", "").await;
+    download.write("page").await;
+    assert_eq!(second.await.unwrap().body, "page");
 }

@@ -1,19 +1,26 @@
 //! What only a scripted shield can show. `tests/caches/test_tiers.py` has the rest, on real processes.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
+use http_body_util::BodyExt;
 use larkspur_gate::validators::Trust;
 use larkspur_proxy::Settings;
 use larkspur_runtime::boot_time;
-use larkspur_tier::{Holdings, Label, Member, Provenance, Spellings, TierKeys};
-use tokio::net::TcpListener;
+use larkspur_tier::{Demand, Holdings, Label, Member, Partition, Provenance, Spellings, TierKeys};
+use larkspur_types::Fingerprint;
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Asked, CACHE_KEYS, FRESH, Rig, keys, tag, url};
+use crate::rig::{Asked, CACHE_KEYS, DATED, FRESH, Got, Rig, keys, tag, until, url};
 
 async fn shielded() -> (Rig, TcpListener) {
+    shielded_with(Settings::default()).await
+}
+
+async fn shielded_with(settings: Settings) -> (Rig, TcpListener) {
     let shield = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let shields = vec![format!("http://{}", shield.local_addr().unwrap()).parse().unwrap()];
-    (Rig::with(Settings { shields, ..Settings::default() }).await, shield)
+    (Rig::with(Settings { shields, ..settings }).await, shield)
 }
 
 fn childs_demand() -> String {
@@ -26,11 +33,38 @@ fn demand_for(spellings: Spellings) -> String {
     format!("Larkspur-Demand: {}", child.demand(&holdings, boot_time(), &[], || spellings).to_text())
 }
 
+fn demand_in(asked: &Asked<TcpStream>) -> Demand {
+    let text = asked.head.lines().find_map(|line| line.strip_prefix("larkspur-demand: ")).unwrap();
+    Member { keys: TierKeys::new([7]), id: 1 }.admit(text.as_bytes(), boot_time()).unwrap()
+}
+
+/// A shield's word that its copy has these keys, besides the publisher's.
+fn label_for(asked: &Asked<TcpStream>, trust: Trust, more_keys: &[Fingerprint]) -> String {
+    let copy = Provenance {
+        keys: [&[keys().everything()], more_keys].concat(),
+        age: Duration::ZERO,
+        trust,
+        is_own: false,
+    };
+    format!("Larkspur-Label: {}", demand_in(asked).label_text(&Label::Known(copy)))
+}
+
+async fn asked_of(shield: &TcpListener) -> Asked<TcpStream> {
+    Asked::read(shield.accept().await.unwrap().0).await
+}
+
+/// Whether a child is told that it may keep what it got.
+fn is_known(demand: &str, got: &Got) -> bool {
+    let text = demand.strip_prefix("Larkspur-Demand: ").unwrap();
+    let demand = Member { keys: TierKeys::new([7]), id: 2 }.admit(text.as_bytes(), boot_time()).unwrap();
+    matches!(demand.read_label(got.header("larkspur-label").as_bytes()).unwrap(), Label::Known(_))
+}
+
 #[tokio::test]
 async fn a_child_does_not_wait_for_a_fetch_that_waits_for_another_shield() {
     let (rig, shield) = shielded().await;
     let _reader = rig.get("/");
-    let _pending = Asked::read(shield.accept().await.unwrap().0).await;
+    let _pending = asked_of(&shield).await;
     let got = rig.miss_as(&childs_demand(), "/", FRESH, "page").await;
     assert_eq!(got.header("surrogate-key"), "t");
     assert_eq!(rig.metric("shield_passed_over/down"), 0, "the first fetch still waits");
@@ -40,7 +74,7 @@ async fn a_child_does_not_wait_for_a_fetch_that_waits_for_another_shield() {
 async fn a_reply_with_no_label_is_not_used_and_an_edge_refuses_its_own_demand() {
     let (rig, shield) = shielded().await;
     let reader = rig.get("/");
-    let asked = Asked::read(shield.accept().await.unwrap().0).await;
+    let asked = asked_of(&shield).await;
     let demand = asked.head.lines().find(|line| line.starts_with("larkspur-demand")).unwrap().to_owned();
     assert_eq!(rig.send("GET", "/", &demand).await.unwrap().status, 508);
 
@@ -91,20 +125,154 @@ async fn a_child_trusts_no_etag_that_its_shield_distrusts() {
     let (rig, shield) = shielded().await;
     for _ in 0..2 {
         let reader = rig.get("/");
-        let asked = Asked::read(shield.accept().await.unwrap().0).await;
+        let asked = asked_of(&shield).await;
         assert!(!asked.head.contains("if-none-match"));
-        let text = asked.head.lines().find_map(|line| line.strip_prefix("larkspur-demand: ")).unwrap();
-        let demand = Member { keys: TierKeys::new([7]), id: 1 }.admit(text.as_bytes(), boot_time());
-        let copy = Provenance {
-            keys: vec![keys().everything()],
-            age: Duration::ZERO,
-            trust: Trust::None,
-            is_own: false,
-        };
-        let label = demand.unwrap().label_text(&Label::Known(copy));
-        let headers = format!("Cache-Control: max-age=60\nETag: \"1\"\nxkey: t\nLarkspur-Label: {label}");
+        let label = label_for(&asked, Trust::None, &[]);
+        let headers = format!("Cache-Control: max-age=60\nETag: \"1\"\nxkey: t\n{label}");
         asked.reply(200, &headers, "page").await;
         assert!(reader.await.unwrap().header("cache-status").contains("stored"));
         rig.purge(tag("t"), true);
     }
+}
+
+#[tokio::test]
+async fn a_child_gets_the_rules_that_made_its_shield_refuse_a_reply() {
+    let (rig, demand) = (Rig::new().await, childs_demand());
+    for method in ["GET", "OPTIONS"] {
+        let child = rig.send(method, "/", &demand);
+        rig.asked().await.reply(200, &format!("{FRESH}\nSurrogate-Control: no-store"), "page").await;
+        let got = child.await.unwrap();
+        assert_eq!((got.header("surrogate-control"), is_known(&demand, &got)), ("no-store", false));
+    }
+}
+
+#[tokio::test]
+async fn a_child_may_keep_what_its_shield_has_only_no_lifetime_or_room_for() {
+    let (rig, demand) = (Rig::with(Settings { memory_mib: 1, ..Settings::default() }).await, childs_demand());
+    let large = "x".repeat(100_000);
+    for (headers, body, may_keep) in [
+        ("", "page", true),
+        (FRESH, &large, true),
+        ("Surrogate-Control: max-age=0", "page", false),
+        ("Cache-Control: private", &large, false),
+    ] {
+        assert_eq!(is_known(&demand, &rig.miss_as(&demand, "/", headers, body).await), may_keep, "{headers}");
+    }
+    assert!(!is_known(&demand, &rig.miss_as(&format!("{demand}\nCookie: a"), "/", "", "page").await));
+}
+
+#[tokio::test]
+async fn a_child_does_not_keep_a_reply_whose_tags_come_in_a_trailer() {
+    let (rig, demand) = (Rig::new().await, childs_demand());
+    for (trailer, may_keep) in [("Surrogate-Key: late", false), ("X-Sum: 1", true)] {
+        let child = rig.send("GET", "/", &demand);
+        let mut asked = rig.asked().await;
+        asked.start(200, "Cache-Control: max-age=60\nTransfer-Encoding: chunked").await;
+        asked.write(&format!("4\r\npage\r\n0\r\n{trailer}\r\n\r\n")).await;
+        let mut got = child.await.unwrap();
+        assert_eq!(got.body, "page");
+        if may_keep {
+            // On a busy machine the first may not have waited for the end.
+            got = rig.send("GET", "/", &demand).await.unwrap();
+        }
+        assert_eq!(is_known(&demand, &got), may_keep, "{trailer}");
+    }
+}
+
+#[tokio::test]
+async fn the_age_that_a_child_is_told_is_never_less_than_the_copys() {
+    let rig = Rig::new().await;
+    rig.miss("/", FRESH, "page").await;
+    assert_ne!(rig.send("GET", "/", &childs_demand()).await.unwrap().header("age"), "0");
+}
+
+#[tokio::test]
+async fn a_shields_copy_that_this_edge_would_not_share_goes_to_no_reader() {
+    for (request, headers) in
+        [("Authorization: b", FRESH), ("Cookie: b", DATED), ("", "CDN-Cache-Control: no-store")]
+    {
+        let (rig, shield) = shielded().await;
+        let mut reader = rig.send("GET", "/", request);
+        let asked = asked_of(&shield).await;
+        let label = label_for(&asked, Trust::Strong, &[]);
+        asked.reply(200, &format!("{headers}\n{label}"), "another's").await;
+        tokio::select! {
+            asked = rig.asked() => asked.reply(200, headers, "own").await,
+            got = &mut reader => panic!("{request} got {:?}", got.unwrap().body),
+        }
+        assert_eq!(reader.await.unwrap().body, "own");
+    }
+}
+
+#[tokio::test]
+async fn a_shields_304_answers_no_purge_of_a_key_that_its_copy_lacks() {
+    let (rig, shield) = shielded().await;
+    let spelling = url("www.test/offer");
+    rig.miss_as(&demand_for(Spellings { keys: vec![spelling], ..Spellings::default() }), "/", FRESH, "old")
+        .await;
+    rig.purge(spelling, true);
+    let mut reader = rig.get("/");
+    for (status, body) in [(304, ""), (200, "whole")] {
+        let asked = tokio::select! {
+            asked = asked_of(&shield) => asked,
+            _ = &mut reader => panic!("the copy was renewed"),
+        };
+        let label = label_for(&asked, Trust::Strong, &[tag("t")]);
+        asked.reply(status, &format!("{FRESH}\n{label}"), body).await;
+    }
+    assert_eq!(reader.await.unwrap().body, "whole");
+}
+
+#[tokio::test]
+async fn a_shield_that_freezes_in_a_body_does_not_hold_up_the_pages_next_reader() {
+    let (rig, shield) = shielded_with(Settings { origin_timeout_ms: 3_600_000, ..Settings::default() }).await;
+    let reader = rig.stream("/");
+    let mut asked = asked_of(&shield).await;
+    let label = label_for(&asked, Trust::Strong, &[]);
+    asked.start(200, &format!("{FRESH}\nContent-Length: 9\n{label}")).await;
+    let reading = tokio::spawn(reader.await.unwrap().collect());
+    until(|| reading.is_finished()).await;
+    rig.miss("/", FRESH, "page").await;
+}
+
+#[tokio::test]
+async fn a_frozen_shield_is_passed_over_however_short_the_timeout() {
+    let (rig, _frozen) = shielded_with(Settings { origin_timeout_ms: 100, ..Settings::default() }).await;
+    for _ in 0..200 {
+        rig.get("/").await.unwrap();
+        if rig.metric("shield_passed_over/down") > 0 {
+            return;
+        }
+    }
+    panic!("the origin was never asked");
+}
+
+#[tokio::test]
+async fn a_child_tells_its_shield_which_readers_it_keeps_apart() {
+    let trusted_proxies = vec!["127.0.0.0/8".parse().unwrap()];
+    let (rig, shield) = shielded_with(Settings { trusted_proxies, ..Settings::default() }).await;
+    let mut partitions = HashSet::new();
+    for (page, request) in
+        ["", "X-Forwarded-Proto: https", "Cookie: a", "Authorization: a"].iter().enumerate()
+    {
+        let reader = rig.send("GET", &format!("/{page}"), request);
+        let asked = asked_of(&shield).await;
+        partitions.insert(demand_in(&asked).partition().to_text());
+        let label = label_for(&asked, Trust::None, &[]);
+        asked.reply(200, &format!("Cache-Control: s-maxage=60\n{label}"), "page").await;
+        reader.await.unwrap();
+    }
+    assert_eq!(partitions.len(), 4);
+}
+
+#[tokio::test]
+async fn a_shield_keeps_apart_what_a_childs_own_key_does() {
+    let rig = Rig::new().await;
+    let demand =
+        |digest| demand_for(Spellings { partition: Partition::by_digest(digest), ..Spellings::default() });
+    for (request, body) in [(demand(1 << 20), "one"), (demand(2 << 20), "two"), (String::new(), "a guest's")]
+    {
+        rig.miss_as(&request, "/", FRESH, body).await;
+    }
+    assert_eq!(rig.send("GET", "/", &demand(1 << 20)).await.unwrap().body, "one");
 }

@@ -47,3 +47,14 @@ async fn a_reply_that_plainly_varies_does_so_without_vary() {
     let open = format!("{FRESH}\nAccess-Control-Allow-Origin: *");
     assert!(rig.reuses("Origin: http://a", "Origin: http://b", 200, &open).await);
 }
+
+#[tokio::test]
+async fn a_name_that_vary_repeats_counts_once_and_too_many_names_are_not_stored() {
+    let rig = Rig::new().await;
+    let cookie = format!("Cookie: {}", "x".repeat(8_000));
+    rig.miss_as(&cookie, "/", &format!("{FRESH}\nVary: {}", "Cookie, ".repeat(1000)), "page").await;
+    rig.hit_as(&cookie, "/").await;
+    assert!(rig.metric("cache_bytes") < 40_000, "{}", rig.metric("cache_bytes"));
+    let names: String = (0..65).map(|number| format!("h{number}, ")).collect();
+    assert!(!rig.reuses("", "", 200, &format!("{FRESH}\nVary: {names}")).await);
+}

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use hyper::Version;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
@@ -32,6 +33,11 @@ const HTTP2_BYTES: usize = 24 << 10;
 const NARROW_READ_BYTES: usize = (8 << 10) - 1;
 /// Beyond this, a head needs the memory of a wide connection.
 const NARROW_HEAD_BYTES: usize = 16 << 10;
+
+/// What a request keeps of a server's memory, if it has a connection to itself.
+pub fn held_bytes(version: Version, is_tls: bool) -> usize {
+    CONNECTION_BYTES + usize::from(is_tls) * TLS_BYTES + usize::from(version == Version::HTTP_2) * HTTP2_BYTES
+}
 
 pub(super) struct Activity {
     pub limits: Limits,
@@ -62,7 +68,7 @@ pub(super) struct State {
 
 impl Activity {
     pub fn new(limits: Limits, capacity: Arc<Capacity>, is_tls: bool) -> Arc<Self> {
-        let charged_bytes = CONNECTION_BYTES + if is_tls { TLS_BYTES } else { 0 };
+        let charged_bytes = held_bytes(Version::HTTP_11, is_tls);
         capacity.open(charged_bytes);
         let state = Mutex::new(State { charged_bytes, ..State::default() });
         Arc::new(Self { limits, capacity, state, is_woken: false.into(), task: OnceLock::new() })

@@ -18,11 +18,12 @@ use hyper::body::{Body, Incoming};
 use hyper::{Request, Response};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use self::activity::Activity;
+pub use self::activity::held_bytes;
 pub use self::capacity::Capacity;
 pub use self::limits::Limits;
 pub use self::session::{Session, http1_builder};
@@ -30,6 +31,7 @@ pub use self::stream::{Ending, Stream};
 
 /// How often a full server looks for room.
 const FULL_PAUSE: Duration = Duration::from_millis(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const BACKLOG: u32 = 4096;
 
 /// An accepted connection, past its TLS handshake and its first bytes.
@@ -95,7 +97,7 @@ pub async fn accept<R, F>(
     F: Future<Output = ()> + Send + 'static,
 {
     let run = Arc::new(run);
-    let mut tasks = JoinSet::new();
+    let (mut tasks, mut next_warning) = (JoinSet::new(), Instant::now());
     loop {
         let is_full = capacity.is_full();
         let accepted = tokio::select! {
@@ -108,7 +110,10 @@ pub async fn accept<R, F>(
             Ok(accepted) => accepted,
             Err(error) => {
                 // Usually descriptors have run out, and trying again at once would spin.
-                tracing::warn!(%error, "cannot accept a connection");
+                if Instant::now() >= next_warning {
+                    next_warning = Instant::now() + WARNING_INTERVAL;
+                    tracing::warn!(%error, "cannot accept a connection");
+                }
                 sleep(Duration::from_millis(100)).await;
                 continue;
             }

@@ -1,0 +1,13 @@
+# Readers of a built-in edge hung on a frozen shield
+
+**Found** by a model tester of shields. New readers joined a body that the shield had stopped sending, and were reset 30 s later.
+With a timeout under 0.5 s, the shield was never passed over.
+
+**Cause.** The shield was watched only until a reply's head came, and a timeout started no probe.
+
+**Fix.** It is watched until the body ends, and a timeout starts a probe.
+
+**Cost.** A shield is probed whenever a body pauses for 0.5 s.
+
+**Test.** In `crates/proxy`: `tiers::a_shield_that_freezes_in_a_body_does_not_hold_up_the_pages_next_reader` and
+`tiers::a_frozen_shield_is_passed_over_however_short_the_timeout`.
