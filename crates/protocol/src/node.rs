@@ -27,9 +27,10 @@ use crate::roster::RosterProof;
 use crate::seats::Seats;
 use crate::signed_era::EraProofs;
 use crate::status::{Counters, NodeStatus, Role};
+pub(crate) use crate::streams::Via;
 use crate::streams::{Arrival, Check, Streams};
 use crate::table::{Replica, TableContent};
-use crate::timing::HOUSEKEEPING_INTERVAL;
+use crate::timing::{FRAME_FRESH_FOR, HOUSEKEEPING_INTERVAL};
 use crate::wire::{
     Answer, Ask, Body, Digest, Message, Nonce, OverlayRole, Placement, Profile, Pulse, Pushed, Undecodable,
     proven_tail, pushed_frames,
@@ -55,15 +56,6 @@ pub(crate) struct Node {
     largest_digest_bytes: usize,
     was_confirmed: bool,
     last_housekeeping: Time,
-}
-
-/// How a frame came.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Via {
-    Push,
-    Repair,
-    /// An intake takes a chunk only under another intake's MAC.
-    Chunk,
 }
 
 impl Node {
@@ -308,17 +300,16 @@ impl Node {
 
     /// Returns whether the frame was new.
     pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
-        let clock = &self.streams.get(frame.stream).clock;
+        // After a heal, peers push on what they have just fetched, and that may be seconds old.
+        let is_prompt = via == Via::Push && self.lease.age(now).is_some_and(|age| age < FRAME_FRESH_FOR);
         let check = match self.cx.intake_keys() {
-            // It would drop bodies up to now. The next confirmation can date it, and it is then asked for again.
-            None if via == Via::Repair && clock.cannot_date(now, frame.position.epoch(), frame.stamp_us) => {
-                return false;
-            }
-            None => Check::Links { is_in_chunk: via == Via::Chunk },
+            // It is asked for again.
+            None if !is_prompt && self.streams.get(frame.stream).awaits_clock(now, frame) => return false,
+            None => Check::Links,
             Some(_) if via == Via::Chunk => Check::Done,
             Some(keys) => Check::Tag(keys.shared()),
         };
-        let Some(mut arrival) = self.streams.accept(now, frame, check) else {
+        let Some(mut arrival) = self.streams.accept(now, frame, via, check) else {
             self.cx.counters.frames_duplicated += 1;
             return false;
         };

@@ -141,7 +141,7 @@ mod tests {
     use super::*;
     use crate::disk::Stored;
     use crate::frame::Frame;
-    use crate::streams::Check;
+    use crate::streams::{Check, Via};
 
     /// The delay reported in each interval of 4 s, while a full frame is sent each millisecond.
     fn delays_ms(transit_ms: impl Fn(u64) -> Option<u64>) -> Vec<u128> {
@@ -152,7 +152,7 @@ mod tests {
         let arrive = |(arrived_ms, ms)| {
             let (position, payload) = (Position(ms), [0; 800][..].into());
             let frame: Frame = Frame { stream: 0, position, skipped: 0, stamp_us: ms * 1_000, payload };
-            let arrival = streams.accept(at(arrived_ms), frame.borrowed(), Check::Done)?;
+            let arrival = streams.accept(at(arrived_ms), frame.borrowed(), Via::Push, Check::Done)?;
             meter.count(at(arrived_ms), &arrival, &streams);
             Some(meter.take_load(at(arrived_ms))?.delay?.as_millis())
         };

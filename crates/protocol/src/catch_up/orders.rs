@@ -38,9 +38,9 @@ struct Order {
     stage: Stage,
     /// Those that have declined or failed, since it last went round all sources.
     passed: Vec<SocketAddr>,
-    /// It has gone round them all, and now asks them to fetch it for this node's sake.
+    /// It has gone round them all, and now goes round the relays.
     insists: bool,
-    /// How many others have passed the order on, if it is not this node's own.
+    /// How many others have passed the order on, if any relies on this node for it.
     relays: u8,
 }
 
@@ -120,7 +120,7 @@ impl Orders {
     pub fn renew(&mut self, wanted: impl Iterator<Item = (ChunkName, u8)>) {
         let mut before = std::mem::take(&mut self.all);
         for (name, relays) in wanted {
-            self.all.entry(name.first()).or_insert_with(|| match before.remove(&name.first()) {
+            let order = self.all.entry(name.first()).or_insert_with(|| match before.remove(&name.first()) {
                 Some(order) if order.name == name && order.stage == Stage::Fulfilled => {
                     Order { stage: Stage::Unplaced, relays, ..order }
                 }
@@ -129,6 +129,7 @@ impl Orders {
                 }
                 _ => Order { name, stage: Stage::Unplaced, passed: Vec::new(), insists: false, relays },
             });
+            order.relays = order.relays.max(relays);
         }
         if self.all.is_empty() {
             *self = Self::default();
@@ -175,11 +176,16 @@ impl Orders {
             let is_passed = |source| {
                 order.passed.contains(&source)
                     || silent.contains(&source)
-                    || waiters.of_chunk(key).any(|waiter| waiter == source)
+                    || waiters.includes(key, source, order.insists)
             };
-            // The readers nearby may all be waiting for the one that this node relays for.
-            let reader = (order.relays == 0).then(|| sources.choose_reader(order.name, is_passed)).flatten();
-            match reader.or_else(|| sources.choose_further(order.name, order.insists, is_passed)) {
+            let source = if order.insists {
+                sources.choose_relay(order.name, is_passed)
+            } else {
+                // The readers nearby may all be waiting for the one that this node relays for.
+                let reader = (order.relays == 0).then(|| sources.choose_reader(order.name, is_passed));
+                reader.flatten().or_else(|| sources.choose_further(order.name, is_passed))
+            };
+            match source {
                 Some(source) if order.stage == Stage::Offered(source) => {
                     if waiters.awaits(key) {
                         self.offered.entry(source).or_default().insert((false, key));
@@ -194,7 +200,9 @@ impl Orders {
                         .or_default()
                         .push(order.name);
                 }
-                None => (order.stage, order.passed, order.insists) = (Stage::Unplaced, Vec::new(), true),
+                None => {
+                    (order.stage, order.passed, order.insists) = (Stage::Unplaced, Vec::new(), !order.insists)
+                }
             }
         }
         if is_new_round {

@@ -7,6 +7,9 @@
 //! A member's neighbours are the readers in its city, nearest by address, and beyond them lie its feeders. A *site*
 //! is a feeder or an intake. Its neighbours are the sites within a short round trip. The logs come last. Only the
 //! higher-ranked of a city's feeders brings a chunk in, and the other takes it from a member.
+//!
+//! If none of those will do, a reader asks for a *relay*: a node that fetches the chunk for its sake. Relays lie up the
+//! routes to the intakes, and wait for no reader, so they make no circle either.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -34,6 +37,8 @@ pub(crate) struct Surroundings {
     pub feeders: Vec<SocketAddr>,
     /// The other sites that answer, if this node is a site.
     pub sites: Option<Vec<Source>>,
+    /// On a site: its next hops towards the intakes, the best first.
+    pub upstreams: PerIntake<SocketAddr>,
     pub intakes: PerIntake<SocketAddr>,
     /// How far other logs reach without a gap. Only an intake is told.
     pub synced: Vec<(SocketAddr, Positions)>,
@@ -260,12 +265,10 @@ impl Sources {
             .find(|&address| !is_passed(address))
     }
 
-    /// The first source beyond the readers that is not `is_passed`. `may_relay` adds those that could only fetch the
-    /// chunk for this node's sake, for when no log can be reached directly.
+    /// The first source beyond the readers that is not `is_passed`.
     pub fn choose_further(
         &self,
         name: ChunkName,
-        may_relay: bool,
         is_passed: impl Fn(SocketAddr) -> bool,
     ) -> Option<SocketAddr> {
         let is_open = |address: &SocketAddr| !is_passed(*address);
@@ -273,19 +276,25 @@ impl Sources {
             let mut feeders = self.feeders.iter().copied().filter(is_open);
             if self.is_site() { feeders.next() } else { feeders.max_by_key(|&it| rank(name, hash(it))) }
         };
-        let relay = || {
-            let sites = self.around.sites.iter().flatten().map(|site| site.address);
-            self.around
-                .intakes
-                .iter()
-                .copied()
-                .filter(|&it| it != self.own && !self.is_site())
-                .chain(sites)
-                .find(is_open)
-        };
         let log = || self.choose_log(name, is_open);
         if self.prefers_logs { log().or_else(feeder) } else { feeder().or_else(log) }
-            .or_else(|| may_relay.then(relay)?)
+    }
+
+    /// The first relay that is not `is_passed`. The other sites come last, for a frame that only some edge has kept.
+    pub fn choose_relay(
+        &self,
+        name: ChunkName,
+        is_passed: impl Fn(SocketAddr) -> bool,
+    ) -> Option<SocketAddr> {
+        let Surroundings { sites, upstreams, intakes, .. } = &self.around;
+        let is_open = |address: &SocketAddr| !is_passed(*address);
+        match sites {
+            Some(sites) => {
+                let logs = self.logs.iter().map(|log| log.address);
+                upstreams.iter().copied().chain(logs).chain(sites.iter().map(|it| it.address)).find(is_open)
+            }
+            None => self.choose_further(name, &is_passed).or_else(|| intakes.iter().copied().find(is_open)),
+        }
     }
 
     /// The nearer logs share the work, so that none has to fill the link on which it pushes. One that has gaps

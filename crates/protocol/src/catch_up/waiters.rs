@@ -46,9 +46,15 @@ impl Waiters {
         waiter.map_or(Duration::ZERO, |waiter| now - waiter.since)
     }
 
-    pub fn of_chunk(&self, name: ChunkName) -> impl Iterator<Item = SocketAddr> {
+    fn of_chunk(&self, name: ChunkName) -> impl Iterator<Item = &Waiter> {
         let last = ChunkName { position: name.whole().through, ..name };
-        self.all.range(name.first()..=last).flat_map(|(_, waiters)| waiters).map(|waiter| waiter.reader)
+        self.all.range(name.first()..=last).flat_map(|(_, waiters)| waiters)
+    }
+
+    /// Whether asking this node for the chunk would make a circle. One that waits only as a reader stops that once it
+    /// is asked `to_relay`.
+    pub fn includes(&self, name: ChunkName, node: SocketAddr, to_relay: bool) -> bool {
+        self.of_chunk(name).any(|waiter| waiter.reader == node && (!to_relay || waiter.relays.is_some()))
     }
 
     pub fn awaits(&self, name: ChunkName) -> bool {

@@ -199,7 +199,7 @@ impl ChunkWorker {
         // This node would hold that reader back.
         let is_behind = self.lacking > order.lacking.saturating_add(order.lacking / 4 + FEW_CHUNKS as u32);
         // Nodes that relay for each other would otherwise keep an order alive for ever.
-        let relays = order.relays.filter(|&relays| usize::from(relays) < MAX_TRANSIT_CITIES);
+        let relays = order.relays.filter(|&relays| usize::from(relays) <= MAX_TRANSIT_CITIES);
         for &name in &order.names {
             let is_lacking = !self.view.holds(name);
             let is_ahead = self.sources.outranks(name, from, order.standing) || self.orders.is_fetching(name);

@@ -14,7 +14,7 @@ use crate::wire::{AskBatch, Body, GrantBatch};
 pub(super) fn first_hop(now: Time, way: Way, overlay: Option<&Overlay>, cx: &Context) -> Option<SocketAddr> {
     let address = cx.roster().has(way.intake).then(|| intake_address(way.intake, overlay, cx))?;
     if way.is_detour {
-        upstream(now, way.intake, overlay).filter(|&next| next != address)
+        overlay?.upstream(now, way.intake).filter(|&next| next != address)
     } else {
         Some(address)
     }
@@ -23,17 +23,6 @@ pub(super) fn first_hop(now: Time, way: Way, overlay: Option<&Overlay>, cx: &Con
 /// Only those who talk to other cities learn the new address of an intake that was replaced.
 pub(crate) fn intake_address(intake: u8, overlay: Option<&Overlay>, cx: &Context) -> SocketAddr {
     overlay.map_or(cx.config().intakes[usize::from(intake)], |overlay| overlay.intake_address(intake))
-}
-
-/// A city at the end of the longest route that is allowed has no parent, but a neighbour that has one.
-fn upstream(now: Time, intake: u8, overlay: Option<&Overlay>) -> Option<SocketAddr> {
-    let overlay = overlay?;
-    let has_route = |&&neighbour: &&SocketAddr| {
-        overlay
-            .reach(now, neighbour)
-            .is_some_and(|(_, profile)| profile.routes[usize::from(intake)].is_some())
-    };
-    overlay.parents(intake).first().or_else(|| overlay.neighbours().iter().find(has_route)).copied()
 }
 
 /// Passes another courier's batch one hop along its detour. The trail's size ends any loop.
@@ -45,7 +34,8 @@ pub(crate) fn pass_up(
     cx: &mut Context,
     network: &mut impl Network,
 ) {
-    let next = upstream(now, batch.intake, overlay).unwrap_or(intake_address(batch.intake, overlay, cx));
+    let next = overlay.and_then(|overlay| overlay.upstream(now, batch.intake));
+    let next = next.unwrap_or(intake_address(batch.intake, overlay, cx));
     if batch.trail.try_push(from).is_ok() {
         cx.outbox.send(next, &Body::LeaseAsks(batch), network);
     }

@@ -115,7 +115,7 @@ impl Edge {
             }
             Body::Forward { intake, hops_left } => {
                 if let Some(overlay) = city.overlay() {
-                    forward(overlay, intake, hops_left, tail, &mut node.cx.outbox, host);
+                    forward(now, overlay, intake, hops_left, tail, &mut node.cx.outbox, host);
                 }
             }
             Body::TableParcel(announced) => {
@@ -282,6 +282,7 @@ impl Edge {
         let around = |config: &Config| Surroundings {
             feeders: city.feeders().iter().copied().filter(|&feeder| feeder != config.address).collect(),
             sites: city.overlay().map(|overlay| overlay.sites(now)),
+            upstreams: city.overlay().map(|overlay| overlay.upstreams(now)).unwrap_or_default(),
             intakes: match city.overlay() {
                 Some(overlay) => overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
                 None => config.present_intakes().collect(),

@@ -122,7 +122,7 @@ impl Intake {
             Body::Advice(advice) => overlay.handle_advice(advice),
             Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
             Body::Forward { intake, hops_left } => {
-                forward(overlay, intake, hops_left, tail, &mut node.cx.outbox, host)
+                forward(now, overlay, intake, hops_left, tail, &mut node.cx.outbox, host)
             }
             Body::TableRequest(request) if request.wants_secrets => {
                 self.table.answer_intake(now, from, *request, overlay, node, host)
@@ -357,6 +357,7 @@ impl Intake {
         let around = |_: &Config| Surroundings {
             feeders: Vec::new(),
             sites: Some(overlay.sites(now)),
+            upstreams: overlay.upstreams(now),
             intakes: overlay.other_intakes().map(|index| overlay.intake_address(index)).collect(),
             synced: reports.map(|it| (overlay.intake_address(it.index), it.synced.clone())).collect(),
             is_recovering: !self.replication.is_recovered(),

@@ -24,12 +24,13 @@ pub(crate) fn send_to_intake(
     network.send(&[address], message);
     if round_trip.is_none() {
         let message = message.to_vec();
-        forward(overlay, intake, MAX_TRANSIT_CITIES as u8, &message, outbox, network);
+        forward(now, overlay, intake, MAX_TRANSIT_CITIES as u8, &message, outbox, network);
     }
 }
 
 /// Passes a whole message one hop nearer to the intake.
 pub(crate) fn forward(
+    now: Time,
     overlay: &Overlay,
     intake: u8,
     hops_left: u8,
@@ -38,8 +39,8 @@ pub(crate) fn forward(
     network: &mut impl Network,
 ) {
     let address = overlay.intake_address(intake);
-    match overlay.parents(intake).first().zip(hops_left.checked_sub(1)) {
-        Some((&next, hops_left)) if next != address => {
+    match overlay.upstream(now, intake).zip(hops_left.checked_sub(1)) {
+        Some((next, hops_left)) if next != address => {
             outbox.send_with_tail(next, &Body::Forward { intake, hops_left }, message, network);
         }
         _ => network.send(&[address], message),

@@ -69,16 +69,13 @@ impl StreamClock {
         StreamTime { estimate: self.estimate(now), is_from_disk: self.witness == Witness::Disk }
     }
 
-    /// About how long ago a frame with this stamp was sealed. Zero if nobody has told of that epoch's clock, which
-    /// starts afresh if no intake remembered the last one's.
-    pub fn age(&self, now: Time, epoch: u32, stamp_us: u64) -> Duration {
-        let age_us = if epoch <= self.epoch { self.estimate(now).micros.saturating_sub(stamp_us) } else { 0 };
-        Duration::from_micros(age_us)
-    }
-
-    /// Whether the frame seems late, though nobody has told of its epoch's clock yet.
-    pub fn cannot_date(&self, now: Time, epoch: u32, stamp_us: u64) -> bool {
-        epoch > self.epoch && self.age(now, self.epoch, stamp_us) > DATING_MARGIN
+    /// About how long ago a frame with this stamp was sealed, if that is known. An epoch's clock starts afresh when no
+    /// intake remembers the last one's. So until it has been told of, only a stamp that shows the present is believed.
+    pub fn age(&self, now: Time, epoch: u32, stamp_us: u64) -> Option<Duration> {
+        let shown_us = self.is_known().then(|| self.estimate(now).micros)?;
+        let is_believed =
+            epoch <= self.epoch || Duration::from_micros(shown_us.abs_diff(stamp_us)) <= DATING_MARGIN;
+        is_believed.then(|| Duration::from_micros(shown_us.saturating_sub(stamp_us)))
     }
 
     /// How far a reading that has already been made lies ahead of the estimate.
@@ -203,9 +200,13 @@ mod tests {
     }
 
     #[test]
-    fn a_frame_of_an_epoch_whose_clock_is_unknown_counts_as_new() {
-        let ages = [1, 2].map(|epoch| listening().age(at(500_000), epoch, 0).as_secs());
-        assert_eq!(ages, [100, 0]);
+    fn a_frame_has_no_age_until_its_epochs_clock_is_known_unless_its_stamp_shows_the_present() {
+        let age = |clock: StreamClock, epoch, stamp_s: u64| {
+            clock.age(at(500_000), epoch, stamp_s * 1_000_000).map(|age| age.as_secs())
+        };
+        assert_eq!(age(listening(), 1, 0), Some(100));
+        assert_eq!([0, 100, 200].map(|stamp_s| age(listening(), 2, stamp_s)), [None, Some(0), None]);
+        assert_eq!(age(StreamClock::default(), 1, 0), None);
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub use dates::Dates;
 use history::History;
 pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
 pub(crate) use runs::{Dater, Run};
-pub(crate) use stream::{Arrival, Check, Stream};
+pub(crate) use stream::{Arrival, Check, Stream, Via};
 
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 
@@ -81,8 +81,8 @@ impl Streams {
     }
 
     /// `None` if the frame is not new, or is false.
-    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, check: Check) -> Option<Arrival> {
-        self.streams[usize::from(frame.stream)].accept(now, frame, check, self.pool.as_deref())
+    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via, check: Check) -> Option<Arrival> {
+        self.streams[usize::from(frame.stream)].accept(now, frame, via, check, self.pool.as_deref())
     }
 
     /// Returns false if its frames must be offered one by one.

@@ -23,7 +23,7 @@ pub(crate) struct Dater {
 impl Dater {
     /// `None` for a frame that the stream must take by itself.
     pub fn date(&self, now: Time, frame: FrameRef<'_>) -> Option<Dates> {
-        let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us);
+        let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us)?;
         let is_within = self.after < frame.position && frame.position <= self.through;
         (is_within && frame.skipped == 0 && age >= FRAME_FRESH_FOR)
             .then(|| Dates::new(now, age, self.mentions.first_of(frame.position).unwrap_or(now)))

@@ -43,11 +43,20 @@ pub(crate) struct Arrival {
     pub overtook: Span,
 }
 
+/// How a frame came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Via {
+    Push,
+    Repair,
+    /// An intake takes a chunk only under another intake's MAC.
+    Chunk,
+}
+
 /// How a node tells whether a frame is true.
 #[derive(Clone, Copy)]
 pub(crate) enum Check<'a> {
     /// An edge finds out later, by the links.
-    Links { is_in_chunk: bool },
+    Links,
     /// An intake looks at the tag.
     Tag(&'a MacKey),
     /// An intake has made it, or has it under another's MAC.
@@ -91,10 +100,19 @@ impl Stream {
         Some(frame.with([frame.payload.0, &link.0].concat()))
     }
 
+    /// Whether the frame has purges of unknown age, which the next vouch can date. Applied now, they would drop every
+    /// body up to now. An intake that has vouched for the frame has already told all that it knows of the clock.
+    pub fn awaits_clock(&self, now: Time, frame: FrameRef<'_>) -> bool {
+        self.clock.age(now, frame.position.epoch(), frame.stamp_us).is_none()
+            && frame.purges().len() > 0
+            && frame.position > self.proof.vouched()
+    }
+
     pub(super) fn accept(
         &mut self,
         now: Time,
         frame: FrameRef<'_>,
+        via: Via,
         check: Check,
         pool: Option<&dyn PayloadPool>,
     ) -> Option<Arrival> {
@@ -103,7 +121,8 @@ impl Stream {
             return None;
         }
         let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us);
-        let is_fresh = age < FRAME_FRESH_FOR;
+        // Only fresh frames are pushed, so the sender's judgement stands in for a clock that is unknown.
+        let is_fresh = age.map_or(via == Via::Push, |age| age < FRAME_FRESH_FOR);
         // A late frame may be part of a run in doubt, so it cannot be told from a rival. It is fetched again if need be.
         let is_kept = || self.history.get(frame.position).is_some_and(|kept| kept.borrowed() == frame);
         if self.held.contains(span) && (!is_fresh || is_kept()) {
@@ -113,10 +132,11 @@ impl Stream {
         if !overtook.is_empty() && self.held.above().len() >= MAX_HOLES {
             return None;
         }
-        let dates = Dates::new(now, age, self.mentions.first_of(frame.position).unwrap_or(now));
+        let dates =
+            Dates::new(now, age.unwrap_or_default(), self.mentions.first_of(frame.position).unwrap_or(now));
         let tip = frame.tip();
         let reception = match check {
-            Check::Links { is_in_chunk } => self.proof.receive(now, frame, tip, is_fresh, is_in_chunk),
+            Check::Links => self.proof.receive(now, frame, tip, is_fresh, via == Via::Chunk),
             Check::Tag(key) if !frame.is_authentic(key) => {
                 self.proof.notice_lies(now, 1);
                 Reception::Refused

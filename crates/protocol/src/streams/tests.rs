@@ -44,10 +44,7 @@ fn true_frames(count: u64) -> Vec<Frame> {
 
 /// Returns how many were applied.
 fn offer<'a>(edge: &mut Streams, frames: impl IntoIterator<Item = &'a Frame>) -> usize {
-    frames
-        .into_iter()
-        .filter_map(|frame| edge.accept(NOW, frame.borrowed(), Check::Links { is_in_chunk: false }))
-        .count()
+    frames.into_iter().filter_map(|frame| edge.accept(NOW, frame.borrowed(), Via::Push, Check::Links)).count()
 }
 
 fn vouch_at(now: Time, edge: &mut Streams, frame: &Frame) {
@@ -74,7 +71,7 @@ fn proven(edge: &Streams) -> u64 {
 fn credited(edge: &Streams, frames: &[Frame]) -> u64 {
     let (mut intake, mut prefixes) = (new_node(), edge.prefixes());
     for frame in frames {
-        intake.accept(NOW, frame.borrowed(), Check::Tag(&key()));
+        intake.accept(NOW, frame.borrowed(), Via::Push, Check::Tag(&key()));
     }
     intake.credit(&mut prefixes, &edge.claims());
     prefixes[0].0
@@ -160,14 +157,15 @@ fn frames_without_trailers_can_be_proven_only_one_by_one() {
 #[test]
 fn an_intake_takes_only_frames_with_a_true_tag() {
     let (mut intake, key) = (new_node(), key());
-    let mut takes =
-        |mark| intake.accept(NOW, run(None, 1, Duration::ZERO, mark)[0].borrowed(), Check::Tag(&key));
+    let mut takes = |mark| {
+        intake.accept(NOW, run(None, 1, Duration::ZERO, mark)[0].borrowed(), Via::Push, Check::Tag(&key))
+    };
     assert_eq!([takes(2).is_some(), takes(1).is_some()], [false, true]);
     assert_eq!((proven(&intake), intake.false_frames()), (1, 1));
 }
 
 fn takes_bare(streams: &mut Streams, position: u64, age: Duration) -> bool {
-    streams.accept(NOW, bare(position, age, &[]), Check::Done).is_some()
+    streams.accept(NOW, bare(position, age, &[]), Via::Push, Check::Done).is_some()
 }
 
 #[test]

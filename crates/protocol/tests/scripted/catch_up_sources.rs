@@ -176,3 +176,24 @@ fn a_feeder_that_does_not_want_a_chunk_keeps_no_reader_waiting_for_it() {
     let purge = net.acknowledged_purge(0);
     net.run_until(secs(4), |net| !net.lacks(reader, purge));
 }
+
+#[test]
+fn a_region_that_is_back_only_through_a_far_city_reads_up_the_routes() {
+    // In the second case all but one of its cities need another of them to get there.
+    for cities_with_a_way_out in [8, 1] {
+        let mut net = Net::new(3);
+        let [far] = net.add_city("far");
+        let cities = Vec::from_iter((0..8).map(|city| net.add_city::<2>(&format!("city-{city}"))));
+        let region = cities.concat();
+        for (&edge, other) in region.iter().flat_map(|edge| (0..=far).map(move |other| (edge, other))) {
+            net.set_delay(edge, other, ms(40));
+        }
+        net.run(secs(5));
+        miss_a_minute(&mut net, &region);
+        for (place, &edge) in region.iter().enumerate() {
+            let is_near_far = place / 2 < cities_with_a_way_out;
+            (0..far + usize::from(!is_near_far)).for_each(|other| net.cut(edge, other));
+        }
+        finish(&mut net, &region, secs(10));
+    }
+}

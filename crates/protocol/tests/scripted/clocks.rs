@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_types::{STALENESS_BOUND, lease_term};
 
-use crate::network::{Net, NodeId, Told, ms, secs};
+use crate::network::{Net, NodeId, Told, address, kind, ms, secs};
 
 /// The most that Linux lets a time daemon slew, each way, and then rates that only a fault gives.
 const SLEWED: [f64; 2] = [0.9, 1.1];
@@ -323,4 +323,56 @@ fn an_edge_that_was_frozen_with_its_clock_stops_serving_at_its_first_word_from_a
     net.run(secs(1));
     net.heal();
     net.run_until(secs(5), |net| net.is_serving(south));
+}
+
+/// After the heal, the purge must not drop what the edge fetched a second after it. Word of the clocks comes last.
+#[track_caller]
+pub fn assert_dated_despite_the_split(net: &mut Net, edge: NodeId, intake: NodeId, wait: Duration) {
+    let (issued, purge) = (net.now(), net.acknowledged_purge(intake));
+    net.run(wait);
+    net.heal();
+    let until = net.now() + ms(400);
+    net.drop_if(move |packet| {
+        packet.sent < until && matches!(packet.kind(), kind::REPORT | kind::LEASE_GRANTS | kind::LEASE_GRANT)
+    });
+    net.run_with_purges(secs(3), intake, ms(20));
+    assert!(!net.lacks(edge, purge));
+    let dated = net[edge].host.told.iter().find_map(|(_, told)| match told {
+        Told::Apply { frame, dates } if frame.purges().any(|it| it.to_bytes() == purge.to_le_bytes()) => {
+            Some(net.now() - (net[edge].now() - dates.drop_by))
+        }
+        _ => None,
+    });
+    let late = dated.unwrap() - issued;
+    assert!(late < ms(400), "it drops bodies from {late:?} after the purge");
+}
+
+#[test]
+fn a_cut_off_intake_does_not_push_on_the_old_frames_of_an_epoch_that_it_has_not_heard_of() {
+    let mut net = Net::new(5);
+    let ([north], [south]) = (net.add_city("north"), net.add_city("south"));
+    [0, 1, 2, 3, north].into_iter().for_each(|other| net.set_delay(other, south, ms(100)));
+    net.run(secs(3));
+    net.isolate(&[4, south]);
+    net.run(secs(1));
+    net.restart(0);
+    net.run_until(secs(5), |net| net.takes_tokens(0));
+    net.run(secs(1));
+    assert_dated_despite_the_split(&mut net, south, 0, secs(4));
+}
+
+#[test]
+fn an_edge_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock() {
+    // After the shorter wait, its feeder pushes the purge on.
+    for wait in [secs(4), secs(1)] {
+        let (mut net, [head, member], _) = network();
+        net.acknowledged_purge(0);
+        net.run(secs(1));
+        net.isolate(&[head, member]);
+        net.run(secs(1));
+        net[member].config.seeds = vec![address(head)];
+        net.resume(member, net[member].edge().unwrap().bookmark());
+        net.run(secs(3));
+        assert_dated_despite_the_split(&mut net, member, 0, wait);
+    }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Skip, Standing, Voters};
 use larkspur_types::{STALENESS_BOUND, lease_wait};
 
+use crate::clocks::assert_dated_despite_the_split;
 use crate::network::{Disk, Net, NodeId, address, ms, secs};
 
 /// The protocol makes no table's first version by itself.
@@ -376,4 +377,16 @@ fn a_change_goes_through_whoever_crashes_at_whatever_moment() {
         let is_lost = |&purge: &_| matches!(net.outcome(purge), Some(Ok(_))) && net.lacks(edge, purge);
         assert!(!purges.iter().any(is_lost) && net[edge].host.last_resorts().is_empty());
     }
+}
+
+#[test]
+fn an_intake_that_was_added_in_a_split_has_its_late_purges_dated() {
+    let mut net = network(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[edge]);
+    let added = add(&mut net, 0, "new");
+    net.isolate(&[edge]);
+    net.run_until(secs(5), |net| net.state(added) == IntakeState::Accepting);
+    net.run(secs(1));
+    assert_dated_despite_the_split(&mut net, edge, added, secs(1));
 }

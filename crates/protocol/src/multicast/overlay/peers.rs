@@ -145,14 +145,16 @@ impl Peers {
         self.all.values().filter_map(move |peer| Some((&peer.contact, peer.live_profile(now)?)))
     }
 
-    /// Forgets those that are long gone, and finds the nearest.
-    pub fn review(&mut self, now: Time, city: CityId) {
+    /// Forgets those that are long gone, and finds the nearest. One that `is_cut_off` cannot tell who is gone, and any
+    /// of them may be its way back.
+    pub fn review(&mut self, now: Time, city: CityId, is_cut_off: bool) {
         let intakes = self.intake_addresses();
         let is_pinned = |address: &SocketAddr| {
             intakes.contains(address) || self.seeds.contains(address) || self.neighbours.contains(address)
         };
         self.all.retain(|address, peer| {
-            now - peer.heard < TREE_OUTLASTS_SPLIT_FOR
+            is_cut_off && peer.profile.is_some()
+                || now - peer.heard < TREE_OUTLASTS_SPLIT_FOR
                 || peer.known_profile(now).is_some()
                 || !peer.subscription.is_empty()
                 || is_pinned(address)

@@ -7,6 +7,7 @@ use larkspur_types::Time;
 use super::Overlay;
 use super::peers::{MAX_PEERS, Peer};
 use crate::contact::{Contact, Need, Source};
+use crate::position::PerIntake;
 use crate::timing::PEER_STALE_AFTER;
 use crate::wire::{CityId, Join, LinkState, OverlayRole, Rank};
 
@@ -52,6 +53,24 @@ impl Overlay {
             round_trip: contact.round_trip(),
         };
         self.peers.live(now).map(site).collect()
+    }
+
+    /// The next hop towards an intake, for all that cannot go there directly. It lies up the route of that intake's stream.
+    pub fn upstream(&self, now: Time, intake: u8) -> Option<SocketAddr> {
+        // A city at the end of the longest route that is allowed has no parent, but a neighbour that has one.
+        let has_route = |&&neighbour: &&SocketAddr| {
+            self.reach(now, neighbour).is_some_and(|(_, it)| it.routes[usize::from(intake)].is_some())
+        };
+        self.parents(intake).first().or_else(|| self.neighbours().iter().find(has_route)).copied()
+    }
+
+    /// The next hops towards the other intakes, the nearest intake's first. Each first one is nearer to an intake than
+    /// this node is, so following those leads in no circle.
+    pub fn upstreams(&self, now: Time) -> PerIntake<SocketAddr> {
+        let mut intakes = PerIntake::from_iter(self.other_intakes());
+        let route = |intake: u8| self.choices[usize::from(intake)].route.as_ref();
+        intakes.sort_by_key(|&intake| route(intake).map_or(u32::MAX, |route| route.cost_us));
+        intakes.into_iter().filter_map(|intake| self.upstream(now, intake)).collect()
     }
 
     /// Whom to ask on each try: for a gap a parent, then a neighbour, and so on.

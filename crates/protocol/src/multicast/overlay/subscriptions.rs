@@ -71,7 +71,9 @@ impl Overlay {
             cx.events.emit(now, Event::LinkChanged { link });
             self.tell_children(now);
         }
-        self.peers.review(now, self.city);
+        let has_route = |&&intake: &&u8| Some(intake) == self.own_stream || !self.parents(intake).is_empty();
+        let is_cut_off = 2 * self.peers.present.iter().filter(has_route).count() <= self.peers.present.len();
+        self.peers.review(now, self.city, is_cut_off);
         let choices = self.choose(now, if self.is_thin() { 1 } else { cx.tuning().parents.max(1).into() });
         self.announce(now, &choices, cx);
         self.city_spacings = choices.iter().map(|choice| city_spacing(choice, cx.tuning())).collect();
