@@ -429,6 +429,8 @@ impl Node {
             table_version: self.table.installed(),
             head,
             parents,
+            upstreams: Vec::new(),
+            acquaintances: Vec::new(),
             roster: self.cx.roster().clone(),
             signed_roster: self.signed_roster().cloned(),
             subscribers,

@@ -67,6 +67,12 @@ pub struct NodeStatus {
     pub head: Option<SocketAddr>,
     /// Who pushes frames to this node.
     pub parents: Vec<SocketAddr>,
+    /// Its next hops towards the intakes, the best first.
+    #[serde(skip)]
+    pub upstreams: Vec<SocketAddr>,
+    /// The nodes that an edge knows, and could turn to for a way back. The nearest are first.
+    #[serde(skip)]
+    pub acquaintances: Vec<SocketAddr>,
     #[serde(default)]
     pub roster: Roster,
     /// The same, for the node's next start. It has none while it goes by its config.

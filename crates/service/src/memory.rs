@@ -1,8 +1,10 @@
-//! What a node keeps across restarts of how to reach the network: the roster of intakes, and the packet key.
+//! What a node keeps across restarts of how to reach the network: the roster of intakes, the packet key, and
+//! on an edge some nodes to join through.
 //!
-//! Nothing that is safe depends on it, since an intake has the roster in its log too. There is no file until one of the
-//! two has changed.
+//! Nothing that is safe depends on it, since an intake has the roster in its log too. There is no file until there is
+//! something to keep.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use larkspur_protocol::SignedRoster;
@@ -15,6 +17,8 @@ struct Contents {
     /// A file of another network's, or from before the intake key was replaced, is ignored.
     network: String,
     roster: Option<SignedRoster>,
+    #[serde(default)]
+    peers: Vec<SocketAddr>,
     packet_key: Key,
     /// Of a table that the packet key follows from.
     version: u64,
@@ -33,12 +37,22 @@ impl Memory {
         let stored =
             path.as_ref().and_then(|path| serde_json::from_slice::<Contents>(&files::read(path).ok()?).ok());
         let stored = stored.filter(|stored| stored.network == network);
-        let blank = Contents { network, roster: None, packet_key: keys.first_packet_key, version: 0 };
+        let blank = Contents {
+            network,
+            roster: None,
+            peers: Vec::new(),
+            packet_key: keys.first_packet_key,
+            version: 0,
+        };
         Self { path, contents: stored.unwrap_or(blank) }
     }
 
     pub fn roster(&self) -> Option<&SignedRoster> {
         self.contents.roster.as_ref()
+    }
+
+    pub fn peers(&self) -> &[SocketAddr] {
+        &self.contents.peers
     }
 
     pub fn packet_key(&self) -> Key {
@@ -49,10 +63,20 @@ impl Memory {
         self.contents.version
     }
 
-    pub async fn update(&mut self, roster: Option<&SignedRoster>, packet_key: Key, version: u64) {
+    pub async fn update(
+        &mut self,
+        roster: Option<&SignedRoster>,
+        peers: &[SocketAddr],
+        packet_key: Key,
+        version: u64,
+    ) {
         let mut contents = self.contents.clone();
         if let Some(signed) = roster.filter(|signed| signed.roster.version > 0) {
             contents.roster = Some(signed.clone());
+        }
+        // Neighbours change places often, and a few that are out of date do no harm.
+        if 4 * peers.iter().filter(|peer| !contents.peers.contains(peer)).count() > peers.len() {
+            contents.peers = peers.to_vec();
         }
         if packet_key != contents.packet_key {
             (contents.packet_key, contents.version) = (packet_key, version);

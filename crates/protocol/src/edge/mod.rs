@@ -295,6 +295,8 @@ impl Edge {
     pub fn status(&self, now: Time) -> NodeStatus {
         NodeStatus {
             symptoms: self.symptoms(),
+            upstreams: self.city.upstreams(now),
+            acquaintances: self.city.acquaintances(),
             ..self.node.status(now, self.city.role(), self.city.head(), self.city.parents())
         }
     }

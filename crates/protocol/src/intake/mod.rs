@@ -28,7 +28,7 @@ use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
 use crate::roster::{Roster, Standing};
 use crate::seats::Seat;
-use crate::status::{IntakeStatus, Role};
+use crate::status::{IntakeStatus, NodeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, PATIENT_ROUND_TRIP, TICK, nearest_beat};
 use crate::wire::{Ask, Body, Message, OverlayRole, Profile, Report, Sighting};
@@ -423,7 +423,10 @@ impl Intake {
 
     pub fn status(&self, now: Time) -> IntakeStatus {
         IntakeStatus {
-            node: self.node.status(now, Role::Intake, None, self.overlay.all_parents().collect()),
+            node: NodeStatus {
+                upstreams: self.overlay.upstreams(now).to_vec(),
+                ..self.node.status(now, Role::Intake, None, self.overlay.all_parents().collect())
+            },
             state: self.replication.state(),
             epoch: self.replication.quorum().epoch(),
             unsaved_purges: self.replication.unsaved_purges(),

@@ -16,11 +16,18 @@ pub enum Message {
     Ask(Ask, Mac),
     /// A [`Grant`], encrypted for the one who asked.
     Grant(Vec<u8>),
-    /// From an intake to the node that passed an ask on. It alone travels under the packet key, so that no stranger can
-    /// aim one.
+    /// A grant on its way back, which has the nodes of `trail` still to pass, the next one last. This and
+    /// [`Self::PassOn`] travel under the packet key, so that no stranger can aim one.
     PassBack {
         to: SocketAddr,
         grant: Vec<u8>,
+        trail: Vec<SocketAddr>,
+    },
+    /// An ask on its way to an intake, and the nodes that it has passed.
+    PassOn {
+        ask: Ask,
+        mac: Mac,
+        trail: Vec<SocketAddr>,
     },
 }
 
@@ -30,7 +37,7 @@ pub struct Ask {
     pub edge: Option<EdgeId>,
     pub nonce: u64,
     pub from: SocketAddr,
-    /// A node that passes the ask and the grant on, in case no intake can be reached directly.
+    /// The first node to pass the ask on, in case no intake can be reached directly.
     pub via: Option<SocketAddr>,
 }
 

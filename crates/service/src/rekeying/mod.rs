@@ -4,19 +4,21 @@
 //! node asks one for it: when that list changes, and whenever it goes unconfirmed, since it may have missed a change.
 //! The key only keeps strangers out, so a node that is late with it loses time and never a right answer.
 
+mod contacts;
 mod messages;
 mod schedule;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_credentials::{Credentials, EdgeId, MacKey, Secret};
-use larkspur_protocol::{Network, Standing};
+use larkspur_credentials::{Credentials, EdgeId, IntakeKeys, Mac, MacKey, Secret};
+use larkspur_protocol::{Network, NodeStatus};
 use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_runtime::{Keyring, Machine, Protocol, Unsealed};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use self::contacts::Contacts;
 use self::messages::{Ask, Grant, Message};
 use self::schedule::{Notice, Schedule};
 use crate::memory::Memory;
@@ -28,6 +30,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
 /// Confirmations come several times as often.
 const STARVED_AFTER_MS: u64 = 1500;
+/// A member, and a feeder in each city of the longest way to an intake.
+const MOST_HOPS: usize = 8;
 
 /// The keys that a running node has. They change with its file, and at each revocation.
 #[derive(Clone)]
@@ -79,8 +83,7 @@ pub(crate) struct Rekeyer<M: Machine> {
     /// The version at which that list was last seen to change. It asks until its keys are as new.
     wanted_version: u64,
     is_starved: bool,
-    /// The nodes that it takes the push from, which can pass its asks on.
-    parents: Vec<SocketAddr>,
+    contacts: Contacts,
     /// New after each grant, so that none counts twice.
     nonce: u64,
     unanswered: usize,
@@ -91,13 +94,13 @@ impl<M: Machine> Rekeyer<M> {
         let schedule = Schedule::new(Instant::now(), parts.keys.borrow().packet_keys[0]);
         Self {
             version: parts.memory.version(),
+            contacts: Contacts::new(&parts),
             parts,
             protocol,
             schedule,
             revoked: RevokedEdges::default(),
             wanted_version: 0,
             is_starved: true,
-            parents: Vec::new(),
             nonce: random_u64(),
             unanswered: 0,
         }
@@ -133,15 +136,6 @@ impl<M: Machine> Rekeyer<M> {
             Credentials::Intake(keys) => (None, keys.shared().clone()),
             Credentials::Edge(keys) => (Some(keys.id), keys.key),
         }
-    }
-
-    /// The roster's, and then any others from the config, in case they have moved since.
-    fn intakes(&self) -> Vec<SocketAddr> {
-        let members = self.parts.memory.roster().into_iter().flat_map(|signed| &signed.roster.members);
-        let present = members.filter(|member| member.standing != Standing::Removed);
-        let listed = Vec::from_iter(present.map(|member| member.address));
-        let others = self.parts.configured_intakes.iter().filter(|address| !listed.contains(address));
-        listed.iter().chain(others).copied().collect()
     }
 
     fn table(&self) -> std::sync::Arc<Publishers> {
@@ -182,13 +176,18 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
+    async fn follow_status(&mut self, status: &NodeStatus) {
+        self.is_starved = status.confirmation_age_ms.is_none_or(|age| age > STARVED_AFTER_MS);
+        self.contacts.follow(status);
+        let peers = if self.is_starved { Vec::new() } else { self.contacts.worth_remembering() };
+        let newest = Key(self.schedule.newest());
+        self.parts.memory.update(status.signed_roster.as_ref(), &peers, newest, self.version).await;
+    }
+
     /// Asks if there is cause, and returns when to look again.
     async fn review(&mut self) -> Duration {
         if let Some(report) = self.protocol.call(|machine, now| machine.report(now)).await {
-            self.is_starved = report.node().confirmation_age_ms.is_none_or(|age| age > STARVED_AFTER_MS);
-            self.parents.clone_from(&report.node().parents);
-            let newest = Key(self.schedule.newest());
-            self.parts.memory.update(report.node().signed_roster.as_ref(), newest, self.version).await;
+            self.follow_status(report.node()).await;
         }
         let is_behind = self.version < self.wanted_version && !self.parts.keys.borrow().is_revoked;
         if !(is_behind || self.is_starved) {
@@ -197,11 +196,9 @@ impl<M: Machine> Rekeyer<M> {
         }
         let (edge, key) = self.own_key();
         let ask = Ask { edge, nonce: self.nonce, from: self.parts.address, via: None };
-        let (turn, intakes) = (self.nonce as usize / 2 + self.unanswered, self.intakes());
-        self.send_unsealed(intakes[turn % intakes.len()], &Message::ask(ask, &key)).await;
-        let peers = [&self.parents[..], &self.parts.seeds].concat();
-        if self.unanswered > 1 && !peers.is_empty() {
-            let peer = peers[turn % peers.len()];
+        let turn = self.nonce as usize / 2 + self.unanswered;
+        self.send_unsealed(self.contacts.intake(turn), &Message::ask(ask, &key)).await;
+        for peer in self.contacts.go_betweens(turn).filter(|_| self.unanswered > 1) {
             self.send_unsealed(peer, &Message::ask(Ask { via: Some(peer), ..ask }, &key)).await;
         }
         self.unanswered += 1;
@@ -210,43 +207,50 @@ impl<M: Machine> Rekeyer<M> {
 
     async fn handle(&mut self, Unsealed { message, has_packet_key }: &Unsealed) {
         match Message::decode(message) {
-            Some(Message::Ask(ask, mac)) => self.handle_ask(ask, mac).await,
+            Some(Message::Ask(ask, mac)) => self.handle_ask(ask, mac, Vec::new()).await,
+            Some(Message::PassOn { ask, mac, trail }) if *has_packet_key => {
+                self.handle_ask(ask, mac, trail).await
+            }
             Some(Message::Grant(sealed)) => self.handle_grant(&sealed),
-            Some(Message::PassBack { to, grant }) if *has_packet_key => {
-                self.send_unsealed(to, &Message::Grant(grant)).await
+            Some(Message::PassBack { to, grant, trail }) if *has_packet_key => {
+                self.pass_back(to, grant, trail).await
             }
             _ => {}
         }
     }
 
-    async fn handle_ask(&self, ask: Ask, mac: larkspur_credentials::Mac) {
-        let via = ask.via.filter(|&via| via != self.parts.address);
-        let Credentials::Intake(keys) = self.credentials() else {
-            if via != ask.via {
-                let intakes = self.intakes();
-                let intake = intakes[random_u64() as usize % intakes.len()];
-                self.send_unsealed(intake, &Message::Ask(ask, mac)).await;
-            }
-            return;
-        };
-        let key = ask.edge.map_or_else(|| keys.shared().clone(), |edge| keys.enrol(edge).key);
+    async fn handle_ask(&self, ask: Ask, mac: Mac, mut trail: Vec<SocketAddr>) {
         // Another intake may have told it of a key whose table it lacks, and so it would not know who is barred from it.
         let table = self.table();
         let knows_revoked = self.version > 0 && (ask.edge.is_none() || table.version() >= self.version);
-        if !(knows_revoked && ask.is_proven(&mac, &key)) {
-            return;
+        match self.credentials() {
+            Credentials::Intake(keys) if knows_revoked => {
+                if let Some(grant) = self.grant(ask, mac, &keys, &table) {
+                    self.pass_back(ask.from, grant, trail).await;
+                }
+            }
+            _ if trail.len() < MOST_HOPS && (ask.via == Some(self.parts.address) || !trail.is_empty()) => {
+                trail.push(self.parts.address);
+                let next = self.contacts.next_hop(|hop| hop != ask.from && !trail.contains(&hop));
+                self.send_sealed(next, &Message::PassOn { ask, mac, trail }).await;
+            }
+            _ => {}
         }
+    }
+
+    async fn pass_back(&self, to: SocketAddr, grant: Vec<u8>, mut trail: Vec<SocketAddr>) {
+        match trail.pop() {
+            Some(next) => self.send_sealed(next, &Message::PassBack { to, grant, trail }).await,
+            None => self.send_unsealed(to, &Message::Grant(grant)).await,
+        }
+    }
+
+    fn grant(&self, ask: Ask, mac: Mac, keys: &IntakeKeys, table: &Publishers) -> Option<Vec<u8>> {
+        let key = ask.edge.map_or_else(|| keys.shared().clone(), |edge| keys.enrol(edge).key);
         let is_revoked = ask.edge.is_some_and(|edge| table.revoked_edges().contains(edge));
         let notices = if is_revoked { Vec::new() } else { self.schedule.notices(Instant::now()) };
         let grant = Grant { nonce: ask.nonce, version: self.version, is_current: !self.is_starved, notices };
-        let grant = grant.seal(&key);
-        match via {
-            None => self.send_unsealed(ask.from, &Message::Grant(grant)).await,
-            Some(via) => {
-                let message = Message::PassBack { to: ask.from, grant }.encode();
-                self.protocol.call_driver(move |driver| driver.outbox().send(&[via], &message)).await;
-            }
-        }
+        ask.is_proven(&mac, &key).then(|| grant.seal(&key))
     }
 
     fn handle_grant(&mut self, sealed: &[u8]) {
@@ -270,6 +274,11 @@ impl<M: Machine> Rekeyer<M> {
             self.schedule.extend(Instant::now(), &grant.notices);
             self.version = grant.version;
         }
+    }
+
+    async fn send_sealed(&self, to: SocketAddr, message: &Message) {
+        let message = message.encode();
+        self.protocol.call_driver(move |driver| driver.outbox().send(&[to], &message)).await;
     }
 
     async fn send_unsealed(&self, to: SocketAddr, message: &Message) {

@@ -28,7 +28,7 @@ impl RoleSettings for Settings {
 
 /// An address that no other test uses: each process has a loopback address of its own.
 pub fn free_address() -> SocketAddr {
-    static NEXT_PORT: AtomicU16 = AtomicU16::new(2000);
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(12_000);
     let ip = Ipv4Addr::from(0x7f80_0000 | std::process::id());
     (ip, NEXT_PORT.fetch_add(1, Ordering::Relaxed)).into()
 }
@@ -114,11 +114,11 @@ impl Running {
     }
 
     /// It does not ask for the packet key, and so sends nothing by itself.
-    pub fn start_confirmed(config: &Config<Settings>) -> Self {
+    pub fn start_confirmed(config: &Config<impl RoleSettings>) -> Self {
         Self::launch(config, Seams::default(), Some(0))
     }
 
-    fn launch(config: &Config<Settings>, seams: Seams, confirmation_age_ms: Option<u64>) -> Self {
+    fn launch(config: &Config<impl RoleSettings>, seams: Seams, confirmation_age_ms: Option<u64>) -> Self {
         let mut node = Node::start(config, seams).unwrap();
         let (sender, heard) = mpsc::unbounded_channel();
         let report = Report::Edge(node_status(confirmation_age_ms));

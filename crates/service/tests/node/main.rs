@@ -4,5 +4,6 @@ mod admin;
 mod config;
 mod datagrams;
 mod fixture;
+mod rekeying;
 mod reloading;
 mod serving;

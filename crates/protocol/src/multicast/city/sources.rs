@@ -1,5 +1,6 @@
 //! Whom an edge subscribes to, asks and pulls from, in whichever place it is.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -34,6 +35,19 @@ impl Membership {
         self.near_parents()
             .chain(self.overlay().into_iter().flat_map(|overlay| overlay.all_parents()))
             .collect()
+    }
+
+    /// The next hops towards the intakes. A member's are its feeders.
+    pub fn upstreams(&self, now: Time) -> Vec<SocketAddr> {
+        self.overlay().map_or_else(|| self.feeders().to_vec(), |overlay| overlay.upstreams(now).to_vec())
+    }
+
+    /// The line of succession, the nearest other cities, and on a feeder every other site, silent or not.
+    pub fn acquaintances(&self) -> Vec<SocketAddr> {
+        let near = self.view.iter().flat_map(|view| view.line.iter().chain(&view.neighbours)).copied();
+        let mut seen = BTreeSet::from([self.address]);
+        let all = near.chain(self.overlay().into_iter().flat_map(|overlay| overlay.known_sites()));
+        all.filter(|&address| seen.insert(address)).collect()
     }
 
     /// For each stream, how long the other way may take to bring a frame that one has lost.

@@ -46,6 +46,10 @@ impl Overlay {
         self.designated.entry(city).or_insert((joiner, now + PEER_STALE_AFTER)).0
     }
 
+    pub fn known_sites(&self) -> impl Iterator<Item = SocketAddr> {
+        self.peers.all.values().filter(|peer| peer.profile.is_some()).map(|peer| peer.contact.address)
+    }
+
     /// The other sites that answer, each with its least recent round trip.
     pub fn sites(&self, now: Time) -> Vec<Source> {
         let site = |(contact, _): (&Contact, _)| Source {

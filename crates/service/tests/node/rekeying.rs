@@ -1,0 +1,65 @@
+//! The way that an ask for the packet key takes. Each node's protocol reports only what the test sets.
+
+use std::path::Path;
+
+use larkspur_protocol::NodeStatus;
+use larkspur_publishers::{Operation, Publishers};
+use larkspur_runtime::Report;
+use larkspur_service::{Config, IntakeEntry, RoleSettings, Secrets};
+use serde::{Deserialize, Serialize};
+
+use crate::fixture::{Files, Running, free_address};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct IntakeSettings {}
+
+impl RoleSettings for IntakeSettings {
+    const SECTION: &'static str = "intake";
+
+    fn resolve(&mut self, _: &Path) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// Its table has a revoked edge, so its packet key is not the one in the edges' file.
+async fn intake(files: &Files) -> Running {
+    let (secrets, address) = (Secrets::generate(), free_address());
+    secrets.enrol("lima-1").unwrap().write(&files.config().secrets).unwrap();
+    let config = Config {
+        admin: free_address(),
+        secrets: files.0.path().join("intake.secrets.toml"),
+        ..Config::new(address, "oslo", vec![IntakeEntry::new("oslo", address)], IntakeSettings {})
+    };
+    secrets.write(&config.secrets).unwrap();
+    let intake = Running::start_confirmed(&config);
+    let mut keys = intake.node.keys.clone();
+    let first_key = keys.borrow().packet_keys[0];
+    let table = Publishers::default();
+    let change = table.plan(1, &[Operation::RevokeEdges { names: vec!["rome-1".into()] }]).unwrap();
+    intake.node.publishers.replace(table.after(1, &change).unwrap());
+    keys.wait_for(|keys| !keys.packet_keys.contains(&first_key)).await.unwrap();
+    intake
+}
+
+async fn set(node: &Running, change: impl FnOnce(&mut NodeStatus) + Send + 'static) {
+    let set = node.protocol.call_driver(|driver| {
+        if let Report::Edge(status) = &mut driver.machine.report {
+            change(status);
+        }
+    });
+    set.await.unwrap();
+}
+
+#[tokio::test]
+async fn an_edge_gets_the_key_through_several_nodes_none_of_which_lists_a_running_intake() {
+    let files = Files::new();
+    let mut chain = vec![intake(&files).await];
+    let keys_id = chain[0].node.keys.borrow().packet_keys_id();
+    for _ in 0..4 {
+        let (edge, upstream) = (Running::start(&files.config()), chain[chain.len() - 1].address);
+        set(&edge, move |status| (status.acquaintances, status.upstreams) = (vec![upstream], vec![upstream]))
+            .await;
+        chain.push(edge);
+    }
+    chain[4].status_when(|status| status.packet_keys == keys_id).await;
+}
