@@ -4,30 +4,74 @@
 
 #include "cache/cache_filter.h"
 #include "vrt_obj.h"
+#include "vsha256.h"
+
+#define H_VARNISH NAME("\012X-Varnish:")
 
 struct fetch {
+    /* Together they tell it from every other fetch. */
+    const struct busyobj *bo;
+    vtim_real t_first;
     /* NULL for a pass, and if the lookup was not guarded. */
     larkspur_fetch *fetch;
     /* The reader's, as far as bereq0 has it. */
     larkspur_request request;
     larkspur_url urls[SPELLINGS];
     bool refuses_304;
-    enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_PASSED_OVER } route;
+    enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_FAILED, SHIELD_PASSED_OVER } route;
     /* The backend for which the shield stands in. */
     VCL_BACKEND origin;
+    /* As the shield sent it. */
+    const char *vary;
 };
 
-static void end_fetch(VRT_CTX, void *untyped) {
+/* std.rollback(bereq) ends a task's state. A fetch keeps to one thread, so its state waits here for the next call. */
+static pthread_key_t rolled_back;
+
+static void free_fetch(void *untyped) {
     struct fetch *state = untyped;
-    (void)ctx;
     larkspur_fetch_free(state->fetch);
     larkspur_child_free(state->request.child);
+    free(state);
+}
+
+__attribute__((constructor)) static void make_key(void) {
+    AZ(pthread_key_create(&rolled_back, free_fetch));
+}
+
+static void end_fetch(VRT_CTX, void *state) {
+    if (ctx->method)
+        AZ(pthread_setspecific(rolled_back, state));
+    else
+        free_fetch(state);
+}
+
+static struct fetch *resume_or_start(const struct busyobj *bo) {
+    struct fetch *state = pthread_getspecific(rolled_back);
+    AZ(pthread_setspecific(rolled_back, NULL));
+    if (state && state->bo == bo && state->t_first == bo->t_first)
+        return state;
+    if (state)
+        free_fetch(state);
+    state = malloc(sizeof *state);
+    AN(state);
+    *state = (struct fetch){.bo = bo, .t_first = bo->t_first};
+    return state;
 }
 
 static const struct vmod_priv_methods FETCH = {VMOD_PRIV_METHODS_MAGIC, "larkspur fetch", end_fetch};
 
 static struct fetch *fetch_of(VRT_CTX, unsigned methods, const char *function) {
-    return is_in(ctx, methods, function) ? task_state(ctx, &FETCH, sizeof(struct fetch)) : NULL;
+    if (!is_in(ctx, methods, function))
+        return NULL;
+    struct vmod_priv *priv = VRT_priv_task(ctx, &FETCH);
+    if (!priv) {
+        VRT_fail(ctx, "larkspur: out of workspace");
+        return NULL;
+    }
+    if (!priv->priv)
+        *priv = (struct vmod_priv){.priv = resume_or_start(ctx->bo), .methods = &FETCH};
+    return priv->priv;
 }
 
 static void begin(VRT_CTX, const larkspur_gate *gate, struct fetch *state) {
@@ -53,13 +97,27 @@ static void begin(VRT_CTX, const larkspur_gate *gate, struct fetch *state) {
         larkspur_fetch_replaces(state->fetch, stamp_of(ctx->bo->wrk, ctx->bo->stale_oc));
 }
 
+/* From bereq0 too, so that no rollback brings it back. */
+static void withhold(struct busyobj *bo, hdr_t name) {
+    http_Unset(bo->bereq0, name);
+    http_Unset(bo->bereq, name);
+}
+
+/* The operator's vcl_backend_fetch is about to run again, and may not be written to run twice on one request. */
+static void undo_rewrites(struct busyobj *bo) {
+    const char *transaction = header(bo->bereq, H_VARNISH);
+    HTTP_Clone(bo->bereq, bo->bereq0);
+    if (transaction)
+        add_header(bo->bereq, H_VARNISH, text(transaction));
+}
+
 static void limit_validators(struct busyobj *bo, const larkspur_gate *gate, struct fetch *state) {
     larkspur_validators usable = larkspur_check(gate, &state->request, stamp_of(bo->wrk, bo->stale_oc)).validators;
     state->refuses_304 |= usable == LARKSPUR_NO_VALIDATOR;
     if (usable != LARKSPUR_ANY_VALIDATOR)
-        http_Unset(bo->bereq, H_If_Modified_Since);
+        withhold(bo, H_If_Modified_Since);
     if (usable == LARKSPUR_NO_VALIDATOR)
-        http_Unset(bo->bereq, H_If_None_Match);
+        withhold(bo, H_If_None_Match);
 }
 
 VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
@@ -70,21 +128,51 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
     /* A retry keeps the first date. */
     if (!state->fetch && !bo->uncacheable)
         begin(ctx, config_of(priv)->gate, state);
-    if (state->route == AT_SHIELD) {
+    if (state->route == SHIELD_FAILED && bo->retries == 1)
+        undo_rewrites(bo);
+    if (state->route == AT_SHIELD || state->route == SHIELD_FAILED) {
         state->route = SHIELD_PASSED_OVER;
         VRT_l_bereq_backend(ctx, state->origin);
     }
-    http_Unset(bo->bereq, H_ASKED);
-    http_Unset(bo->bereq, H_FRONT);
-    http_Unset(bo->bereq, H_DEMAND);
+    withhold(bo, H_ASKED);
+    withhold(bo, H_FRONT);
+    withhold(bo, H_DEMAND);
     if (bo->stale_oc)
         limit_validators(bo, config_of(priv)->gate, state);
 }
 
-VCL_VOID vmod_add_url(VRT_CTX, VCL_STRING host, VCL_STRING url) {
+static bool write_demand(VRT_CTX, const larkspur_gate *gate, struct fetch *state) {
+    http_Unset(ctx->http_bereq, H_DEMAND);
+    return add_header(ctx->http_bereq, H_DEMAND, larkspur_fetch_demand(gate, state->fetch));
+}
+
+VCL_VOID vmod_add_url(VRT_CTX, struct vmod_priv *priv, VCL_STRING host, VCL_STRING url) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_FETCH, "add_url");
-    if (state && state->fetch)
-        larkspur_fetch_url(state->fetch, text(host), text(url));
+    if (!state || !state->fetch)
+        return;
+    larkspur_fetch_url(state->fetch, text(host), text(url));
+    if (state->route == AT_SHIELD)
+        write_demand(ctx, config_of(priv)->gate, state);
+}
+
+/*
+ * A hash does not show its parts. So it goes to the shield whole, unless it is the built-in VCL's, and all that went
+ * into it is sent.
+ */
+static void name_cache_key(const struct busyobj *bo, larkspur_fetch *fetch) {
+    larkspur_text hashed = url_of(bo->bereq0).path_and_query;
+    larkspur_url sent = url_of(bo->bereq);
+    larkspur_text parts[] = {text(HASH_SALT), hashed, sent.host};
+    VSHA256_CTX hash;
+    VSHA256_Init(&hash);
+    for (size_t part = 0; part < sizeof parts / sizeof *parts; part++) {
+        VSHA256_Update(&hash, parts[part].data, parts[part].length);
+        VSHA256_Update(&hash, "", 1);
+    }
+    unsigned char plain[VSHA256_LEN];
+    VSHA256_Final(plain, &hash);
+    if (memcmp(plain, bo->digest, sizeof plain) || !strstr(sent.path_and_query.data, hashed.data))
+        larkspur_fetch_cache_key(fetch, (larkspur_text){(const char *)bo->digest, sizeof plain}, NULL, 0);
 }
 
 VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
@@ -93,8 +181,9 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
         return;
     if (!shield || !VRT_Healthy(ctx, shield, NULL))
         return;
-    larkspur_text demand = larkspur_fetch_demand(config_of(priv)->gate, state->fetch);
-    http_PrintfHeader(ctx->http_bereq, "%s %.*s", TEXT_OF(H_DEMAND), PRINTED(demand));
+    name_cache_key(ctx->bo, state->fetch);
+    if (!write_demand(ctx, config_of(priv)->gate, state))
+        return;
     state->route = AT_SHIELD;
     state->origin = VRT_r_bereq_backend(ctx);
     VRT_l_bereq_backend(ctx, shield);
@@ -102,34 +191,72 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
 
 VCL_BOOL vmod_shield_failed(VRT_CTX) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "shield_failed");
-    return state && state->route == AT_SHIELD &&
-           !larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)));
+    if (!state || state->route != AT_SHIELD)
+        return false;
+    state->vary = header(ctx->http_beresp, H_Vary);
+    if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL))))
+        state->route = SHIELD_FAILED;
+    return state->route == SHIELD_FAILED;
+}
+
+/* Whether a list of header names has one that the other lacks. */
+static bool names_more(const char *list, const char *other) {
+    for (size_t length; list && (length = strcspn(list += strspn(list, ", \t"), ", \t")); list += length) {
+        const char *name = other ? other : "";
+        while (*name && (strcspn(name, ", \t") != length || strncasecmp(name, list, length))) {
+            name += strcspn(name, ", \t");
+            name += strspn(name, ", \t");
+        }
+        if (!*name)
+            return true;
+    }
+    return false;
+}
+
+/* The shield has shared its reply more widely than this VCL would. */
+static bool may_be_anothers(const struct busyobj *bo, const struct fetch *state) {
+    return state->route == AT_SHIELD && larkspur_fetch_is_shared(state->fetch) &&
+           (bo->uncacheable || bo->fetch_objcore->ttl <= 0 || names_more(header(bo->beresp, H_Vary), state->vary));
+}
+
+static void read_line(larkspur_fetch *fetch, const char *line, size_t length) {
+    const char *colon = length ? memchr(line, ':', length) : NULL;
+    if (colon)
+        larkspur_fetch_header(fetch, (larkspur_text){line, colon - line}, (larkspur_text){colon + 1, line + length - colon - 1});
 }
 
 static void read_headers(const struct http *beresp, larkspur_fetch *fetch) {
-    for (unsigned line = HTTP_HDR_FIRST; line < beresp->nhd; line++) {
-        const char *name = beresp->hd[line].b, *colon = name ? strchr(name, ':') : NULL;
-        if (colon)
-            larkspur_fetch_header(fetch, (larkspur_text){name, colon - name}, text(colon + 1));
+    for (unsigned line = HTTP_HDR_FIRST; line < beresp->nhd; line++)
+        read_line(fetch, beresp->hd[line].b, beresp->hd[line].e - beresp->hd[line].b);
+}
+
+/* A subroutine above the include may have removed tags. Varnish has ended each line in its buffer with a zero. */
+static void read_received_headers(const struct http_conn *connection, larkspur_fetch *fetch) {
+    for (const char *line = connection->rxbuf_b; line && line < connection->rxbuf_e;) {
+        size_t length = (unsigned char)*line <= ' ' ? 0 : strnlen(line, connection->rxbuf_e - line);
+        read_line(fetch, line, length);
+        line += length + 1;
     }
 }
 
+/* An object that can be no hit becomes a hit-for-miss marker, so that its readers neither share it nor queue. */
 static void write_stamp(struct busyobj *bo, larkspur_fetch *fetch, const larkspur_text *renewed) {
     larkspur_text stamp = larkspur_fetch_stamp(fetch, renewed, header(bo->bereq, H_If_None_Match));
     http_Unset(bo->beresp, H_STAMP);
-    if (stamp.length < room_in(bo->ws) / 2) {
-        http_PrintfHeader(bo->beresp, "%s %.*s", TEXT_OF(H_STAMP), PRINTED(stamp));
-        return;
-    }
-    /* This object is never a hit, which is better than a reply that fails for want of workspace. */
-    http_SetHeader(bo->beresp, "Larkspur-Stamp: none");
-    VSLb(bo->vsl, SLT_Error, "larkspur: too many tags to cache this object: raise workspace_backend");
+    bool fits = add_header(bo->beresp, H_STAMP, stamp);
+    if (!fits)
+        VSLb(bo->vsl, SLT_Error, "larkspur: no room to cache this object: raise workspace_backend or http_max_hdr");
+    bo->uncacheable |= !fits || !larkspur_fetch_may_store(fetch);
 }
 
 /* Varnish opens the filters after all of vcl_backend_response, which may have added tags, and before it stores. */
 static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_entry *entry) {
-    read_headers(filters->resp, entry->priv1);
-    write_stamp(ctx->bo, entry->priv1, NULL);
+    struct fetch *state = entry->priv1;
+    /* vcl_backend_error follows, and passes the shield over. */
+    if (may_be_anothers(ctx->bo, state))
+        return VFP_Error(filters, "larkspur: the shield's copy may be another reader's page");
+    read_headers(filters->resp, state->fetch);
+    write_stamp(ctx->bo, state->fetch, NULL);
     return VFP_NULL;
 }
 
@@ -145,6 +272,8 @@ VCL_VOID vmod_stamp(VRT_CTX) {
     http_Unset(bo->beresp, H_EDGE);
     if (!state->fetch)
         return;
+    if (ctx->method == VCL_MET_BACKEND_RESPONSE && bo->htc)
+        read_received_headers(bo->htc, state->fetch);
     /* Now as well, since VCL may remove tags. */
     read_headers(bo->beresp, state->fetch);
     if (ctx->method == VCL_MET_BACKEND_ERROR)
@@ -155,9 +284,10 @@ VCL_VOID vmod_stamp(VRT_CTX) {
         larkspur_text old = stamp_of(bo->wrk, bo->stale_oc);
         write_stamp(bo, state->fetch, &old);
     } else if (VTAILQ_EMPTY(&bo->vfc->vfp) || VTAILQ_FIRST(&bo->vfc->vfp)->vfp != &STAMPER) {
-        /* If there is no room for it, Varnish fails the fetch. */
         struct vfp_entry *entry = VFP_Push(bo->vfc, &STAMPER);
         if (entry)
-            entry->priv1 = state->fetch;
+            entry->priv1 = state;
+        else
+            VRT_fail(ctx, "larkspur: out of workspace");
     }
 }

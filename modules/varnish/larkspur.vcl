@@ -17,16 +17,30 @@ sub vcl_hash {
 }
 
 sub vcl_hit {
-    if (obj.ttl <= 0s) {
-        larkspur.prepare_fetch();
+    if (obj.ttl <= 0s && !larkspur.prepare_fetch()) {
+        return (pass);
+    }
+}
+
+sub larkspur_hold_purge {
+    if (larkspur.misses_intake()) {
+        return (synth(503, "Include larkspur.vcl above vcl_recv"));
     }
 }
 
 sub vcl_miss {
-    larkspur.prepare_fetch();
+    call larkspur_hold_purge;
+    if (!larkspur.prepare_fetch()) {
+        return (pass);
+    }
+}
+
+sub vcl_pipe {
+    call larkspur_hold_purge;
 }
 
 sub vcl_pass {
+    call larkspur_hold_purge;
     if (larkspur.is_relay()) {
         return (fetch);
     }
@@ -63,8 +77,14 @@ sub vcl_backend_error {
 
 sub vcl_deliver {
     larkspur.deliver();
+    if (larkspur.is_final()) {
+        return (deliver);
+    }
 }
 
 sub vcl_synth {
     larkspur.synth();
+    if (larkspur.is_final()) {
+        return (deliver);
+    }
 }

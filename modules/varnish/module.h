@@ -24,11 +24,13 @@
 #define H_LABEL NAME("\017Larkspur-Label:")
 #define H_SENDER NAME("\020Larkspur-Sender:")
 /*
- * A fetch shares nothing but headers with its request. These have "URL HOST" as the reader sent them, and the host
+ * A fetch shares nothing but headers with its request. These have "URL HOST" as the reader sent them, and the hosts
  * that may stand in. Only a lookup that was guarded sets them.
  */
 #define H_ASKED NAME("\017Larkspur-Asked:")
 #define H_FRONT NAME("\017Larkspur-Front:")
+
+#define HASH_SALT "L"
 
 /* One for each VCL that imports the module. */
 struct config {
@@ -79,6 +81,12 @@ bool is_in(VRT_CTX, unsigned methods, const char *function);
 void *task_state(VRT_CTX, const struct vmod_priv_methods *kind, unsigned size);
 
 unsigned room_in(struct ws *workspace);
+
+/* Adds a header if it fits, with some lines and half the workspace to spare. Varnish would drop it and fail the task. */
+bool add_header(struct http *http, hdr_t name, larkspur_text value);
+
+/* Whether the reader's request is a purge that must reach an intake or nothing. */
+bool is_for_intake(VRT_CTX, const struct config *config);
 
 /* While a VCL is warm, the agent is told whether it guards the cache. */
 void watch(struct config *config);

@@ -1,11 +1,14 @@
 /* The client side: hides from each lookup the objects that its reader may not have. */
 
 #include <math.h>
+#include <stdio.h>
 
 #include "module.h"
+#include "vsha256.h"
 #include "vtim.h"
 
 #define H_FORWARDED_HOST NAME("\021X-Forwarded-Host:")
+#define H_CACHE_STATUS NAME("\015Cache-Status:")
 #define CACHE_LINE_BYTES 64
 
 struct reader {
@@ -24,12 +27,23 @@ struct reader {
     /* If this Varnish is the reader's shield: its demand, and the status with which it is refused or 0. */
     const char *demand;
     int refusal;
+    /* No restart has followed a lookup, so no other object has had a part in the reply. */
+    bool is_first_lookup;
 };
 
-/* A pass never reaches the lookup, which would otherwise clear the filter. */
+static void unset_handover(struct http *request) {
+    http_Unset(request, H_ASKED);
+    http_Unset(request, H_FRONT);
+}
+
 static void end_read(VRT_CTX, void *state) {
     struct reader *reader = state;
-    (void)ctx;
+    /* VCL is rolling the request back to the URL as sent. The fetch must still learn that its lookup was guarded. */
+    if (reader->gate && ctx->method & (VCL_MET_MISS | VCL_MET_HIT)) {
+        unset_handover(reader->req->http0);
+        http_SetHeader(reader->req->http0, "Larkspur-Asked: same");
+    }
+    /* A pass never reaches the lookup, which would otherwise clear the filter. */
     if (reader->req->vcf == &reader->filter)
         reader->req->vcf = NULL;
     larkspur_child_free(reader->request.child);
@@ -37,12 +51,17 @@ static void end_read(VRT_CTX, void *state) {
 
 static const struct vmod_priv_methods READER = {VMOD_PRIV_METHODS_MAGIC, "larkspur reader", end_read};
 
-static larkspur_text front_host(const struct req *req) {
-    const struct http *page = req->top->topreq->http0;
-    const char *forwarded = header(page, H_FORWARDED_HOST);
-    if (forwarded)
-        return (larkspur_text){forwarded, strcspn(forwarded, ",")};
-    return req->esi_level ? url_of(page).host : text(NULL);
+static larkspur_text front_hosts(VRT_CTX) {
+    const struct req *page = ctx->req->top->topreq;
+    const char *forwarded = header(page->http0, H_FORWARDED_HOST);
+    larkspur_text first = {forwarded, forwarded ? strcspn(forwarded, ",") : 0};
+    if (!ctx->req->esi_level)
+        return first;
+    larkspur_text sent = url_of(page->http0).host, rewritten = url_of(page->http).host;
+    const char *list = WS_Printf(ctx->ws, "%.*s,%.*s,%.*s", PRINTED(first), PRINTED(sent), PRINTED(rewritten));
+    if (!list)
+        VRT_fail(ctx, "larkspur: out of workspace");
+    return text(list);
 }
 
 static struct reader *reader_of(VRT_CTX, unsigned methods, const char *function) {
@@ -54,7 +73,7 @@ static struct reader *reader_of(VRT_CTX, unsigned methods, const char *function)
             .arrived = larkspur_now(),
             .urls = reader->urls,
             .url_count = SPELLINGS,
-            .front_host = front_host(ctx->req),
+            .front_host = front_hosts(ctx),
         };
     }
     return reader;
@@ -91,6 +110,10 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
     /* This one would keep the page out of the cache, long after the reason for it was purged. */
     if (object->flags & OC_F_HFP)
         return is_allowed || !finding.is_confirmed ? VCF_DEFAULT : discard(object);
+    /* A forced miss leaves the old object behind the new, and the old may lack the key that was purged. */
+    bool is_replaced = reader->refused && !(reader->finding.began && reader->finding.began < finding.began);
+    if (is_replaced && !finding.is_newer)
+        return discard(object);
     if (is_allowed) {
         reader->finding = finding;
         return VCF_DEFAULT;
@@ -143,11 +166,13 @@ VCL_INT vmod_refusal(VRT_CTX, struct vmod_priv *priv) {
 }
 
 VCL_VOID vmod_arrive(VRT_CTX) {
+    struct reader *reader = reader_of(ctx, VCL_MET_RECV, "arrive");
+    if (!reader)
+        return;
+    reader->is_first_lookup = !ctx->req->restarts || (reader->is_first_lookup && !reader->gate);
     /* A request that is piped after a restart would take these to the origin. */
-    if (reader_of(ctx, VCL_MET_RECV, "arrive") && ctx->req->restarts) {
-        http_Unset(ctx->http_req, H_ASKED);
-        http_Unset(ctx->http_req, H_FRONT);
-    }
+    if (ctx->req->restarts)
+        unset_handover(ctx->http_req);
 }
 
 VCL_VOID vmod_share_across_publishers(VRT_CTX) {
@@ -174,37 +199,63 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     reader->filter = (struct vcf){.magic = VCF_MAGIC, .func = filter, .priv = reader};
     ctx->req->vcf = &reader->filter;
     /* So a lookup that skips this call cannot find a stamped object. */
-    VRT_hashdata(ctx, TOSTRAND("L"));
+    VRT_hashdata(ctx, TOSTRAND(HASH_SALT));
+    larkspur_text partition = reader->request.child ? larkspur_child_partition(reader->request.child) : text(NULL);
+    if (partition.length)
+        VSHA256_Update(ctx->specific, partition.data, partition.length);
 }
 
-VCL_VOID vmod_prepare_fetch(VRT_CTX) {
+VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
     struct reader *reader = reader_of(ctx, VCL_MET_MISS | VCL_MET_HIT, "prepare_fetch");
     if (!reader)
-        return;
+        return false;
     struct http *request = ctx->http_req;
-    http_Unset(request, H_ASKED);
-    http_Unset(request, H_FRONT);
+    unset_handover(request);
     if (!reader->gate)
-        return;
+        return true;
     larkspur_text host = reader->urls[AS_SENT].host, url = reader->urls[AS_SENT].path_and_query;
     larkspur_text front = reader->request.front_host;
-    http_PrintfHeader(request, "%s %.*s %.*s", TEXT_OF(H_ASKED), PRINTED(url), PRINTED(host));
-    if (front.length)
-        http_PrintfHeader(request, "%s %.*s", TEXT_OF(H_FRONT), PRINTED(front));
-    if (reader->request.child)
-        http_PrintfHeader(request, "%s %s", TEXT_OF(H_DEMAND), reader->demand);
+    char *asked = malloc(url.length + host.length + sizeof " ");
+    AN(asked);
+    sprintf(asked, "%.*s %.*s", PRINTED(url), PRINTED(host));
+    bool fits = add_header(request, H_ASKED, text(asked)) && (!front.length || add_header(request, H_FRONT, front)) &&
+                (!reader->request.child || add_header(request, H_DEMAND, text(reader->demand)));
+    free(asked);
+    if (!fits)
+        VSLb(ctx->vsl, SLT_Error, "larkspur: no room to cache this request: raise http_max_hdr or workspace_client");
+    return fits;
 }
 
 static void label(VRT_CTX, const larkspur_gate *gate, struct reader *reader, larkspur_text stamp) {
-    larkspur_text value =
-        larkspur_child_label(gate, request_of(reader), stamp.length < room_in(ctx->ws) ? stamp : text(NULL));
-    http_PrintfHeader(ctx->http_resp, "%s %.*s", TEXT_OF(H_LABEL), PRINTED(value));
+    reader->request.has_fetched = !ctx->req->is_hit;
+    /* With no label, the child asks the origin. */
+    larkspur_text value = larkspur_child_label(gate, request_of(reader), stamp);
+    if (value.length)
+        add_header(ctx->http_resp, H_LABEL, value);
 }
 
 VCL_VOID vmod_synth(VRT_CTX, struct vmod_priv *priv) {
     struct reader *reader = reader_of(ctx, VCL_MET_SYNTH, "synth");
-    if (reader && reader->request.child && !reader->refusal)
+    if (reader && reader->request.child)
         label(ctx, config_of(priv)->gate, reader, text(NULL));
+}
+
+VCL_BOOL vmod_is_final(VRT_CTX, struct vmod_priv *priv) {
+    struct reader *reader = reader_of(ctx, VCL_MET_DELIVER | VCL_MET_SYNTH, "is_final");
+    return reader && (reader->refusal || is_for_intake(ctx, config_of(priv)));
+}
+
+static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *reader, bool is_assembled) {
+    struct objcore *object = ctx->req->objcore;
+    /* In HTTP/1.0, a body of unstated length that breaks off looks whole. Varnish may yet unzip one that has a length. */
+    bool has_length = header(ctx->http_resp, H_Content_Length) && !header(ctx->http_resp, H_Content_Encoding);
+    bool may_break = (object->boc || object->flags & OC_F_FAILED) && !has_length;
+    /* The origin cannot stand in for a page that is assembled here, and no child stores that. */
+    if (ctx->req->http0->protover < 11 && may_break && !is_assembled)
+        return;
+    bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
+    bool is_one_copy = !is_assembled && reader->is_first_lookup;
+    label(ctx, gate, reader, is_stored && is_one_copy ? stamp_of(ctx->req->wrk, object) : text(NULL));
 }
 
 /* Varnish answers 304 after vcl_deliver, by rules under which a reader could keep a version that was purged. */
@@ -236,28 +287,18 @@ static void hide_stamp(struct http *reply) {
     }
 }
 
-/* Without printf, which took 1% of a hit. */
-static void add_header(VRT_CTX, hdr_t name, larkspur_text value) {
-    char *line = WS_Alloc(ctx->ws, strlen(TEXT_OF(name)) + value.length + sizeof " ");
-    if (!line)
-        return;
-    char *place = stpcpy(stpcpy(line, TEXT_OF(name)), " ");
-    memcpy(place, value.data, value.length);
-    place[value.length] = 0;
-    http_SetHeader(ctx->http_resp, line);
-}
-
 static void add_status(VRT_CTX, const struct reader *reader) {
     const struct req *req = ctx->req;
+    char forwarded[128];
+    const char *status = forwarded;
     if (req->objcore->flags & OC_F_PRIVATE)
-        http_SetHeader(ctx->http_resp, "Cache-Status: larkspur; fwd=bypass");
+        status = "larkspur; fwd=bypass";
     else if (req->is_hit && !reader->finding.is_newer)
-        add_header(ctx, NAME("\015Cache-Status:"), text(larkspur_hit_status(reader->finding)));
+        status = larkspur_hit_status(reader->finding);
     else
-        http_PrintfHeader(ctx->http_resp, "Cache-Status: %s%s", larkspur_forward_status(reader->finding),
-                          req->is_hit                                   ? "; collapsed"
-                          : req->objcore->flags & (OC_F_HFM | OC_F_HFP) ? ""
-                                                                        : "; stored");
+        bprintf(forwarded, "%s%s", larkspur_forward_status(reader->finding),
+                req->is_hit ? "; collapsed" : req->objcore->flags & (OC_F_HFM | OC_F_HFP) ? "" : "; stored");
+    add_header(ctx->http_resp, H_CACHE_STATUS, text(status));
 }
 
 VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
@@ -270,15 +311,14 @@ VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
         return;
     }
     hide_stamp(ctx->http_resp);
+    bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);
+    limit_conditions(req, is_assembled);
+    if (reader->request.child)
+        label_object(ctx, config_of(priv)->gate, reader, is_assembled);
+    else
+        add_status(ctx, reader);
     char name[LARKSPUR_NAME_BYTES];
     size_t length = reader->gate ? larkspur_name(reader->gate, name, sizeof name) : 0;
     if (length)
-        add_header(ctx, H_EDGE, (larkspur_text){name, length});
-    bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);
-    limit_conditions(req, is_assembled);
-    /* A page that is assembled here has keys that are not known yet. */
-    if (reader->request.child)
-        label(ctx, config_of(priv)->gate, reader, is_assembled ? text(NULL) : stamp_of(req->wrk, req->objcore));
-    else
-        add_status(ctx, reader);
+        add_header(ctx->http_resp, H_EDGE, (larkspur_text){name, length});
 }

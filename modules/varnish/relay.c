@@ -49,6 +49,15 @@ VCL_BOOL vmod_is_relay(VRT_CTX) {
     return is_in(ctx, VCL_MET_PASS | VCL_MET_TASK_B, "is_relay") && is_purge(request) && header(request, H_SENDER);
 }
 
+bool is_for_intake(VRT_CTX, const struct config *config) {
+    return is_purge(ctx->req->http0) && (config->intake_count || header(ctx->http_req, H_SENDER));
+}
+
+VCL_BOOL vmod_misses_intake(VRT_CTX, struct vmod_priv *priv) {
+    return is_in(ctx, VCL_MET_MISS | VCL_MET_PASS | VCL_MET_PIPE, "misses_intake") && is_for_intake(ctx, config_of(priv)) &&
+           !(ctx->method == VCL_MET_PASS && vmod_is_relay(ctx));
+}
+
 static bool choose_next(VRT_CTX, const struct config *config, struct relay *relay) {
     while (relay->tried < config->intake_count)
         if (VRT_Healthy(ctx, relay->intake = config->intakes[relay->tried++], NULL))

@@ -3,6 +3,8 @@
 #include "module.h"
 
 #define DEFAULT_GATE "/run/larkspur/gate"
+/* For the headers that Varnish adds to a message after VCL has run. */
+#define SPARE_LINES 3
 
 bool is_in(VRT_CTX, unsigned methods, const char *function) {
     if (!(ctx->method & methods))
@@ -25,6 +27,18 @@ unsigned room_in(struct ws *workspace) {
     unsigned room = WS_ReserveAll(workspace);
     WS_Release(workspace, 0);
     return room;
+}
+
+/* Without printf, which took 1% of a hit. */
+bool add_header(struct http *http, hdr_t name, larkspur_text value) {
+    size_t size = strlen(TEXT_OF(name)) + value.length + sizeof " ";
+    if (http->nhd + SPARE_LINES >= http->shd || size > room_in(http->ws) / 2)
+        return false;
+    char *line = WS_Alloc(http->ws, size), *place = stpcpy(stpcpy(line, TEXT_OF(name)), " ");
+    memcpy(place, value.data, value.length);
+    place[value.length] = 0;
+    http_SetHeader(http, line);
+    return true;
 }
 
 static void free_config(VRT_CTX, void *untyped) {

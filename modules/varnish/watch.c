@@ -14,7 +14,7 @@
 
 #define FAULT "Varnish caches pages without the gate: include larkspur.vcl above all other subroutines of each VCL"
 
-/* Varnish exports it, but installs no header for it. It is only ever compared here. */
+/* Varnish exports it, but installs no header for it. It is NULL until the first VCL is in use. */
 extern struct vcl *vcl_active;
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
@@ -27,9 +27,20 @@ static bool is_vcl_new;
 /* The active VCL as it was last seen, and the one before. */
 static const struct vcl *active, *former;
 
-/* Varnish has no event for vcl.use. */
+/* The one that a request would get: vcl_active may be a label. It is only ever compared. */
+static const struct vcl *vcl_in_use(void) {
+    if (!__atomic_load_n(&vcl_active, __ATOMIC_RELAXED))
+        return NULL;
+    struct vcl *held = NULL;
+    VCL_Refresh(&held);
+    const struct vcl *present = held;
+    VCL_Rel(&held);
+    return present;
+}
+
+/* Varnish has no event for vcl.use or vcl.label. */
 static void follow_active(void) {
-    const struct vcl *present = __atomic_load_n(&vcl_active, __ATOMIC_RELAXED);
+    const struct vcl *present = vcl_in_use();
     if (present == active)
         return;
     former = active;

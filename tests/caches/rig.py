@@ -11,6 +11,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -38,6 +39,10 @@ class Page:
     requests: list[Message] = field(default_factory=list)
     # A request that finds this waits for it, once its reply has been chosen.
     hold: threading.Event | None = None
+    # Its body is the request's X-Reader, and it is slow enough for readers to overlap.
+    is_personal: bool = False
+    # Its body has no stated length, and ends only then.
+    unfinished_until: threading.Event | None = None
 
 
 PAGES: dict[str, Page] = defaultdict(Page)
@@ -50,6 +55,9 @@ class Origin(BaseHTTPRequestHandler):
         body = (page.text or str(version)).encode()
         headers = {"Cache-Control": "max-age=3600", "ETag": f'"{version}"'} | page.headers
         page.requests.append(self.headers)
+        if page.is_personal:
+            body, headers["ETag"] = self.headers.get("X-Reader", "").encode(), WITHHELD
+            time.sleep(0.1)
         if hold:
             hold.wait(PATIENCE_S)
         if status == 200 and self.headers["If-None-Match"] == headers["ETag"]:
@@ -64,10 +72,13 @@ class Origin(BaseHTTPRequestHandler):
                 self.send_header(name, value)
         if "Content-Type" not in headers:
             self.send_header("Content-Type", "text/html")
-        self.send_header("Content-Length", str(len(body)))
+        if not page.unfinished_until:
+            self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         with contextlib.suppress(ConnectionError):
             self.wfile.write(body)
+        if page.unfinished_until:
+            page.unfinished_until.wait(PATIENCE_S)
 
     def log_message(self, *_: object) -> None:
         pass
@@ -105,6 +116,14 @@ def send(
         connection.request(method, path, body, headers)
         reply = connection.getresponse()
         return Reply(reply.status, reply.headers, reply.read())
+
+
+def read_together(port: int, path: str, readers: list[str]) -> list[str]:
+    def read(reader: str) -> str:
+        return send(port, "GET", path, {"Host": "p0.example", "X-Reader": reader}).body.decode()
+
+    with ThreadPoolExecutor(len(readers)) as pool:
+        return list(pool.map(read, readers))
 
 
 def eventually(what: str, holds: Callable[..., object], *arguments: object) -> None:

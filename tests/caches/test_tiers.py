@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import ClassVar
 
-from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, port_of, running, send
+from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, port_of, read_together, running, send
 
 WORLD = """city,name,continent,lat,lon,servers,intake
 paris,Paris,eu,48.9,2.4,3,0
@@ -225,6 +225,31 @@ class Headers(TierTest):
                     purge("p5.example", Authorization=f"Bearer {self.cluster.tokens['p5']}"), 200
                 )
                 eventually("it is purged", lambda *place: read(*place).body == b"2", port, path, "p6.example")
+
+
+class PersonalPages(TierTest):
+    def test_every_reader_gets_their_own_page_if_either_tier_would_not_share_it(self) -> None:
+        everyone, readers = ["built-in", "varnish", "nginx"], [f"reader-{number}" for number in range(5)]
+        routes = self.routes("own")
+
+        def pages(route: Route) -> list[list[str]]:
+            return [read_together(route.child, route.path, readers) for _ in range(2)]
+
+        for name, value, obeyed_by in (
+            ("Cache-Control", "private", everyone),
+            ("Set-Cookie", "session=1", everyone),
+            ("Vary", "X-Reader", everyone),
+            ("Surrogate-Control", "no-store", ["built-in", "varnish"]),
+            ("CDN-Cache-Control", "no-store", ["built-in"]),
+            ("X-Accel-Expires", "0", ["nginx"]),
+        ):
+            with self.subTest(name), ThreadPoolExecutor(len(routes)) as pool:
+                chosen = [route for route in routes if any(cache in route.name for cache in obeyed_by)]
+                for route in chosen:
+                    PAGES[route.path] = Page(is_personal=True, headers={name: value})
+                self.cluster.purge(prefixes=["p0.example/own"])
+                got = zip(chosen, pool.map(pages, chosen), strict=True)
+                self.assertEqual({route.name: it for route, it in got if it != [readers] * 2}, {})
 
 
 class Revocation(TierTest):

@@ -8,7 +8,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import contract
-from rig import LARKSPUR, MODULES, PAGES, Page, eventually, free_port, send
+from rig import LARKSPUR, MODULES, PAGES, Page, eventually, free_port, read_together, send
 
 VCL = r"""vcl 4.1;
 include "larkspur.vcl";
@@ -61,6 +61,12 @@ sub vcl_backend_error { set bereq.backend = origin; return (retry); }
 RETURNS_EARLY = """
 sub vcl_hash { if (req.url ~ "^/early") { hash_data(req.url); hash_data(req.http.Host); return (lookup); } }
 sub vcl_deliver { return (deliver); }
+"""
+
+ERROR_PAGES = """
+sub vcl_deliver {
+    if (resp.status >= 400) { set req.method = "GET"; set req.url = "/error-page"; return (restart); }
+}
 """
 
 VCL_NUMBERS = itertools.count()
@@ -292,6 +298,94 @@ class Varnish(contract.Contract):
             self.use(lines + CHOOSES_ORIGINS)
             # The origin would say 501.
             self.assertEqual(self.purge_at_site("/aimed", self.cluster.tokens["p0"]), status)
+
+    def intake_lines(self, port: int) -> str:
+        return f'backend intake {{ .host = "127.0.0.1:{port}"; }} sub vcl_init {{ larkspur.add_intake(intake); }}'
+
+    def test_no_error_page_replaces_the_answer_to_a_purge(self) -> None:
+        self.use(self.intake_lines(free_port()) + ERROR_PAGES)
+        self.assertEqual(self.purge_at_site("/failed", self.cluster.tokens["p0"]), 503)
+        self.assertEqual(PAGES["/error-page"].requests, [])
+
+    def test_a_purge_that_a_vcl_recv_above_the_include_takes_reaches_no_origin(self) -> None:
+        for action in "hash", "pass", "pipe":
+            with self.subTest(action):
+                self.use(self.intake_lines(free_port()), above=f"sub vcl_recv {{ return ({action}); }}")
+                self.assertEqual(self.purge_at_site("/taken", self.cluster.tokens["p0"]), 503)
+
+    def assert_guarded(self) -> None:
+        # The module and then the agent look several times meanwhile.
+        time.sleep(0.5)
+        self.assertIsNone(self.fault())
+
+    def test_a_request_or_reply_with_nearly_too_many_headers_is_served_and_is_no_fault(self) -> None:
+        for count in range(48, 57):
+            lines = {f"Line-{number}": "1" for number in range(count)}
+            self.assertEqual(
+                send(self.port, "GET", f"/crowded/{count}", {"Host": "p0.example"} | lines).status, 200
+            )
+            PAGES[f"/crowding/{count}"].headers = lines
+            self.get(f"/crowding/{count}")
+        self.assert_guarded()
+
+    def test_an_active_label_is_guarded(self) -> None:
+        self.use(has_include=False)
+        eventually("the agent knows", lambda: self.get("/before-label") and self.fault())
+        self.admin("vcl.label", "live", "boot")
+        self.admin("vcl.use", "live")
+        eventually("it is guarded", lambda: not self.fault())
+
+    def test_a_rollback_neither_revives_a_purged_body_nor_is_a_fault(self) -> None:
+        for name, subject in ("backend_fetch", "bereq"), ("miss", "req"):
+            with self.subTest(name):
+                self.use(f"sub vcl_{name} {{ std.rollback({subject}); }}")
+                page = PAGES[f"/undone/{name}"] = Page(headers={"ETag": '"stuck"'})
+                self.warm(f"/undone/{name}")
+                self.change(f"/undone/{name}")
+                self.assertEqual(self.get(f"/undone/{name}").body, b"2")
+                self.assertIsNone(page.requests[-1]["Larkspur-Asked"])
+                self.assert_guarded()
+
+    def test_a_purge_uncovers_no_object_that_a_forced_miss_has_replaced(self) -> None:
+        self.use("sub vcl_recv { if (req.http.Refresh) { set req.hash_always_miss = true; } }")
+        self.warm("/refreshed")
+        page = PAGES["/refreshed"] = Page(version=2, headers={"Cache-Tag": "gained"})
+        self.assertEqual(self.get("/refreshed", Refresh="1").body, b"2")
+        page.version = 3
+        self.cluster.purge(tags=["gained"])
+        self.assertEqual(self.get("/refreshed").body, b"3")
+
+    def test_a_tag_that_is_removed_above_the_include_still_purges(self) -> None:
+        self.use(above="sub vcl_backend_response { unset beresp.http.Cache-Tag; }")
+        page = PAGES["/stripped"] = Page(headers={"Cache-Tag": "stripped"})
+        self.warm("/stripped")
+        page.version = 2
+        self.cluster.purge(tags=["stripped"])
+        self.assertEqual(self.get("/stripped").body, b"2")
+
+    def test_a_fragment_answers_to_the_publisher_of_its_pages_rewritten_host(self) -> None:
+        self.use(
+            'sub vcl_recv { if (req.esi_level == 0) { set req.http.Host = "p0.example"; } }'
+            "sub vcl_backend_response { set beresp.do_esi = true; }"
+        )
+        PAGES["/renamed"].text = self.include.format("http://app.internal/menu")
+        fragment = PAGES["/menu"] = Page(headers={"Cache-Tag": "menu"})
+        self.warm("/renamed", "unlisted.test")
+        fragment.version = 2
+        self.cluster.purge(tags=["menu"])
+        self.assertEqual(self.get("/renamed", "unlisted.test").body, b"2")
+
+    def test_readers_of_a_page_with_too_many_tags_do_not_queue(self) -> None:
+        tags = {name: " ".join(f"{name[0]}{n}" for n in range(1300)) for name in ("Surrogate-Key", "xkey")}
+        page = PAGES["/overtagged"] = Page(headers=tags)
+        self.get("/overtagged")
+        page.hold = hold = threading.Event()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(read_together, self.port, "/overtagged", ["a", "b", "c"])
+            try:
+                eventually("all three are at the origin", lambda: len(page.requests) == 4)
+            finally:
+                hold.set()
 
     def test_a_vcl_that_skips_the_gate_is_reported_until_it_is_replaced(self) -> None:
         self.warm("/guarded")

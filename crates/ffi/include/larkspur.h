@@ -36,7 +36,7 @@ typedef struct {
     /* The URL as the reader sent it, and as the config has rewritten it. Repeats do no harm. */
     const larkspur_url *urls;
     size_t url_count;
-    /* Stands in for those hosts if none has a publisher: X-Forwarded-Host, or the host of a fragment's page. */
+    /* Stands in for those hosts if none has a publisher: X-Forwarded-Host, or a fragment's page's. Up to 3, with commas. */
     larkspur_text front_host;
     /* Lines of an earlier reply that led to this lookup, as by X-Accel-Redirect. Its tags purge what follows. */
     const larkspur_header *headers;

@@ -9,6 +9,9 @@ use crate::child::Child;
 use crate::region::Region;
 use crate::stamp::Digests;
 
+/// A reader can send any number, and each costs the copy keys.
+const MAX_FRONT_HOSTS: usize = 3;
+
 /// A URL, as a reader or a cache's config wrote it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Spelling<'a> {
@@ -38,7 +41,7 @@ pub struct HeaderLine<'a> {
 pub struct Request<'a> {
     /// As it was sent, and as the config has rewritten it.
     pub urls: &'a [Spelling<'a>],
-    /// Stands in for their hosts if none has a publisher.
+    /// Stands in for their hosts if none has a publisher. It may be a list, with commas.
     pub front_host: &'a [u8],
     /// Of an earlier reply that led to this lookup. Its tags purge what follows.
     pub headers: &'a [HeaderLine<'a>],
@@ -58,6 +61,11 @@ impl HeaderLine<'_> {
 }
 
 impl Request<'_> {
+    fn front_hosts(&self) -> impl Iterator<Item = &[u8]> {
+        let hosts = self.front_host.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
+        hosts.filter(|host| !host.is_empty()).take(MAX_FRONT_HOSTS)
+    }
+
     fn distinct_urls(&self) -> impl Iterator<Item = &Spelling<'_>> {
         self.urls.chunk_by(Spelling::eq).map(|repeats| &repeats[0])
     }
@@ -123,8 +131,7 @@ impl Request<'_> {
             passes(owner.url(&url)) && (!url.has_query() || passes(owner.queries(&url)))
         };
         urls.iter().all(|url| {
-            all_pass(url.host, url.target)
-                && (self.front_host.is_empty() || all_pass(self.front_host, url.target))
+            all_pass(url.host, url.target) && self.front_hosts().all(|host| all_pass(host, url.target))
         })
     }
 
@@ -132,8 +139,9 @@ impl Request<'_> {
         let mut found = RequestKeys::default();
         self.distinct_urls().for_each(|&url| found.add_url(region, url));
         if found.owners().next().is_none() {
-            let fronted = self.distinct_urls().map(|&url| Spelling { host: self.front_host, ..url });
-            fronted.for_each(|url| found.add_url(region, url));
+            for host in self.front_hosts() {
+                self.distinct_urls().for_each(|&url| found.add_url(region, Spelling { host, ..url }));
+            }
         }
         if let Some(&url) = self.urls.last().filter(|_| self.is_last_url_canonical) {
             let mut canonical = RequestKeys::default();

@@ -1,0 +1,113 @@
+"""Varnish under Varnish, with VCL that operators write."""
+
+import contextlib
+import socket
+import threading
+import unittest
+from typing import ClassVar
+
+import sites
+from rig import PAGES, Cluster, Page, eventually, free_port, read_together
+from sites import Site
+
+ASKS_SHIELD = """
+backend shield {{ .host = "127.0.0.1:{port}"; }}
+sub vcl_backend_fetch {{ {before} larkspur.try_shield(shield); {after} }}
+"""
+READERS = [f"reader-{number}" for number in range(6)]
+
+
+class VarnishTiers(unittest.TestCase):
+    cluster: ClassVar[Cluster]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = Cluster(cls.enterClassContext(contextlib.ExitStack()), "varnish")
+
+    def varnish(self, vcl: str = "") -> Site:
+        return self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
+
+    def child(self, port: int, vcl: str = "", before: str = "", after: str = "") -> Site:
+        return self.varnish(ASKS_SHIELD.format(port=port, before=before, after=after) + vcl)
+
+    def assert_own_pages(self, child: Site, path: str) -> None:
+        for _ in range(2):
+            self.assertEqual(read_together(child.port, path, READERS), READERS)
+
+    def test_a_page_that_the_shield_assembles_for_one_reader_goes_to_no_other(self) -> None:
+        PAGES["/template"] = Page(text='<p><esi:include src="/account"/>')
+        PAGES["/account"] = Page(is_personal=True, headers={"Cache-Control": "private"})
+        shield = self.varnish("sub vcl_backend_response { set beresp.do_esi = true; }")
+        child = self.child(shield.port)
+        pages = read_together(child.port, "/template", READERS)
+        self.assertEqual(pages, [f"<p>{reader}" for reader in READERS])
+
+    def test_a_shield_mixes_nothing_that_the_childs_vcl_keeps_apart(self) -> None:
+        shield = self.varnish()
+        for name, vcl in {
+            "hashed": "sub vcl_hash { hash_data(req.http.X-Reader); }",
+            "varied": 'sub vcl_backend_response { set beresp.http.Vary = "X-Reader"; }',
+            "uncacheable": "sub vcl_backend_response { set beresp.uncacheable = true; }",
+        }.items():
+            with self.subTest(name):
+                PAGES[f"/{name}"] = Page(is_personal=True)
+                self.assert_own_pages(self.child(shield.port, vcl), f"/{name}")
+
+    def test_children_with_one_hash_share_their_shields_copy(self) -> None:
+        shield = self.varnish()
+        for _ in range(2):
+            self.child(shield.port, "sub vcl_hash { hash_data(req.http.X-Reader); }").warm("/common")
+        self.assertEqual(len(PAGES["/common"].requests), 1)
+
+    def test_a_child_keeps_nothing_that_its_shield_would_not(self) -> None:
+        PAGES["/unstored"] = Page(is_personal=True)
+        shield = self.varnish("sub vcl_backend_response { set beresp.uncacheable = true; }")
+        self.assert_own_pages(self.child(shield.port), "/unstored")
+
+    def test_no_vcl_can_restart_a_refusal(self) -> None:
+        shield = self.varnish("sub vcl_synth { if (req.restarts == 0) { return (restart); } }")
+        self.assertEqual(shield.get("/refused", Larkspur_Demand="probe").status, 403)
+        self.assertEqual(PAGES["/refused"].requests, [])
+
+    def test_the_tags_of_a_reply_that_the_shield_follows_purge_the_child(self) -> None:
+        follows = (
+            "sub vcl_deliver { if (resp.http.Next) { set req.url = resp.http.Next; return (restart); } }"
+        )
+        child = self.child(self.varnish(follows).port)
+        pointer = PAGES["/pointer"] = Page(headers={"Next": "/first", "Cache-Tag": "pointer"})
+        PAGES["/second"].version = 2
+        self.assertEqual(child.get("/pointer").body, b"1")
+        pointer.headers["Next"] = "/second"
+        self.cluster.purge(tags=["pointer"])
+        self.assertEqual(child.get("/pointer").body, b"2")
+
+    def test_a_url_that_is_added_after_try_shield_purges_the_shield_too(self) -> None:
+        child = self.child(self.varnish().port, after='larkspur.add_url(bereq.http.Host, "/canonical");')
+        child.warm("/alias")
+        PAGES["/alias"].version = 2
+        self.cluster.purge(urls=["p0.example/canonical"])
+        self.assertEqual(child.get("/alias").body, b"2")
+
+    def test_a_request_is_rewritten_once_when_the_shield_fails(self) -> None:
+        PAGES["/site/page"].text = "found"
+        child = self.child(free_port(), before='set bereq.url = "/site" + bereq.url;')
+        self.assertEqual(child.get("/page").body, b"found")
+
+    def test_a_body_that_could_break_off_unseen_in_http_1_0_gets_no_label(self) -> None:
+        # The origin stands in for a shield, to catch a real demand.
+        self.child(self.cluster.origin_port).get("/demand")
+        demand = PAGES["/demand"].requests[0]["Larkspur-Demand"]
+        shield, rest = self.varnish(), threading.Event()
+        self.addCleanup(rest.set)
+        PAGES["/unfinished"] = Page(unfinished_until=rest)
+
+        def head() -> bytes:
+            request = f"GET /unfinished HTTP/1.0\r\nHost: p0.example\r\nLarkspur-Demand: {demand}\r\n\r\n"
+            with socket.create_connection(("127.0.0.1", shield.port)) as connection:
+                connection.sendall(request.encode())
+                return connection.recv(65536)
+
+        first = head()
+        self.assertEqual((b" 200 OK" in first, b"Larkspur-Label" in first), (True, False), first)
+        rest.set()
+        eventually("the whole page has a label", lambda: b"Larkspur-Label" in head())
