@@ -10,6 +10,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import threading
@@ -21,6 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import sites
 from rig import (
     LARKSPUR,
     MODULES,
@@ -29,6 +31,7 @@ from rig import (
     OriginServer,
     Reply,
     eventually,
+    free_port,
     is_listening,
     send,
 )
@@ -115,8 +118,8 @@ class Site(unittest.TestCase):
         process = self.processes.pop(name)
         os.killpg(process.pid, how)
         process.wait()
-        port = {"agent": self.admin, "cache": self.port, "intake": self.api}[name]
-        eventually(f"the {name} has ended", lambda: not is_listening(port))
+        if port := {"agent": self.admin, "cache": self.port, "intake": self.api}.get(name):
+            eventually(f"the {name} has ended", lambda: not is_listening(port))
 
     def kill_all(self) -> None:
         for name in list(self.processes):
@@ -304,6 +307,24 @@ class AgentRestarts(Site):
         config.write_text(guarded)
         self.start_cache()
         await_servers(applied=1)
+
+    def test_a_cache_that_loses_the_module_is_waited_for_beside_another_and_after_sigterm(self) -> None:
+        place = sites.Place(self.folder, self.folder / "run" / "gate", free_port())
+        other = sites.write_nginx(place, "")
+        self.start_on_machine("other", *sites.nginx_command(other))
+        listeners = self.folder / "checkpoint.listeners"
+        eventually("both attend", lambda: listeners.exists() and len(listeners.read_text().splitlines()) == 2)
+        self.stop("cache", signal.SIGKILL)
+        with socket.create_server(("127.0.0.1", self.port)):
+            eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
+            self.stop("agent", signal.SIGTERM)
+            self.assertFalse(self.receipt(10)["done"])
+
+    def test_a_dead_cache_is_not_taken_for_a_neighbour_with_its_port(self) -> None:
+        eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)
+        with socket.create_server(("127.0.0.2", self.port)):
+            self.stop("cache", signal.SIGKILL)
+            eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
 
     def test_the_metrics_count_the_keys(self) -> None:
         self.pages("counted", 50)

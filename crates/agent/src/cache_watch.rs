@@ -2,37 +2,43 @@
 //! serves nobody, and so may be left out of receipts.
 //!
 //! A cache that attends names its listening sockets, and the agent remembers where they are. Once nobody attends, the
-//! cache counts as dead only if nothing listens there. In any doubt it counts as unguarded.
+//! cache counts as dead only if nothing listens there. In any doubt it counts as unguarded. So does a socket that nobody
+//! has named, at such a place, while another cache attends.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use larkspur_service::files;
 use larkspur_shm::Attendance;
 
 use crate::cache_state::CacheState;
-use crate::listeners;
+use crate::listeners::{self, Listener};
+use crate::place::Place;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
+/// Reading the kernel's tables takes milliseconds, so it is done less often while a cache attends.
+const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct CacheWatch {
     gate: Arc<Shared>,
     /// Has `places`, one to a line, since after a reboot the agent starts before the cache.
     file: PathBuf,
-    places: BTreeSet<String>,
+    places: BTreeSet<Place>,
     /// The inodes that `places` was made from.
     sockets: Vec<u64>,
+    /// When the places were last looked at while a cache attended, and what that showed.
+    last_look: Option<(Instant, CacheState)>,
 }
 
 impl CacheWatch {
     /// Keeps [`Shared::cache`] current from now on.
     pub fn start(gate: &Arc<Shared>, file: PathBuf) -> io::Result<()> {
-        let places = files::read_text(&file).unwrap_or_default().lines().map(String::from).collect();
-        let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new() };
+        let places = files::read_text(&file).unwrap_or_default().lines().flat_map(Place::parse).collect();
+        let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None };
         watch.update();
         let run = move || {
             loop {
@@ -46,7 +52,7 @@ impl CacheWatch {
     fn update(&mut self) {
         let attendance = self.attendance();
         let state = match &attendance {
-            Attendance::Guarded => self.learn().map(|()| CacheState::Guarded),
+            Attendance::Guarded => self.learn().and_then(|()| self.look_beside_cache()),
             Attendance::Unguarded(reason) => Ok(CacheState::Unguarded(reason.clone())),
             Attendance::Absent => self.look_for_impostor(),
         };
@@ -73,9 +79,9 @@ impl CacheWatch {
         if self.attendance() != Attendance::Guarded {
             return Ok(());
         }
-        self.sockets = sockets;
+        (self.sockets, self.last_look) = (sockets, None);
         if places != self.places {
-            let text: String = places.iter().flat_map(|place| [place, "\n"]).collect();
+            let text: String = places.iter().map(|place| place.to_string() + "\n").collect();
             self.places = places;
             if let Err(error) = files::replace(&self.file, text.as_bytes(), files::PRIVATE) {
                 tracing::warn!(
@@ -89,14 +95,33 @@ impl CacheWatch {
 
     fn look_for_impostor(&self) -> io::Result<CacheState> {
         if self.places.is_empty() {
-            return Ok(CacheState::default());
+            return Ok(CacheState::NeverSeen);
         }
-        Ok(match listeners::all()?.into_iter().find(|listener| self.places.contains(&listener.place)) {
-            Some(found) => CacheState::Unguarded(format!(
-                "something listens at {}, where the cache did, and does not consult the gate",
-                found.place
-            )),
-            None => CacheState::Down,
-        })
+        Ok(find_impostor(self.places.iter(), &listeners::all()?).unwrap_or(CacheState::Down))
     }
+
+    /// Several caches may share the agent, and one of them come back without the module.
+    fn look_beside_cache(&mut self) -> io::Result<CacheState> {
+        if self.places.len() < 2 {
+            return Ok(CacheState::Guarded);
+        }
+        if let Some((_, state)) = self.last_look.as_ref().filter(|(at, _)| at.elapsed() < GUARDED_INTERVAL) {
+            return Ok(state.clone());
+        }
+        let (named, others): (Vec<_>, Vec<_>) =
+            listeners::all()?.into_iter().partition(|listener| self.sockets.contains(&listener.inode));
+        let left = self.places.iter().filter(|place| !named.iter().any(|listener| listener.place == **place));
+        let state = find_impostor(left, &others).unwrap_or(CacheState::Guarded);
+        Ok(self.last_look.insert((Instant::now(), state)).1.clone())
+    }
+}
+
+fn find_impostor<'a>(
+    mut places: impl Iterator<Item = &'a Place>,
+    listeners: &[Listener],
+) -> Option<CacheState> {
+    let found = places.find_map(|place| listeners.iter().find(|listener| listener.place.overlaps(place)))?;
+    let reason =
+        format!("something listens at {}, where the cache did, and does not consult the gate", found.place);
+    Some(CacheState::Unguarded(reason))
 }

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use larkspur_keys::Fingerprinter;
@@ -12,10 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
 use crate::cache_keys::follow_keys;
+use crate::cache_state::CacheState;
 use crate::cache_watch::CacheWatch;
 use crate::checkpoints::Keeper;
 use crate::figures::Figures;
 use crate::shared::{Shared, digest};
+
+/// A cache that is being stopped along with its agent listens for a moment after it has left the gate.
+const CACHE_STOPS_WITHIN: Duration = Duration::from_secs(5);
 
 /// The `[agent]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,13 +100,31 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     }
     // The cache runs on, so it must stop serving unchecked before receipts stop waiting for it.
     gate.writer.lock().retire();
-    running.leave().await;
+    if let Some(reason) = lasting_fault(&gate).await {
+        tracing::warn!(
+            reason,
+            "the cache serves on without the gate, so receipts will go on waiting for this server"
+        );
+    } else {
+        running.leave().await;
+    }
     keeper.into_iter().for_each(Keeper::finish);
     ensure!(
         !gate.overflow.is_cancelled(),
         "the hosts do not fit: raise `index_mib` to 1 for every 2,000 hosts"
     );
     Ok(())
+}
+
+async fn lasting_fault(gate: &Shared) -> Option<String> {
+    let began = Instant::now();
+    loop {
+        let CacheState::Unguarded(reason) = gate.cache.lock().clone() else { return None };
+        if began.elapsed() > CACHE_STOPS_WITHIN {
+            return Some(reason);
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 fn open_gate(config: &Config<Settings>, fingerprinter: &Fingerprinter) -> Result<Writer> {

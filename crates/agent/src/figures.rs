@@ -12,7 +12,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-use crate::cache_state::CacheState;
+use crate::cache_state::{CacheState, NEVER_SEEN};
 use crate::checkpoints::Saving;
 use crate::shared::Shared;
 
@@ -37,6 +37,7 @@ impl Figures {
             let cache_fault = match self.gate.cache.lock().clone() {
                 CacheState::Guarded => None,
                 CacheState::Unguarded(reason) => Some(reason),
+                CacheState::NeverSeen => Some(NEVER_SEEN.into()),
                 CacheState::Down => Some(Symptom::CacheDown.meaning().into()),
             };
             serde_json::json!({

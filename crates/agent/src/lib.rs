@@ -33,6 +33,7 @@ mod late;
 mod listeners;
 mod machine;
 mod outline;
+mod place;
 mod publishers;
 mod shared;
 mod sink;

@@ -2,14 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
+use std::net::{IpAddr, SocketAddr};
+
+use crate::place::Place;
 
 const TCP_LISTENING: &str = "0A";
 const UNIX_LISTENING: &str = "00010000";
 
 pub struct Listener {
     pub inode: u64,
-    /// As `port 6081`, or the path of a Unix socket.
-    pub place: String,
+    pub place: Place,
 }
 
 pub fn all() -> io::Result<Vec<Listener>> {
@@ -33,8 +35,19 @@ fn parse_tcp(line: &str) -> Option<Listener> {
     else {
         return None;
     };
-    let port = u16::from_str_radix(local.rsplit(':').next()?, 16).ok()?;
-    Some(Listener { inode: inode.parse().ok()?, place: format!("port {port}") })
+    let (address, port) = local.split_once(':')?;
+    let address = SocketAddr::new(parse_address(address)?, u16::from_str_radix(port, 16).ok()?);
+    Some(Listener { inode: inode.parse().ok()?, place: Place::Tcp(address) })
+}
+
+/// The kernel prints each 32 bits as a number in the machine's byte order.
+fn parse_address(hex: &str) -> Option<IpAddr> {
+    let word = |start| Some(u32::from_str_radix(hex.get(start..start + 8)?, 16).ok()?.to_ne_bytes());
+    let words: Vec<_> = (0..hex.len()).step_by(8).map(word).collect::<Option<_>>()?;
+    match words[..] {
+        [word] => Some(word.into()),
+        _ => Some(IpAddr::from(<[u8; 16]>::try_from(words.concat()).ok()?).to_canonical()),
+    }
 }
 
 fn parse_unix(line: &str) -> Option<Listener> {
@@ -42,7 +55,7 @@ fn parse_unix(line: &str) -> Option<Listener> {
     else {
         return None;
     };
-    Some(Listener { inode: inode.parse().ok()?, place: path.join(" ") })
+    Some(Listener { inode: inode.parse().ok()?, place: Place::Unix(path.join(" ")) })
 }
 
 #[cfg(test)]
@@ -59,7 +72,7 @@ mod tests {
         let sockets = (TcpListener::bind("127.0.0.1:0").unwrap(), UnixListener::bind(&path).unwrap());
         let address = sockets.0.local_addr().unwrap();
         let _connection = (TcpStream::connect(address).unwrap(), sockets.0.accept().unwrap());
-        let places = [format!("port {}", address.port()), path.display().to_string()];
+        let places = [Place::Tcp(address), Place::Unix(path.display().to_string())];
         let count = || all().unwrap().iter().filter(|listener| places.contains(&listener.place)).count();
         assert_eq!(count(), 2);
         drop(sockets);

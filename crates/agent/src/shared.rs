@@ -123,7 +123,7 @@ impl Sink for Shared {
     fn cache_symptom(&self) -> Option<Symptom> {
         match *self.cache.lock() {
             CacheState::Guarded => None,
-            CacheState::Unguarded(_) => Some(Symptom::CacheUnguarded),
+            CacheState::Unguarded(_) | CacheState::NeverSeen => Some(Symptom::CacheUnguarded),
             CacheState::Down => Some(Symptom::CacheDown),
         }
     }

@@ -74,6 +74,9 @@ pub struct Checkpoints {
     journal: Option<Journal>,
 }
 
+/// The extension of a file that is being written. No operator's file is named so, and a leftover is overwritten.
+pub(crate) const DRAFT: &str = "larkspur-draft";
+
 struct Journal {
     file: Appender,
     full_at_bytes: u64,
@@ -89,14 +92,15 @@ impl Checkpoints {
 
     /// Returns how many bytes it wrote. If it fails or is cut short, the last checkpoint stands.
     pub fn save(&mut self, commit: Commit) -> io::Result<u64> {
-        if let Some(mut journal) = self.journal.take().filter(|it| it.file.bytes < it.full_at_bytes) {
+        let is_in_use = |it: &Journal| it.file.bytes < it.full_at_bytes && it.file.is_at(&self.path);
+        if let Some(mut journal) = self.journal.take().filter(is_in_use) {
             let before = journal.file.bytes;
             journal.append(&self.region, commit)?;
             return Ok(self.journal.insert(journal).file.bytes - before);
         }
         // A mistyped path must not cost another file.
         File::open(&self.path).iter().try_for_each(chunks::check_magic)?;
-        let draft = self.path.with_added_extension("new");
+        let draft = self.path.with_added_extension(DRAFT);
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         let mut journal = Journal {
             file: Appender::new(file)?,

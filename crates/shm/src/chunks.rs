@@ -2,9 +2,11 @@
 //!
 //! It begins with [`MAGIC`]. A chunk is its length and a CRC-32 of all chunks so far, each in four bytes, and then Postcard.
 
-use std::fs::File;
+use std::fs::{self, File, Metadata};
 use std::io::{self, BufReader, Read, Write};
 use std::iter;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +35,12 @@ impl Appender {
         let chunk = [head.as_flattened(), &body].concat();
         self.bytes += chunk.len() as u64;
         self.file.write_all(&chunk)
+    }
+
+    /// False once the file has been deleted or replaced.
+    pub fn is_at(&self, path: &Path) -> bool {
+        let identity = |found: io::Result<Metadata>| found.map(|it| (it.dev(), it.ino())).ok();
+        identity(fs::metadata(path)).is_some_and(|named| Some(named) == identity(self.file.metadata()))
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::hash::BuildHasher;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
@@ -203,6 +203,21 @@ impl Region {
         header.slots.store(slots as u64, Relaxed);
         header.magic.store(MAGIC, Release);
         Ok(region)
+    }
+
+    /// Fails if the path names anything but a gate, of whatever release or boot. A mistyped path must not cost a file.
+    pub fn check_replaceable(path: &Path, layout: Layout) -> io::Result<()> {
+        let Ok(found) = fs::metadata(path) else { return Ok(()) };
+        let (family, mut start) = (&MAGIC.to_le_bytes()[..7], Vec::new());
+        if found.is_file() {
+            File::open(path)?.take(family.len() as u64).read_to_end(&mut start)?;
+            // A gate is never synced, so on a disk a power cut can leave it blank.
+            let is_blank = start == [0; 7] && found.len() == file_bytes(layout.slots()) as u64;
+            if family.starts_with(&start) || is_blank {
+                return Ok(());
+            }
+        }
+        Err(io::Error::other("it is not an agent's gate: delete it, or name another file"))
     }
 
     pub fn open(path: &Path) -> io::Result<Self> {

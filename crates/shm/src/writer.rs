@@ -16,7 +16,7 @@ use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::attendance::Attendance;
-use crate::checkpoint::{Checkpoints, Commit, Saved};
+use crate::checkpoint::{Checkpoints, Commit, DRAFT, Saved};
 use crate::purger::Purger;
 use crate::region::{Layout, Region};
 
@@ -60,6 +60,7 @@ impl Writer {
         let open = |path: &Path| {
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
         };
+        Region::check_replaceable(path, layout)?;
         let lock = open(&path.with_added_extension("lock"))?;
         lock.try_lock().map_err(|_| io::Error::other("another agent is using it"))?;
         // Caches look for a new file once the old one is unconfirmed.
@@ -68,7 +69,7 @@ impl Writer {
             old.lineage().adopt();
             (old, Inheritance::Gate)
         } else {
-            let draft = path.with_added_extension("new");
+            let draft = path.with_added_extension(DRAFT);
             let file = open(&draft)?;
             file.set_len(0)?;
             file.set_permissions(Permissions::from_mode(0o660))?;

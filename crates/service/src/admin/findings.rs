@@ -32,7 +32,7 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
         add(symptom.name(), symptom.meaning(), cities(&|city| city.symptoms.contains_key(&symptom)));
     }
     let unguarded = intake.cities.iter().flat_map(|city| &city.unguarded).collect();
-    add("receipts_held", "mend the cache, stop the agent, or use `larkspur node revoke`", unguarded);
+    add("receipts_held", "mend or stop the cache, or use `larkspur node revoke`", unguarded);
     add("heavy_loss", "so many packets are lost that purges are late", cities(&|city| city.has_heavy_loss));
     lines
 }

@@ -210,6 +210,29 @@ fn a_file_that_is_no_checkpoint_is_left_alone() {
 }
 
 #[test]
+fn so_is_one_that_is_no_gate() {
+    let folder = tempfile::tempdir().unwrap();
+    let [mistyped, gate, beside] = ["notes", "gate", "gate.new"].map(|name| folder.path().join(name));
+    for path in [&mistyped, &beside] {
+        fs::write(path, "secrets").unwrap();
+    }
+    assert!(
+        open(&mistyped, TINY, None).is_err_and(|error| error.to_string().contains("not an agent's gate"))
+    );
+    open(&gate, TINY, None).unwrap();
+    assert_eq!([mistyped, beside].map(|path| fs::read(path).unwrap()), [b"secrets"; 2]);
+}
+
+#[test]
+fn a_checkpoint_that_was_deleted_is_written_again() {
+    let mut machine = Machine::new(TINY);
+    let whole = machine.save();
+    fs::remove_file(machine.site.checkpoint_path()).unwrap();
+    machine.save();
+    assert!(fs::metadata(machine.site.checkpoint_path()).is_ok_and(|file| file.len() >= whole / 2));
+}
+
+#[test]
 fn a_checkpoint_writes_only_what_changed_and_its_file_stays_bounded() {
     let mut machine = Machine::new(ROOMY);
     let copies: Vec<_> = (0..20_000).map(|tag| machine.fill(&tag.to_string())).collect();
