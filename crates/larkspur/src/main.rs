@@ -1,3 +1,6 @@
+#[macro_use]
+mod output;
+
 mod commands;
 mod config;
 
@@ -36,9 +39,5 @@ fn main() -> ExitCode {
         #[cfg(feature = "lab")]
         Command::Simulate(command) => command.run(),
     };
-    // Status 1 is kept for a command that ran and has bad news, such as a failed safety check.
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(2)
-    })
+    outcome.unwrap_or_else(|error| output::failure(&error, output::remark))
 }

@@ -6,6 +6,10 @@ mod common;
 mod site;
 
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
 
 use common::eventually;
 use serde_json::{Value, json};
@@ -41,10 +45,30 @@ fn both_daemons_log_their_events() {
 }
 
 #[test]
+fn a_log_that_nobody_reads_stops_no_node() {
+    let site = Site::init(1);
+    let (_unread, full) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while (&full).write(b"\n").is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let mut daemons = NODES.map(|node| {
+        let mut command = site.command(&format!("{} --config {node}.toml", node.split('-').next().unwrap()));
+        let log = OwnedFd::from(full.try_clone().unwrap());
+        Daemon(command.env("LARKSPUR_LOG", "info").stderr(log).spawn().unwrap())
+    });
+    (0..4).for_each(|machine| site.await_status(machine, |status| status["ready"] == true));
+    assert_eq!(site.purge(0, &site.add_publisher()), 200);
+    for Daemon(daemon) in &mut daemons {
+        assert!(Command::new("kill").arg(daemon.id().to_string()).status().unwrap().success());
+        eventually("SIGTERM ends the node", || daemon.try_wait().unwrap().is_some());
+    }
+}
+
+#[test]
 #[cfg(feature = "lab")]
 fn the_simulator_prints_the_events_of_the_nodes_that_are_watched() {
     let line = "sim steady --servers 60 --seconds 1 --rate 50 --settle 1 --threads 1 --watch tokyo-0";
-    let output = std::process::Command::new(common::LARKSPUR).args(line.split(' ')).output().unwrap();
+    let output = Command::new(common::LARKSPUR).args(line.split(' ')).output().unwrap();
     let printed = String::from_utf8(output.stderr).unwrap();
     for event in ["cause=joined", "ago lease_gained"] {
         assert_eq!(printed.lines().filter(|line| line.contains(event)).count(), 1, "{event} in {printed}");

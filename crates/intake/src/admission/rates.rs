@@ -13,6 +13,11 @@ use crate::Limits;
 const MAX_BURST_PURGES: u32 = 20_000;
 /// How often the fair share follows demand.
 const WINDOW: Duration = Duration::from_millis(100);
+/// A window can be far shorter than the pause between one publisher's large requests. So what it has sent counts as
+/// demand for longer, and fades over this time,
+const DEMAND_FADES_IN: Duration = Duration::from_secs(1);
+/// until it is too little to remember.
+const LEAST_DEMAND_PER_S: f64 = 100.0;
 /// The intake as a whole may run ahead of its allowance by this much. It becomes a queue in the push.
 const TOTAL_BURST: Duration = Duration::from_millis(50);
 /// Up to this rate it may run as far ahead as one publisher may. That is little for the push, and a sender that
@@ -39,6 +44,7 @@ pub struct Verdict {
 struct Account {
     bucket: TokenBucket,
     purges_in_window: u64,
+    lasting_demand_per_s: f64,
     limit_per_s: u32,
     slowed_in_window: bool,
     requests_in_window: u32,
@@ -132,17 +138,24 @@ impl Rates {
 
     fn reshare(&mut self, now: Time) {
         let elapsed_s = (now - self.window_began).max(Duration::from_millis(1)).as_secs_f64();
+        let fade_s = DEMAND_FADES_IN.as_secs_f64();
+        let kept = (-(now - self.window_began).as_secs_f64() / fade_s).exp();
         let mut demands = Vec::new();
         self.accounts.retain(|_, account| {
             // What a slowed publisher sent shows only what it was allowed, not what it wants.
             let held_back = account.slowed_in_window || !account.delay(now).is_zero();
-            let sent_per_s = (account.purges_in_window as f64 / elapsed_s) as u32;
+            let sent = account.purges_in_window as f64;
+            // What it sent in a long window is as old as the window, since only a request ends one.
+            account.lasting_demand_per_s = (account.lasting_demand_per_s + sent / fade_s) * kept;
+            let sent_per_s = (sent / elapsed_s).max(account.lasting_demand_per_s) as u32;
             demands.push(if held_back { account.limit_per_s } else { sent_per_s.min(account.limit_per_s) });
             (account.purges_in_window, account.slowed_in_window) = (0, false);
             if std::mem::take(&mut account.requests_in_window) <= QUIET_REQUESTS {
                 account.turnstile.take_if(|turnstile| !turnstile.is_in_use());
             }
-            !account.bucket.is_unused(now) || account.turnstile.is_some()
+            !account.bucket.is_unused(now)
+                || account.turnstile.is_some()
+                || account.lasting_demand_per_s >= LEAST_DEMAND_PER_S
         });
         self.fair_share_per_s = water_level(self.capacity_per_s, &mut demands);
         (self.window_began, self.purges_in_window) = (now, 0);
@@ -207,6 +220,19 @@ mod tests {
         let fair_per_s = (200_000 - 12_000 - 5_000) / 20;
         for admitted in admitted_late {
             assert!((admitted / 10).abs_diff(fair_per_s) < fair_per_s / 20, "{admitted_late:?}");
+        }
+    }
+
+    #[test]
+    fn full_requests_at_a_steady_pace_keep_to_the_total() {
+        for publishers in [10, 50] {
+            let (mut rates, mut admitted_late) = (Rates::new(100_000, Duration::from_secs(1)), 0);
+            for turn in 0..90 * publishers {
+                let (ms, name) = (turn * 333 / publishers, (turn % publishers).to_string());
+                let is_admitted = rates.charge(at_ms(ms), &name, 50_000, 10_000).admitted;
+                admitted_late += if is_admitted && ms >= 10_000 { 10_000 } else { 0 };
+            }
+            assert!((85_000..=115_000).contains(&(admitted_late / 20)), "{publishers}: {admitted_late}");
         }
     }
 

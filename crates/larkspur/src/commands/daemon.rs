@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use crate::config;
+use crate::{config, output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,7 +31,12 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        larkspur_service::init_logging();
+        let log = larkspur_service::Log::start()?;
+        // Printed directly, it would wait for ever behind a line that nobody reads.
+        Ok(self.serve().unwrap_or_else(|error| output::failure(&error, |line| log.print(line))))
+    }
+
+    fn serve(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Intake { config, trust_disks } => {
                 let config = config::load(&config)?;

@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
+use crate::common::eventually;
 use crate::site::{Daemon, NODES, Site};
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
@@ -42,5 +44,42 @@ fn a_token_is_stored_only_as_its_hash() {
     assert!(holders("epoch").contains(&Path::new("intake-london.log")));
     for token in &tokens {
         assert_eq!(holders(&token[token.len() - 16..]), [""; 0].map(Path::new));
+    }
+}
+
+#[test]
+fn a_token_in_the_wrong_field_is_not_quoted() {
+    let site = Site::init(31);
+    let token = site.add_publisher();
+    let log = site.path().join("log");
+    let mut london = site.command("intake --config intake-london.toml");
+    let _daemons = [
+        Daemon(london.stderr(File::create(&log).unwrap()).spawn().unwrap()),
+        site.start(NODES[1]),
+        site.start(NODES[2]),
+    ];
+    site.await_status(0, |status| status["ready"] == true);
+    site.edit("publishers.jsonl", r#""id":"news""#, &format!(r#""id":"news","purges_per_s":"{token}""#));
+    site.await_status(0, |status| status["reload_errors"][0].is_string());
+    eventually("the error is logged", || fs::read_to_string(&log).unwrap().contains("invalid type"));
+    let refusal = site.refused("check --config intake-london.toml");
+    for text in [site.status(0).to_string(), fs::read_to_string(&log).unwrap(), refusal] {
+        assert!(text.contains("invalid type") && !text.contains(&token[token.len() - 16..]), "{text}");
+    }
+}
+
+#[test]
+fn a_command_whose_output_is_closed_or_full_still_says_what_it_did() {
+    let site = Site::init(32);
+    site.add_publisher();
+    let closed = || Stdio::from(std::io::pipe().unwrap().1);
+    let full = || Stdio::from(File::create("/dev/full").unwrap());
+    for output in [closed, full] {
+        let status = |line| site.command(line).stdout(output()).stderr(output()).status().unwrap().code();
+        assert_eq!(status("check --config intake-london.toml"), Some(0));
+        assert_eq!(status("publisher remove nobody"), Some(2));
+        let unseen = site.command("token add news").stdout(output()).output().unwrap();
+        assert_eq!(unseen.status.code(), Some(2));
+        assert!(String::from_utf8(unseen.stderr).unwrap().contains("larkspur token revoke"));
     }
 }

@@ -31,6 +31,7 @@ pub use status::Status;
 
 use crate::http;
 use crate::publishers::LivePublishers;
+use crate::redact::redact;
 use crate::rekeying::{KeysInForce, REVOKED_ADVICE};
 
 pub(crate) const METRIC_PREFIX: &str = "larkspur";
@@ -163,7 +164,11 @@ impl<M: Machine> Port<M> {
             publishers_lost_after: publishers.lost_after().filter(|_| is_intake),
             packet_keys: keys.packet_keys_id(),
             enrolled_as: keys.node.enrolled_as,
-            reload_errors: (self.role.file_error)().into_iter().chain(secrets_error).collect(),
+            reload_errors: (self.role.file_error)()
+                .into_iter()
+                .chain(secrets_error)
+                .map(|it| redact(&it))
+                .collect(),
             details: (self.role.details)(),
         })
     }

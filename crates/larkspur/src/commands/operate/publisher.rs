@@ -1,6 +1,7 @@
 //! `publisher` and `token`.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -116,7 +117,12 @@ impl TokenAction {
                 let (token, hash) = new_token();
                 let made = network.apply(Operation::AddToken { id: publisher, token: hash })?;
                 eprintln!("The token with ID {} follows. It cannot be shown again.", hash.id());
-                println!("{token}");
+                writeln!(std::io::stdout(), "{token}").with_context(|| {
+                    format!(
+                        "the token was added, but cannot be shown: run `larkspur token revoke {}`",
+                        hash.id()
+                    )
+                })?;
                 made
             }
             Self::Revoke { token } => {

@@ -1,0 +1,39 @@
+//! These take the place of the standard macros, which abort when the output is closed or full. A command must
+//! finish its work, and its exit status must say how that went.
+
+use std::fmt::Arguments;
+use std::io::{ErrorKind, Write, stderr, stdout};
+use std::process::ExitCode;
+use std::sync::Once;
+
+macro_rules! print {
+    ($($text:tt)*) => { $crate::output::print(format_args!($($text)*)) };
+}
+
+macro_rules! println {
+    () => { print!("\n") };
+    ($($text:tt)*) => { print!("{}\n", format_args!($($text)*)) };
+}
+
+macro_rules! eprintln {
+    ($($text:tt)*) => { $crate::output::remark(&format!($($text)*)) };
+}
+
+pub fn print(text: Arguments<'_>) {
+    static WARNED: Once = Once::new();
+    if let Err(error) = stdout().write_fmt(text)
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        WARNED.call_once(|| eprintln!("warning: cannot write the output: {error}"));
+    }
+}
+
+pub fn remark(line: &str) {
+    let _ = writeln!(stderr(), "{}", larkspur_service::redact(line));
+}
+
+/// Status 1 is kept for a command that ran and has bad news, such as a failed safety check.
+pub fn failure(error: &anyhow::Error, say: impl Fn(&str)) -> ExitCode {
+    say(&format!("error: {error:#}"));
+    ExitCode::from(2)
+}
