@@ -6,6 +6,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use crate::history::TakenFile;
 use crate::{Publisher, RevokedEdges, TokenHash};
 
 /// A publisher's id, and its whole new record. With no record, it is removed.
@@ -82,6 +83,8 @@ pub struct Change {
     pub(crate) revoked_edges: RevokedEdges,
     /// An operator vouches for the table, in spite of [`crate::Publishers::lost_after`].
     pub(crate) settles_loss: bool,
+    /// The file that it takes up.
+    pub(crate) file: Option<TakenFile>,
 }
 
 impl Change {
@@ -94,6 +97,7 @@ impl Change {
             revoked: Vec::new(),
             revoked_edges: RevokedEdges::default(),
             settles_loss: false,
+            file: None,
         }
     }
 
@@ -103,6 +107,7 @@ impl Change {
             && self.revoked.is_empty()
             && self.revoked_edges.is_empty()
             && !self.settles_loss
+            && self.file.is_none()
     }
 
     pub fn updates(&self) -> &[Update] {

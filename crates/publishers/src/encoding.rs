@@ -2,18 +2,24 @@
 //!
 //! Each has a public part, which is all that an edge needs, and a secret part for intakes. Both are
 //! a byte for the format followed by Postcard, and they list the same publishers in the same order.
+//! What later releases added follows the first release's fields, where that release passes over it.
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use larkspur_types::VERSIONS_IN_AN_ERA;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::history::{History, Step};
-use crate::record::{Public, Secret, public, read, secret, take, write};
+use crate::history::{History, Step, TakenFile};
+use crate::patch::Patch;
+use crate::record::{self, Public, Secret, public, read, secret, take, write};
 use crate::{Change, Entry, Publisher, Publishers, RevokedEdges, TokenHash, Update};
+
+/// The most that publishers and revocations take in a snapshot. The history comes on top.
+pub const MAX_TABLE_BYTES: usize = 256 << 20;
+const SMALL_REVOCATION_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Encoded {
@@ -24,7 +30,10 @@ pub struct Encoded {
 
 type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
 
-/// The numbers of any requests that the change carries follow it, to the end of the part.
+/// Among a change's carried requests, it says that the file which the change takes up follows.
+const FILE_FOLLOWS: [u8; 8] = *b"\0\0\0\0file";
+
+/// The numbers of any requests that the change carries follow it, to the end of the part or [`FILE_FOLLOWS`].
 #[derive(Default, Serialize, Deserialize)]
 struct SecretChange<'a> {
     request: u64,
@@ -45,7 +54,8 @@ struct PublicEntry<'a> {
     bound_since: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+/// A [`Recollection`] follows it, except from releases that kept whole records in `steps`.
+#[derive(Default, Serialize, Deserialize)]
 struct SecretSnapshot<'a> {
     records: Vec<Secret<'a>>,
     revoked: Vec<[u8; 32]>,
@@ -67,6 +77,9 @@ struct StoredStep<'a> {
     records: Vec<Secret<'a>>,
 }
 
+/// The earliest version that is remembered, the steps and the files.
+type Recollection<Step, File> = (u64, Vec<Step>, Vec<File>);
+
 fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
     (
         updates.iter().map(|(id, publisher)| (&**id, publisher.as_deref().map(public))).collect(),
@@ -79,13 +92,10 @@ fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
 struct Joiner<'a>(FxHashMap<&'a str, Arc<Url>>);
 
 impl<'a> Joiner<'a> {
-    fn publisher(&mut self, id: &str, public: Public<'a>, secret: Option<Secret>) -> Result<Arc<Publisher>> {
-        let origin = match self.0.get(public.origin) {
-            Some(origin) => origin,
-            None => self.0.entry(public.origin).or_insert(Arc::new(public.origin.parse()?)),
-        };
+    fn publisher(&mut self, id: &str, public: Public<'a>, secret: Option<Secret>) -> Arc<Publisher> {
+        let origin = self.0.entry(public.origin).or_insert_with(|| record::origin(public.origin));
         let secret = secret.unwrap_or_default();
-        Ok(Arc::new(Publisher {
+        Arc::new(Publisher {
             id: id.to_owned(),
             hosts: public.hosts.into_owned(),
             origin: Arc::clone(origin),
@@ -94,13 +104,13 @@ impl<'a> Joiner<'a> {
             purge_from: secret.purge_from.into_owned(),
             staleness_bound_s: public.staleness_bound_s,
             www_alias: secret.www_alias,
-        }))
+        })
     }
 
-    fn updates(&mut self, public: PublicUpdates<'a>, secrets: Vec<Secret>) -> Result<Vec<Update>> {
+    fn updates(&mut self, public: PublicUpdates<'a>, secrets: Vec<Secret>) -> Vec<Update> {
         let mut secrets = secrets.into_iter();
         let update = |(id, record): (&str, Option<Public<'a>>)| {
-            Ok((id.to_owned(), record.map(|record| self.publisher(id, record, secrets.next())).transpose()?))
+            (id.to_owned(), record.map(|record| self.publisher(id, record, secrets.next())))
         };
         public.into_iter().map(update).collect()
     }
@@ -114,6 +124,9 @@ impl Change {
         let secret = SecretChange { request, is_takeover, records, revoked, settles_loss };
         let mut secret = write(&secret);
         secret.extend(self.carried.iter().flat_map(|request| request.to_le_bytes()));
+        if let Some(file) = &self.file {
+            secret.extend(FILE_FOLLOWS.into_iter().chain(write(file)));
+        }
         Encoded { public: self.revoked_edges.append_to(write(&public)), secret }
     }
 
@@ -122,20 +135,50 @@ impl Change {
             [] => Default::default(),
             secret => take(secret)?,
         };
-        let carried = rest.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+        let numbers = rest.as_chunks().0;
+        let count = numbers.iter().position(|&number| number == FILE_FOLLOWS);
+        let carried =
+            numbers[..count.unwrap_or(numbers.len())].iter().copied().map(u64::from_le_bytes).collect();
+        let file = count.map(|count| read(&rest[size_of_val(&numbers[..=count])..])).transpose()?;
         let (updates, rest) = take(public)?;
         let (updates, revoked_edges) =
-            (Joiner::default().updates(updates, records)?, RevokedEdges::decode(rest)?);
+            (Joiner::default().updates(updates, records), RevokedEdges::decode(rest)?);
         let revoked = revoked.into_iter().map(TokenHash).collect();
-        Ok(Self { request, carried, is_takeover, updates, revoked, revoked_edges, settles_loss })
+        Ok(Self { request, carried, is_takeover, updates, revoked, revoked_edges, settles_loss, file })
     }
 }
 
 impl Publishers {
+    /// Encodes a change to this version, having made sure that every node can read it back and apply it, and that the
+    /// table can then still be copied. A full table can still be revoked from and removed from.
+    pub fn encode_checked(&self, change: &Change) -> Result<Encoded> {
+        let (encoded, unreadable) = (change.encode(), "nodes could not read this change back");
+        let read = Change::decode(&encoded.public, &encoded.secret).context(unreadable)?;
+        ensure!(read == *change, unreadable);
+        let next = self.updated(self.version + 1, &read).context(unreadable)?;
+        let grows = next.record_bytes > self.record_bytes
+            || next.revoked_bytes() > self.revoked_bytes() + SMALL_REVOCATION_BYTES;
+        ensure!(
+            !grows || next.record_bytes + next.revoked_bytes() <= MAX_TABLE_BYTES,
+            "the table of publishers would be larger than its limit of {} MiB",
+            MAX_TABLE_BYTES >> 20
+        );
+        Ok(encoded)
+    }
+
+    /// The most that a snapshot of an intake's table takes.
+    pub fn snapshot_bytes(&self) -> usize {
+        size_of::<SecretSnapshot>() + self.record_bytes + self.revoked_bytes() + self.history.bytes()
+    }
+
+    fn revoked_bytes(&self) -> usize {
+        self.revoked.len() * size_of::<TokenHash>() + self.revoked_edges.append_to(Vec::new()).len()
+    }
+
     /// Moves on to `version` by an encoded change. On an edge `secret` is empty. If `public` is empty
     /// too, only the version rises.
     pub fn apply(&mut self, version: u64, public: &[u8], secret: &[u8]) -> Result<()> {
-        let begins_era = !public.is_empty() && version % VERSIONS_IN_AN_ERA == 1;
+        let begins_era = version % VERSIONS_IN_AN_ERA == 1;
         let lost_after = self
             .lost_after()
             .or((version.saturating_sub(self.version) > 1 && !begins_era).then_some(self.version));
@@ -159,7 +202,7 @@ impl Publishers {
     pub fn snapshot(&self) -> Encoded {
         let entries = self.entries();
         let public_entries: Vec<_> = entries.iter().map(|entry| self.public_entry(entry)).collect();
-        let secret = if self.is_public { Vec::new() } else { write(&self.secret_snapshot(&entries)) };
+        let secret = if self.is_public { Vec::new() } else { self.secret_snapshot(&entries) };
         Encoded { public: self.revoked_edges.append_to(write(&public_entries)), secret }
     }
 
@@ -175,30 +218,24 @@ impl Publishers {
         }
     }
 
-    fn secret_snapshot<'a>(&'a self, entries: &[&'a Entry]) -> SecretSnapshot<'a> {
-        let History { ref steps, earliest, table_id, is_edited, lost_after } = self.history;
-        let stored = |step: &'a Arc<Step>| {
-            let (Step { version, request, former_digest, .. }, (former, records)) =
-                (&**step, split(&step.former));
-            StoredStep {
-                version: *version,
-                request: *request,
-                former_digest: *former_digest,
-                former,
-                records,
-            }
-        };
-        let mut revoked: Vec<_> = self.revoked.iter().map(|token| token.0).collect();
-        revoked.sort_unstable();
-        SecretSnapshot {
+    fn secret_snapshot(&self, entries: &[&Entry]) -> Vec<u8> {
+        let history @ &History { earliest, table_id, is_edited, lost_after, .. } = &self.history;
+        // Releases that read no further take the table's id from the next change unless there is a step.
+        let last = history.steps().next_back().map(|&Step { version, request, former_digest, .. }| {
+            StoredStep { version, request, former_digest, former: Vec::new(), records: Vec::new() }
+        });
+        let snapshot = SecretSnapshot {
             records: entries.iter().map(|entry| secret(&entry.publisher)).collect(),
-            revoked,
-            steps: steps.iter().map(stored).collect(),
-            earliest,
+            revoked: self.revoked_tokens().into_iter().map(|token| token.0).collect(),
+            steps: last.into_iter().collect(),
+            earliest: self.version,
             table_id,
             is_edited,
             lost_after,
-        }
+        };
+        let recollection: Recollection<_, _> =
+            (earliest, history.steps().collect(), history.files().collect());
+        [write(&snapshot), write(&recollection)].concat()
     }
 
     /// On an edge `secret` is empty. If `public` is empty too, so is the table.
@@ -208,33 +245,46 @@ impl Publishers {
             return Ok(table);
         }
         table.is_public = secret.is_empty();
-        let (mut joiner, mut secrets) = (Joiner::default(), Vec::new().into_iter());
-        if !table.is_public {
-            let SecretSnapshot { records, revoked, steps, earliest, table_id, is_edited, lost_after } =
-                read(secret)?;
-            let step = |StoredStep { version, request, former_digest, former, records }| {
-                Ok(Arc::new(Step {
-                    version,
-                    request,
-                    former_digest,
-                    former: joiner.updates(former, records)?,
-                }))
-            };
-            let steps = steps.into_iter().map(step).collect::<Result<_>>()?;
-            table.history = History { steps, earliest, table_id, is_edited, lost_after };
-            revoked.into_iter().for_each(|token| table.revoked.insert(TokenHash(token)));
-            secrets = records.into_iter();
-        }
+        let stored = (!table.is_public).then(|| take::<SecretSnapshot>(secret)).transpose()?;
+        let (mut snapshot, recollection) = stored.unwrap_or_default();
+        let (mut joiner, mut secrets) =
+            (Joiner::default(), std::mem::take(&mut snapshot.records).into_iter());
+        snapshot.revoked.iter().for_each(|&token| table.revoke(TokenHash(token)));
         let (entries, rest) = take::<Vec<_>>(public)?;
         table.revoked_edges = RevokedEdges::decode(rest)?;
         for PublicEntry { id, record, generations, since, bound_since } in entries {
-            let publisher = joiner.publisher(id, record, secrets.next())?;
+            let publisher = joiner.publisher(id, record, secrets.next());
             table.index(
                 Entry { publisher, since, bound_since, place: table.added },
                 generations.into_iter(),
             )?;
             table.added += 1;
         }
+        let (earliest, steps, files): Recollection<Step, TakenFile> = match recollection {
+            [] => (snapshot.earliest, table.patched_steps(snapshot.steps, &mut joiner), Vec::new()),
+            bytes => read(bytes)?,
+        };
+        let history = &mut table.history;
+        (history.earliest, history.table_id) = (earliest, snapshot.table_id);
+        (history.is_edited, history.lost_after) = (snapshot.is_edited, snapshot.lost_after);
+        steps.into_iter().for_each(|step| history.push(step));
+        files.into_iter().for_each(|file| history.push_file(file));
         Ok(table)
+    }
+
+    /// Turns the whole records that earlier releases kept of each step into patches.
+    fn patched_steps<'a>(&self, stored: Vec<StoredStep<'a>>, joiner: &mut Joiner<'a>) -> Vec<Step> {
+        let mut later: FxHashMap<String, Option<Arc<Publisher>>> = FxHashMap::default();
+        let mut patch = |(id, former): Update| {
+            let next = later.insert(id.clone(), former.clone()).unwrap_or_else(|| self.by_id(&id).cloned());
+            (id, former.map(|former| Patch::between(next.as_deref(), &former)))
+        };
+        let step = |StoredStep { version, request, former_digest, former, records }| {
+            let undo = joiner.updates(former, records).into_iter().map(&mut patch).collect();
+            Step { version, request, former_digest, undo }
+        };
+        let mut steps: Vec<_> = stored.into_iter().rev().map(step).collect();
+        steps.reverse();
+        steps
     }
 }

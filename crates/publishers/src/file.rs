@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::{Map, Value};
 use url::Url;
 
-use crate::{Publisher, Publishers, Revision, check_edge_name};
+use crate::{Operation, Publisher, Publishers, Revision, RevokedEdges, TokenHash, Update, check_edge_name};
 
 /// Follows the revision on a first line that is not also the last.
 const CONTINUES: &str = "...";
@@ -16,30 +16,35 @@ const CONTINUES: &str = "...";
 #[derive(Clone, Default)]
 pub struct PublishersFile {
     pub publishers: Publishers,
-    /// A field of the first line and of the last. It has a line of its own only if there is no publisher.
+    /// A field of the first line and of the last. It has a line of its own only if there is no other.
     pub revision: Option<Revision>,
     /// It has the revision that was written last, so the file was not cut short.
-    pub(crate) is_whole: bool,
+    has_end: bool,
+    /// Its lines have different revisions, so some came from another file.
+    is_mixed: bool,
+}
+
+/// Revocations come first, so that the last line stays a publisher's.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Item<P> {
+    RevokedEdge(String),
+    RevokedToken(TokenHash),
+    #[serde(untagged)]
+    Publisher(P),
 }
 
 #[derive(Serialize)]
-struct Line<'a> {
+struct Line<P> {
     #[serde(flatten)]
-    publisher: Option<&'a Publisher>,
+    item: Option<Item<P>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    revision: Option<&'a str>,
-}
-
-/// Such lines come first, so that no file is cut short of them unnoticed.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RevokedLine {
-    revoked_edge: String,
+    revision: Option<String>,
 }
 
 impl PublishersFile {
     pub fn new(publishers: Publishers, revision: Option<Revision>) -> Self {
-        Self { publishers, is_whole: revision.is_some(), revision }
+        Self { publishers, has_end: revision.is_some(), revision, is_mixed: false }
     }
 
     /// The file as the commands write it from this version.
@@ -47,17 +52,60 @@ impl PublishersFile {
         Self::new(table.clone(), Some(Revision::new(table.id(), table.version())))
     }
 
-    /// The version of `table` that a command last wrote it from, or zero.
-    pub(crate) fn version_in(&self, table: &Publishers) -> u64 {
-        self.revision.as_ref().map_or(0, |revision| revision.version_in(table))
+    /// The file as a command leaves it when it has no intake at hand.
+    pub fn edited(&self, operation: Operation) -> Result<Self> {
+        self.require_whole()?;
+        let old = &self.publishers;
+        let new = old.after(old.version() + 1, &old.plan(0, &[operation])?)?;
+        let revision = self.mark().edited(old.digest(), new.digest());
+        Ok(Self::new(new, Some(revision)))
     }
 
-    /// Whether a command wrote it from a later version of `table` than `previous`, and nobody has edited it since.
-    pub fn is_fresh_from(&self, table: &Publishers, previous: Option<&Self>) -> bool {
-        let version = self.version_in(table);
-        version > previous.map_or(0, |previous| previous.version_in(table))
-            && self.publishers.revoked_edges.without(&table.revoked_edges).is_empty()
-            && table.as_of(version).is_some_and(|then| then.digest() == self.publishers.digest())
+    /// The file as a command leaves it once `updates` have brought it up to a table with these revocations.
+    /// `None` if that would lose one of its own.
+    pub fn refreshed(
+        &self,
+        revision: Revision,
+        updates: Vec<Update>,
+        edges: &[String],
+        tokens: &[TokenHash],
+    ) -> Option<Self> {
+        let (old, mut new) = (&self.publishers, self.publishers.with(updates).ok()?);
+        new.revoked_edges = RevokedEdges::default();
+        new.revoked_edges.extend(edges);
+        tokens.iter().for_each(|&token| new.revoke(token));
+        let keeps_all = old.revoked_edges.without(&new.revoked_edges).is_empty()
+            && old.revoked.iter().all(|token| new.is_revoked(token));
+        keeps_all.then(|| Self::new(new, Some(revision)))
+    }
+
+    /// Fails if its revisions show that it is not all of one file.
+    pub fn require_whole(&self) -> Result<()> {
+        ensure!(
+            self.revision.is_none() || self.has_end,
+            "it is cut short: its first line has a `revision` that ends in {CONTINUES:?}, and no later line has one. \
+             Copy it again. If it is whole, `larkspur publisher push --force` takes it as it is"
+        );
+        ensure!(
+            !self.is_mixed,
+            "its lines have different values of `revision`: delete that field from any line that came from another file"
+        );
+        Ok(())
+    }
+
+    /// Whether the two have the same revision and publishers, however they are spelled.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.publishers.digest == other.publishers.digest && self.mark() == other.mark()
+    }
+
+    /// Its revision, or that of a file which no command has written.
+    pub fn mark(&self) -> Revision {
+        self.revision.clone().unwrap_or_default()
+    }
+
+    /// The version of `table` that a command last wrote it from, or zero.
+    pub(crate) fn version_in(&self, table: &Publishers) -> u64 {
+        self.mark().version_in(table.id())
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self> {
@@ -76,45 +124,57 @@ impl PublishersFile {
             return Ok(());
         }
         ensure!(!line.contains("}\r{"), "lines end in a bare carriage return; use LF or CRLF");
-        if let Ok(RevokedLine { revoked_edge }) = serde_json::from_str(line) {
-            check_edge_name(&revoked_edge)?;
-            self.publishers.revoked_edges.extend([revoked_edge]);
-            return Ok(());
+        let Line { item, revision } = parse_object(line)?;
+        if let Some(text) = revision {
+            let revision = text.trim_end_matches(CONTINUES).parse()?;
+            self.has_end |= !text.ends_with(CONTINUES);
+            self.is_mixed |= self.revision.as_ref().is_some_and(|earlier| *earlier != revision);
+            self.revision = Some(revision);
         }
-        let (publisher, revision) = parse_object(line).map_err(|error| {
-            let message = error.to_string().replace(" at line 1 column ", " at column ");
-            let message = message.replace("expected u32", "expected a whole number with no quotes or point");
-            anyhow!("{message} (each line is one publisher, as a JSON object)")
-        })?;
-        if let Some(revision) = revision {
-            self.is_whole |= !revision.ends_with(CONTINUES);
-            self.revision = Some(revision.trim_end_matches(CONTINUES).parse()?);
+        match item {
+            None => {}
+            Some(Item::RevokedEdge(name)) => {
+                check_edge_name(&name)?;
+                self.publishers.revoked_edges.extend([name]);
+            }
+            Some(Item::RevokedToken(token)) => {
+                if let Some(owner) = self.publishers.by_token_hash(&token) {
+                    bail!(
+                        "the token {} is revoked here, so take it out of the `tokens` of {}",
+                        token.id(),
+                        owner.id
+                    );
+                }
+                self.publishers.revoke(token);
+            }
+            Some(Item::Publisher(mut publisher)) => {
+                match origins.get(&publisher.origin) {
+                    Some(shared) => publisher.origin = Arc::clone(shared),
+                    None => _ = origins.insert(Arc::clone(&publisher.origin)),
+                }
+                self.publishers.add(publisher)?;
+            }
         }
-        let Some(mut publisher) = publisher else { return Ok(()) };
-        match origins.get(&publisher.origin) {
-            Some(shared) => publisher.origin = Arc::clone(shared),
-            None => _ = origins.insert(Arc::clone(&publisher.origin)),
-        }
-        self.publishers.add(publisher)
+        Ok(())
     }
 
     pub fn to_text(&self) -> Vec<u8> {
-        let (mut text, count) = (Vec::new(), self.publishers.len());
-        let revision = self.revision.as_ref().map(Revision::to_string);
-        let first = revision.as_ref().map(|revision| format!("{revision}{CONTINUES}"));
-        for name in self.publishers.revoked_edges.names() {
-            serde_json::to_writer(&mut text, &RevokedLine { revoked_edge: name.into() })
-                .expect("memory takes any value");
-            text.push(b'\n');
+        let table = &self.publishers;
+        let edges = table.revoked_edges.names().into_iter().map(|name| Item::RevokedEdge(name.into()));
+        let tokens = table.revoked_tokens().into_iter().map(Item::RevokedToken);
+        let items = edges.chain(tokens).chain(table.iter().map(Item::Publisher));
+        let mut lines: Vec<_> = items.map(|item| Line { item: Some(item), revision: None }).collect();
+        if let Some(revision) = &self.revision {
+            if lines.is_empty() {
+                lines.push(Line { item: None, revision: None });
+            }
+            let last = lines.len() - 1;
+            lines[0].revision = Some(format!("{revision}{CONTINUES}"));
+            lines[last].revision = Some(revision.to_string());
         }
-        let bare = (count == 0 && revision.is_some()).then_some(None);
-        for (index, publisher) in self.publishers.iter().map(|line| Some(&**line)).chain(bare).enumerate() {
-            let revision = if index + 1 >= count {
-                revision.as_deref()
-            } else {
-                first.as_deref().filter(|_| index == 0)
-            };
-            serde_json::to_writer(&mut text, &Line { publisher, revision }).expect("memory takes any value");
+        let mut text = Vec::new();
+        for line in lines {
+            serde_json::to_writer(&mut text, &line).expect("memory takes any value");
             text.push(b'\n');
         }
         // A blank line tells a file that is empty on purpose from one that a failed copy left.
@@ -122,13 +182,29 @@ impl PublishersFile {
     }
 }
 
-fn parse_object(line: &str) -> serde_json::Result<(Option<Publisher>, Option<String>)> {
-    // Serde cannot both flatten a struct and refuse unknown fields, so the few marked lines go by a map.
-    if line.contains("\"revision\"") {
-        let mut fields: Map<String, Value> = serde_json::from_str(line)?;
-        let revision = fields.remove("revision").map(serde_json::from_value).transpose()?.flatten();
-        let publisher = (!fields.is_empty()).then(|| serde_json::from_value(fields.into()));
-        return Ok((publisher.transpose()?, revision));
+fn parse_object(line: &str) -> Result<Line<Publisher>> {
+    // Serde cannot both flatten a struct and refuse unknown fields, so the few other lines go by a map.
+    if !line.contains("\"revision\"") && !line.contains("\"revoked_") {
+        let publisher = serde_json::from_str(line).map_err(explain)?;
+        return Ok(Line { item: Some(Item::Publisher(publisher)), revision: None });
     }
-    Ok((Some(serde_json::from_str(line)?), None))
+    let mut fields: Map<String, Value> = serde_json::from_str(line).map_err(explain)?;
+    let revision =
+        fields.remove("revision").map(serde_json::from_value).transpose().map_err(explain)?.flatten();
+    let item = match fields.iter().next().filter(|_| fields.len() == 1) {
+        Some((name, Value::String(edge))) if name == "revoked_edge" => Some(Item::RevokedEdge(edge.clone())),
+        Some((name, hash)) if name == "revoked_token" => {
+            let advice = "`revoked_token` holds a token's whole SHA-256, as `tokens` does";
+            Some(Item::RevokedToken(serde_json::from_value(hash.clone()).ok().context(advice)?))
+        }
+        _ if fields.is_empty() => None,
+        _ => Some(Item::Publisher(serde_json::from_value(fields.into()).map_err(explain)?)),
+    };
+    Ok(Line { item, revision })
+}
+
+fn explain(error: serde_json::Error) -> anyhow::Error {
+    let message = error.to_string().replace(" at line 1 column ", " at column ");
+    let message = message.replace("expected u32", "expected a whole number with no quotes or point");
+    anyhow!("{message} (each line is one publisher or one revocation, as a JSON object)")
 }

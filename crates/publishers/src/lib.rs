@@ -18,12 +18,14 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod accidents;
 mod change;
 mod encoding;
 mod file;
 mod history;
 mod merge;
 mod offer;
+mod patch;
 mod plan;
 mod publisher;
 mod recall;
@@ -33,9 +35,10 @@ mod revoked_edges;
 mod shards;
 mod sources;
 mod table;
+mod three_way;
 
 pub use change::{Change, Fields, Operation, Update};
-pub use encoding::Encoded;
+pub use encoding::{Encoded, MAX_TABLE_BYTES};
 pub use file::PublishersFile;
 pub use merge::{Baseline, Merge};
 pub use publisher::{Publisher, TokenHash};

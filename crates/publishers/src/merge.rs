@@ -1,16 +1,21 @@
-//! Turns an edit of a publishers file into a change. The file is never the truth: only what differs
-//! from the file that it was made from counts, and what looks like an accident is refused.
+//! Turns an edit of a publishers file into a change. The file is never the truth: only what differs from the file
+//! that it was made from counts.
+//!
+//! The table records each file that it takes up, so no edit is made twice, at whichever intake it arrives. An edit by
+//! hand leaves no trace of what it was made from. It counts against the last file that is known to come before it, and
+//! if it lacks what a later copy has brought in force, that stays and is reported.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::accidents::Edit;
+use crate::history::TakenFile;
+use crate::three_way::{differences, names};
 use crate::{Change, Publisher, Publishers, PublishersFile, Update};
 
-/// The most publishers that one edit may remove.
-const MAX_REMOVALS: usize = 100;
-const NAMES_SHOWN: usize = 5;
+const TOO_OLD: &str = "the table has changed too much since it was written to tell what was edited";
+const OLDER: &str = "it is an older copy than the file that it replaced, or was edited apart from it";
 
 /// The last file that an intake took up.
 #[derive(Clone)]
@@ -23,22 +28,62 @@ pub struct Baseline {
 impl Baseline {
     /// For a file whose edits `table` now has.
     pub fn new(file: PublishersFile, table: &Publishers, previous: Option<&Self>) -> Self {
-        let unedited = previous.filter(|previous| previous.file.publishers.digest == file.publishers.digest);
-        Self { version: unedited.map_or(table.version, |previous| previous.version), file }
+        let unchanged = previous.filter(|previous| previous.file.is_same(&file));
+        let version = (table.digest == file.publishers.digest).then_some(table.version);
+        let version = version
+            .or(unchanged.map(|previous| previous.version))
+            .or_else(|| table.taken(&file.mark(), file.publishers.digest).map(|taken| taken.version))
+            .or_else(|| table.version_having(&file))
+            .or_else(|| table.version_with(file.publishers.digest));
+        Self { version: version.unwrap_or(table.version), file }
     }
 }
 
 pub struct Merge {
     pub change: Change,
+    /// Whether the table will then have every edit of the file, which so becomes the baseline.
+    pub is_taken: bool,
     /// How the file will still differ from the table, if an operator must decide which is right.
     pub dispute: Option<String>,
 }
 
+/// The latest state of the file that a new one is known to come after.
+struct Ancestor {
+    publishers: Publishers,
+    /// The table's version once it had that state's edits.
+    version: u64,
+    /// The new file was made from this very state, and not perhaps from an older copy.
+    is_certain: bool,
+    /// Its lines are in the order of the file that the intake had.
+    is_in_order: bool,
+}
+
 impl Publishers {
-    /// What `file` asks for, given the file that came before it on the same intake.
-    pub fn merge(&self, request: u64, file: &PublishersFile, baseline: Option<&Baseline>) -> Result<Merge> {
-        let Merge { change, dispute } = self.merge_publishers(request, file, baseline)?;
-        Ok(Merge { change: self.also_revoking(change, &file.publishers.revoked_edges), dispute })
+    /// What `file` asks for, given the file that came before it on the same intake. `is_rewritten` tells whether
+    /// anything has been written in that one's place, be it the same text.
+    pub fn merge(
+        &self,
+        request: u64,
+        file: &PublishersFile,
+        baseline: Option<&Baseline>,
+        is_rewritten: bool,
+    ) -> Result<Merge> {
+        file.require_whole()?;
+        let merge = self.merge_publishers(request, file, baseline, is_rewritten)?;
+        let mut change = self.also_revoking_as(merge.change, &file.publishers)?;
+        if let Some((taken, content)) = merge.record {
+            let next = self.updated(self.version + 1, &change)?;
+            let differing = content.updates_since(&next);
+            let content = Some(next.patches_to(&content, differing.iter().map(|(id, _)| id)));
+            change.is_takeover |= change.is_empty();
+            change.file = Some(TakenFile { content, ..taken });
+        }
+        Ok(Merge { change, is_taken: merge.is_taken, dispute: merge.dispute })
+    }
+
+    /// Whether the table has had every edit of the file, whoever made them.
+    pub fn has_had(&self, file: &PublishersFile) -> bool {
+        file.publishers.digest == self.digest || self.version_having(file).is_some()
     }
 
     fn merge_publishers(
@@ -46,209 +91,178 @@ impl Publishers {
         request: u64,
         file: &PublishersFile,
         baseline: Option<&Baseline>,
-    ) -> Result<Merge> {
-        let is_unedited = |baseline: &Baseline| baseline.file.publishers.digest == file.publishers.digest;
-        let version = file.version_in(self);
-        let change = match baseline {
-            _ if self.version == 0 => return self.take_over(request, file),
-            _ if file.publishers.digest == self.digest => Change::new(request, Vec::new()),
-            _ if version > baseline.map_or(0, |baseline| baseline.file.version_in(self)) => {
-                ensure!(version <= self.version, "it is from version {version}, which this intake lacks");
-                let base = self.as_of(version).context(TOO_OLD)?;
-                let may_be_cut = !file.is_whole;
-                Edit {
-                    table: self,
-                    file,
-                    base: &base,
-                    base_version: version,
-                    known_until: version,
-                    may_be_cut,
-                }
-                .plan(request)?
+        is_rewritten: bool,
+    ) -> Result<Outcome> {
+        if self.version == 0 {
+            return self.take_over(request, file);
+        }
+        let nothing = Outcome::taking(Change::new(request, Vec::new()));
+        let unchanged = baseline.filter(|baseline| baseline.file.is_same(file) && !self.is_disputed(file));
+        let had_at = unchanged.map(|baseline| baseline.version).or_else(|| self.version_having(file));
+        if file.publishers.digest == self.digest {
+            return Ok(if had_at.is_some() { nothing } else { nothing.recording(file, &file.publishers) });
+        }
+        if let Some(version) = had_at {
+            if let Some(baseline) = baseline.filter(|_| is_rewritten || unchanged.is_none()) {
+                self.refuse_older(file, version, baseline)?;
             }
-            None => return self.take_over(request, file),
-            Some(baseline) if is_unedited(baseline) => Change::new(request, Vec::new()),
-            Some(Baseline { file: before, version: base_version }) => {
-                let (mark, earlier_mark) =
-                    (file.revision.as_ref(), before.revision.clone().unwrap_or_default());
-                ensure!(
-                    mark.is_none_or(|mark| version == before.version_in(self) && !earlier_mark.follows(mark)),
-                    "it is an older copy than the file that it replaced"
-                );
-                ensure!(*base_version >= self.history.earliest, TOO_OLD);
-                let by_commands = mark.is_some_and(|mark| mark.follows(&earlier_mark));
-                Edit {
-                    table: self,
-                    file,
-                    base: &before.publishers,
-                    base_version: *base_version,
-                    known_until: if by_commands { u64::MAX } else { version },
-                    may_be_cut: !(by_commands && file.is_whole),
-                }
-                .plan(request)?
-            }
+            return Ok(nothing);
+        }
+        match self.ancestor(file, baseline)? {
+            Some(ancestor) => self.edit(request, file, &ancestor),
+            None => self.take_over(request, file),
+        }
+    }
+
+    /// The version by which the table had every edit of the file, if it is on record.
+    fn version_having(&self, file: &PublishersFile) -> Option<u64> {
+        let (mark, digest, pulled) = (file.mark(), file.publishers.digest, file.version_in(self));
+        if let Some(taken) = self.taken(&mark, digest) {
+            return (!self.is_disputed(file)).then_some(taken.version);
+        }
+        if mark.is_sealed(digest) {
+            let descendant = self.history.files().find(|taken| taken.revision.extends(&mark))?;
+            return Some(descendant.version - 1);
+        }
+        (pulled > 0 && self.digest_at(pulled) == Some(digest)).then_some(pulled)
+    }
+
+    /// Whether it is the latest copy, and lacked an earlier one's edits. An intake that had that one can settle it.
+    fn is_disputed(&self, file: &PublishersFile) -> bool {
+        let mark = file.mark();
+        let latest = self.copies_since(&mark, 0).next();
+        latest.is_some_and(|it| it.is_partial && (it.digest, &it.revision) == (file.publishers.digest, &mark))
+    }
+
+    /// For a file whose edits the table had at `version`, and that has now been put in the baseline's place.
+    fn refuse_older(&self, file: &PublishersFile, version: u64, baseline: &Baseline) -> Result<()> {
+        let mark = file.mark();
+        ensure!(version >= baseline.version || mark.has_later_root_than(&baseline.file.mark()), OLDER);
+        if let Some(later) = self.copies_since(&mark, version + 1).next()
+            && let Some(names) = self.content_of(later).and_then(|copy| self.lacked(&file.publishers, &copy))
+        {
+            bail!(
+                "it is an older copy than the one that version {} took up, and differs in {names}",
+                later.version
+            );
+        }
+        Ok(())
+    }
+
+    fn ancestor(&self, file: &PublishersFile, baseline: Option<&Baseline>) -> Result<Option<Ancestor>> {
+        let (mark, pulled) = (file.mark(), file.version_in(self));
+        ensure!(pulled <= self.version, "it is from version {pulled}, which this intake lacks");
+        let own = baseline.filter(|baseline| pulled <= baseline.file.version_in(self));
+        if let Some(earlier) = own.map(|baseline| baseline.file.mark()) {
+            let may_follow = mark.may_descend_from(&earlier) || mark.has_later_root_than(&earlier);
+            ensure!(file.revision.is_none() || may_follow, OLDER);
+        }
+        // Every file that the commands have built descends from an empty one, which says nothing about it.
+        let recorded = (self.copies_since(&mark, own.map_or(pulled, |baseline| baseline.version)))
+            .find(|it| !it.is_partial && it.digest != 0 && mark.descends_from(&it.revision, it.digest));
+        let (publishers, version, is_certain) = match (recorded, own) {
+            (Some(taken), _) => (self.content_of(taken), taken.version, true),
+            (None, Some(Baseline { file: before, version })) => (
+                Some(before.publishers.clone()).filter(|_| *version >= self.history.earliest),
+                *version,
+                mark.descends_from(&before.mark(), before.publishers.digest),
+            ),
+            (None, None) if pulled > 0 => (self.as_of(pulled), pulled, false),
+            (None, None) => return Ok(None),
         };
-        Ok(Merge { change, dispute: None })
+        let is_in_order = recorded.is_none() && own.is_some();
+        Ok(Some(Ancestor { publishers: publishers.context(TOO_OLD)?, version, is_certain, is_in_order }))
+    }
+
+    fn edit(&self, request: u64, file: &PublishersFile, ancestor: &Ancestor) -> Result<Outcome> {
+        let (mark, wanted, pulled) = (file.mark(), &file.publishers, file.version_in(self));
+        // Another intake may have taken up a later copy, of which this file has some edits, or all, or none.
+        let latest = self.copies_since(&mark, ancestor.version).next();
+        let (before, after) =
+            match latest.filter(|it| it.is_partial || it.digest != ancestor.publishers.digest) {
+                Some(latest) => {
+                    let before = self.content_of(latest).context(TOO_OLD)?;
+                    let after = before.with(before.updates_for(&ancestor.publishers, wanted)?)?;
+                    (before, after)
+                }
+                None => (ancestor.publishers.clone(), wanted.clone()),
+            };
+        let mut updates = after.updates_since(&before);
+        updates.retain(|(id, record)| self.by_id(id) != record.as_ref());
+
+        let edit = Edit { table: self, before: &before, after: &after, updates: &updates };
+        let may_be_cut = ancestor.is_in_order && !mark.is_sealed(wanted.digest);
+        edit.refuse_mass_removal(may_be_cut.then_some((&ancestor.publishers, wanted)))?;
+        // Earlier releases kept no record, so any change of their time may have come from a copy of this file.
+        let is_on_record = self.history.files().next().is_some_and(|first| first.version <= ancestor.version);
+        let had_until = latest.map_or(ancestor.version, |latest| latest.version);
+        let known_until = if ancestor.is_certain { ancestor.version } else { pulled };
+        edit.refuse_old_copy(known_until, if is_on_record { had_until } else { u64::MAX })?;
+
+        let dispute = self.lacked(wanted, &after).map(|names| {
+            format!("it lacks edits of {names} that came from another copy of it. They stay in force beside its own")
+        });
+        let change = self.plan_updates(request, self.updates_for(&before, &after)?)?;
+        let outcome = Outcome { dispute, ..Outcome::taking(change) };
+        let is_news = before.digest != after.digest || self.taken(&mark, wanted.digest).is_none();
+        Ok(if is_news { outcome.recording(file, &after) } else { outcome })
+    }
+
+    /// The publishers in which `copy` differs from `file`, where the table does too.
+    fn lacked(&self, file: &Self, copy: &Self) -> Option<String> {
+        let mut lacked = copy.updates_since(file);
+        lacked.retain(|(id, record)| {
+            let own = file.by_id(id);
+            !differences(own, record.as_ref()).is_disjoint(&differences(own, self.by_id(id)))
+        });
+        (!lacked.is_empty()).then(|| names(&lacked))
     }
 
     /// For a file of which nothing is known. The first with any publishers becomes the table. Until that
     /// table is edited, other intakes' files add the publishers that it lacks, so that no site goes dark.
     /// Their tokens stay out, since they may have been revoked in the first.
-    fn take_over(&self, request: u64, file: &PublishersFile) -> Result<Merge> {
+    fn take_over(&self, request: u64, file: &PublishersFile) -> Result<Outcome> {
         let wanted = &file.publishers;
-        let is_first = self.is_empty() && !self.history.is_edited;
-        let is_behind = wanted.is_empty() || self.version_with(wanted.digest).is_some();
-        let mut updates = if is_behind && !is_first { Vec::new() } else { wanted.updates_since(self) };
-        let mut dispute = None;
-        if !is_first && !updates.is_empty() {
-            let names = names(updates.iter());
-            dispute = Some(format!("it differs in {names} from the table, which came from another file"));
-            let is_free = |new: &Publisher| {
-                self.by_id(&new.id).is_none() && new.hosts.iter().all(|host| self.listed(host).is_none())
-            };
-            updates.retain(|(_, new)| !self.history.is_edited && new.as_deref().is_some_and(is_free));
-            updates.iter_mut().flat_map(|(_, new)| new).for_each(|new| Arc::make_mut(new).tokens.clear());
+        let change = |updates: Vec<Update>| -> Result<_> {
+            Ok(Change { is_takeover: true, ..self.plan_updates(request, updates)? })
+        };
+        if self.is_empty() && !self.history.is_edited {
+            return Ok(Outcome::taking(change(wanted.updates_since(self))?).recording(file, wanted));
         }
-        Ok(Merge { change: Change { is_takeover: true, ..self.plan_updates(request, updates)? }, dispute })
-    }
-}
-
-const TOO_OLD: &str = "the table has changed too much since it was written to tell what was edited";
-
-struct Edit<'a> {
-    table: &'a Publishers,
-    file: &'a PublishersFile,
-    /// What the file held before the edit.
-    base: &'a Publishers,
-    base_version: u64,
-    /// The file was made after the changes up to this version, so it can undo them only on purpose.
-    known_until: u64,
-    may_be_cut: bool,
-}
-
-impl Edit<'_> {
-    fn plan(&self, request: u64) -> Result<Change> {
-        let mut edits = self.file.publishers.updates_since(self.base);
-        self.drop_those_made(&mut edits);
-        self.refuse_mass_removal(&edits)?;
-        self.refuse_old_copy(&edits)?;
-        let updates = edits.into_iter().map(|(id, edited)| {
-            let record =
-                three_way(self.base.by_id(&id), edited, self.table.by_id(&id)).with_context(|| {
-                    format!("its edit of {id} conflicts with a change that was made elsewhere")
-                })?;
-            Ok((id, record))
-        });
-        self.table.plan_updates(request, updates.collect::<Result<_>>()?)
-    }
-
-    /// Several intakes may get the same edit, and a slow one must not make it again over later changes.
-    fn drop_those_made(&self, edits: &mut Vec<Update>) {
-        let mut held: FxHashMap<&str, Vec<_>> = FxHashMap::default();
-        for (id, former) in self.table.history.since(self.base_version).flat_map(|step| &step.former) {
-            held.entry(id).or_default().push(former);
+        if wanted.is_empty() || self.version_with(wanted.digest).is_some() {
+            return Ok(Outcome::taking(change(Vec::new())?));
         }
-        edits.retain(|(id, edited)| {
-            self.table.by_id(id) != edited.as_ref()
-                && !held.get(&**id).is_some_and(|held| held.contains(&edited))
-        });
-    }
-
-    fn refuse_mass_removal(&self, edits: &[Update]) -> Result<()> {
-        let removals: Vec<_> = edits.iter().filter(|(_, edited)| edited.is_none()).collect();
-        let count = removals.len();
-        ensure!(
-            count == 0 || count <= MAX_REMOVALS && !(self.may_be_cut && self.lacks_end(count)),
-            "it would remove {count} publisher{} ({}), as if it were cut short or an old copy",
-            if count == 1 { "" } else { "s" },
-            names(removals.iter().copied())
-        );
-        Ok(())
-    }
-
-    fn lacks_end(&self, removals: usize) -> bool {
-        let (file, base) = (&self.file.publishers, self.base);
-        let last = base.iter().filter(|old| self.table.by_id(&old.id).is_some()).last();
-        let is_renamed = removals == 1 && file.iter().last().is_some_and(|new| base.by_id(&new.id).is_none());
-        self.file.revision.is_some() && !self.file.is_whole
-            || last.is_some_and(|last| file.by_id(&last.id).is_none()) && !is_renamed
-    }
-
-    /// An old copy, edited or not, has every publisher that has changed since as it was then.
-    fn refuse_old_copy(&self, edits: &[Update]) -> Result<()> {
-        let edited: FxHashSet<&str> = edits.iter().map(|(id, _)| &**id).collect();
-        let (mut unlike, mut undoes_any) = (FxHashSet::default(), false);
-        for step in self.table.history.since(self.known_until) {
-            for (id, former) in &step.former {
-                let held = self.file.publishers.by_id(id);
-                // A change that never reached this file says nothing about its age.
-                let never_had = !edited.contains(&**id) && held != self.table.by_id(id);
-                if never_had || held == former.as_ref() {
-                    unlike.remove(id);
-                } else {
-                    unlike.insert(id);
-                }
-                undoes_any |= edited.contains(&**id);
-            }
-            if undoes_any && unlike.is_empty() {
-                let (version, names) = (step.version, names(step.former.iter()));
-                bail!("it would undo version {version}, which changed {names}, as if it were an old copy");
-            }
-        }
-        Ok(())
+        let mut updates = wanted.updates_since(self);
+        let dispute =
+            format!("it differs in {} from the table, which came from another file", names(&updates));
+        let is_free = |new: &Publisher| {
+            self.by_id(&new.id).is_none() && new.hosts.iter().all(|host| self.listed(host).is_none())
+        };
+        updates.retain(|(_, new)| !self.history.is_edited && new.as_deref().is_some_and(is_free));
+        updates.iter_mut().flat_map(|(_, new)| new).for_each(|new| Arc::make_mut(new).tokens.clear());
+        Ok(Outcome { is_taken: false, dispute: Some(dispute), ..Outcome::taking(change(updates)?) })
     }
 }
 
-/// The record with both the file's edit and the changes made elsewhere, or `None` if they conflict.
-fn three_way(
-    base: Option<&Arc<Publisher>>,
-    edited: Option<Arc<Publisher>>,
-    current: Option<&Arc<Publisher>>,
-) -> Option<Option<Arc<Publisher>>> {
-    if base == current {
-        return Some(edited);
+/// A [`Merge`] before the file's revocations are added.
+struct Outcome {
+    change: Change,
+    /// The file to record, and its content.
+    record: Option<(TakenFile, Publishers)>,
+    is_taken: bool,
+    dispute: Option<String>,
+}
+
+impl Outcome {
+    fn taking(change: Change) -> Self {
+        Self { change, record: None, is_taken: true, dispute: None }
     }
-    let (edited, current) = (edited?, current?);
-    // A publisher that both sides added is the same one if only its tokens differ.
-    let tokenless = Publisher { tokens: Vec::new(), ..Publisher::clone(current) };
-    let base = match base {
-        Some(base) => base,
-        None if tokenless == (Publisher { tokens: Vec::new(), ..Publisher::clone(&edited) }) => &tokenless,
-        None => return None,
-    };
-    let mut merged = Publisher {
-        id: edited.id.clone(),
-        hosts: merge_sets(&base.hosts, &edited.hosts, &current.hosts),
-        tokens: merge_sets(&base.tokens, &edited.tokens, &current.tokens),
-        purge_from: merge_sets(&base.purge_from, &edited.purge_from, &current.purge_from),
-        origin: merge_values(&base.origin, &edited.origin, &current.origin)?,
-        purges_per_s: merge_values(&base.purges_per_s, &edited.purges_per_s, &current.purges_per_s)?,
-        www_alias: merge_values(&base.www_alias, &edited.www_alias, &current.www_alias)?,
-        staleness_bound_s: merge_values(
-            &base.staleness_bound_s,
-            &edited.staleness_bound_s,
-            &current.staleness_bound_s,
-        )?,
-    };
-    merged.normalise().ok()?;
-    Some(Some(Arc::new(merged)))
-}
 
-fn merge_values<T: PartialEq + Clone>(base: &T, edited: &T, current: &T) -> Option<T> {
-    if edited == base {
-        return Some(current.clone());
+    fn recording(self, file: &PublishersFile, content: &Publishers) -> Self {
+        let (revision, digest) = (file.mark(), file.publishers.digest);
+        let is_partial = self.dispute.is_some();
+        let content = if is_partial { content } else { &file.publishers };
+        let taken = TakenFile { version: 0, revision, digest, is_partial, content: None };
+        Self { record: Some((taken, content.clone())), ..self }
     }
-    (current == base || current == edited).then(|| edited.clone())
-}
-
-fn merge_sets<T: PartialEq + Clone>(base: &[T], edited: &[T], current: &[T]) -> Vec<T> {
-    let kept = current.iter().filter(|item| edited.contains(item) || !base.contains(item));
-    let added = edited.iter().filter(|item| !base.contains(item) && !current.contains(item));
-    kept.chain(added).cloned().collect()
-}
-
-fn names<'a>(updates: impl ExactSizeIterator<Item = &'a Update>) -> String {
-    let more = updates.len().saturating_sub(NAMES_SHOWN);
-    let shown = updates.take(NAMES_SHOWN).map(|(id, _)| &**id).collect::<Vec<_>>().join(", ");
-    if more == 0 { shown } else { format!("{shown} and {more} more") }
 }

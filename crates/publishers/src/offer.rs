@@ -37,7 +37,9 @@ impl Publishers {
         secret: &[u8],
         offers: &[impl AsRef<[u8]>],
     ) -> Option<Encoded> {
-        let mut change = Change::decode(public, secret).ok().filter(|_| base == self.version)?;
+        // A file is recorded by its differences from the version that it makes, so nothing else may go into that.
+        let mut change =
+            Change::decode(public, secret).ok().filter(|it| base == self.version && it.file.is_none())?;
         let mut next = self.after(self.version + 1, &change).ok()?;
         for offer in offers.iter().filter_map(|offer| serde_json::from_slice::<Offer>(offer.as_ref()).ok()) {
             let is_open = (offer.base..=offer.base.saturating_add(1)).contains(&self.version)
@@ -51,7 +53,7 @@ impl Publishers {
                 change.append(step);
             }
         }
-        (!change.carried.is_empty()).then(|| change.encode())
+        (!change.carried.is_empty()).then(|| self.encode_checked(&change).ok())?
     }
 }
 

@@ -36,11 +36,31 @@ impl Publishers {
             Ok((id, publisher.map(Arc::new)))
         });
         let change = self.plan_revoking(request, updates.collect::<Result<_>>()?, draft.revoked)?;
-        Ok(self.also_revoking(change, &draft.revoked_edges))
+        Ok(Change { revoked_edges: draft.revoked_edges.without(&self.revoked_edges), ..change })
     }
 
-    pub(crate) fn also_revoking(&self, change: Change, edges: &RevokedEdges) -> Change {
-        Change { revoked_edges: edges.without(&self.revoked_edges), ..change }
+    /// Extends a change by every revocation that `file` has and this table lacks.
+    pub(crate) fn also_revoking_as(&self, mut change: Change, file: &Self) -> Result<Change> {
+        change.revoked_edges = file.revoked_edges.without(&self.revoked_edges);
+        let tokens: Vec<_> = file.revoked.iter().filter(|token| !self.is_revoked(token)).collect();
+        if tokens.is_empty() {
+            return Ok(change);
+        }
+        let next = self.updated(self.version + 1, &change)?;
+        let owners: BTreeMap<_, _> = tokens
+            .iter()
+            .filter_map(|token| next.by_token_hash(token))
+            .map(|owner| (&owner.id, owner))
+            .collect();
+        change.updates.retain(|(id, _)| !owners.contains_key(id));
+        for mut owner in owners.into_values().cloned() {
+            Arc::make_mut(&mut owner).tokens.retain(|token| !file.is_revoked(token));
+            change.updates.push((owner.id.clone(), Some(owner)));
+        }
+        change.revoked.extend(tokens);
+        change.revoked.sort_unstable();
+        change.revoked.dedup();
+        Ok(change)
     }
 
     /// The change that makes this table equal to `wanted`, except that revoked tokens and edges stay revoked.
@@ -53,7 +73,7 @@ impl Publishers {
         }
         let change =
             Change { settles_loss: self.lost_after().is_some(), ..self.plan_updates(request, updates)? };
-        Ok(self.also_revoking(change, &wanted.revoked_edges))
+        self.also_revoking_as(change, wanted)
     }
 
     /// `updates` are normalised, and name each publisher once. A token that is taken from a publisher is
@@ -70,7 +90,7 @@ impl Publishers {
     ) -> Result<Change> {
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
         let change = Change::new(request, updates);
-        let next = self.after(self.version + 1, &change)?;
+        let next = self.updated(self.version + 1, &change)?;
         let kept = change.updates.iter().filter_map(|(id, new)| new.as_ref().and(self.by_id(id)));
         revoked.extend(kept.flat_map(|old| &old.tokens));
         revoked.retain(|token| next.by_token_hash(token).is_none() && !self.is_revoked(token));
@@ -116,18 +136,20 @@ impl Draft<'_> {
     /// Revoking a token again succeeds, so that the command can be repeated to wait for the first.
     fn revoke(&mut self, token_id: &str) -> Result<()> {
         let (table, prefix) = (self.table, TokenHash::parse_id(token_id));
-        let is_named = |token: &&TokenHash| prefix.is_some_and(|prefix| token.0.starts_with(&prefix));
+        let is_named = |token: &TokenHash| prefix.is_some_and(|prefix| token.0.starts_with(&prefix));
         // The token of a publisher that a file removed could come back with it.
-        let former = table.history.since(0).flat_map(|step| &step.former).flat_map(|(_, old)| old);
+        let undone = table.history.since(0).flat_map(|step| &step.undo).flat_map(|(_, patch)| patch);
         let named: Vec<_> = match self.candidates {
-            Some(candidates) => candidates.iter().filter(is_named).collect(),
-            None => table.tokens().chain(former.flat_map(|old| &old.tokens)).filter(is_named).collect(),
+            Some(candidates) => candidates.iter().copied().filter(is_named).collect(),
+            None => {
+                table.tokens().copied().chain(undone.flat_map(|it| it.tokens())).filter(is_named).collect()
+            }
         };
         ensure!(
-            !named.is_empty() || table.revoked.iter().any(|token| is_named(&token)),
+            !named.is_empty() || table.revoked.iter().any(is_named),
             "no publisher has that token: `larkspur token list` shows the IDs"
         );
-        for token in named {
+        for token in &named {
             self.revoked.push(*token);
             if let Some(Some(owner)) = table.by_token_hash(token).map(|owner| self.record(&owner.id)) {
                 owner.tokens.retain(|held| held != token);

@@ -109,6 +109,11 @@ impl Publisher {
             Self::is_origin(origin),
             "the origin of {id} must be like https://origin.example:8443, with no path, query or user"
         );
+        // Nodes store its text, and the parser gives some names that it would not take.
+        ensure!(
+            origin.as_str().parse().is_ok_and(|read: Url| read == **origin),
+            "the origin of {id} has a host name that is too long or is not valid"
+        );
         ensure!(self.purges_per_s != Some(0), "`purges_per_s` of {id} must be above zero");
         ensure!(
             (LEAST_STALENESS_BOUND..=STALENESS_BOUND).contains(&self.staleness_bound()),

@@ -1,15 +1,21 @@
 //! One publisher as bytes, in a public part and a secret one. Intakes store them, so the format is fixed.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest;
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use url::Url;
 
 use crate::Publisher;
 
 const FORMAT: u8 = 1;
+/// The most that a version or a length takes.
+const NUMBER_BYTES: usize = 10;
+/// No name under `.invalid` ever resolves.
+const UNREADABLE_ORIGIN: &str = "http://unreadable.invalid/";
 
 #[derive(Serialize, Deserialize)]
 pub struct Public<'a> {
@@ -59,9 +65,24 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
     postcard::take_from_bytes(&bytes[1..]).context("the encoded publishers are damaged")
 }
 
-/// One publisher's share of [`crate::Publishers::digest`].
-pub fn digest(publisher: &Publisher) -> u64 {
-    let hash =
-        digest::digest(&digest::SHA256, &write(&(&publisher.id, public(publisher), secret(publisher))));
-    u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+/// Part of the value's SHA-256, and its length when stored.
+pub fn checksum(value: &impl Serialize) -> (u64, usize) {
+    let bytes = write(value);
+    let hash = digest::digest(&digest::SHA256, &bytes);
+    (u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes")), bytes.len())
+}
+
+/// One publisher's share of [`crate::Publishers::digest`], and the most that it takes in a snapshot.
+pub fn measure(publisher: &Publisher) -> (u64, usize) {
+    let (digest, bytes) = checksum(&(&publisher.id, public(publisher), secret(publisher)));
+    (digest, bytes + NUMBER_BYTES * (publisher.hosts.len() + 3))
+}
+
+/// Earlier releases could save an origin that cannot be read back. That must cost its publisher alone.
+pub fn origin(text: &str) -> Arc<Url> {
+    Arc::new(text.parse().unwrap_or_else(|_| UNREADABLE_ORIGIN.parse().expect("it is a URL")))
+}
+
+pub fn shared_origin<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Url>, D::Error> {
+    <&str>::deserialize(deserializer).map(origin)
 }

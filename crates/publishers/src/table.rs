@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail, ensure};
 use larkspur_keys::Host;
 
-use crate::history::{History, Step};
+use crate::history::{History, Step, TakenFile};
+use crate::patch::{Patch, Patches};
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
 use crate::{Change, Publisher, RevokedEdges, TokenHash, Update, record};
@@ -23,6 +24,8 @@ pub struct Publishers {
     /// Made from public parts alone, as on an edge. It then has no tokens, digest or history.
     pub(crate) is_public: bool,
     pub(crate) digest: u64,
+    /// The most that its publishers take in a snapshot.
+    pub(crate) record_bytes: usize,
     pub(crate) revoked: Shards<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
     pub(crate) history: History,
@@ -181,6 +184,29 @@ impl Publishers {
 
     /// The table after `change`. It fails if two publishers would share a host or a token.
     pub fn after(&self, version: u64, change: &Change) -> Result<Self> {
+        let mut next = self.updated(version, change)?;
+        if self.is_public {
+            return Ok(next);
+        }
+        let (undo, former_digest) =
+            (next.patches_to(self, change.updates.iter().map(|(id, _)| id)), self.digest);
+        let history = &mut next.history;
+        if history.steps().next().is_none() {
+            history.table_id = change.request;
+        }
+        history.is_edited |= !change.is_takeover;
+        history.push(Step { version, request: change.request, former_digest, undo });
+        for &request in &change.carried {
+            history.push(Step { version, request, former_digest, undo: Vec::new() });
+        }
+        if let Some(file) = &change.file {
+            history.push_file(TakenFile { version, ..file.clone() });
+        }
+        Ok(next)
+    }
+
+    /// As [`Self::after`], but it adds nothing to the history.
+    pub(crate) fn updated(&self, version: u64, change: &Change) -> Result<Self> {
         let mut next = Self { version, sources: Arc::default(), ..self.clone() };
         // All go before any comes, so that a host or a token can move in one change.
         change.updates.iter().for_each(|(id, _)| next.take_out(id));
@@ -191,18 +217,14 @@ impl Publishers {
             change.updates.iter().filter_map(|(id, _)| self.by_id(id)).flat_map(|old| &old.hosts);
         former_hosts.for_each(|host| next.hand_to_wildcard(host));
         next.revoked_edges.extend(change.revoked_edges.names());
-        if !self.is_public {
-            let former: Vec<Update> =
-                change.updates.iter().map(|(id, _)| (id.clone(), self.by_id(id).cloned())).collect();
-            change.revoked.iter().for_each(|token| next.revoked.insert(*token));
-            let step = Step { version, request: change.request, former_digest: self.digest, former };
-            next.history.push(step, change.is_takeover);
-            for &request in &change.carried {
-                next.history
-                    .push(Step { version, request, former_digest: self.digest, former: Vec::new() }, false);
-            }
-        }
+        change.revoked.iter().for_each(|&token| next.revoke(token));
         Ok(next)
+    }
+
+    /// What turns each of these publishers into its record in `other`.
+    pub(crate) fn patches_to<'a>(&self, other: &Self, ids: impl Iterator<Item = &'a String>) -> Patches {
+        let patch = |id| Some(Patch::between(self.by_id(id).map(Arc::as_ref), other.by_id(id)?));
+        ids.map(|id| (id.clone(), patch(id))).collect()
     }
 
     /// A host that is no longer listed falls to the wildcard over it. Edges may still hold copies from that
@@ -254,7 +276,8 @@ impl Publishers {
             self.tokens.insert(TokenEntry { publisher: Arc::clone(publisher), index });
         }
         if !self.is_public {
-            self.digest = self.digest.wrapping_add(record::digest(publisher));
+            let (digest, bytes) = record::measure(publisher);
+            (self.digest, self.record_bytes) = (self.digest.wrapping_add(digest), self.record_bytes + bytes);
         }
         self.ids.insert(entry);
         Ok(())
@@ -265,12 +288,25 @@ impl Publishers {
         publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
         publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(token));
         if !self.is_public {
-            self.digest = self.digest.wrapping_sub(record::digest(&publisher));
+            let (digest, bytes) = record::measure(&publisher);
+            (self.digest, self.record_bytes) = (self.digest.wrapping_sub(digest), self.record_bytes - bytes);
         }
     }
 
     pub fn revoked_edges(&self) -> &RevokedEdges {
         &self.revoked_edges
+    }
+
+    pub fn revoked_tokens(&self) -> Vec<TokenHash> {
+        let mut tokens: Vec<_> = self.revoked.iter().copied().collect();
+        tokens.sort_unstable();
+        tokens
+    }
+
+    pub(crate) fn revoke(&mut self, token: TokenHash) {
+        if !self.is_revoked(&token) {
+            self.revoked.insert(token);
+        }
     }
 
     pub fn is_revoked(&self, token: &TokenHash) -> bool {

@@ -37,7 +37,7 @@ fn update(blueprint: &Blueprint) -> Result<()> {
     if operations.is_empty() {
         return Ok(());
     }
-    // As a replacement, which leaves out a token that was revoked in an earlier run.
+    // As a replacement, which takes any number of publishers in one text.
     let wanted = saved.after(version + 1, &saved.plan(0, &operations)?)?;
     let text = String::from_utf8(PublishersFile::new(wanted, None).to_text())?;
     intakes.change(Action::Replace { text, version }, None)?;
@@ -47,7 +47,9 @@ fn update(blueprint: &Blueprint) -> Result<()> {
     Ok(())
 }
 
-fn operation(saved: &Publishers, wanted: Publisher) -> Option<Operation> {
+fn operation(saved: &Publishers, mut wanted: Publisher) -> Option<Operation> {
+    // An earlier run may have revoked it.
+    wanted.tokens.retain(|token| !saved.is_revoked(token));
     match saved.by_id(&wanted.id) {
         Some(publisher) if publisher.origin == wanted.origin => None,
         Some(_) => {

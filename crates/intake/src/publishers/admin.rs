@@ -89,7 +89,9 @@ impl Port {
             blocking(move || {
                 let file_updates = file.and_then(|file| file_updates(&table, &file, baseline.as_deref()));
                 let revoked_edges = table.revoked_edges().names().into_iter().map(String::from).collect();
-                Json(Saved { version: table.version(), table_id: table.id(), file_updates, revoked_edges })
+                let (version, table_id, revoked_tokens) =
+                    (table.version(), table.id(), table.revoked_tokens());
+                Json(Saved { version, table_id, file_updates, revoked_edges, revoked_tokens })
             })
             .await
         });
@@ -111,17 +113,13 @@ fn plan(table: &Publishers, request: u64, action: &Action) -> anyhow::Result<Cha
     }
 }
 
-/// A file has no edits of its own if this intake took it up, or if it equals a version of the table
-/// no older than the one that it was written from.
+/// `None` if the file may have edits that the table has not had.
 fn file_updates(table: &Publishers, file: &FileState, baseline: Option<&Baseline>) -> Option<Vec<Update>> {
-    let taken_up = baseline.map(|baseline| &baseline.file).filter(|seen| {
-        seen.publishers.digest() == file.digest
-            && seen.revision.as_ref().map(Revision::to_string) == file.revision
-    });
-    if let Some(seen) = taken_up {
-        return Some(table.updates_since(&seen.publishers));
-    }
     let revision: Revision = file.revision.as_deref().map(str::parse).transpose().ok()?.unwrap_or_default();
-    let version = table.version_with(file.digest).filter(|&version| version >= revision.version_in(table))?;
-    Some(table.updates_since(&table.as_of(version)?))
+    let own = baseline
+        .map(|it| &it.file)
+        .filter(|it| it.publishers.digest() == file.digest && it.mark() == revision);
+    let publishers =
+        own.map(|own| own.publishers.clone()).or_else(|| table.recall_file(&revision, file.digest))?;
+    Some(table.updates_since(&publishers))
 }

@@ -89,7 +89,10 @@ impl Editor {
             // The first change is made even if it is empty, since nodes wait for a first version.
             let is_needed =
                 move |change: &Change, base: &Publishers| !change.is_empty() || base.version() == 0;
-            let encode = move || plan(&base).map(|change| is_needed(&change, &base).then(|| change.encode()));
+            let encode = move || {
+                let change = plan(&base)?;
+                is_needed(&change, &base).then(|| base.encode_checked(&change)).transpose()
+            };
             let outcome = match spawn_blocking(encode).await.map_err(|_| EditError::Unavailable)? {
                 Ok(Some(change)) => match self.propose(table.version(), change).await {
                     Ok(_) => return Ok(self.table()),

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
-use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile};
+use anyhow::{Context, Result, anyhow};
+use larkspur_publishers::{Baseline, Merge, Publishers, PublishersFile};
 use larkspur_service::files::Watch;
 use larkspur_service::{publishers_file, random_u64};
 use tokio::sync::Mutex;
@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::editor::{EditError, Editor};
-use super::last_file::LastFile;
+use super::last_file::{LastFile, Refusal, Stamp, Taken};
 use super::{LOSS_ADVICE, wait_until};
 
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -29,7 +29,7 @@ const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table
 pub struct Watcher {
     editor: Arc<Editor>,
     seat: u8,
-    last_file: Arc<parking_lot::Mutex<LastFile>>,
+    last_file: Arc<LastFile>,
     state: Mutex<State>,
     error: parking_lot::Mutex<Option<String>>,
 }
@@ -37,23 +37,46 @@ pub struct Watcher {
 struct State {
     watch: Watch,
     task: Task,
-    /// Read from disk once there is a table to compare it with.
-    baseline: Option<Option<Arc<Baseline>>>,
+    /// Read from disk once there is a table to compare them with.
+    notes: Option<Notes>,
+}
+
+#[derive(Clone, Default)]
+struct Notes {
+    baseline: Option<Arc<Baseline>>,
+    stamp: Option<Stamp>,
+    refusal: Option<Arc<Refusal>>,
+}
+
+struct Found {
+    file: PublishersFile,
+    stamp: Stamp,
 }
 
 enum Task {
     None,
     Read,
     Missing,
-    TakeUp(Arc<PublishersFile>),
-    /// Refused at that version. It is accepted after all if the table comes to equal it.
-    Refused(Arc<PublishersFile>, u64),
+    TakeUp(Arc<Found>),
+    /// Reported at that version. A later one may settle the matter.
+    Reported(Arc<Found>, u64),
+}
+
+impl Notes {
+    fn merge(&self, table: &Publishers, request: u64, Found { file, stamp }: &Found) -> Result<Merge> {
+        let is_rewritten = self.stamp.is_some_and(|noted| noted != *stamp);
+        match self.refusal.as_ref().filter(|it| (it.digest, it.stamp) == (file.publishers.digest(), *stamp)) {
+            // The cause may have passed, but nobody expects a file that was refused to take effect later.
+            Some(refusal) if !table.has_had(file) => Err(anyhow!(refusal.reason.clone())),
+            _ => table.merge(request, file, self.baseline.as_deref(), is_rewritten),
+        }
+    }
 }
 
 impl Watcher {
     pub fn new(editor: Arc<Editor>, seat: u8, path: &Path, baseline_path: PathBuf) -> Self {
-        let state = State { watch: Watch::new(path), task: Task::Read, baseline: None };
-        let last_file = Arc::new(LastFile::new(baseline_path).into());
+        let state = State { watch: Watch::new(path), task: Task::Read, notes: None };
+        let last_file = Arc::new(LastFile::new(baseline_path));
         Self { editor, seat, last_file, state: Mutex::new(state), error: Default::default() }
     }
 
@@ -82,7 +105,7 @@ impl Watcher {
         // In a task of its own, since an edit would be lost if a client that hung up ended this halfway.
         let watcher = Arc::clone(self);
         tokio::spawn(async move { watcher.look(0).await }).await.map_err(|_| EditError::Unavailable)??;
-        Ok(self.state.lock().await.baseline.clone().flatten())
+        Ok(self.state.lock().await.notes.as_ref().and_then(|notes| notes.baseline.clone()))
     }
 
     async fn look(&self, seats_ahead: u8) -> Result<(), EditError> {
@@ -91,38 +114,35 @@ impl Watcher {
         if state.watch.settled_change().await || matches!(state.task, Task::Read) {
             state.task = self.read(path.clone()).await;
         }
-        let file = match &state.task {
-            Task::TakeUp(file) => Arc::clone(file),
+        let found = match &mut state.task {
+            Task::TakeUp(found) => Arc::clone(found),
             Task::Missing => {
                 self.note(None);
                 self.start_table(seats_ahead).await?;
                 state.task = Task::None;
                 return Ok(());
             }
-            Task::Refused(file, version)
-                if self.editor.table().version_with(file.publishers.digest()) > Some(*version) =>
-            {
-                Arc::clone(file)
+            Task::Reported(found, version) if *version != self.editor.table().version() => {
+                let (table, notes) = (self.editor.table(), state.notes.clone().unwrap_or_default());
+                let trial = trial(Arc::clone(&table), notes, Arc::clone(found)).await;
+                if trial.is_none_or(|trial| trial.dispute.is_some()) {
+                    *version = table.version();
+                    return Ok(());
+                }
+                Arc::clone(found)
             }
             _ => return Ok(()),
         };
-        match self.take_up(&mut state.baseline, &file, seats_ahead).await {
-            Ok(()) => {
-                state.task = Task::None;
-                self.note(None);
-            }
-            Err(EditError::Refused(error)) => {
-                state.task = Task::Refused(file, self.editor.table().version());
-                self.note(Some(format!("{} is not in force: {error:#}. {ADVICE}", path.display())));
-            }
-            Err(unavailable) => return Err(unavailable),
-        }
+        let version = self.editor.table().version();
+        let report = self.take_up(&mut state.notes, &found, seats_ahead).await?;
+        state.task = if report.is_some() { Task::Reported(found, version) } else { Task::None };
+        self.note(report.map(|report| format!("{} {report}. {ADVICE}", path.display())));
         Ok(())
     }
 
     async fn read(&self, path: PathBuf) -> Task {
         match spawn_blocking(move || read(&path)).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(Some(file)) => Task::TakeUp(Arc::new(file)),
+            Ok(Some(found)) => Task::TakeUp(Arc::new(found)),
             Ok(None) => Task::Missing,
             Err(error) => {
                 self.note(Some(format!("{error:#}")));
@@ -140,59 +160,69 @@ impl Watcher {
         }
         if !wait_until(WAIT_IF_EMPTY + WAIT_PER_SEAT * seats_ahead.into(), has_table).await {
             let request = random_u64();
-            let plan =
-                move |table: &Publishers| Ok(table.merge(request, &PublishersFile::default(), None)?.change);
+            let plan = move |table: &Publishers| {
+                Ok(table.merge(request, &PublishersFile::default(), None, false)?.change)
+            };
             self.editor.commit(request, plan).await?;
         }
         Ok(())
     }
 
+    /// Returns what an operator must be told about the file, if anything.
     async fn take_up(
         &self,
-        baseline: &mut Option<Option<Arc<Baseline>>>,
-        file: &Arc<PublishersFile>,
+        notes: &mut Option<Notes>,
+        found: &Arc<Found>,
         seats_ahead: u8,
-    ) -> Result<(), EditError> {
-        if file.publishers.is_empty() {
+    ) -> Result<Option<String>, EditError> {
+        if found.file.publishers.is_empty() {
             self.start_table(seats_ahead).await?;
         }
         let mut table = self.editor.table();
         if table.version() == 0 || !self.editor.confirmation.holds(self.editor.clock.now()) {
             table = self.editor.latest().await?;
         }
-        if baseline.is_none() {
-            let (last_file, table) = (Arc::clone(&self.last_file), Arc::clone(&table));
-            *baseline = spawn_blocking(move || last_file.lock().load(&table).map(Arc::new)).await.ok();
-        }
-        let previous = baseline.clone().flatten();
-        if file.is_fresh_from(&table, previous.as_ref().map(|previous| &previous.file)) {
-            // The table's history knows such a file, so no copy of it need be kept.
-            *baseline =
-                Some(Some(Arc::new(Baseline::new(PublishersFile::clone(file), &table, previous.as_deref()))));
-            return Ok(());
-        }
-        let (request, dispute) = (random_u64(), Arc::new(parking_lot::Mutex::new(None)));
-        let merge = {
-            let (file, previous) = (Arc::clone(file), previous.clone());
-            move |table: &Publishers| table.merge(request, &file, previous.as_deref())
+        let notes = match notes {
+            Some(notes) => notes,
+            None => notes.insert(self.load_notes(table.id()).await?),
         };
-        if seats_ahead > 0 {
-            let trial = merge.clone();
-            if let Ok(Ok(trial)) = spawn_blocking(move || trial(&table)).await {
-                self.give_way(&trial.change, seats_ahead).await;
-            }
-        }
-        let plan = {
-            let (file, dispute, last_file) =
-                (Arc::clone(file), Arc::clone(&dispute), Arc::clone(&self.last_file));
-            move |table: &Publishers| {
-                let merge = merge(table)?;
-                if merge.dispute.is_some() {
-                    last_file.lock().withdraw(request);
-                } else if !merge.change.is_empty() {
-                    last_file.lock().draft(request, &file);
+        let (table, is_taken, dispute) =
+            match trial(Arc::clone(&table), notes.clone(), Arc::clone(found)).await {
+                // No later version can undo that the table has had a file, so this needs no majority.
+                Some(Merge { change, dispute: None, .. }) if change.is_empty() && table.version() > 0 => {
+                    (table, true, None)
                 }
-                *dispute.lock() = merge.dispute;
+                trial => {
+                    if let Some(trial) = trial {
+                        self.give_way(&table, trial.change.updates().len(), seats_ahead).await;
+                    }
+                    match self.save(notes, found).await {
+                        Err(EditError::Refused(error)) => {
+                            return Ok(Some(self.refuse(notes, found, &error).await));
+                        }
+                        saved => saved?,
+                    }
+                }
+            };
+        if is_taken {
+            self.note_taken(notes, found, table).await;
+        }
+        let state = if is_taken { "is not all that is in force" } else { "is not in force" };
+        Ok(dispute.map(|dispute| format!("{state}: {dispute}")))
+    }
+
+    /// Returns a table that has the file's change, and the rest of its [`Merge`].
+    async fn save(
+        &self,
+        notes: &Notes,
+        found: &Arc<Found>,
+    ) -> Result<(Arc<Publishers>, bool, Option<String>), EditError> {
+        let (request, verdict) = (random_u64(), Arc::new(parking_lot::Mutex::new((false, None))));
+        let plan = {
+            let (notes, found, verdict) = (notes.clone(), Arc::clone(found), Arc::clone(&verdict));
+            move |table: &Publishers| {
+                let merge = notes.merge(table, request, &found)?;
+                *verdict.lock() = (merge.is_taken, merge.dispute);
                 Ok(merge.change)
             }
         };
@@ -200,22 +230,51 @@ impl Watcher {
         if let Some(version) = table.version_made_by(request) {
             tracing::info!(version, "saved an edit of the publishers file");
         }
-        if let Some(dispute) = dispute.lock().take() {
-            return Err(EditError::Refused(anyhow::anyhow!(dispute)));
-        }
-        let new = Arc::new(Baseline::new(PublishersFile::clone(file), &table, previous.as_deref()));
-        *baseline = Some(Some(Arc::clone(&new)));
-        let last_file = Arc::clone(&self.last_file);
-        _ = spawn_blocking(move || last_file.lock().store(request, table.id(), &new)).await;
-        Ok(())
+        let (is_taken, dispute) = std::mem::take(&mut *verdict.lock());
+        Ok((table, is_taken, dispute))
     }
 
-    /// Ends early once another intake has saved the change.
-    async fn give_way(&self, change: &Change, seats_ahead: u8) {
-        let Some((id, wanted)) = change.updates().first() else { return };
-        let per_seat = WAIT_PER_SEAT + WAIT_PER_SEAT_AND_UPDATE * change.updates().len() as u32;
-        let is_made = || self.editor.table().by_id(id) == wanted.as_ref();
-        wait_until(per_seat.min(LONGEST_WAIT_PER_SEAT) * seats_ahead.into(), is_made).await;
+    async fn load_notes(&self, table_id: u64) -> Result<Notes, EditError> {
+        let last_file = Arc::clone(&self.last_file);
+        let load = move || {
+            let taken =
+                last_file.taken(table_id).map(|Taken { baseline, stamp }| (Arc::new(baseline), stamp));
+            let (baseline, stamp) = taken.unzip();
+            Notes { baseline, stamp: stamp.flatten(), refusal: last_file.refusal(table_id).map(Arc::new) }
+        };
+        spawn_blocking(load).await.map_err(|_| EditError::Unavailable)
+    }
+
+    async fn note_taken(&self, notes: &mut Notes, found: &Found, table: Arc<Publishers>) {
+        let Found { file, stamp } = found;
+        let baseline = Arc::new(Baseline::new(file.clone(), &table, notes.baseline.as_deref()));
+        let new = Notes { baseline: Some(Arc::clone(&baseline)), stamp: Some(*stamp), refusal: None };
+        let (old, last_file, stamp) = (std::mem::replace(notes, new), Arc::clone(&self.last_file), *stamp);
+        let write = move || {
+            if old.stamp != Some(stamp) || old.baseline.is_none_or(|old| !old.file.is_same(&baseline.file)) {
+                last_file.note_taken(table.id(), &baseline, stamp);
+            }
+            last_file.clear_refusal();
+        };
+        _ = spawn_blocking(write).await;
+    }
+
+    async fn refuse(&self, notes: &mut Notes, found: &Found, error: &anyhow::Error) -> String {
+        let reason = format!("{error:#}");
+        let report = format!("is not in force: {reason}");
+        let refusal =
+            Arc::new(Refusal { digest: found.file.publishers.digest(), stamp: found.stamp, reason });
+        notes.refusal = Some(Arc::clone(&refusal));
+        let (last_file, table_id) = (Arc::clone(&self.last_file), self.editor.table().id());
+        _ = spawn_blocking(move || last_file.note_refusal(table_id, &refusal)).await;
+        report
+    }
+
+    /// Ends early once another intake has saved a change, which is most likely this one.
+    async fn give_way(&self, table: &Publishers, updates: usize, seats_ahead: u8) {
+        let per_seat = WAIT_PER_SEAT + WAIT_PER_SEAT_AND_UPDATE * updates as u32;
+        let has_changed = || self.editor.table().version() != table.version();
+        wait_until(per_seat.min(LONGEST_WAIT_PER_SEAT) * seats_ahead.into(), has_changed).await;
     }
 
     /// Logs each failure that differs from the last.
@@ -228,9 +287,17 @@ impl Watcher {
     }
 }
 
-fn read(path: &Path) -> Result<Option<PublishersFile>> {
-    if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+/// What the file comes to on this version, unless it is refused.
+async fn trial(table: Arc<Publishers>, notes: Notes, found: Arc<Found>) -> Option<Merge> {
+    spawn_blocking(move || notes.merge(&table, 0, &found)).await.ok()?.ok()
+}
+
+fn read(path: &Path) -> Result<Option<Found>> {
+    let unreadable = || format!("cannot read {}", path.display());
+    if !path.try_exists().with_context(unreadable)? {
         return Ok(None);
     }
-    publishers_file::read(path).map(Some)
+    let written = path.metadata().and_then(|metadata| metadata.modified()).with_context(unreadable)?;
+    let stamp = written.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as Stamp;
+    Ok(Some(Found { file: publishers_file::read(path)?, stamp }))
 }

@@ -73,7 +73,7 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
         .site
         .await_status(0, |status| status["publishers"] == 10 || status["reload_errors"][0].is_string());
     machines.site.await_status(EDGE, |status| status["publishers"] == 22);
-    machines.await_file_error(0, "remove 12 publishers");
+    machines.await_file_error(0, "cut short");
     assert!(machines.read("p19.example").is_ok());
 
     // A command still works, and leaves the file for the operator to judge.
@@ -85,7 +85,7 @@ fn a_file_cut_short_drops_nobody_until_the_operator_insists() {
     assert_eq!(machines.file(0), short);
 
     machines.run(1, "publisher pull");
-    assert_eq!(machines.file(1).lines().count(), 22);
+    assert_eq!(machines.file(1).lines().filter(|line| !line.contains("revoked_token")).count(), 22);
     machines.site.await_status(1, |status| status["reload_errors"][0].is_null());
 
     assert!(machines.site.refused(&machines.on(0, "publisher push")).contains("--force"));
@@ -181,8 +181,29 @@ fn an_older_file_that_a_command_wrote_is_reported_and_undoes_nothing() {
     eventually("the edit is in force", || machines.read("edited.example").is_ok());
     machines.run(0, "publisher list");
     machines.put_file(0, &old);
-    machines.await_file_error(0, "as if it were an old copy");
+    machines.await_file_error(0, "older copy");
     assert!(machines.read("edited.example").is_ok());
+}
+
+#[test]
+fn a_refused_file_stays_refused_through_a_restart_even_once_its_cause_has_passed() {
+    let mut machines = Machines::start(35);
+    machines.run(0, "token add a");
+    machines.run(0, "publisher list");
+    machines.site.ok("publisher set b --host edited.example");
+    machines.put_file(0, &fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap());
+    machines.await_file_error(0, "older copy");
+
+    machines.run(2, "publisher set p0 --purges-per-s 5");
+    machines.put_file(1, &machines.file(1).replace(r#""id":"p0""#, r#""id":"p0","purges_per_s":6"#));
+    machines.await_file_error(1, "conflicts");
+    machines.run(2, "publisher set p0 --purges-per-s 0");
+
+    let table = machines.run(2, "publisher list");
+    machines.restart(&[0, 1]);
+    machines.await_file_error(0, "older copy");
+    machines.await_file_error(1, "conflicts");
+    assert_eq!(machines.run(2, "publisher list"), table);
 }
 
 #[test]

@@ -1,64 +1,11 @@
 //! Edits of the file, as an intake that watches it takes them up.
 
-use larkspur_publishers::{Baseline, Fields, Operation, Publishers, PublishersFile, Revision};
+use larkspur_publishers::{Fields, Operation, Publishers, PublishersFile, Revision};
 
+use crate::watcher::{
+    Watcher, assert_refused, by_command, by_hand, by_offline_command, generated, remove, start,
+};
 use crate::{Network, add_token, publisher, revoke, set, set_bound, set_hosts};
-
-#[derive(Clone, Default)]
-struct Watcher(Option<Baseline>);
-
-impl Watcher {
-    /// Gives the number of publishers changed.
-    fn sees(&mut self, network: &mut Network, file: &PublishersFile) -> Result<usize, String> {
-        let file = PublishersFile::parse(&file.to_text()).unwrap();
-        self.sees_exactly(network, file)
-    }
-
-    fn sees_exactly(&mut self, network: &mut Network, file: PublishersFile) -> Result<usize, String> {
-        let merge = network.intake.merge(network.request(), &file, self.0.as_ref());
-        let merge = merge.map_err(|error| format!("{error:#}"))?;
-        if !merge.change.updates().is_empty() || network.intake.version() == 0 {
-            network.commit(&merge.change);
-        }
-        merge.dispute.map_or(Ok(()), Err)?;
-        self.0 = Some(Baseline::new(file, &network.intake, self.0.as_ref()));
-        Ok(merge.change.updates().len())
-    }
-}
-
-fn generated(ids: &[&str]) -> PublishersFile {
-    PublishersFile::new(Publishers::new(ids.iter().map(|id| publisher(id))).unwrap(), None)
-}
-
-fn by_hand(file: &PublishersFile, operations: &[Operation]) -> PublishersFile {
-    let table = Publishers::new(file.publishers.iter().map(|publisher| (**publisher).clone())).unwrap();
-    PublishersFile::new(table.after(2, &table.plan(0, operations).unwrap()).unwrap(), file.revision.clone())
-}
-
-fn by_offline_command(file: &PublishersFile, random: u16, operation: Operation) -> PublishersFile {
-    let revision = file.revision.clone().unwrap_or_default().edited(random);
-    PublishersFile::new(by_hand(file, &[operation]).publishers, Some(revision))
-}
-
-fn by_command(network: &mut Network, operation: Operation) -> PublishersFile {
-    network.run(&[operation]).unwrap();
-    PublishersFile::of(&network.intake)
-}
-
-fn start(ids: &[&str]) -> (Network, Watcher, PublishersFile) {
-    let (mut network, mut watcher, file) = (Network::default(), Watcher::default(), generated(ids));
-    assert_eq!(watcher.sees(&mut network, &file), Ok(ids.len()));
-    (network, watcher, file)
-}
-
-fn remove(id: &str) -> Operation {
-    Operation::Remove { id: id.into() }
-}
-
-#[track_caller]
-fn assert_refused(outcome: Result<usize, String>, cause: &str) {
-    assert!(outcome.as_ref().is_err_and(|error| error.contains(cause)), "{outcome:?}");
-}
 
 #[test]
 fn an_empty_file_on_one_intake_does_not_stop_the_takeover_of_another() {
@@ -113,7 +60,7 @@ fn an_old_file_undoes_nothing_however_the_newer_change_was_made() {
         }
         let new = match way {
             0 => by_hand(&old, &[change]),
-            1 => by_offline_command(&old, 1, change),
+            1 => by_offline_command(&old, change),
             _ => by_command(&mut network, change),
         };
         watcher.sees(&mut network, &new).unwrap();
@@ -137,7 +84,7 @@ fn a_revoked_token_cannot_be_pasted_back() {
 fn a_file_cut_short_drops_nobody() {
     let ids: Vec<_> = (0..300).map(|number| format!("p{number}")).collect();
     let (mut network, mut watcher, plain) = start(&ids.iter().map(String::as_str).collect::<Vec<_>>());
-    let offline = by_offline_command(&plain, 1, set_bound("p0", 2));
+    let offline = by_offline_command(&plain, set_bound("p0", 2));
     for file in [plain, offline, by_command(&mut network, set_bound("p1", 2))] {
         for lines in [0, 1, 10, 298, 299] {
             let text: Vec<_> = file
@@ -159,7 +106,7 @@ fn a_file_cut_short_drops_nobody() {
 #[test]
 fn no_cut_of_a_small_file_is_taken_even_if_the_whole_was_never_seen() {
     let (mut network, watcher, plain) = start(&["a", "b", "c"]);
-    let offline = by_offline_command(&plain, 1, set_bound("a", 2));
+    let offline = by_offline_command(&plain, set_bound("a", 2));
     let written = by_command(&mut network, set_bound("b", 2));
     let reordered = written.publishers.iter().map(|publisher| (**publisher).clone()).collect::<Vec<_>>();
     let reordered = Publishers::new(reordered.into_iter().rev()).unwrap();
@@ -176,8 +123,8 @@ fn the_last_line_can_be_renamed_by_hand_and_removed_by_a_command() {
     let (mut network, mut watcher, _) = start(&["a", "b", "c"]);
     let mut file = generated(&["a", "b", "d"]);
     assert_eq!(watcher.sees(&mut network, &file), Ok(2));
-    for (random, id) in (1..).zip(["d", "b", "a"]) {
-        file = by_offline_command(&file, random, remove(id));
+    for id in ["d", "b", "a"] {
+        file = by_offline_command(&file, remove(id));
         assert_eq!(watcher.sees(&mut network, &file), Ok(1));
     }
     assert!(network.intake.is_empty());
@@ -201,11 +148,11 @@ fn deliberate_removals_and_reversals_are_taken() {
     let file = by_hand(&file, &[remove("b"), remove("c")]);
     assert_eq!(watcher.sees(&mut network, &file), Ok(2));
 
-    let file = by_offline_command(&by_offline_command(&file, 1, remove("e")), 2, remove("f"));
+    let file = by_offline_command(&by_offline_command(&file, remove("e")), remove("f"));
     assert_eq!(watcher.sees(&mut network, &file), Ok(2));
-    let moved = by_offline_command(&file, 3, set_hosts("a", &["x.example"]));
+    let moved = by_offline_command(&file, set_hosts("a", &["x.example"]));
     assert_eq!(watcher.sees(&mut network, &moved), Ok(1));
-    let back = by_offline_command(&moved, 4, set_hosts("a", &["a.example"]));
+    let back = by_offline_command(&moved, set_hosts("a", &["a.example"]));
     assert_eq!(watcher.sees(&mut network, &back), Ok(1));
 
     // The watcher never sees the file that had the token.
@@ -218,10 +165,9 @@ fn deliberate_removals_and_reversals_are_taken() {
 fn of_two_copies_edited_apart_the_second_does_not_erase_the_first() {
     let (mut network, mut watcher, file) = start(&["a", "b"]);
     let mut elsewhere = watcher.clone();
-    watcher.sees(&mut network, &by_offline_command(&file, 1, add_token("a", "one"))).unwrap();
-    let second =
-        by_offline_command(&by_offline_command(&file, 2, add_token("b", "two")), 3, set_bound("b", 2));
-    assert_refused(watcher.sees(&mut network, &second), "old copy");
+    watcher.sees(&mut network, &by_offline_command(&file, add_token("a", "one"))).unwrap();
+    let second = by_offline_command(&by_offline_command(&file, add_token("b", "two")), set_bound("b", 2));
+    assert_refused(watcher.sees(&mut network, &second), "edited apart");
     assert_eq!(elsewhere.sees(&mut network, &second), Ok(1));
     assert!(network.intake.by_token(b"one").is_some() && network.intake.by_token(b"two").is_some());
 }
@@ -244,7 +190,7 @@ fn edits_of_one_publisher_merge_unless_they_set_the_same_field() {
 #[test]
 fn a_slow_intake_does_not_repeat_an_edit_that_has_since_been_reversed() {
     let (mut network, mut watcher, file) = start(&["a"]);
-    let (mut slow, file) = (watcher.clone(), by_offline_command(&file, 1, set_bound("a", 2)));
+    let (mut slow, file) = (watcher.clone(), by_offline_command(&file, set_bound("a", 2)));
     watcher.sees(&mut network, &file).unwrap();
     network.run(&[set_bound("a", 10)]).unwrap();
     assert_eq!(slow.sees(&mut network, &file), Ok(0));

@@ -1,8 +1,11 @@
 mod changes;
+mod copies;
 mod edits;
+mod limits;
 mod offers;
 mod revoked_edges;
 mod text;
+mod watcher;
 
 use larkspur_publishers::{Change, Fields, Operation, Publisher, Publishers, TokenHash};
 
@@ -56,8 +59,16 @@ impl Network {
         Ok(())
     }
 
+    /// As when the intake restarts, or another copies its table.
+    fn reload(&mut self) {
+        let snapshot = self.intake.snapshot();
+        assert!(snapshot.public.len() + snapshot.secret.len() <= self.intake.snapshot_bytes());
+        self.intake =
+            Publishers::from_snapshot(self.intake.version(), &snapshot.public, &snapshot.secret).unwrap();
+    }
+
     fn commit(&mut self, change: &Change) {
-        let (version, encoded) = (self.intake.version() + 1, change.encode());
+        let (version, encoded) = (self.intake.version() + 1, self.intake.encode_checked(change).unwrap());
         self.intake.apply(version, &encoded.public, &encoded.secret).unwrap();
         self.edge.apply(version, &encoded.public, &[]).unwrap();
     }

@@ -33,11 +33,12 @@ fn a_file_can_add_one_and_never_takes_one_back() {
     network.run(&[revoke(&["lima-1"])]).unwrap();
     let text = String::from_utf8(PublishersFile::of(&network.intake).to_text()).unwrap();
     let edited = PublishersFile::parse(text.replace("lima-1", "oslo-2").as_bytes()).unwrap();
-    assert!(!edited.is_fresh_from(&network.intake, None));
-    network.commit(&network.intake.merge(network.request(), &edited, None).unwrap().change);
+    network.commit(&network.intake.merge(network.request(), &edited, None, true).unwrap().change);
     assert_eq!(revoked(&network.edge), ["lima-1", "oslo-2"]);
 
     let mut new = Network::default();
-    new.commit(&new.intake.merge(1, &PublishersFile::parse(text.as_bytes()).unwrap(), None).unwrap().change);
+    new.commit(
+        &new.intake.merge(1, &PublishersFile::parse(text.as_bytes()).unwrap(), None, true).unwrap().change,
+    );
     assert_eq!((revoked(&new.intake), new.intake.len()), (vec!["lima-1"], 1));
 }

@@ -1,8 +1,13 @@
-use larkspur_publishers::{Publishers, PublishersFile, Revision};
+use larkspur_publishers::{Operation, Publishers, PublishersFile, Revision};
 
-use crate::publisher;
+use crate::{Network, publisher, revoke};
 
 const LINE: &str = r#"{"id": "a", "hosts": ["a.example"], "origin": "https://origin.example"}"#;
+
+/// The URL parser takes it, and then refuses its own spelling of it.
+fn unreadable_host() -> String {
+    (0..800).filter_map(|index| char::from_u32(0x4e00 + index * 7919 % 20_000)).collect()
+}
 
 fn parse(text: impl AsRef<[u8]>) -> Result<PublishersFile, String> {
     PublishersFile::parse(text.as_ref()).map_err(|error| format!("{error:#}"))
@@ -32,6 +37,8 @@ fn each_mistake_is_named_with_its_line() {
         (other.replace('}', r#", "purges_per_s": "5"}"#), "a whole number"),
         (other.replace('}', r#", "staleness_bound_s": 1}"#), "from 2 to 10"),
         (other.replace('}', r#", "tokens": ["lk_pasted"]}"#), "larkspur token add"),
+        (r#"{"revoked_token": "lk_pasted"}"#.into(), "whole SHA-256"),
+        (other.replace("origin.example", &unreadable_host()), "too long"),
         (other.replace('}', r#", "revision": "7"}"#), "`revision`"),
         (other.replace('}', r#", "revision": "7@0", "token": []}"#), "unknown field `token`"),
     ] {
@@ -45,11 +52,35 @@ fn each_mistake_is_named_with_its_line() {
 #[test]
 fn a_written_file_keeps_its_order_and_revision_and_each_line_is_a_publisher() {
     let ids = ["z", "revision", "a"];
-    let revision = (0..20).fold(Revision::new(77, 5), Revision::edited);
+    let revision = (0..40).fold(Revision::new(77, 5), |revision, digest| revision.edited(digest, digest + 1));
     let text =
         PublishersFile::new(Publishers::new(ids.map(publisher)).unwrap(), Some(revision.clone())).to_text();
     let read = parse(&text).unwrap();
     assert_eq!(read.publishers.iter().map(|publisher| &*publisher.id).collect::<Vec<_>>(), ids);
     assert_eq!(read.revision, Some(revision));
     assert!(str::from_utf8(&text).unwrap().lines().all(|line| line.starts_with(r#"{"id":"#)));
+}
+
+#[test]
+fn a_file_shows_every_cut_and_no_command_hides_one() {
+    let mut network = Network::with(&["a", "b", "c"]);
+    network.run(&[revoke("a"), revoke("b")]).unwrap();
+    let text = String::from_utf8(PublishersFile::of(&network.intake).to_text()).unwrap();
+    assert_eq!(parse(&text).unwrap().publishers.revoked_tokens(), network.intake.revoked_tokens());
+    for lines in 1..5 {
+        let cut = parse(text.split_inclusive('\n').take(lines).collect::<String>()).unwrap();
+        let at_a_restore = Publishers::default().merge(1, &cut, None, true).err();
+        for error in [at_a_restore, cut.edited(Operation::Add(publisher("d"))).err()] {
+            assert!(error.unwrap().to_string().contains("cut short"));
+        }
+    }
+}
+
+#[test]
+fn a_line_from_another_file_does_not_pass_its_revision_on() {
+    let other = LINE.replace("a.", "b.").replace("\"a\"", "\"b\"");
+    let [own, pasted] = [(LINE, "7@1"), (&other, "9@1")]
+        .map(|(line, revision)| line.replace('}', &format!(", \"revision\": \"{revision}\"}}\n")));
+    let error = parse(own + &pasted).unwrap().require_whole().unwrap_err();
+    assert!(error.to_string().contains("another file"));
 }

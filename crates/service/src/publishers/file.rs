@@ -8,6 +8,12 @@ use larkspur_publishers::{Publisher, Publishers, PublishersFile};
 use crate::files;
 
 pub fn read(path: &Path) -> Result<PublishersFile> {
+    let file = read_as_it_is(path)?;
+    file.require_whole().with_context(|| format!("in {}", path.display())).map(|()| file)
+}
+
+/// Even if it shows that it is not whole.
+pub fn read_as_it_is(path: &Path) -> Result<PublishersFile> {
     let bytes = files::read(path)?;
     ensure!(
         !bytes.is_empty(),

@@ -3,10 +3,12 @@
 use std::sync::mpsc::{self, Sender};
 
 use anyhow::Result;
-use larkspur_protocol::{TableContent, TableUpdate};
+use larkspur_protocol::{TableContent, TableEntry, TableUpdate};
 use larkspur_publishers::{Encoded, Publishers};
 
 use super::LivePublishers;
+
+const _: () = assert!(larkspur_publishers::MAX_TABLE_BYTES <= larkspur_protocol::MAX_TABLE_BYTES);
 
 pub fn table_content(Encoded { public, secret }: Encoded) -> TableContent {
     TableContent { public: public.into(), secret: secret.into() }
@@ -40,7 +42,11 @@ impl Installer {
                 prepare(&table, &new);
                 live.replace(new.clone());
                 tracing::info!(version = new.version(), publishers = new.len(), "publishers in force");
-                installed(update.wants_snapshot.then(|| table_content(new.snapshot())));
+                // Earlier releases could store so long a history that no other intake could copy it.
+                let is_swollen = |entry: &TableEntry| entry.content.secret.len() > 2 * new.snapshot_bytes();
+                let wants_snapshot = update.wants_snapshot
+                    || update.entries.first().is_some_and(|it| it.is_snapshot() && is_swollen(it));
+                installed(wants_snapshot.then(|| table_content(new.snapshot())));
                 table = new;
             }
         };

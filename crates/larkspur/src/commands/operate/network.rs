@@ -10,7 +10,7 @@ use larkspur_intake::Settings;
 use larkspur_protocol::{CityStatus, IntakeStatus};
 use larkspur_publishers::{Operation, Publishers, PublishersFile, Revision};
 use larkspur_service::files::{self, Watch};
-use larkspur_service::{Config, Secrets, publishers_file, random_u64};
+use larkspur_service::{Config, Secrets, publishers_file};
 
 /// Far longer than a connected node takes to report a change, and well short of a lease.
 const ABSENT_AFTER: Duration = Duration::from_secs(4);
@@ -81,7 +81,7 @@ impl Network {
         };
         let Some(saved) = self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
         else {
-            self.edit_file(file?, operation)?;
+            publishers_file::write(&self.file, &file?.edited(operation)?)?;
             return Ok(Made { saved: None, revokes, moves_hosts });
         };
         let version = saved.version;
@@ -166,7 +166,10 @@ impl Network {
     pub fn push(&self, force: bool) -> Result<Made> {
         let (intakes, began) = (self.intakes()?, Instant::now());
         let _lock = self.lock()?;
-        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read(&self.file)?);
+        let (mut watch, file) = (Watch::new(&self.file), publishers_file::read_as_it_is(&self.file)?);
+        if let Err(flaw) = file.require_whole() {
+            eprintln!("warning: in {}: {flaw}", self.file.display());
+        }
         let (version, table) = intakes.read()?.with_context(|| self.no_intake())?;
         let updates = file.publishers.updates_since(&table.publishers);
         let rows = updates.iter().map(|(id, new)| {
@@ -182,9 +185,12 @@ impl Network {
             !table.publishers.revoked_edges().contains(larkspur_protocol::EdgeId::named(name))
         });
         let rows = rows.chain(edges.iter().map(|name| [format!("edge {name}"), "revoke".into()]));
+        let mut tokens = file.publishers.revoked_tokens();
+        tokens.retain(|token| !table.publishers.is_revoked(token));
+        let rows = rows.chain(tokens.iter().map(|token| [format!("token {}", token.id()), "revoke".into()]));
         super::table::print(["PUBLISHER", "EFFECT"], rows)?;
         ensure!(
-            force || (updates.is_empty() && edges.is_empty()),
+            force || (updates.is_empty() && edges.is_empty() && tokens.is_empty()),
             "nothing has changed: add --force to make these changes"
         );
         let text = String::from_utf8(file.to_text())?;
@@ -201,23 +207,13 @@ impl Network {
         self.file.exists().then(|| files::lock(&self.file)).transpose()
     }
 
-    fn edit_file(&self, file: PublishersFile, operation: Operation) -> Result<()> {
-        let old = &file.publishers;
-        let new = old.after(old.version() + 1, &old.plan(0, &[operation])?)?;
-        let revision = file.revision.unwrap_or_default().edited(random_u64() as u16);
-        publishers_file::write(&self.file, &PublishersFile::new(new, Some(revision)))
-    }
-
     fn refresh_file(&self, file: &PublishersFile, saved: Saved, watch: &mut Watch) -> Result<()> {
-        let updates = saved.file_updates.filter(|_| !watch.changed()).context(
-            "it has edits that the network lacks. `larkspur publisher push` shows them, and `pull` drops them",
-        )?;
-        let old = &file.publishers;
-        let new = old.after(saved.version, &old.plan_updates(0, updates)?)?;
-        let new = new
-            .after(saved.version, &new.plan(0, &[Operation::RevokeEdges { names: saved.revoked_edges }])?)?;
-        let revision = Revision::new(saved.table_id, saved.version);
-        publishers_file::write(&self.file, &PublishersFile::new(new, Some(revision)))
+        let Saved { version, table_id, file_updates, revoked_edges, revoked_tokens } = saved;
+        let new = file_updates.filter(|_| !watch.changed()).and_then(|updates| {
+            file.refreshed(Revision::new(table_id, version), updates, &revoked_edges, &revoked_tokens)
+        });
+        let advice = "it has edits that the network lacks. `larkspur publisher push` shows them, and `pull` drops them";
+        publishers_file::write(&self.file, &new.context(advice)?)
     }
 
     fn needs_intake(&self) -> bool {
