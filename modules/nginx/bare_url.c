@@ -5,6 +5,18 @@ static size_t path_length(larkspur_text target) {
     return mark ? (size_t)(mark - target.data) : target.length;
 }
 
+static bool holds_query(larkspur_text value, larkspur_text query) {
+    const char *mark = query.length && value.length ? memchr(value.data, '?', value.length) : NULL;
+    return mark && memmem(mark + 1, value.data + value.length - mark - 1, query.data, query.length);
+}
+
+/* Whether a value that nginx cannot work out again has the query in it, as sent or as rewritten. */
+static bool has_requests_query(const ngx_http_request_t *r, larkspur_text value) {
+    size_t start = ngx_min(path_length(text(r->unparsed_uri)) + 1, r->unparsed_uri.len);
+    ngx_str_t sent = {r->unparsed_uri.len - start, r->unparsed_uri.data + start};
+    return holds_query(value, text(sent)) || holds_query(value, text(r->args));
+}
+
 /* The request's variables, less those that nginx can work out again. It cannot repeat a `set` or a named capture. */
 static ngx_http_variable_value_t *assigned_variables(ngx_http_request_t *r) {
     const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
@@ -12,8 +24,12 @@ static ngx_http_variable_value_t *assigned_variables(ngx_http_request_t *r) {
     ngx_http_variable_value_t *values = ngx_pcalloc(r->pool, core->variables.nelts * sizeof *values);
     for (ngx_uint_t index = 0; values && index < core->variables.nelts; index++) {
         bool is_capture = kinds[index].flags & NGX_HTTP_VAR_CHANGEABLE && !kinds[index].data;
-        if (kinds[index].flags & NGX_HTTP_VAR_WEAK || is_capture)
-            values[index] = r->variables[index];
+        if (!(kinds[index].flags & NGX_HTTP_VAR_WEAK || is_capture))
+            continue;
+        values[index] = r->variables[index];
+        larkspur_text value = {(const char *)values[index].data, values[index].len};
+        if (values[index].valid && has_requests_query(r, value))
+            values[index].len = path_length(value);
     }
     return values;
 }
@@ -47,25 +63,35 @@ static ngx_int_t make_bare_key(ngx_http_request_t *r, ngx_http_cache_t *bare) {
     return outcome;
 }
 
-/* A `?` in it came from a `set` or a proxy_pass, which were worked out while the query was there. */
-static bool is_same_bare_key(const ngx_array_t *key, const ngx_array_t *bare) {
+static bool is_same_key(const ngx_array_t *key, const ngx_array_t *bare) {
     const ngx_str_t *parts = key->elts, *bare_parts = bare->elts;
     for (ngx_uint_t part = 0; part < key->nelts; part++)
-        if (part == bare->nelts || !is_same_text(parts[part], bare_parts[part]) ||
-            path_length(text(parts[part])) + 1 < parts[part].len)
+        if (part == bare->nelts || !is_same_text(parts[part], bare_parts[part]))
             return false;
     return true;
 }
 
-ngx_int_t ngx_larkspur_add_bare_urls(ngx_http_request_t *r, const larkspur_request *request, larkspur_fetch *fetch) {
+ngx_int_t ngx_larkspur_add_bare_urls(ngx_http_request_t *r, larkspur_request *request) {
     if (!r->args.len && path_length(text(r->unparsed_uri)) == r->unparsed_uri.len)
+        return NGX_OK;
+    /* The default key ends in the URL for the origin, which a proxy_pass with variables has already made. */
+    const ngx_str_t *parts = r->cache->keys.elts;
+    if (r->cache->keys.nelts > 1 && has_requests_query(r, text(parts[1])))
         return NGX_OK;
     ngx_http_cache_t bare = {0};
     if (make_bare_key(r, &bare) != NGX_OK)
         return NGX_ERROR;
-    if (!is_same_bare_key(&r->cache->keys, &bare.keys))
+    if (!is_same_key(&r->cache->keys, &bare.keys))
         return NGX_OK;
-    for (const larkspur_url *url = request->urls; url < request->urls + request->url_count; url++)
-        larkspur_fetch_url(fetch, url->host, (larkspur_text){url->path_and_query.data, path_length(url->path_and_query)});
+    larkspur_url *urls = ngx_palloc(r->pool, 2 * request->url_count * sizeof *urls), *next = urls;
+    if (!urls)
+        return NGX_ERROR;
+    /* Each goes before its own URL, so that the last stays last. */
+    for (const larkspur_url *url = request->urls; url < request->urls + request->url_count; url++) {
+        *next++ = (larkspur_url){url->host, {url->path_and_query.data, path_length(url->path_and_query)}};
+        *next++ = *url;
+    }
+    request->urls = urls;
+    request->url_count = next - urls;
     return NGX_OK;
 }

@@ -2,7 +2,7 @@
 
 /* For a new Date, Expires and the like, and a few more tags. Every hit reads it. */
 #define SPARE_BYTES 512
-/* No headers end in these bytes, and nor does a bare stamp. */
+/* No headers end in these bytes. Nor does the bare stamp of release 0.2.0, which may lack keys and so reads as purged. */
 #define FOOTER_MARK 0x4c4c
 
 /* The note's last bytes. The stamp, the changes and the spare room come before it. */
@@ -36,12 +36,6 @@ static void write_note(u_char *to, note_t note) {
     ngx_memcpy(to + note.room, &footer, sizeof footer);
 }
 
-/* Release 0.2.0 wrote only the stamp and a full stop, after the headers' last line feed. */
-static note_t parse_bare_stamp(const u_char *head, size_t length) {
-    const u_char *line_end = head[length - 1] == '.' ? memrchr(head, LF, length) : NULL;
-    return line_end ? (note_t){.stamp = {(const char *)line_end + 1, head + length - line_end - 2}} : (note_t){0};
-}
-
 /* Takes all that comes before a file's body. */
 static note_t parse_note(u_char *head, size_t length) {
     footer_t footer;
@@ -49,7 +43,7 @@ static note_t parse_note(u_char *head, size_t length) {
         return (note_t){0};
     ngx_memcpy(&footer, head + length - sizeof footer, sizeof footer);
     if (footer.mark != FOOTER_MARK)
-        return parse_bare_stamp(head, length);
+        return (note_t){0};
     length -= sizeof footer;
     if (footer.room > length || footer.stamp_length + footer.changes_length > footer.room)
         return (note_t){0};
@@ -90,31 +84,59 @@ ngx_buf_t *ngx_larkspur_add_note(ngx_pool_t *pool, const ngx_buf_t *head, larksp
     return longer;
 }
 
-note_t ngx_larkspur_read_current_note(ngx_http_request_t *r) {
-    ngx_fd_t file = ngx_open_file(r->cache->file.name.data, NGX_FILE_RDONLY, NGX_FILE_OPEN, 0);
-    if (file == NGX_INVALID_FILE)
-        return (note_t){0};
+/* Sets `end` to the offset of the note's end. */
+static note_t read_note_from(ngx_pool_t *pool, ngx_fd_t file, off_t *end) {
     ngx_http_file_cache_header_t header;
     u_char *head = NULL;
-    bool is_read = pread(file, &header, sizeof header, 0) == sizeof header &&
-                   (head = ngx_pnalloc(r->pool, header.body_start)) &&
+    bool is_read = pread(file, &header, sizeof header, 0) == sizeof header && (head = ngx_pnalloc(pool, header.body_start)) &&
                    pread(file, head, header.body_start, 0) == header.body_start;
-    ngx_close_file(file);
+    *end = is_read ? header.body_start : 0;
     return is_read ? parse_note(head, header.body_start) : (note_t){0};
+}
+
+static bool write_note_to(ngx_pool_t *pool, ngx_fd_t file, off_t end, note_t note) {
+    ssize_t length = note.room + sizeof(footer_t);
+    u_char *bytes = ngx_pnalloc(pool, length);
+    if (bytes)
+        write_note(bytes, note);
+    return bytes && pwrite(file, bytes, length, end - length) == length;
+}
+
+static ngx_fd_t open_current_file(const ngx_http_cache_t *c, int mode) {
+    return c->file.name.len ? ngx_open_file(c->file.name.data, mode, NGX_FILE_OPEN, 0) : NGX_INVALID_FILE;
+}
+
+note_t ngx_larkspur_read_current_note(ngx_http_request_t *r) {
+    ngx_fd_t file = open_current_file(r->cache, NGX_FILE_RDONLY);
+    if (file == NGX_INVALID_FILE)
+        return (note_t){0};
+    off_t end;
+    note_t note = read_note_from(r->pool, file, &end);
+    ngx_close_file(file);
+    return note;
+}
+
+void ngx_larkspur_condemn_copy(ngx_http_request_t *r) {
+    ngx_fd_t file = open_current_file(r->cache, NGX_FILE_RDWR);
+    if (file == NGX_INVALID_FILE)
+        return;
+    off_t end;
+    note_t blank = {.stamp = {"", 0}, .room = read_note_from(r->pool, file, &end).room};
+    if (blank.room && !write_note_to(r->pool, file, end, blank))
+        ngx_larkspur_delete_copy(r->cache);
+    ngx_close_file(file);
 }
 
 bool ngx_larkspur_rewrite_note(ngx_http_request_t *r, note_t note) {
     const ngx_http_cache_t *c = r->cache;
-    ssize_t length = note.room + sizeof(footer_t);
-    u_char *bytes = note.stamp.length + note.changes.len <= note.room ? ngx_pnalloc(r->pool, length) : NULL;
-    ngx_fd_t file = bytes ? ngx_open_file(c->file.name.data, NGX_FILE_WRONLY, NGX_FILE_OPEN, 0) : NGX_INVALID_FILE;
+    bool fits = note.stamp.length + note.changes.len <= note.room;
+    ngx_fd_t file = fits ? open_current_file(c, NGX_FILE_WRONLY) : NGX_INVALID_FILE;
     if (file == NGX_INVALID_FILE)
         return false;
-    write_note(bytes, note);
     /* The request holds the old file open, so no other can have its inode. */
     ngx_file_info_t info;
     bool is_done = ngx_fd_info(file, &info) != NGX_FILE_ERROR &&
-                   (ngx_file_uniq(&info) != c->uniq || pwrite(file, bytes, length, c->body_start - length) == length);
+                   (ngx_file_uniq(&info) != c->uniq || write_note_to(r->pool, file, c->body_start, note));
     ngx_close_file(file);
     return is_done;
 }

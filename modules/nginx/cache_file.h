@@ -30,6 +30,13 @@ note_t ngx_larkspur_read_current_note(ngx_http_request_t *r);
 /* False if it does not fit, or cannot be written. A file that has been replaced is left alone. */
 bool ngx_larkspur_rewrite_note(ngx_http_request_t *r, note_t note);
 
+/* Has whichever file has the request's key read as purged, with a note that is_condemned knows. */
+void ngx_larkspur_condemn_copy(ngx_http_request_t *r);
+
+static inline bool is_condemned(note_t note) {
+    return note.room && !note.stamp.length;
+}
+
 /* Deletes the file that this request has opened, unless that has been replaced. */
 void ngx_larkspur_delete_copy(ngx_http_cache_t *c);
 

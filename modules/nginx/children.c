@@ -21,17 +21,9 @@ static void resume(ngx_event_t *timer) {
     ngx_http_run_posted_requests(connection);
 }
 
-/* A line cannot be taken out of a request, so it becomes one that no proxy passes on. */
-static void erase(ngx_table_elt_t *line) {
-    ngx_str_set(&line->key, "keep-alive");
-    ngx_str_set(&line->value, "");
-    line->lowcase_key = line->key.data;
-    line->hash = ngx_hash_key(line->key.data, line->key.len);
-}
-
 ngx_int_t ngx_larkspur_admit(ngx_http_request_t *r) {
     visit_t *visit = ngx_larkspur_visit(r);
-    for (ngx_table_elt_t *line; (line = first_line(&r->headers_in.headers, "Larkspur-Demand")); erase(line)) {
+    for (ngx_table_elt_t *line; (line = first_line(&r->headers_in.headers, "Larkspur-Demand")); erase_request_line(line)) {
         if (visit)
             continue;
         if (!(visit = ngx_larkspur_begin_visit(r)) || at_end(r->pool, end_admission, visit) != NGX_OK)
@@ -58,6 +50,45 @@ ngx_int_t ngx_larkspur_admit(ngx_http_request_t *r) {
     return visit->is_admitted ? NGX_DECLINED : standing;
 }
 
+ngx_int_t ngx_larkspur_partition(ngx_http_request_t *r, const larkspur_child *child) {
+    larkspur_text partition = larkspur_child_partition(child);
+    if (!partition.length)
+        return NGX_OK;
+    ngx_str_t *part = ngx_array_push(&r->cache->keys);
+    if (!part)
+        return NGX_ERROR;
+    *part = (ngx_str_t){partition.length, (u_char *)partition.data};
+    ngx_http_file_cache_create_key(r);
+    return NGX_OK;
+}
+
+static bool forbids_sharing(const ngx_table_elt_t *line) {
+    static const char *const words[] = {"private", "no-store", "no-cache"};
+    u_char *end = line->value.data + line->value.len;
+    for (size_t index = 0; index < sizeof words / sizeof *words; index++)
+        if (ngx_strlcasestrn(line->value.data, end, (u_char *)words[index], ngx_strlen(words[index]) - 1))
+            return true;
+    return false;
+}
+
+/* nginx hides some of these, and a config may replace others for browsers. A child is to get them as from the origin. */
+static ngx_int_t restore_orders(ngx_http_request_t *r) {
+    static const char *const names[] = {"Cache-Control", "CDN-Cache-Control", "Surrogate-Control", "X-Accel-Expires", "Expires", "Vary"};
+    for (size_t index = 0; index < sizeof names / sizeof *names; index++) {
+        ngx_list_t *origins = &r->upstream->headers_in.headers;
+        ngx_list_part_t rest = r->headers_out.headers.part;
+        /* Where the config is stricter than the origin, that holds too. */
+        for (ngx_table_elt_t *line; (line = next_line(&rest, names[index]));)
+            if (has_line(origins, names[index], line->value) || !(forbids_sharing(line) || has_name(line, "Vary")))
+                line->hash = 0;
+        rest = origins->part;
+        for (ngx_table_elt_t *line; (line = next_line(&rest, names[index]));)
+            if (!add_reply_line(r, names[index], text(line->value)))
+                return NGX_ERROR;
+    }
+    return NGX_OK;
+}
+
 /* nginx itself passes on the origin's Age as it was, and its own Date. A child would then keep the copy for too long. */
 static ngx_int_t tell_age(ngx_http_request_t *r) {
     ngx_table_elt_t *date = first_line(&r->upstream->headers_in.headers, "Date");
@@ -65,7 +96,8 @@ static ngx_int_t tell_age(ngx_http_request_t *r) {
         return NGX_ERROR;
     if (!r->cached)
         return NGX_OK;
-    time_t age = r->upstream->cache_status == NGX_HTTP_CACHE_REVALIDATED ? 0 : ngx_max(ngx_time() - r->cache->date, 0);
+    /* Both times are in whole seconds, so the copy may be up to one older. */
+    time_t age = r->upstream->cache_status == NGX_HTTP_CACHE_REVALIDATED ? 0 : ngx_max(ngx_time() - r->cache->date, 0) + 1;
     ngx_table_elt_t *first = first_line(&r->headers_out.headers, "Age");
     if (first) {
         time_t first_age = ngx_atotm(first->value.data, first->value.len);
@@ -85,5 +117,5 @@ ngx_int_t ngx_larkspur_label(ngx_http_request_t *r, const larkspur_request *requ
 #endif
     if (!add_reply_line(r, "Larkspur-Label", larkspur_child_label(gate_of(r), request, stamp)))
         return NGX_ERROR;
-    return stamp.length ? tell_age(r) : NGX_OK;
+    return !stamp.length || (restore_orders(r) == NGX_OK && tell_age(r) == NGX_OK) ? NGX_OK : NGX_ERROR;
 }

@@ -10,7 +10,10 @@ ngx_int_t ngx_larkspur_admit(ngx_http_request_t *r);
 /* NULL unless the request is a child's, and has been let in. */
 larkspur_child *ngx_larkspur_child(ngx_http_request_t *r);
 
-/* Adds the label, the age and the origin's date. `stamp` is empty unless the reply is one copy. */
+/* Adds to the cache key what keeps the child's own copies apart. */
+ngx_int_t ngx_larkspur_partition(ngx_http_request_t *r, const larkspur_child *child);
+
+/* Adds the label, the age and the origin's own orders. `stamp` is empty unless the reply is one copy that may be shared. */
 ngx_int_t ngx_larkspur_label(ngx_http_request_t *r, const larkspur_request *request, larkspur_text stamp);
 
 #endif

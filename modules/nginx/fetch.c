@@ -1,6 +1,6 @@
 /* A request to the origin or a shield: what it may ask, and whether its reply is stored. */
 
-#include "bare_url.h"
+#include "demand.h"
 #include "headers.h"
 #include "names.h"
 #include "shields.h"
@@ -80,12 +80,11 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     reader->fetch = fetch;
     fetch->call = larkspur_fetch_begin(gate_of(r), &reader->request);
     fetch->began = larkspur_now();
-    if (ngx_larkspur_add_bare_urls(r, &reader->request, fetch->call) != NGX_OK)
-        return NGX_ERROR;
+    fetch->is_for_cache = r->upstream->cacheable;
     bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
     ngx_int_t outcome = has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
     if (outcome == NGX_OK && fetch->asks_shield)
-        ngx_larkspur_ask_for_framing(r->upstream, fetch);
+        ngx_larkspur_finish_demand(r->upstream, fetch);
     return outcome;
 }
 
@@ -102,6 +101,28 @@ static bool forbids_storing(const ngx_http_upstream_t *u) {
 #else
     return !u->cacheable;
 #endif
+}
+
+/* On a copy of the variables, since nginx keeps a value once it has worked it out, and some are not known yet. */
+static bool is_exempt(ngx_http_request_t *r) {
+    if (!r->upstream->conf->no_cache)
+        return false;
+    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
+    ngx_http_variable_value_t *real = r->variables, *copy = ngx_palloc(r->pool, core->variables.nelts * sizeof *copy);
+    if (!copy)
+        return true;
+    ngx_memcpy(copy, real, core->variables.nelts * sizeof *copy);
+    r->variables = copy;
+    ngx_int_t outcome = ngx_http_test_predicates(r, r->upstream->conf->no_cache);
+    r->variables = real;
+    return outcome != NGX_OK;
+}
+
+bool ngx_larkspur_would_store(ngx_http_request_t *r) {
+    const ngx_http_upstream_t *u = r->upstream;
+    ngx_uint_t status = u->headers_in.status_n;
+    bool has_lifetime = r->cache->valid_sec || status == NGX_HTTP_NOT_MODIFIED || ngx_http_file_cache_valid(u->conf->cache_valid, status);
+    return has_lifetime && !forbids_storing(u) && !is_exempt(r);
 }
 
 /* nginx ignores Age, so a page would live once at the shield and then again here. Expires is a date, and needs none. */
@@ -122,13 +143,13 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
     if (!(fetch->renewal = ngx_palloc(r->pool, sizeof *fetch->renewal)))
         return NGX_ERROR;
     *fetch->renewal = u->headers_in.headers;
-    if (forbids_storing(u))
+    ngx_larkspur_stamp_reply(r, reader);
+    if (forbids_storing(u) || !larkspur_fetch_may_store(fetch->call))
         ngx_larkspur_delete_copy(r->cache);
     else
-        fetch->may_store_renewal = ngx_http_test_predicates(r, u->conf->no_cache) == NGX_OK;
+        fetch->may_store_renewal = !is_exempt(r);
     r->cache->valid_sec -= age_at_shield(r, fetch);
     fetch->renewed_lifetime = take_lifetime(r->cache);
-    ngx_larkspur_stamp_reply(r, reader);
     /*
      * After sending a copy for a 304, nginx uses r->cache, which is gone if a filter has redirected the request. Its way
      * of sending one for an error is sound, so it is shown an error that counts against no server. renewal.c does the rest.
@@ -144,6 +165,7 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     fetch_t *fetch = reader->fetch;
     if (fetch->asks_shield && !ngx_larkspur_accept_shields_reply(r, fetch))
         return NGX_HTTP_UPSTREAM_INVALID_HEADER;
+    u->cacheable &= fetch->is_for_cache;
     ngx_uint_t status = u->headers_in.status_n;
     if (status == NGX_HTTP_NOT_MODIFIED && u->cache_status == NGX_HTTP_CACHE_EXPIRED && u->conf->cache_revalidate)
         return take_renewal(r, reader);
@@ -157,8 +179,20 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     /* This one answers the reader's own validators, and is no page. */
     if (status == NGX_HTTP_NOT_MODIFIED)
         u->cacheable = 0;
+    /* A download's later slices are judged by the stamp of its first, stored or not. */
+    if (ngx_larkspur_would_store(r) || ngx_larkspur_slice_range(r).length)
+        ngx_larkspur_stamp_reply(r, reader);
+    u->cacheable &= larkspur_fetch_may_store(fetch->call);
     bool goes_on = intercepts || u->headers_in.x_accel_redirect;
     return goes_on && fetch->asks_shield ? ngx_larkspur_note_fetch(r, fetch->call) : NGX_OK;
+}
+
+void ngx_larkspur_forget_reply(reader_t *reader) {
+    take_lifetime(reader->cache);
+    if (reader->fetch->renewal)
+        return;
+    reader->fetch->stamp = (larkspur_text){0};
+    reader->upstream->cacheable |= reader->fetch->asks_shield;
 }
 
 larkspur_text ngx_larkspur_stamp_reply(ngx_http_request_t *r, reader_t *reader) {

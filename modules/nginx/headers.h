@@ -8,25 +8,47 @@ static inline bool has_name(const ngx_table_elt_t *line, const char *name) {
     return line->key.len == ngx_strlen(name) && !ngx_strncasecmp(line->key.data, (u_char *)name, line->key.len);
 }
 
-/* Moves a cursor, which starts as a copy of a list's `part`, past the next line with this name. NULL names any. */
-static inline ngx_table_elt_t *next_line(ngx_list_part_t *rest, const char *name) {
-    for (;; *rest = *rest->next) {
-        while (rest->nelts) {
-            ngx_table_elt_t *line = rest->elts;
-            rest->elts = line + 1;
-            rest->nelts--;
-            /* nginx clears a removed line's hash, and makes up lines with no value for a missing Date or Server. */
-            if ((!name || has_name(line, name)) && line->hash && line->value.data)
-                return line;
-        }
+/* Moves a cursor, which starts as a copy of a list's `part`, past the next entry. */
+static inline ngx_table_elt_t *next_in_list(ngx_list_part_t *rest) {
+    while (!rest->nelts) {
         if (!rest->next)
             return NULL;
+        *rest = *rest->next;
     }
+    ngx_table_elt_t *line = rest->elts;
+    rest->elts = line + 1;
+    rest->nelts--;
+    return line;
+}
+
+/* The same, for the next line with this name. NULL names any. */
+static inline ngx_table_elt_t *next_line(ngx_list_part_t *rest, const char *name) {
+    for (ngx_table_elt_t *line; (line = next_in_list(rest));)
+        /* nginx clears a removed line's hash, and makes up lines with no value for a missing Date or Server. */
+        if ((!name || has_name(line, name)) && line->hash && line->value.data)
+            return line;
+    return NULL;
 }
 
 static inline ngx_table_elt_t *first_line(const ngx_list_t *lines, const char *name) {
     ngx_list_part_t rest = lines->part;
     return next_line(&rest, name);
+}
+
+static inline bool has_line(const ngx_list_t *lines, const char *name, ngx_str_t value) {
+    ngx_list_part_t rest = lines->part;
+    for (ngx_table_elt_t *line; (line = next_line(&rest, name));)
+        if (is_same_text(line->value, value))
+            return true;
+    return false;
+}
+
+/* A line cannot be taken out of a request, so it becomes one that no proxy passes on. */
+static inline void erase_request_line(ngx_table_elt_t *line) {
+    ngx_str_set(&line->key, "keep-alive");
+    ngx_str_set(&line->value, "");
+    line->lowcase_key = line->key.data;
+    line->hash = ngx_hash_key(line->key.data, line->key.len);
 }
 
 /* Empty if there is no line. */

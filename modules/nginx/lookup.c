@@ -1,5 +1,6 @@
 /* Judges each copy that nginx is about to use. */
 
+#include "bare_url.h"
 #include "children.h"
 #include "names.h"
 #include "reader.h"
@@ -73,7 +74,7 @@ static ngx_int_t reinit_request(ngx_http_request_t *r) {
     reader_t *reader = reader_of(r);
     if (!reader)
         return NGX_ERROR;
-    take_lifetime(reader->cache);
+    ngx_larkspur_forget_reply(reader);
     return call_with_own_parser(r, reader, reader->reinit_request);
 }
 
@@ -93,7 +94,8 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         .finalize_request = u->finalize_request,
         .request = {.arrived = child ? ngx_larkspur_visit(r)->arrived : larkspur_now(), .child = child},
     };
-    if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_note_slice(r) != NGX_OK)
+    if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_add_bare_urls(r, &reader->request) != NGX_OK ||
+        ngx_larkspur_note_slice(r) != NGX_OK || (child && ngx_larkspur_partition(r, child) != NGX_OK))
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

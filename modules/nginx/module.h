@@ -15,10 +15,14 @@ typedef struct {
     larkspur_gate *gate;
     /* Places in a request's variables. */
     ngx_int_t visit_index, etag_index, last_modified_index, demand_index;
+    /* In some server, for the sake of purges. */
+    bool keeps_odd_headers;
 } main_conf_t;
 
 typedef struct {
     ngx_str_t purge_location;
+    /* As the config has it. */
+    bool ignores_invalid_headers;
 } server_conf_t;
 
 typedef struct {

@@ -3,8 +3,8 @@
  *
  * caches.c has each cached request call lookup.c, which wraps the callbacks of its upstream. names.c gives the
  * request's URLs, and cache_file.c the copy's stamp. A reader whose copy is refused waits for another's fetch in lock.c,
- * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shields.c has what is special to
- * a child, and children.c to a shield.
+ * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shields.c and demand.c have what is
+ * special to a child, and children.c to a shield.
  */
 
 #include "children.h"
@@ -21,6 +21,9 @@ static const struct {
 } hooks[] = {
     {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_divert_purge},
     {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_admit},
+    {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_drop_odd_headers},
+    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
+    {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
     {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_note_step},
     {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_restore_slice},
     {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_note_step},
@@ -67,6 +70,7 @@ static void *create_server_conf(ngx_conf_t *cf) {
 static char *merge_server_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_str_t *name = &((server_conf_t *)child)->purge_location;
     ngx_conf_merge_str_value((*name), ((server_conf_t *)parent)->purge_location, "");
+    ngx_larkspur_keep_odd_headers(cf, child);
     if (!name->len || name->data[0] == '@')
         return NGX_CONF_OK;
     ngx_log_error(NGX_LOG_EMERG, cf->log, 0, "larkspur_purge_location takes a named location, not \"%V\"", name);
@@ -84,6 +88,8 @@ static void *create_location_conf(ngx_conf_t *cf) {
 static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
     ((location_conf_t *)child)->asks_shield = ngx_larkspur_asks_shield(cf);
+    ngx_larkspur_follow_rewrites(cf);
+    ngx_larkspur_hurry_purges(cf);
     return ngx_larkspur_guard_location(cf);
 }
 

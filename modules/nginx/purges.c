@@ -1,14 +1,83 @@
 /* larkspur_purge_location: a PURGE carries a token, so no rewrite or error page may lead it to an origin. */
 
+#include "headers.h"
 #include "hooks.h"
 
+#define NGINX_DEFAULT_TIMEOUT_MS 60000
+/* As long as every other kind of edge gives one intake. */
+#define INTAKE_TIMEOUT_MS 3000
+
+/* An nginx may be built without it. */
+extern ngx_module_t ngx_http_proxy_module __attribute__((weak));
+
+static bool is_diverted(ngx_http_request_t *r) {
+    const server_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_larkspur_module);
+    return r->method == NGX_HTTP_UNKNOWN && server->purge_location.len && larkspur_is_purge(text(r->method_name));
+}
+
 ngx_int_t ngx_larkspur_divert_purge(ngx_http_request_t *r) {
-    server_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_larkspur_module);
-    if (r->method != NGX_HTTP_UNKNOWN || !server->purge_location.len || !larkspur_is_purge(text(r->method_name)))
+    if (!is_diverted(r))
         return NGX_DECLINED;
+    server_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_larkspur_module);
     /* As if it had had its one error page already. */
     r->error_page = 1;
     ngx_http_named_location(r, &server->purge_location);
     ngx_http_finalize_request(r, NGX_DONE);
     return NGX_DONE;
+}
+
+void ngx_larkspur_hurry_purges(ngx_conf_t *cf) {
+    const server_conf_t *server = ngx_http_conf_get_module_srv_conf(cf, ngx_http_larkspur_module);
+    const ngx_http_core_loc_conf_t *location = ngx_http_conf_get_module_loc_conf(cf, ngx_http_core_module);
+    if (!&ngx_http_proxy_module || !location->named || !is_same_text(location->name, server->purge_location))
+        return;
+    ngx_http_upstream_conf_t *proxy = ngx_http_conf_get_module_loc_conf(cf, ngx_http_proxy_module);
+    ngx_msec_t *timeouts[] = {&proxy->connect_timeout, &proxy->send_timeout, &proxy->read_timeout};
+    for (size_t index = 0; index < sizeof timeouts / sizeof *timeouts; index++)
+        if (*timeouts[index] == NGINX_DEFAULT_TIMEOUT_MS)
+            *timeouts[index] = INTAKE_TIMEOUT_MS;
+}
+
+/* Headers with odd names -------------------------------------------------- */
+
+/* An intake refuses a header such as Surrogate_Key. If nginx dropped it, the purge would get 200 and miss its pages. */
+void ngx_larkspur_keep_odd_headers(ngx_conf_t *cf, server_conf_t *server) {
+    ngx_http_core_srv_conf_t *core = ngx_http_conf_get_module_srv_conf(cf, ngx_http_core_module);
+    server->ignores_invalid_headers = core->ignore_invalid_headers;
+    if (!server->purge_location.len || !core->ignore_invalid_headers)
+        return;
+    main_conf_t *conf = ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module);
+    core->ignore_invalid_headers = 0;
+    conf->keeps_odd_headers = true;
+}
+
+static bool would_drop(void **settings, ngx_str_t name) {
+    const server_conf_t *server = settings[ngx_http_larkspur_module.ctx_index];
+    const ngx_http_core_srv_conf_t *core = settings[ngx_http_core_module.ctx_index];
+    for (const u_char *byte = name.data; server->ignores_invalid_headers && byte < name.data + name.len; byte++) {
+        u_char lower = ngx_tolower(*byte);
+        bool is_alphanumeric = (lower >= 'a' && lower <= 'z') || (lower >= '0' && lower <= '9');
+        if (!is_alphanumeric && lower != '-' && !(lower == '_' && core->underscores_in_headers))
+            return true;
+    }
+    return false;
+}
+
+ngx_int_t ngx_larkspur_drop_odd_headers(ngx_http_request_t *r) {
+    if (!main_conf_of(r)->keeps_odd_headers || r != r->main || is_diverted(r))
+        return NGX_DECLINED;
+    /* nginx goes by the connection's server until it has read the host. */
+    void **settings = r->http_connection->conf_ctx->srv_conf;
+    ngx_list_part_t rest = r->headers_in.headers.part;
+    for (ngx_table_elt_t *line; (line = next_in_list(&rest));) {
+        if (line == r->headers_in.host)
+            settings = r->srv_conf;
+        else if (would_drop(settings, line->key))
+            erase_request_line(line);
+    }
+    return NGX_DECLINED;
+}
+
+ngx_int_t ngx_larkspur_drop_odd_headers_after_error(ngx_http_request_t *r) {
+    return r->internal ? ngx_larkspur_drop_odd_headers(r) : NGX_DECLINED;
 }

@@ -41,6 +41,8 @@ typedef struct fetch {
     bool asks_shield;
     /* It goes to the shield in HTTP/1.1, and not in HTTP/2. */
     bool is_http1;
+    /* Whether nginx meant to store the reply, before it had seen it. */
+    bool is_for_cache;
     /* The request has the copy's own ETag. */
     bool has_etag;
     /* The reply is being written to a file. */
@@ -84,6 +86,10 @@ typedef struct {
 
 /* Keeps what makes a subrequest a slice, which a redirect clears. */
 ngx_int_t ngx_larkspur_note_slice(ngx_http_request_t *r);
+/* Empty unless the request is for a slice. */
+larkspur_text ngx_larkspur_slice_range(ngx_http_request_t *r);
+/* Whether the last download of this file was abandoned. A shield may then hold slices of both versions. */
+bool ngx_larkspur_has_file_changed(ngx_http_request_t *r);
 /* Sound for any request but a later slice of a download. */
 larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next);
 ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r);
@@ -98,6 +104,10 @@ bool ngx_larkspur_wait_for_fetch(ngx_http_request_t *r, reader_t *reader);
 ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r);
 /* Takes the headers that an origin or a shield has just sent, and returns what process_header should. */
 ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader);
+/* Whether the reply's headers and the config let it be stored. nginx itself decides only after it has sent them. */
+bool ngx_larkspur_would_store(ngx_http_request_t *r);
+/* Call it before nginx goes on to another server, or to the copy. */
+void ngx_larkspur_forget_reply(reader_t *reader);
 larkspur_text ngx_larkspur_stamp_reply(ngx_http_request_t *r, reader_t *reader);
 ngx_int_t ngx_larkspur_input_filter_init(void *request);
 void ngx_larkspur_finalize_request(ngx_http_request_t *r, ngx_int_t outcome);

@@ -125,6 +125,10 @@ static ngx_list_t *all_changes(ngx_http_request_t *r, const reader_t *reader) {
     return overlay(r->pool, earlier, latest);
 }
 
+static bool has_new_vary(ngx_http_request_t *r, const fetch_t *fetch) {
+    return first_line(fetch->renewal, "Vary") && !have_same_lines(fetch->renewal, &r->upstream->headers_in.headers, "Vary");
+}
+
 /* As the 304 gives it, or else the stored headers, or else the config. */
 static void extend_life(ngx_http_request_t *r, lifetime_t lifetime) {
     ngx_http_cache_t *c = r->cache;
@@ -147,8 +151,8 @@ ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     if (changes && fetch->may_store_renewal && !ngx_larkspur_is_superseded(r, reader)) {
         note_t note = {.stamp = fetch->stamp, .room = reader->note.room};
         note.changes = write_changes(r->pool, changes, &r->upstream->headers_in.headers, note.room);
-        /* The old note may lack a tag that the page has now. */
-        if (!note.changes.data || !ngx_larkspur_rewrite_note(r, note))
+        /* The old note may lack a tag that the page has now, and the copy may no longer be for all its readers. */
+        if (!note.changes.data || has_new_vary(r, fetch) || !ngx_larkspur_rewrite_note(r, note))
             ngx_larkspur_delete_copy(r->cache);
         else
             extend_life(r, fetch->renewed_lifetime);

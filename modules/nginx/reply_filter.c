@@ -22,16 +22,27 @@ static ngx_int_t name_edge(ngx_http_request_t *r) {
     return !length || add_reply_line(r, "Larkspur-Edge", (larkspur_text){name, length}) ? NGX_OK : NGX_ERROR;
 }
 
+/* Whether the reply is one copy, which this cache would give to the request's next reader without asking anybody. */
+static bool is_one_shared_copy(ngx_http_request_t *r, const reader_t *reader) {
+    /* SSI and the like set preserve_body, and their page has keys that are not known yet. */
+    if (!reader || r->preserve_body || r->err_status || ngx_larkspur_follows_fetch(r) || !r->upstream->headers_in.status_n)
+        return false;
+    if (reader->fetch && reader->fetch->renewal)
+        return reader->fetch->may_store_renewal;
+    return r->cached || (reader->fetch && r->upstream->buffering && ngx_larkspur_would_store(r));
+}
+
 static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
     reader_t *reader = reader_of(r);
-    /* SSI and the like set preserve_body, and their page has keys that are not known yet. */
-    if (!reader || r->preserve_body || !r->upstream->headers_in.status_n || (!reader->fetch && !r->cached)) {
+    if (!is_one_shared_copy(r, reader)) {
         larkspur_request request = {.child = child};
         if (ngx_larkspur_name_request(r, &request) != NGX_OK)
             return NGX_ERROR;
         return ngx_larkspur_label(r, &request, (larkspur_text){0});
     }
     bool is_stored = r->cached && r->upstream->cache_status != NGX_HTTP_CACHE_REVALIDATED;
+    /* After a 304 the body is still an earlier reader's. */
+    reader->request.has_fetched = !r->cached;
     return ngx_larkspur_label(r, &reader->request, is_stored ? reader->note.stamp : ngx_larkspur_stamp_reply(r, reader));
 }
 

@@ -1,6 +1,5 @@
 #include "shields.h"
 #include "children.h"
-#include "headers.h"
 
 /* An nginx may be built without it. */
 extern ngx_module_t ngx_http_proxy_module __attribute__((weak));
@@ -132,36 +131,4 @@ ngx_int_t ngx_larkspur_reach_origin(ngx_http_request_t *r) {
     r->err_status = detour->err_status;
     r->error_page = detour->has_had_error_page;
     return NGX_DECLINED;
-}
-
-/* The shield's reply ------------------------------------------------------ */
-
-/* Under HTTP/1.0 a body of unstated length ends with its connection, and so does one that broke off. */
-void ngx_larkspur_ask_for_framing(ngx_http_upstream_t *u, fetch_t *fetch) {
-    static const char stem[] = " HTTP/1.";
-    const ngx_buf_t *head = u->request_bufs->buf;
-    u_char *version = u->uri.data + u->uri.len;
-    fetch->is_http1 = version > head->pos && version + sizeof stem < head->last && !ngx_memcmp(version, stem, sizeof stem - 1);
-    if (fetch->is_http1)
-        version[sizeof stem - 1] = '1';
-}
-
-static bool shows_its_end(const ngx_http_upstream_t *u, const fetch_t *fetch) {
-    const ngx_http_upstream_headers_in_t *reply = &u->headers_in;
-    bool has_body = reply->status_n != NGX_HTTP_NO_CONTENT && reply->status_n != NGX_HTTP_NOT_MODIFIED;
-    return !fetch->is_http1 || !has_body || reply->chunked || reply->content_length_n >= 0;
-}
-
-bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch) {
-    const ngx_http_upstream_t *u = r->upstream;
-    bool asks_for_body = r->method != NGX_HTTP_HEAD || u->method.len;
-    const char *fault = NULL;
-    if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label"))))
-        fault = "no label that fits";
-    else if (asks_for_body && !shows_its_end(u, fetch))
-        fault = "a body that is neither chunked nor of a stated length";
-    if (fault)
-        ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and %s",
-                      u->headers_in.status_n, fault);
-    return !fault;
 }

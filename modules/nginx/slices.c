@@ -6,9 +6,19 @@
 /* An nginx may be built without it. */
 extern ngx_module_t ngx_http_slice_filter_module __attribute__((weak));
 
+static void *context_of(ngx_http_request_t *r) {
+    return &ngx_http_slice_filter_module ? ngx_http_get_module_ctx(r, ngx_http_slice_filter_module) : NULL;
+}
+
+larkspur_text ngx_larkspur_slice_range(ngx_http_request_t *r) {
+    static ngx_str_t name = ngx_string("slice_range");
+    const ngx_http_variable_value_t *range = context_of(r) ? ngx_http_get_variable(r, &name, ngx_hash_key(name.data, name.len)) : NULL;
+    return range && !range->not_found ? (larkspur_text){(const char *)range->data, range->len} : (larkspur_text){0};
+}
+
 /* Without its context, a slice asks for the whole file, and any reply at all is sent in its place. */
 ngx_int_t ngx_larkspur_note_slice(ngx_http_request_t *r) {
-    void *context = &ngx_http_slice_filter_module && r != r->main ? ngx_http_get_module_ctx(r, ngx_http_slice_filter_module) : NULL;
+    void *context = r != r->main ? context_of(r) : NULL;
     if (!context)
         return NGX_OK;
     visit_t *visit = ngx_larkspur_begin_visit(r);
@@ -61,6 +71,11 @@ ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r) {
     ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: the file has changed since its first slice");
     /* The next download must not begin with it. */
     if (r->parent->cache)
-        ngx_larkspur_delete_copy(r->parent->cache);
+        ngx_larkspur_condemn_copy(r->parent);
     return NGX_ERROR;
+}
+
+bool ngx_larkspur_has_file_changed(ngx_http_request_t *r) {
+    const reader_t *first = reader_of(is_clone(r) ? r->parent : r);
+    return first && is_condemned(first->note);
 }

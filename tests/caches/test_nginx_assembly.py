@@ -117,6 +117,19 @@ class Redirects(ConfigTest):
                 self.change("/last", urls=[f"p0.example{purged}"])
                 self.assertEqual(int(site.get("/first/b").body), PAGES["/last"].version)
 
+    def test_a_url_that_lasts_only_until_the_next_rewrite_purges_the_request(self) -> None:
+        site = self.nginx(
+            r"""rewrite ^/blog/(.*)/$ /blog/$1;
+            rewrite ^/blog/ /index last;
+            location /shop/ { rewrite ^(.*)\.html$ $1 break; try_files /none /index; }
+            location /index { proxy_pass http://origin; }"""
+        )
+        for sent, between in ("/blog/a/", "/blog/a"), ("/shop/b.html", "/shop/b"):
+            with self.subTest(sent):
+                site.warm(sent)
+                self.change("/index", urls=[f"p0.example{between}"])
+                self.assertEqual(int(site.get(sent).body), PAGES["/index"].version)
+
 
 class Subrequests(ConfigTest):
     def test_a_page_that_is_made_by_a_subrequest_is_purged_by_its_own_url(self) -> None:

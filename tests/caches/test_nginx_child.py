@@ -10,7 +10,7 @@ from http.client import IncompleteRead
 
 import sites
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
-from rig import PAGES, Origin, OriginServer, Page, free_port, send
+from rig import PAGES, WITHHELD, Origin, OriginServer, Page, free_port, send
 from sites import Site
 
 setUpModule = start_cluster
@@ -61,7 +61,8 @@ class ChildTest(ConfigTest):
     def child(self, shield_port: int, server: str = "", edit: tuple[str, str] = ("", "")) -> Site:
         lines = lines_in_manual("shields.md", "Larkspur-Demand")
         self.assertIn(edit[0], lines)
-        upstream = f"upstream shields {{ server 127.0.0.1:{shield_port} max_fails=0; }}"
+        # nginx counts failures only where there is a second server.
+        upstream = f"upstream shields {{ {f'server 127.0.0.1:{shield_port};' * 2} }}"
         return self.enterContext(sites.nginx(self.place, server + lines.replace(*edit), upstream))
 
 
@@ -149,6 +150,74 @@ class Bodies(ChildTest):
         self.assertEqual((reply.body, reply.is_hit), (b"1", True))
 
 
+class Sharing(ChildTest):
+    """Each page is made for its reader, and must reach no other."""
+
+    def assert_each_gets_their_own(self, child: Site, path: str) -> None:
+        for reader in "alice", "bob", "carol":
+            PAGES[path].text = reader
+            self.assertEqual(child.get(path, Account=reader).body.decode(), reader)
+
+    def test_a_child_stores_nothing_that_its_shield_would_not(self) -> None:
+        child = self.child(self.shield("proxy_no_cache $arg_own;").port)
+        PAGES["/own/hidden"].headers["X-Accel-Expires"] = "0"
+        self.assert_each_gets_their_own(child, "/own/hidden")
+        child.get("/own/exempt?own=1")
+        self.assertEqual(child.get("/own/exempt?own=1").cache_status, "larkspur; fwd=miss")
+
+    def test_a_child_shares_nothing_that_only_its_shield_would_store(self) -> None:
+        shields = {
+            "nginx": self.shield("proxy_cache_valid 1h;"),
+            "varnish": self.enterContext(sites.varnish(self.place, "")),
+        }
+        for name, shield in shields.items():
+            with self.subTest(name):
+                child = self.child(shield.port)
+                PAGES[f"/own/{name}"].headers["Cache-Control"] = WITHHELD
+                self.assert_each_gets_their_own(child, f"/own/{name}")
+                child.get(f"/public/{name}")
+                shield.get(f"/public/{name}")
+                self.assertEqual(len(PAGES[f"/public/{name}"].requests), 1, "the shield is still used")
+
+    def test_a_shield_keeps_apart_what_the_childs_key_does(self) -> None:
+        shields = {"nginx": self.shield(), "varnish": self.enterContext(sites.varnish(self.place, ""))}
+        for name, shield in shields.items():
+            with self.subTest(name):
+                children = [
+                    self.child(shield.port, "proxy_cache_key $host$uri$http_account;") for _ in range(2)
+                ]
+                for child in children:
+                    self.assert_each_gets_their_own(child, f"/keyed/{name}")
+                self.assertEqual(len(PAGES[f"/keyed/{name}"].requests), 3)
+
+    def test_a_child_keeps_no_file_that_its_shield_was_sent_on_to(self) -> None:
+        child = self.child(self.shield().port)
+        permit = PAGES["/permit"] = Page(headers={"Cache-Control": WITHHELD, "X-Accel-Redirect": "/file"})
+        self.assertEqual(child.get("/permit").status, 200)
+        permit.status, permit.headers = 403, {}
+        self.assertEqual(child.get("/permit").status, 403)
+
+    def test_a_child_goes_by_the_origins_lifetime_and_not_the_shields_for_browsers(self) -> None:
+        child = self.child(self.shield("expires 1y;").port)
+        orders = {
+            "/brief/hidden": {"X-Accel-Expires": "1"},
+            "/brief/replaced": {"Cache-Control": "max-age=1"},
+        }
+        for path, headers in orders.items():
+            PAGES[path].headers = headers
+            child.get(path)
+            PAGES[path].version = 2
+        time.sleep(2.1)
+        self.assertEqual([child.get(path).body for path in orders], [b"2", b"2"])
+
+    def test_a_shield_rounds_a_copys_age_up(self) -> None:
+        shield = self.shield()
+        first, second = self.child(shield.port), self.child(shield.port)
+        time.sleep(1 - time.time() % 1)
+        first.get("/aged")
+        self.assertGreaterEqual(int(second.get("/aged").headers["Age"]), 1)
+
+
 @needs_slice
 class Slices(ChildTest):
     def test_a_download_goes_on_from_the_origin_when_its_shield_dies(self) -> None:
@@ -161,6 +230,16 @@ class Slices(ChildTest):
         self.assertEqual(child.get("/film").body.decode(), page.text)
         ranges = [request["Range"] for request in page.requests]
         self.assertEqual(ranges, ["bytes=0-3", "bytes=4-7", "bytes=8-11", "bytes=12-15"])
+
+    def test_after_a_download_of_two_versions_the_next_is_whole(self) -> None:
+        child = self.child(self.shield(SLICES + RANGE).port, SLICES, (HOST, HOST + RANGE))
+        for name, old in ("first", "bytes=0-3"), ("later", "bytes=8-11"):
+            with self.subTest(name):
+                page = PAGES[path := f"/changed/{name}"] = Page(text="aaaabbbbcccc")
+                child.get(path, Range=old)
+                page.text, page.version = "AAAABBBBCCCC", 2
+                self.assertRaises((IncompleteRead, ConnectionError), child.get, path)
+                self.assertEqual(child.get(path).body.decode(), page.text)
 
     def test_no_error_page_takes_the_place_of_a_slice(self) -> None:
         sorry = "error_page 500 502 /sorry; location = /sorry { return 200 sorry; }"

@@ -78,6 +78,15 @@ class Proxy(ConfigTest):
                 self.assertEqual((reply.body, lines), (b"1", [[headers["Banner"]], ["yes"], ["first"]]))
         self.assertEqual(self.conditions(), [None, '"1"', '"1"'])
 
+    def test_a_304_with_a_new_vary_ends_the_copy(self) -> None:
+        site, self.page.headers["Vary"] = self.cache(), "Accept-Encoding"
+        site.warm(self.path)
+        self.page.headers["Vary"] = "Accept-Encoding, Cookie"
+        self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
+        self.assertEqual(site.get(self.path).body, b"1")
+        self.page.text = "for members"
+        self.assertEqual(site.get(self.path, Cookie="member=1").body, b"for members")
+
     def test_a_tag_that_a_304_adds_purges(self) -> None:
         site = self.cache("cache_revalidate on")
         for count in 1, 300:
@@ -260,7 +269,7 @@ class Fetches(ConfigTest):
         self.assertFalse(site.get("/torn").is_hit)
         self.assertTrue(site.get("/torn").is_hit)
 
-    def test_a_file_as_release_0_2_0_wrote_it_is_a_hit_until_it_is_purged(self) -> None:
+    def test_a_file_as_release_0_2_0_wrote_it_is_fetched_again_since_it_may_lack_keys(self) -> None:
         site = self.nginx()
         site.warm("/released")
         [file] = (site.folder / "cache").iterdir()
@@ -269,10 +278,9 @@ class Fetches(ConfigTest):
         old = bytearray(head + b"\r\n\r\n" + note.partition(b"\0")[0] + b".")
         old[56:58] = len(old).to_bytes(2, sys.byteorder)
         file.write_bytes(old + b"1")
-        reply = site.get("/released")
-        self.assertEqual((reply.body, reply.is_hit), (b"1", True))
-        self.change("/released", soft=True)
-        self.assertEqual(site.get("/released").body, b"2")
+        PAGES["/released"].version = 2
+        replies = [site.get("/released") for _ in range(2)]
+        self.assertEqual([(reply.body, reply.is_hit) for reply in replies], [(b"2", False), (b"2", True)])
 
 
 class Crowds(ConfigTest):

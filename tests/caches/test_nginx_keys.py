@@ -17,6 +17,8 @@ class Keys(ConfigTest):
             "map": "proxy_cache_key $host$path_alone;",
             "set": "set $language en; proxy_cache_key $host$uri$language;",
             "argument": "proxy_cache_key $host$uri$arg_size;",
+            "mark": "proxy_cache_key $host$uri?size=$arg_size;",
+            "assigned": "set $key $uri?size=$arg_size; proxy_cache_key $host$key;",
         }
         locations = [
             f"location /v2/{name} {{ proxy_pass http://origin; {key} }}" for name, key in keys.items()
@@ -95,6 +97,22 @@ class Keys(ConfigTest):
             site.get(f"/random?mine={number}")
         self.assertEqual(len(PAGES["/random"].requests), 1)
 
+    def test_a_purge_of_the_path_reaches_its_hosts_readers_whoever_filled_the_copy(self) -> None:
+        site = self.nginx(
+            "proxy_cache_key $uri; location / { proxy_pass http://origin; larkspur_url p0.example; }"
+        )
+        site.warm("/shared.css")
+        self.assertTrue(site.get("/shared.css?v=2", "p1.example").is_hit)
+        PAGES["/shared.css"].version = 2
+        self.cluster.purge("p1", urls=["p1.example/shared.css"])
+        self.assertEqual(site.get("/shared.css?v=2", "p1.example").body, b"2")
+
+    def test_a_purge_reaches_readers_of_a_list_of_forwarded_hosts(self) -> None:
+        site, forwarded = self.nginx(), "p0.example, balancer.internal"
+        site.warm("/listed", "cache.internal", X_Forwarded_Host=forwarded)
+        self.change("/listed")
+        self.assertEqual(site.get("/listed", "cache.internal", X_Forwarded_Host=forwarded).body, b"2")
+
     @needs_slice
     def test_every_slice_is_purged(self) -> None:
         site = self.nginx(SLICED)
@@ -156,22 +174,28 @@ class Keys(ConfigTest):
 
     @needs_slice
     def test_a_purge_ends_a_download_unless_a_validator_shows_that_the_file_is_the_same(self) -> None:
-        site = self.nginx(SLICED)
-        for etag in WITHHELD, '"same"':
-            path = f"/midway/{len(etag)}"
-            page = PAGES[path] = Page(text="0123456789", headers={"ETag": etag})
-            site.get(path, Range="bytes=0-3")
-            page.hold = threading.Event()
-            with self.subTest(etag), ThreadPoolExecutor() as pool:
+        cases = {
+            "no-validator": ("", {"ETag": WITHHELD}),
+            "fixed-date": ("", {"ETag": '"1-a"', "Last-Modified": "Thu, 01 Jan 1970 00:00:01 GMT"}),
+            "first-not-stored": ("proxy_cache_min_uses 3;", {"ETag": WITHHELD}),
+            "same": ("", {"ETag": '"same"'}),
+        }
+        for name, (setting, headers) in cases.items():
+            site, first, second = self.nginx(setting + SLICED), threading.Event(), threading.Event()
+            page = PAGES[path := f"/midway/{name}"] = Page(text="0123456789", headers=headers, hold=first)
+            with self.subTest(name), ThreadPoolExecutor() as pool:
                 download = pool.submit(site.get, path)
+                eventually("the first slice is asked for", page.requests.__len__)
+                page.hold = second
+                first.set()
                 eventually("the second slice is asked for", lambda it: len(it.requests) == 2, page)
-                page.text = "abcdefghij" if etag == WITHHELD else page.text
+                page.text = page.text if name == "same" else "abcdefghij"
                 self.change(path)
-                page.hold.set()
-                if etag == WITHHELD:
-                    self.assertRaisesRegex(Exception, "IncompleteRead|closed connection", download.result)
-                else:
+                second.set()
+                if name == "same":
                     self.assertEqual(download.result().body.decode(), page.text)
+                else:
+                    self.assertRaisesRegex(Exception, "IncompleteRead|closed connection", download.result)
                 self.assertEqual(site.get(path).body.decode(), page.text)
 
     @needs_slice

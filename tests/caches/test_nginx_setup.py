@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import socket
+import time
 import unittest
 from urllib.parse import urlsplit
 
@@ -9,6 +11,7 @@ import sites
 from nginx_case import (
     PLAIN,
     ConfigTest,
+    lines_in_manual,
     start_cluster,
     without_module,
 )
@@ -42,25 +45,17 @@ class Purges(ConfigTest):
     """The lines from docs/nginx.md, among others that would lead a PURGE to the origin."""
 
     def passing(self, *ports: int) -> Site:
+        upstream, rest = lines_in_manual("nginx.md", "larkspur_purge_location").split("server {")
+        self.assertIn("upstream intakes", upstream)
         servers = "".join(f"server 127.0.0.1:{port};" for port in ports)
-        return self.nginx(
-            """rewrite ^/old/(.*) /new/$1 last;
+        others = """rewrite ^/old/(.*) /new/$1 last;
             recursive_error_pages on;
             proxy_intercept_errors on;
             error_page 401 403 502 503 504 = @origin;
+            error_page 405 = /refused;
             location / { proxy_pass http://origin; }
-            location @origin { proxy_pass http://origin; }
-            larkspur_purge_location @intakes;
-            location @intakes {
-                proxy_pass http://intakes;
-                proxy_next_upstream error timeout http_503;
-                proxy_connect_timeout 1s;
-                proxy_intercept_errors off;
-                proxy_set_header Host $host;
-                proxy_set_header Larkspur-Sender $larkspur_sender;
-            }""",
-            f"upstream intakes {{ {servers} }}",
-        )
+            location @origin { proxy_pass http://origin; }"""
+        return self.nginx(others + rest.rstrip().removesuffix("}"), f"upstream intakes {{ {servers} }}")
 
     def purge(self, site: Site, method: str, path: str, token: str) -> int:
         return send(site.port, method, path, {"Host": "p0.example", "Fastly-Key": token}).status
@@ -72,6 +67,25 @@ class Purges(ConfigTest):
         PAGES["/new/page"].version = 2
         self.assertEqual(self.purge(site, "PURGE", "/old/page", self.cluster.tokens["p0"]), 200)
         eventually("it has landed", lambda: site.get("/old/page").body == b"2")
+
+    def test_a_purge_does_not_wait_long_for_a_frozen_intake(self) -> None:
+        frozen = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        site, began = self.passing(frozen.getsockname()[1], self.cluster.intake_port), time.monotonic()
+        self.assertEqual(self.purge(site, "PURGE", "/page", self.cluster.tokens["p0"]), 200)
+        self.assertLess(time.monotonic() - began, 30, "nginx's own timeout is a minute")
+
+    def test_an_intake_gets_a_header_that_nginx_would_drop_and_an_origin_does_not(self) -> None:
+        site = self.passing(self.cluster.intake_port)
+        headers = {"Host": "p0.example", "Fastly-Key": self.cluster.tokens["p0"]}
+        for name in "Surrogate_Key", "Cache.Tag":
+            reply = send(site.port, "PURGE", "/", headers | {name: "shop"})
+            self.assertEqual(reply.status, 400)
+            self.assertIn(name.lower(), reply.body.decode().lower())
+            # nginx refuses a TRACE before its first phase.
+            for method, path in ("GET", f"/odd/{name}"), ("TRACE", "/refused"):
+                send(site.port, method, path, {"Host": "p0.example", name: "shop", "Plain": "kept"})
+                asked = PAGES[path].requests[-1]
+                self.assertEqual((asked[name], asked["Plain"]), (None, "kept"))
 
     def test_no_purge_reaches_the_origin(self) -> None:
         # The origin would answer 501.

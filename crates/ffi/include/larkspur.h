@@ -162,6 +162,9 @@ void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_tex
  */
 void larkspur_fetch_cache_key(larkspur_fetch *fetch, larkspur_text key, const larkspur_text *sent, size_t count);
 
+/* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
+void larkspur_fetch_insist(larkspur_fetch *fetch);
+
 /* For the header Larkspur-Demand, which only a shield may get. It is valid until `fetch` is freed or given a URL. */
 larkspur_text larkspur_fetch_demand(const larkspur_gate *gate, larkspur_fetch *fetch);
 

@@ -33,6 +33,11 @@ pub unsafe extern "C" fn larkspur_fetch_label(fetch: &mut Fetch, label: Text) ->
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_insist(fetch: &mut Fetch) {
+    fetch.fetch.insist();
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_is_shared(fetch: &Fetch) -> bool {
     fetch.fetch.is_shared()
 }

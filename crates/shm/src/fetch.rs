@@ -39,6 +39,7 @@ pub struct Fetch {
     /// The reply came through another cache, which has not said that it may be shared, or named all that purges it.
     pub(crate) is_for_one_reader: bool,
     pub(crate) partition: Partition,
+    pub(crate) insists: bool,
 }
 
 /// The copy that a 304 refers to.
@@ -106,6 +107,7 @@ impl Fetch {
             shields_copy: None,
             is_for_one_reader: false,
             partition: Partition::NONE,
+            insists: false,
         }
     }
 

@@ -32,7 +32,7 @@ impl Gate {
         let Some(first) = Stamp::parse(slices.first).filter(|first| first.epoch.is_some()) else {
             return Joint::Sound;
         };
-        if slices.have_same_validator && first.trust > Trust::None {
+        if slices.have_same_validator && first.trust == Trust::Strong {
             return Joint::Sound;
         }
         if is_purged(self.check(request, slices.first).verdict) {

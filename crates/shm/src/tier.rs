@@ -31,12 +31,14 @@ impl Gate {
     pub fn demand(&self, fetch: &Fetch) -> Demand {
         let demand = |region: &Region| {
             let owners: Vec<_> = fetch.asked.owners().map(|owner| owner.everything()).collect();
-            let keys = distinct(fetch.asked.keys.iter().copied());
+            // No copy carries a random key, so the shield can go only by its copy's age.
+            let unknown = fetch.insists.then(|| Fingerprint::from_hash(fastrand::u64(..)));
+            let keys = distinct(fetch.asked.keys.iter().copied().chain(unknown));
             let spellings = || {
                 let is_confirmed = region.is_confirmed_for(boot_time(), fetch.asked.tenures());
                 let clean_from = keys.iter().map(|&key| region.ledger().clean_from(key)).max();
                 let clean_for = region.lineage().time(fetch.began) - clean_from.unwrap_or_default();
-                let clean_for = if is_confirmed { clean_for } else { Duration::ZERO };
+                let clean_for = if is_confirmed && !fetch.insists { clean_for } else { Duration::ZERO };
                 Spellings { keys, clean_for, partition: fetch.partition }
             };
             Some(self.member(region)?.demand(region.holdings(), fetch.began, &owners, spellings))
@@ -146,6 +148,11 @@ impl Fetch {
         digest.add(&rest);
         let is_separators = rest.iter().all(|&byte| byte.is_ascii_punctuation() || byte == b' ');
         self.partition = if is_separators { Partition::NONE } else { Partition::by_digest(digest.finish()) };
+    }
+
+    /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.
+    pub fn insist(&mut self) {
+        self.insists = true;
     }
 
     /// Whether the shield may have fetched its reply for another reader.

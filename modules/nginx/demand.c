@@ -1,0 +1,69 @@
+#include "demand.h"
+#include "headers.h"
+#include "names.h"
+
+/* Has the shield keep apart all that this cache does. */
+static ngx_int_t give_cache_key(ngx_http_request_t *r, const fetch_t *fetch) {
+    const ngx_array_t *parts = &r->cache->keys;
+    /* The default key has two: the name of the shields, and the URL that they get. */
+    if (parts->nelts > 1)
+        return NGX_OK;
+    const ngx_str_t *key = parts->elts;
+    larkspur_text url = ngx_larkspur_current_target(r);
+    if (!url.data)
+        return NGX_ERROR;
+    bool has_query = memmem(key->data, key->len, url.data, url.length);
+    const larkspur_text sent[] = {has_query ? url : text(r->uri), text(r->headers_in.server), ngx_larkspur_slice_range(r)};
+    larkspur_fetch_cache_key(fetch->call, text(*key), sent, sizeof sent / sizeof *sent);
+    return NGX_OK;
+}
+
+larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
+    fetch->asks_shield = true;
+    if (give_cache_key(r, fetch) != NGX_OK)
+        return (larkspur_text){"", 0};
+    if (ngx_larkspur_has_file_changed(r))
+        larkspur_fetch_insist(fetch->call);
+    return larkspur_fetch_demand(gate_of(r), fetch->call);
+}
+
+void ngx_larkspur_finish_demand(ngx_http_upstream_t *u, fetch_t *fetch) {
+    /* Under HTTP/1.0 a body of unstated length ends with its connection, and so does one that broke off. */
+    static const char stem[] = " HTTP/1.";
+    const ngx_buf_t *head = u->request_bufs->buf;
+    u_char *version = u->uri.data + u->uri.len;
+    fetch->is_http1 = version > head->pos && version + sizeof stem < head->last && !ngx_memcmp(version, stem, sizeof stem - 1);
+    if (fetch->is_http1)
+        version[sizeof stem - 1] = '1';
+    /* So that it shows what the reply's headers allow, even if this request is not the one to store them. */
+    u->cacheable = 1;
+}
+
+static bool shows_its_end(ngx_http_request_t *r, const fetch_t *fetch) {
+    const ngx_http_upstream_headers_in_t *reply = &r->upstream->headers_in;
+    bool has_body = (r->method != NGX_HTTP_HEAD || r->upstream->method.len) && reply->status_n != NGX_HTTP_NO_CONTENT &&
+                    reply->status_n != NGX_HTTP_NOT_MODIFIED;
+    return !fetch->is_http1 || !has_body || reply->chunked || reply->content_length_n >= 0;
+}
+
+static bool refuse(ngx_http_request_t *r, const char *fault) {
+    ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and %s",
+                  r->upstream->headers_in.status_n, fault);
+    return false;
+}
+
+bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch) {
+    ngx_http_upstream_t *u = r->upstream;
+    if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label"))))
+        return refuse(r, "no label that fits");
+    if (!shows_its_end(r, fetch))
+        return refuse(r, "a body that is neither chunked nor of a stated length");
+    if (!larkspur_fetch_is_shared(fetch->call) || ngx_larkspur_would_store(r))
+        return true;
+    /* It may be another reader's page. The shield is well, so this must not count among its max_fails. */
+    u->keepalive = 0;
+    u->peer.free(&u->peer, u->peer.data, NGX_PEER_NEXT);
+    u->peer.sockaddr = NULL;
+    u->peer.tries = 0;
+    return false;
+}
