@@ -76,7 +76,7 @@ ngx_int_t ngx_larkspur_add_bare_urls(ngx_http_request_t *r, larkspur_request *re
         return NGX_OK;
     /* The default key ends in the URL for the origin, which a proxy_pass with variables has already made. */
     const ngx_str_t *parts = r->cache->keys.elts;
-    if (r->cache->keys.nelts > 1 && has_requests_query(r, text(parts[1])))
+    if (is_default_key(r->cache) && has_requests_query(r, text(parts[1])))
         return NGX_OK;
     ngx_http_cache_t bare = {0};
     if (make_bare_key(r, &bare) != NGX_OK)

@@ -52,7 +52,12 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
     } else if (is_date_misleading(r)) {
         r->disable_not_modified = 1;
     }
-    return next_header_filter(r);
+    /* reply_filter.c takes this for the mark of a filter that assembles, but `mirror` and background updates set it too. */
+    bool was_preserved = r->preserve_body;
+    r->preserve_body = 0;
+    ngx_int_t outcome = next_header_filter(r);
+    r->preserve_body |= was_preserved;
+    return outcome;
 }
 
 static ngx_int_t add_filter(ngx_conf_t *cf) {

@@ -1,14 +1,13 @@
 #include "demand.h"
 #include "headers.h"
 #include "names.h"
+#include "shields.h"
 
 /* Has the shield keep apart all that this cache does. */
 static ngx_int_t give_cache_key(ngx_http_request_t *r, const fetch_t *fetch) {
-    const ngx_array_t *parts = &r->cache->keys;
-    /* The default key has two: the name of the shields, and the URL that they get. */
-    if (parts->nelts > 1)
+    if (is_default_key(r->cache))
         return NGX_OK;
-    const ngx_str_t *key = parts->elts;
+    const ngx_str_t *key = r->cache->keys.elts;
     larkspur_text url = ngx_larkspur_current_target(r);
     if (!url.data)
         return NGX_ERROR;
@@ -27,7 +26,21 @@ larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     return larkspur_fetch_demand(gate_of(r), fetch->call);
 }
 
-void ngx_larkspur_finish_demand(ngx_http_upstream_t *u, fetch_t *fetch) {
+/* A stale copy is for when the origin fails, which the next location will find out. */
+static void put_off_stale_copy(ngx_http_request_t *r, fetch_t *fetch) {
+    const ngx_uint_t failures = NGX_HTTP_UPSTREAM_FT_ERROR | NGX_HTTP_UPSTREAM_FT_TIMEOUT | NGX_HTTP_UPSTREAM_FT_INVALID_HEADER |
+                                NGX_HTTP_UPSTREAM_FT_NOLIVE;
+    /* ask_about_copy has given this request settings of its own. */
+    ngx_http_upstream_conf_t *conf = r->upstream->conf;
+    fetch->has_stale_copy = conf->cache_use_stale & failures || r->cache->stale_error;
+    conf->cache_use_stale &= ~failures;
+    r->cache->stale_error = 0;
+}
+
+void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch) {
+    ngx_http_upstream_t *u = r->upstream;
+    if (u->cache_status == NGX_HTTP_CACHE_EXPIRED && ngx_larkspur_can_reach_origin(r))
+        put_off_stale_copy(r, fetch);
     /* Under HTTP/1.0 a body of unstated length ends with its connection, and so does one that broke off. */
     static const char stem[] = " HTTP/1.";
     const ngx_buf_t *head = u->request_bufs->buf;
@@ -58,9 +71,12 @@ bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fet
         return refuse(r, "no label that fits");
     if (!shows_its_end(r, fetch))
         return refuse(r, "a body that is neither chunked nor of a stated length");
-    if (!larkspur_fetch_is_shared(fetch->call) || ngx_larkspur_would_store(r))
+    bool may_be_anothers = larkspur_fetch_is_shared(fetch->call) && !ngx_larkspur_would_store(r);
+    /* A shield turns a dead origin into a status, for which nginx would not use its stale copy. */
+    bool may_be_outage = u->headers_in.status_n >= NGX_HTTP_BAD_GATEWAY && u->headers_in.status_n <= NGX_HTTP_GATEWAY_TIME_OUT;
+    if (!may_be_anothers && !(may_be_outage && fetch->has_stale_copy))
         return true;
-    /* It may be another reader's page. The shield is well, so this must not count among its max_fails. */
+    /* The shield is well, so this must not count among its max_fails. */
     u->keepalive = 0;
     u->peer.free(&u->peer, u->peer.data, NGX_PEER_NEXT);
     u->peer.sockaddr = NULL;

@@ -8,7 +8,7 @@
 larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch);
 
 /* Call it when the request has been written. */
-void ngx_larkspur_finish_demand(ngx_http_upstream_t *u, fetch_t *fetch);
+void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch);
 
 /* If it is false, the reply must not be used. */
 bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch);

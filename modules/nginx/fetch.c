@@ -84,7 +84,7 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
     ngx_int_t outcome = has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
     if (outcome == NGX_OK && fetch->asks_shield)
-        ngx_larkspur_finish_demand(r->upstream, fetch);
+        ngx_larkspur_finish_demand(r, fetch);
     return outcome;
 }
 
@@ -93,6 +93,11 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
 static bool is_intercepted(ngx_http_request_t *r) {
     const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
     return r->upstream->conf->intercept_errors && error_page_for(core, r->upstream->headers_in.status_n);
+}
+
+/* It says nothing of the page. */
+static bool is_passing_failure(ngx_uint_t status) {
+    return status == NGX_HTTP_REQUEST_TIME_OUT || status == NGX_HTTP_TOO_MANY_REQUESTS || status >= NGX_HTTP_INTERNAL_SERVER_ERROR;
 }
 
 static bool forbids_storing(const ngx_http_upstream_t *u) {
@@ -170,7 +175,7 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     if (status == NGX_HTTP_NOT_MODIFIED && u->cache_status == NGX_HTTP_CACHE_EXPIRED && u->conf->cache_revalidate)
         return take_renewal(r, reader);
     /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
-    if (reader->is_refused && status < NGX_HTTP_INTERNAL_SERVER_ERROR)
+    if (reader->is_refused && !is_passing_failure(status))
         ngx_larkspur_delete_copy(r->cache);
     /* nginx would keep an intercepted status in shared memory, and send an HTTP/0.9 copy unparsed. Neither is judged. */
     bool intercepts = is_intercepted(r);

@@ -18,6 +18,8 @@ void ngx_larkspur_add_reply_filter(void);
 /* purges.c: a handler for the first phase. */
 ngx_int_t ngx_larkspur_divert_purge(ngx_http_request_t *r);
 
+/* purges.c: a handler for the server's rewrite phase. A purge's subrequests, as by `mirror`, get none of its headers. */
+ngx_int_t ngx_larkspur_hide_token(ngx_http_request_t *r);
 /* purges.c: keeps a frozen intake from holding a purge for nginx's own minute. */
 void ngx_larkspur_hurry_purges(ngx_conf_t *cf);
 /* purges.c: has nginx keep headers whose names it finds invalid. The handlers drop them from all but purges. */

@@ -4,6 +4,7 @@
 #include "children.h"
 #include "names.h"
 #include "reader.h"
+#include "shields.h"
 
 void ngx_larkspur_judge(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_cache_t *c = r->cache;
@@ -95,7 +96,10 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         .request = {.arrived = child ? ngx_larkspur_visit(r)->arrived : larkspur_now(), .child = child},
     };
     if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_add_bare_urls(r, &reader->request) != NGX_OK ||
-        ngx_larkspur_note_slice(r) != NGX_OK || (child && ngx_larkspur_partition(r, child) != NGX_OK))
+        ngx_larkspur_note_slice(r) != NGX_OK)
+        return NGX_ERROR;
+    ngx_larkspur_keep_shields_key(r);
+    if (child && ngx_larkspur_partition(r, child) != NGX_OK)
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

@@ -33,9 +33,8 @@ typedef struct {
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */
 typedef struct {
     struct trail *trails;
-    /* Of a request that is on its way from a shield's location to the origin's. */
+    /* Of the last request that has left a shield's location for the origin's. */
     struct detour *detour;
-    bool has_left_shield;
     /* The subrequest for a download's latest slice, and the slice module's context for it. */
     const ngx_http_request_t *slice;
     void *slice_context;
@@ -66,6 +65,11 @@ static inline larkspur_text text(ngx_str_t string) {
 
 static inline bool is_same_text(ngx_str_t one, ngx_str_t other) {
     return one.len == other.len && (!one.len || !ngx_memcmp(one.data, other.data, one.len));
+}
+
+/* That has two parts: the upstream's name, and the URL that it gets. Ask before a shield has added to it. */
+static inline bool is_default_key(const ngx_http_cache_t *c) {
+    return c->keys.nelts == 2;
 }
 
 /* A slice, or a background update: it stands for its parent's URL, in its parent's location. */

@@ -24,6 +24,7 @@ static const struct {
     {NGX_HTTP_POST_READ_PHASE, ngx_larkspur_drop_odd_headers},
     {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
     {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_drop_odd_headers_after_error},
+    {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_hide_token},
     {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_note_step},
     {NGX_HTTP_SERVER_REWRITE_PHASE, ngx_larkspur_restore_slice},
     {NGX_HTTP_REWRITE_PHASE, ngx_larkspur_note_step},

@@ -26,6 +26,14 @@ ngx_int_t ngx_larkspur_divert_purge(ngx_http_request_t *r) {
     return NGX_DONE;
 }
 
+ngx_int_t ngx_larkspur_hide_token(ngx_http_request_t *r) {
+    if (r == r->main || !is_diverted(r->main))
+        return NGX_DECLINED;
+    r->headers_in.authorization = NULL;
+    r->headers_in.user = r->headers_in.passwd = (ngx_str_t){0};
+    return ngx_list_init(&r->headers_in.headers, r->pool, 1, sizeof(ngx_table_elt_t)) == NGX_OK ? NGX_DECLINED : NGX_ERROR;
+}
+
 void ngx_larkspur_hurry_purges(ngx_conf_t *cf) {
     const server_conf_t *server = ngx_http_conf_get_module_srv_conf(cf, ngx_http_larkspur_module);
     const ngx_http_core_loc_conf_t *location = ngx_http_conf_get_module_loc_conf(cf, ngx_http_core_module);

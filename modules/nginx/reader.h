@@ -41,6 +41,8 @@ typedef struct fetch {
     bool asks_shield;
     /* It goes to the shield in HTTP/1.1, and not in HTTP/2. */
     bool is_http1;
+    /* The config allows the expired copy if the origin fails, but not if only the shield does. */
+    bool has_stale_copy;
     /* Whether nginx meant to store the reply, before it had seen it. */
     bool is_for_cache;
     /* The request has the copy's own ETag. */

@@ -1,5 +1,6 @@
 #include "shields.h"
 #include "children.h"
+#include "reader.h"
 
 /* An nginx may be built without it. */
 extern ngx_module_t ngx_http_proxy_module __attribute__((weak));
@@ -23,8 +24,12 @@ typedef struct {
 /* What a redirect to the origin's location would lose. */
 typedef struct detour {
     const ngx_http_request_t *request;
+    /* NULL if the shield's location made no lookup. */
+    const ngx_http_cache_t *cache;
     ngx_uint_t err_status;
     bool has_had_error_page;
+    /* NULL until it has arrived. */
+    void **destination;
 } detour_t;
 
 /* Which way a request goes ------------------------------------------------ */
@@ -60,6 +65,10 @@ static ngx_http_core_loc_conf_t *fallback_of(ngx_http_request_t *r, void **setti
 
 static ngx_http_core_loc_conf_t *origins_location(ngx_http_request_t *r) {
     return fallback_of(r, r->loc_conf, NGX_HTTP_BAD_GATEWAY);
+}
+
+bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r) {
+    return origins_location(r);
 }
 
 /* It has inherited the error_page that leads to it, and so would ask the origin again. */
@@ -113,22 +122,35 @@ void ngx_larkspur_leave_shield(ngx_http_request_t *r) {
     visit_t *visit = origin ? ngx_larkspur_begin_visit(r) : NULL;
     if (!visit || !(visit->detour = ngx_palloc(r->pool, sizeof(detour_t))))
         return;
-    visit->has_left_shield = true;
     *visit->detour = (detour_t){
         .request = r,
+        .cache = reader_of(r) ? r->cache : NULL,
         .err_status = r->err_status,
         .has_had_error_page = r->error_page || is_own_fallback(r, origin),
     };
     r->error_page = 0;
 }
 
+static detour_t *detour_of(ngx_http_request_t *r) {
+    const visit_t *visit = ngx_larkspur_visit(r);
+    return visit && visit->detour && visit->detour->request == r ? visit->detour : NULL;
+}
+
 ngx_int_t ngx_larkspur_reach_origin(ngx_http_request_t *r) {
-    visit_t *visit = ngx_larkspur_visit(r);
-    const detour_t *detour = visit ? visit->detour : NULL;
-    if (!detour || detour->request != r)
-        return NGX_DECLINED;
-    visit->detour = NULL;
-    r->err_status = detour->err_status;
-    r->error_page = detour->has_had_error_page;
+    detour_t *detour = detour_of(r);
+    if (detour && !detour->destination) {
+        detour->destination = r->loc_conf;
+        r->err_status = detour->err_status;
+        r->error_page = detour->has_had_error_page;
+    }
     return NGX_DECLINED;
+}
+
+void ngx_larkspur_keep_shields_key(ngx_http_request_t *r) {
+    const detour_t *detour = detour_of(r);
+    if (!detour || detour->destination != r->loc_conf || !detour->cache || !is_default_key(detour->cache) || !is_default_key(r->cache))
+        return;
+    ngx_str_t *parts = r->cache->keys.elts;
+    parts[0] = *(ngx_str_t *)detour->cache->keys.elts;
+    ngx_http_file_cache_create_key(r);
 }

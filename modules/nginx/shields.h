@@ -10,6 +10,11 @@ bool ngx_larkspur_asks_shield(ngx_conf_t *cf);
 /* A handler for the phase before the content. It sends straight to the origin what no shield should get. */
 ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r);
 
+bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r);
+
+/* Call it before the lookup. The default cache key names the upstream, but both locations are to find one copy. */
+void ngx_larkspur_keep_shields_key(ngx_http_request_t *r);
+
 /* Call it when a shield has failed, just before nginx looks for an error_page. */
 void ngx_larkspur_leave_shield(ngx_http_request_t *r);
 

@@ -22,7 +22,7 @@ static const char *fate_of_reply(ngx_http_request_t *r, const fetch_t *fetch) {
         return "; collapsed";
     if (fetch->renewal)
         return fetch->may_store_renewal ? "; fwd-status=304; stored" : "; fwd-status=304";
-    return r->upstream->cacheable && !r->cached ? "; stored" : "";
+    return !r->cached && ngx_larkspur_would_store(r) ? "; stored" : "";
 }
 
 static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
@@ -34,7 +34,7 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
         status = larkspur_hit_status(reader->finding);
         /* After its shield has failed a request looks again, and may now find a copy that it can use. */
         const visit_t *visit = ngx_larkspur_visit(r);
-        ending = (r->error_page || (visit && visit->has_left_shield)) && r->upstream_states ? "; detail=after-error" : "";
+        ending = (r->error_page || (visit && visit->detour)) && r->upstream_states ? "; detail=after-error" : "";
     } else if (reader) {
         status = larkspur_forward_status(reader->finding);
         ending = fate_of_reply(r, reader->fetch);

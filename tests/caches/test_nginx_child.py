@@ -21,7 +21,7 @@ SLICES = "slice 4; proxy_cache_key $host$uri$slice_range;"
 
 
 class Shop(Origin):
-    """It takes orders too, and breaks off the first reply for each path under /broken/."""
+    """It takes orders too, hangs up if a page says so, and breaks off the first reply for each path under /broken/."""
 
     protocol_version = "HTTP/1.1"
 
@@ -32,8 +32,14 @@ class Shop(Origin):
     do_PUT = do_DELETE = do_POST
 
     def do_GET(self) -> None:
-        if not self.path.startswith("/broken/") or PAGES[self.path].requests:
-            return super().do_GET()
+        if "Hang-Up" in PAGES[self.path].headers:
+            self.close_connection = True
+        elif self.path.startswith("/broken/") and not PAGES[self.path].requests:
+            self.break_off()
+        else:
+            super().do_GET()
+
+    def break_off(self) -> None:
         PAGES[self.path].requests.append(self.headers)
         self.wfile.write(
             b"HTTP/1.1 200 OK\r\nCache-Control: max-age=99\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -44,6 +50,11 @@ class Shop(Origin):
         self.rfile.close()
         self.connection.close()
         self.close_connection = True
+
+
+def stop(site: Site) -> None:
+    os.kill(site.pid, signal.SIGTERM)
+    os.waitid(os.P_PID, site.pid, os.WEXITED | os.WNOWAIT)
 
 
 class ChildTest(ConfigTest):
@@ -129,6 +140,27 @@ class DeadShield(ChildTest):
         reply = child.get("/missing")
         self.assertEqual((reply.status, reply.body), (404, b"sorry"))
 
+    def test_a_stale_copy_is_for_a_failure_of_the_origin_and_not_of_the_shield(self) -> None:
+        ways = {
+            "header": ("", "max-age=1, stale-if-error=600"),
+            "config": ("proxy_cache_use_stale error timeout;", "max-age=1"),
+        }
+        for name, (setting, lifetime) in ways.items():
+            with self.subTest(name):
+                shield = self.shield()
+                child = self.child(shield.port, setting)
+                for path in (down := f"/stale/{name}/down"), (well := f"/stale/{name}/well"):
+                    PAGES[path].headers["Cache-Control"] = lifetime
+                    child.get(path)
+                    PAGES[path].version = 2
+                time.sleep(2.1)
+                PAGES[down].headers["Hang-Up"] = "yes"
+                for file in (shield.folder / "cache").iterdir():
+                    file.unlink()
+                self.assertEqual(child.get(down).body, b"1")
+                stop(shield)
+                self.assertEqual([child.get(path).body for path in (down, well)], [b"1", b"2"])
+
 
 class Bodies(ChildTest):
     def test_a_body_that_breaks_off_at_the_shield_is_never_taken_for_whole(self) -> None:
@@ -210,6 +242,10 @@ class Sharing(ChildTest):
         time.sleep(2.1)
         self.assertEqual([child.get(path).body for path in orders], [b"2", b"2"])
 
+    def test_a_shields_mirror_does_not_keep_its_child_from_storing(self) -> None:
+        child = self.child(self.shield("mirror /shadow; location = /shadow { return 204; }").port)
+        self.assertEqual([child.get("/mirrored").is_hit for _ in range(2)], [False, True])
+
     def test_a_shield_rounds_a_copys_age_up(self) -> None:
         shield = self.shield()
         first, second = self.child(shield.port), self.child(shield.port)
@@ -225,8 +261,7 @@ class Slices(ChildTest):
         child = self.child(shield.port, SLICES, (HOST, HOST + RANGE))
         page = PAGES["/film"] = Page(text="aaaabbbbccccdddd")
         child.get("/film", Range="bytes=0-3")
-        os.kill(shield.pid, signal.SIGTERM)
-        os.waitid(os.P_PID, shield.pid, os.WEXITED | os.WNOWAIT)
+        stop(shield)
         self.assertEqual(child.get("/film").body.decode(), page.text)
         ranges = [request["Range"] for request in page.requests]
         self.assertEqual(ranges, ["bytes=0-3", "bytes=4-7", "bytes=8-11", "bytes=12-15"])

@@ -220,6 +220,17 @@ class Fetches(ConfigTest):
         self.assertEqual({request["If-None-Match"] for request in PAGES[weak].requests}, {None})
         self.assertEqual([request["If-None-Match"] for request in PAGES[strong].requests].count(None), 1)
 
+    def test_a_request_that_the_origin_sheds_leaves_a_doubted_copy_in_place(self) -> None:
+        site, page = self.nginx(), PAGES["/shed"]
+        site.warm("/shed")
+        self.cluster.purge(urls=["p0.example/shed"], soft=True)
+        page.headers["Cache-Control"] = WITHHELD
+        for status in 408, 429, 503, 200:
+            page.status = status
+            reply = site.get("/shed")
+            self.assertEqual((reply.status, "stored" in reply.cache_status), (status, status == 200))
+        self.assertEqual(page.requests[-1]["If-None-Match"], '"1"')
+
     def test_a_304_to_the_readers_own_etag_renews_nothing(self) -> None:
         site = self.nginx(f"proxy_set_header If-None-Match $http_if_none_match; {PLAIN}")
         site.warm("/own-etag")

@@ -44,7 +44,7 @@ class Presence(unittest.TestCase):
 class Purges(ConfigTest):
     """The lines from docs/nginx.md, among others that would lead a PURGE to the origin."""
 
-    def passing(self, *ports: int) -> Site:
+    def passing(self, *ports: int, setting: str = "") -> Site:
         upstream, rest = lines_in_manual("nginx.md", "larkspur_purge_location").split("server {")
         self.assertIn("upstream intakes", upstream)
         servers = "".join(f"server 127.0.0.1:{port};" for port in ports)
@@ -55,7 +55,9 @@ class Purges(ConfigTest):
             error_page 405 = /refused;
             location / { proxy_pass http://origin; }
             location @origin { proxy_pass http://origin; }"""
-        return self.nginx(others + rest.rstrip().removesuffix("}"), f"upstream intakes {{ {servers} }}")
+        return self.nginx(
+            setting + others + rest.rstrip().removesuffix("}"), f"upstream intakes {{ {servers} }}"
+        )
 
     def purge(self, site: Site, method: str, path: str, token: str) -> int:
         return send(site.port, method, path, {"Host": "p0.example", "Fastly-Key": token}).status
@@ -86,6 +88,19 @@ class Purges(ConfigTest):
                 send(site.port, method, path, {"Host": "p0.example", name: "shop", "Plain": "kept"})
                 asked = PAGES[path].requests[-1]
                 self.assertEqual((asked[name], asked["Plain"]), (None, "kept"))
+
+    def test_no_subrequest_gets_a_purges_token(self) -> None:
+        token = self.cluster.tokens["p0"]
+        for directive in "mirror", "auth_request":
+            with self.subTest(directive):
+                path = f"/{directive}"
+                setting = (
+                    f"{directive} {path}; location = {path} {{ proxy_method GET; proxy_pass http://origin; }}"
+                )
+                site = self.passing(self.cluster.intake_port, setting=setting)
+                self.assertEqual(self.purge(site, "PURGE", "/page", token), 200)
+                eventually("the subrequest arrives", PAGES[path].requests.__len__)
+                self.assertNotIn(token, str(PAGES[path].requests[0]))
 
     def test_no_purge_reaches_the_origin(self) -> None:
         # The origin would answer 501.
