@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
-use larkspur_publishers::Publishers;
+use larkspur_publishers::{Publisher, Publishers};
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
 use larkspur_shm::{Purger, Writer};
@@ -34,8 +34,11 @@ pub fn digest(fingerprinter: &Fingerprinter, parts: &[&str]) -> u64 {
     fingerprinter.publisher(&format!("\n{}", parts.join("\n"))).everything().to_bits()
 }
 
-fn parse(name: &str) -> Host {
-    Host::parse_pattern(name).expect("the table holds only valid hosts")
+/// Each host with its name in the table. An earlier release could store one with a final dot, which no reader
+/// can ask for, and which would be taken here for another publisher's.
+fn hosts_of(publisher: &Publisher) -> impl Iterator<Item = (&String, Host)> {
+    let parsed = publisher.hosts.iter().filter_map(|name| Some((name, Host::parse_pattern(name).ok()?)));
+    parsed.filter(|(name, host)| host.as_str() == *name)
 }
 
 impl Shared {
@@ -53,22 +56,22 @@ impl Shared {
 
     /// Kills the copies of each host that is not as the last agent left it.
     fn follow_first(&self, table: &Publishers, now: Time) {
-        let hosts: Vec<_> = table.iter().flat_map(|publisher| &publisher.hosts).map(|it| parse(it)).collect();
+        let hosts: Vec<_> = table.iter().flat_map(|it| hosts_of(it)).map(|(_, host)| host).collect();
         self.writer.lock().retain_hosts(hosts);
         self.follow(&Publishers::default(), table, now);
     }
 
     fn follow(&self, old: &Publishers, new: &Publishers, now: Time) {
-        for name in old.iter().flat_map(|publisher| &publisher.hosts) {
+        for (name, host) in old.iter().flat_map(|it| hosts_of(it)) {
             if new.listed(name).is_none() {
-                self.writer.lock().remove_host(&parse(name));
+                self.writer.lock().remove_host(&host);
             }
         }
         for publisher in new.iter() {
             let bound_since =
                 |table: &Publishers| table.entry(&publisher.id).map_or(0, |entry| entry.bound_since);
             let has_new_bound = bound_since(old) != bound_since(new);
-            for name in &publisher.hosts {
+            for (name, host) in hosts_of(publisher) {
                 let tenure = |table: &Publishers| {
                     table.listed(name).map(|site| (site.generation, Arc::clone(site.publisher)))
                 };
@@ -78,12 +81,12 @@ impl Shared {
                     let owner = self.fingerprinter.publisher(&publisher.id);
                     let source =
                         digest(&self.fingerprinter, &[publisher.origin.as_str(), &generation.to_string()]);
-                    if !self.writer.lock().set_owner(&parse(name), owner, source) {
+                    if !self.writer.lock().set_owner(&host, owner, source) {
                         return self.overflow.cancel();
                     }
                 }
                 if has_new_bound || has_moved && bound_since(new) > 0 {
-                    self.writer.lock().set_bound(&parse(name), publisher.staleness_bound(), now);
+                    self.writer.lock().set_bound(&host, publisher.staleness_bound(), now);
                 }
             }
         }

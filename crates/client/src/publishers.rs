@@ -154,7 +154,7 @@ impl Intakes {
     /// `None` if another try may succeed.
     fn post(&self, endpoint: &Endpoint, path: &str, challenge: &str, body: &[u8]) -> Result<Option<Vec<u8>>> {
         let request = (self.http.post(format!("{}{path}", endpoint.admin)))
-            .header(AUTHORIZATION, sign(&endpoint.secrets, challenge, body))
+            .header(AUTHORIZATION, sign(&endpoint.secrets, challenge, path, body))
             .timeout(REQUEST_PATIENCE);
         let reply =
             request.body(body.to_owned()).send().and_then(|reply| Ok((reply.status(), reply.bytes()?)));

@@ -79,7 +79,9 @@ impl<'a> Order<'a> {
         for url in prefixes.filter_map(|(_, prefix)| Url::parse(prefix).ok()) {
             let path = url.path();
             if let Some(slash) = memchr::memrchr(b'/', path).filter(|&slash| slash + 1 < path.len()) {
-                self.doubtful.push((Kind::Prefix, [url.host().as_bytes(), &path[..=slash]].concat().into()));
+                // It is parsed again, and this is the one sign that its spelling leaves bare.
+                let folder = String::from_utf8_lossy(&path[..=slash]).replace('#', "%23");
+                self.doubtful.push((Kind::Prefix, format!("{}{folder}", url.host()).into_bytes().into()));
             }
         }
         self.doubtful.sort_unstable();

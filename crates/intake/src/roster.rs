@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::extract::Request;
 use axum::routing::post;
 use axum::{Json, Router};
-use http::{HeaderMap, StatusCode};
+use http::StatusCode;
 use larkspur_history::Recorder;
 use larkspur_protocol::{IntakeState, PeerStatus, RosterChange, Standing};
 use larkspur_runtime::Protocol;
@@ -32,8 +32,8 @@ pub fn routes(
     verifier: Arc<Verifier>,
 ) -> Router {
     let lone_config: Option<PathBuf> = config.path.clone().filter(|_| founds_alone(config));
-    let change = async move |headers: HeaderMap, body: Body| {
-        let change: Option<RosterChange> = verifier.signed_json(&headers, body).await?;
+    let change = async move |signed: Request| {
+        let change: Option<RosterChange> = verifier.signed_json(signed).await?;
         if let (Some(RosterChange::Add { .. }), Some(path)) = (&change, lone_config.clone()) {
             let checked = spawn_blocking(move || check_lone_config(&path))
                 .await

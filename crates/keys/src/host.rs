@@ -38,7 +38,8 @@ impl Host {
         if ascii.contains(&b'*') {
             return Err(KeyError::Wildcard);
         }
-        if ascii.is_empty() || ascii.len() > MAX_HOST_BYTES {
+        // With a dot left over, reading the result again would give another host.
+        if ascii.is_empty() || ascii.ends_with(b".") || ascii.len() > MAX_HOST_BYTES {
             return Err(KeyError::BadHost);
         }
         Ok(Self(ascii))

@@ -142,3 +142,23 @@ fn a_wildcard_is_a_whole_first_label() {
         assert!(Host::parse_pattern(pattern).is_err(), "{pattern}");
     }
 }
+
+#[test]
+fn a_parsed_host_reads_the_same_again() {
+    for text in [
+        "a.example.",
+        "a.example..",
+        "..",
+        ".",
+        "*.a.example..",
+        "A.example.:80",
+        "a.example。.",
+        "a%2E%2E",
+        "0x7f.1.",
+        "bücher.example.",
+    ] {
+        if let Ok(host) = Host::parse_pattern(text) {
+            assert_eq!(Host::parse_pattern(host.as_bytes()).ok(), Some(host), "{text}");
+        }
+    }
+}

@@ -142,6 +142,10 @@ mod tests {
             "sep=;\nTitle;Page;Share\n\"A; \"\"b\"\"\nc\";a.example/x;1,5\nd;a.example/y;2,5\n",
             "Pages, as of 2.5.\n\nPage,Figures\nURL,Status\na.example/x,200\na.example/y,404\n",
             "from\turl\nb.example/1\ta.example/x\nb.example/2\ta.example/y\n",
+            "title,url\n\"#MeToo, five years on\",a.example/x\nsep=arate,a.example/y\n",
+            "#,url\n# 1,a.example/x\n#N/A,a.example/y\n",
+            "#1,a.example/x\n#2,a.example/y\n",
+            "url,type\na.example/x,text/html\n#a.example/z,text/html\na.example/y,text/html\n",
             "# why, and when\n1, a.example/x ,text/html\n2,a.example/y,text/html\n",
         ] {
             assert_eq!(sheet_keys(text, Kind::Url).unwrap(), ["a.example/x", "a.example/y"], "{text:?}");
@@ -150,6 +154,7 @@ mod tests {
         assert_eq!(sheet_keys("a.example/x,y", Kind::Url).unwrap(), ["a.example/x,y", "a.example/x"]);
         assert_eq!(sheet_keys("tag\nb\n", Kind::Tag).unwrap(), ["tag", "b"]);
         assert_eq!(sheet_keys("Count,Tags\n1,\"a,b\"\n", Kind::Tag).unwrap(), ["a,b"]);
+        assert_eq!(sheet_keys("n,tag\n# 1,a\n", Kind::Tag).unwrap(), ["a"]);
         assert_eq!(sheet_keys("Host\na.example\n", Kind::Host).unwrap(), ["a.example"]);
     }
 
@@ -161,6 +166,10 @@ mod tests {
             ("url,n\na.example/x,1\n/y,2\n", Kind::Url, "line 3"),
             ("Report\nurl,n\n/y,2\n", Kind::Url, "line 3"),
             ("/x\na.example/y\n", Kind::Url, "line 1"),
+            ("n,url\n1,a.example/x\n#2,/y\n", Kind::Url, "line 3"),
+            ("url\ttitle\na.example/x\t\"cut short\na.example/y\tb\n", Kind::Url, "line 2: a quote"),
+            ("title\turl\n\"cut\ta.example/x\nshort\"\ta.example/y\n", Kind::Url, "line 2: a quote"),
+            ("tag\ttitle\na\t\"cut short\nb\tc\n", Kind::Tag, "line 2: a quote"),
         ] {
             let error = format!("{:#}", sheet_keys(text, kind).unwrap_err());
             assert!(error.contains(words), "{text:?}: {error}");

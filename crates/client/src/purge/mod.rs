@@ -8,7 +8,7 @@ use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use larkspur_intake::Saved;
 
 use self::key::{Key, Kind};
@@ -95,8 +95,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let mut all_done = true;
     for id in ids.iter().filter(|_| args.wait) {
-        let progress =
-            sender.wait(id).with_context(|| format!("{id} is saved, but no intake gave its receipt"))?;
+        let progress = match sender.wait(id) {
+            Ok(progress) => progress,
+            Err(error) => {
+                _ = writeln!(stderr(), "{id} is saved, but no intake gave its receipt: {error:#}");
+                return Ok(ExitCode::FAILURE);
+            }
+        };
         let servers = &progress.servers;
         let counts =
             format!("{} applied, {} barred, {} pending", servers.applied, servers.barred, servers.pending);

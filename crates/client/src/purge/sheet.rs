@@ -14,12 +14,20 @@ pub struct Cell {
 }
 
 pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
-    let is_name = |cell: &str| [kind.name(), kind.field()].iter().any(|name| cell.eq_ignore_ascii_case(name));
+    let is_name = |cell: &str| is_name(cell, kind);
     let text = text.trim_start_matches('\u{feff}');
-    let (title, text) = text.split_at(title_bytes(text, kind, is_name));
+    let (title, text) = text.split_at(title_bytes(text, kind));
     let (rows, delimiter) = split(text, kind)?;
     let Some(first) = rows.first() else { return Ok(Vec::new()) };
     let has_addresses = |column: &usize| rows.iter().any(|row| is_address(&row[*column], kind));
+    let title_lines = title.lines().count() as u64;
+    let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line) + title_lines;
+    if let Some(row) = rows.iter().find(|row| has_swallowed_rows(row, delimiter, kind)) {
+        bail!(
+            "line {}: a quote opens a cell and takes in the rows below it: close it or take it out",
+            line(row)
+        );
+    }
     let candidates: Vec<_> = match first.iter().any(is_name) {
         true => (0..first.len()).filter(|&column| is_name(&first[column])).collect(),
         false => (0..first.len()).filter(|column| first.len() == 1 || has_addresses(column)).collect(),
@@ -38,9 +46,8 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
     // With no heading, what looks like further columns may be the rest of a URL.
     let may_be_one_column =
         !has_heading && kind == Kind::Url && column == 0 && delimiter != b'\t' && !text.contains('"');
-    let title_lines = title.lines().count() as u64;
     let cell = |row: &StringRecord| Cell {
-        line: row.position().map_or(0, csv::Position::line) + title_lines,
+        line: line(row),
         text: match may_be_one_column {
             true => row.iter().collect::<Vec<_>>().join(&char::from(delimiter).to_string()),
             false => row[column].to_owned(),
@@ -50,14 +57,14 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
 }
 
 /// The length of the lines above the headings, if none of them has a key. Any word may be a tag, so tags have no title.
-fn title_bytes(text: &str, kind: Kind, is_name: impl Fn(&str) -> bool) -> usize {
+fn title_bytes(text: &str, kind: Kind) -> usize {
     let mut bytes = 0;
     for line in text.split_inclusive('\n') {
         let mut cells = line.split(DELIMITERS.map(char::from)).map(|cell| cell.trim().trim_matches('"'));
         if kind == Kind::Tag || cells.clone().any(|cell| is_address(cell, kind)) {
             break;
         }
-        if cells.any(&is_name) {
+        if cells.any(|cell| is_name(cell, kind)) {
             return bytes;
         }
         bytes += line.len();
@@ -69,7 +76,7 @@ fn title_bytes(text: &str, kind: Kind, is_name: impl Fn(&str) -> bool) -> usize 
 fn split(text: &str, kind: Kind) -> Result<(Vec<StringRecord>, u8)> {
     for delimiter in DELIMITERS {
         let rows = rows(text, delimiter, kind)?;
-        if rows.iter().all(|row| row.len() > 1 && row.len() == rows[0].len()) {
+        if !rows.is_empty() && rows.iter().all(|row| row.len() > 1 && row.len() == rows[0].len()) {
             return Ok((rows, delimiter));
         }
     }
@@ -84,9 +91,36 @@ fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
     let mut builder = ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
     let mut rows = builder.from_reader(text.as_bytes()).into_records().collect::<Result<Vec<_>, _>>()?;
+    rows.retain(|row| !row.as_slice().is_empty());
     // Excel may name its delimiter on a line of its own.
-    rows.retain(|row| !is_skipped(row.as_slice().trim(), kind) && !row[0].starts_with("sep="));
+    if rows.first().is_some_and(|row| row[0].starts_with("sep=")) {
+        rows.remove(0);
+    }
+    // A title or a number may begin with `#` too, so such a row is a comment only if it has no key beside that.
+    let width = rows.iter().find(|row| !is_skipped(&row[0], kind)).map(StringRecord::len);
+    rows.retain(|row| {
+        let fits = width.is_none_or(|width| width == row.len());
+        let may_be_key = |cell: &str| {
+            is_address(cell, kind)
+                || fits && (kind == Kind::Tag || cell.starts_with('/') || is_name(cell, kind))
+        };
+        row[0].is_empty() || !is_skipped(&row[0], kind) || row.iter().skip(1).any(may_be_key)
+    });
     Ok(rows)
+}
+
+/// Programs that never quote can leave a quote open. The cell then has a row's worth of delimiters, and a key.
+fn has_swallowed_rows(row: &StringRecord, delimiter: u8, kind: Kind) -> bool {
+    let delimiter = char::from(delimiter);
+    row.iter().filter(|cell| cell.contains(['\n', '\r'])).any(|cell| {
+        let mut parts = cell.split([delimiter, '\n', '\r']).map(|part| part.trim().trim_matches('"'));
+        cell.split(delimiter).count() >= row.len()
+            && parts.any(|part| kind == Kind::Tag && row.len() > 1 || is_address(part, kind))
+    })
+}
+
+fn is_name(cell: &str, kind: Kind) -> bool {
+    [kind.name(), kind.field()].iter().any(|name| cell.eq_ignore_ascii_case(name))
 }
 
 /// Whether a cell starts with a host's name, and has a path unless hosts are wanted.

@@ -42,9 +42,11 @@ pub async fn purge_url(
 ) -> Result<Reply, Failure> {
     let publisher = authenticate(service, head)?;
     headers::refuse_selectors(head, &[])?;
-    // Without a slash it can only be a bare host, or a URL that the client has escaped as a whole.
-    let url = if url.contains(&b'/') { url.into() } else { Cow::from(percent_decode(url)) };
-    purge_head(service, &publisher, head, body, |order| order.with(Kind::Url, [url.into_owned()])).await
+    // Without a slash it can only be a bare host, or a URL that the client has escaped up to its own query.
+    let (page, query) = url.split_at(memchr::memchr(b'?', url).unwrap_or(url.len()));
+    let page = if page.contains(&b'/') { page.into() } else { Cow::from(percent_decode(page)) };
+    purge_head(service, &publisher, head, body, |order| order.with(Kind::Url, [[&page, query].concat()]))
+        .await
 }
 
 pub async fn purge_service(

@@ -1,13 +1,15 @@
 //! `PURGE` and its kin, as Varnish and Fastly take them: the request is addressed to the site itself.
 
+use std::borrow::Cow;
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use http::header::{AUTHORIZATION, HOST};
-use larkspur_keys::{Host, SENDER_HEADER, SenderKey};
+use larkspur_keys::{Host, SENDER_HEADER, SenderKey, Url};
 use larkspur_protocol::EdgeId;
-use larkspur_publishers::Publisher;
+use larkspur_publishers::{Publisher, Publishers};
 use larkspur_service::sender_key;
+use percent_encoding::percent_decode;
 
 use super::common::{BEARER_HEADER, Reply, basic_token, bearer_token};
 use super::{fastly, selection};
@@ -44,8 +46,13 @@ pub async fn answer(
         }
         None => trusting_publisher(service, head, &host)?,
     };
-    let host = site_host(service, &publisher, &host)?;
-    let read = |order| selection::read(head, &publisher, host, path, order);
+    let publishers = Arc::clone(&*service.publishers()?);
+    let host = site_host(service, head, &publisher, &publishers, &host);
+    match host {
+        Some(host) => selection::refuse_anothers(&publisher, &publishers, host)?,
+        None => refuse_api_path(&publisher, &publishers, path)?,
+    }
+    let read = |order| selection::read(head, &publisher, &publishers, host, path, order);
     let outcome = fastly::purge_head(service, &publisher, head, body, read).await;
     // Charged afterwards, since a request that is over the rate by its own patterns could never pass.
     if let cost @ 1.. = selection::cost(head)
@@ -97,12 +104,33 @@ fn sender(service: &Service, head: &Head, owner: Option<&Arc<Publisher>>) -> Res
 /// The host that the request's paths are on, or `None` if it names the intake, and so means the whole site.
 fn site_host<'a>(
     service: &Service,
+    head: &Head,
     publisher: &Publisher,
+    publishers: &Publishers,
     host: &'a Host,
-) -> Result<Option<&'a Host>, Failure> {
+) -> Option<&'a Host> {
     let name = host.as_str();
     let is_address = name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let is_intake =
-        (is_address || service.names.contains(host)) && !service.publishers()?.is_owner(publisher, host);
-    Ok((!is_intake).then_some(host))
+    let came_to_a_site = head.headers.contains_key(SENDER_HEADER) || publishers.is_owner(publisher, host);
+    (came_to_a_site || !is_address && !service.names.contains(host)).then_some(host)
+}
+
+/// Sent to the intake's own name, such a path is a vendor's API with the wrong method, and not a page.
+fn refuse_api_path(publisher: &Publisher, publishers: &Publishers, path: &[u8]) -> Result<(), Failure> {
+    let rest = path.strip_prefix(b"/purge").unwrap_or(path);
+    let url = rest.strip_prefix(b"/").map(|url| Cow::from(percent_decode(url)));
+    let names_a_site = url
+        .and_then(|url| Url::parse(url).ok())
+        .is_some_and(|url| publishers.is_owner(publisher, url.host()));
+    let service = format!("/service/{}/purge", publisher.id);
+    if names_a_site
+        || [&service, "/client/v4/zones/", "/v1/purges"].iter().any(|api| path.starts_with(api.as_bytes()))
+    {
+        return Err(Failure::BadRequest(format!(
+            "nothing was purged: {} looks like a request for an API, which takes POST; if it is really a page's path, \
+             send its site as Host",
+            quote(path)
+        )));
+    }
+    Ok(())
 }

@@ -1,13 +1,15 @@
 //! Which pages a `PURGE` or a `BAN` picks, by its target and the headers of Varnish's many clients.
 
 use larkspur_keys::{Host, Tag};
-use larkspur_publishers::Publisher;
+use larkspur_protocol::MAX_REQUEST_PURGES;
+use larkspur_publishers::{Publisher, Publishers};
 
 use super::headers;
 use crate::failure::{Failure, quote};
 use crate::head::Head;
 use crate::meaning::{Kind, Unclear, pattern};
 use crate::order::Order;
+use crate::settings::MAX_BODY_BYTES;
 
 const PATTERN_BYTES_PER_PURGE: usize = 32;
 
@@ -58,6 +60,7 @@ pub fn cost(head: &Head) -> usize {
 pub fn read(
     head: &Head,
     publisher: &Publisher,
+    publishers: &Publishers,
     host: Option<&Host>,
     target: &[u8],
     order: Order<'static>,
@@ -76,6 +79,11 @@ pub fn read(
                 return Err(Failure::BadRequest(message));
             }
         }
+    }
+    // Tags carry no host, so nothing later would show that they were meant for another publisher's site.
+    let named = values(head, Selector::HostPattern).filter_map(|text| pattern::hosts(text).ok()?);
+    for host in named.flatten().filter_map(|name| Host::parse(name).ok()) {
+        refuse_anothers(publisher, publishers, &host)?;
     }
     let has = |wanted| values(head, wanted).next().is_some();
     if has(Selector::Everything) {
@@ -114,12 +122,34 @@ pub fn read(
             format!("cannot purge a path on every host of {wildcard}; name the hosts, or use a tag");
         return Err(Failure::BadRequest(message));
     }
+    // A short request can name thousands of hosts, so the product is checked before it is built.
+    let plain_target = (names_target && !is_regex).then_some(target);
+    let texts = || paths.iter().map(|(_, path)| &path[..]).chain(plain_target);
+    if hosts.len() * texts().count() > MAX_REQUEST_PURGES {
+        return Err(Failure::TooManyKeys { limit: MAX_REQUEST_PURGES });
+    }
+    if hosts.len() * texts().map(<[u8]>::len).sum::<usize>() > MAX_BODY_BYTES {
+        let message = format!(
+            "these paths on all of these hosts come to over {MAX_BODY_BYTES} bytes; split the request"
+        );
+        return Err(Failure::BadRequest(message));
+    }
     for host in hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
         order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));
-        order = order.with(Kind::Url, (names_target && !is_regex).then(|| on_host(target)))?;
+        order = order.with(Kind::Url, plain_target.map(on_host))?;
     }
     Ok(order)
+}
+
+pub fn refuse_anothers(publisher: &Publisher, publishers: &Publishers, host: &Host) -> Result<(), Failure> {
+    if publishers.by_host(host.as_str()).is_some() && !publishers.is_owner(publisher, host) {
+        return Err(Failure::Forbidden(format!(
+            "nothing was purged: the host {host} is not one of {}'s",
+            publisher.id
+        )));
+    }
+    Ok(())
 }
 
 fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, Failure> {

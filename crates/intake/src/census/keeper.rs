@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::body::Body;
+use axum::extract::Request;
 use axum::routing::post;
 use axum::{Json, Router};
-use http::{HeaderMap, StatusCode};
+use http::StatusCode;
 use larkspur_protocol::Standing;
 use larkspur_service::Verifier;
 use tokio::task::spawn_blocking;
@@ -46,8 +46,8 @@ async fn save(census: &Arc<Census>) -> Result<()> {
 
 /// For the admin port.
 pub fn routes(census: Arc<Census>, verifier: Arc<Verifier>) -> Router {
-    let forget = async move |headers: HeaderMap, body: Body| {
-        let city: String = verifier.signed_json(&headers, body).await?;
+    let forget = async move |signed: Request| {
+        let city: String = verifier.signed_json(signed).await?;
         let city = census.forget(&city).map_err(|error| (StatusCode::CONFLICT, error.to_string()))?;
         save(&census).await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
         Ok::<_, (StatusCode, String)>(Json(city))

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::routing::post;
 use axum::{Json, Router};
-use http::{HeaderMap, StatusCode};
+use http::StatusCode;
 use larkspur_service::Verifier;
 
 use super::copies::History;
@@ -23,12 +22,12 @@ pub fn routes(history: Arc<History>, verifier: Arc<Verifier>) -> Router {
         .with_state((history, verifier))
 }
 
-async fn list(State((history, verifier)): Port, headers: HeaderMap, body: Body) -> Reply<Listing> {
-    reply(history.list(verifier.signed_json(&headers, body).await?).await)
+async fn list(State((history, verifier)): Port, signed: Request) -> Reply<Listing> {
+    reply(history.list(verifier.signed_json(signed).await?).await)
 }
 
-async fn explain(State((history, verifier)): Port, headers: HeaderMap, body: Body) -> Reply<Explanation> {
-    reply(history.explain(verifier.signed_json(&headers, body).await?, None).await)
+async fn explain(State((history, verifier)): Port, signed: Request) -> Reply<Explanation> {
+    reply(history.explain(verifier.signed_json(signed).await?, None).await)
 }
 
 fn reply<T>(outcome: Result<T, Failure>) -> Reply<T> {

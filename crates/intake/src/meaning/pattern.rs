@@ -16,6 +16,10 @@ const STEPS_PER_BYTE: usize = 64;
 /// Stand for the parts of a pattern that are not text. No key can hold a control character.
 const ANCHOR: char = '\x01';
 const ANYTHING: char = '\x02';
+/// Names read these as a dot, an anchor and a comma. A path is stricter.
+const ANY_LETTER: char = '\x03';
+const WORD_BOUNDARY: char = '\x04';
+const SEPARATOR: char = '\x05';
 
 /// The tags that a pattern names, or `None` if it names every page.
 pub fn tags(pattern: &[u8]) -> Result<Option<Vec<String>>, Unclear> {
@@ -30,19 +34,31 @@ pub fn hosts(pattern: &[u8]) -> Result<Option<Vec<String>>, Unclear> {
 /// The paths that a pattern names, each as a URL's or as a prefix. It is taken to start at the root.
 pub fn paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
     // WordPress plugins add `.*` to a path without escaping the path.
-    if let Some(path) = under(pattern).filter(|path| path.starts_with(b"/") && sign(path).is_none()) {
-        return Ok(vec![(Kind::Prefix, path.to_vec())]);
+    let is_path = |path: &&[u8]| path.starts_with(b"/") && sign(path).is_none();
+    let (literal, mut paths, ending) = if let Some(path) = under(pattern).filter(is_path) {
+        (path, vec![(Kind::Prefix, path.to_vec())], r".*")
+    } else if let Some(page) = any_query(pattern).filter(is_path) {
+        (page, vec![(Kind::Url, page.to_vec()), (Kind::Queries, page.to_vec())], r"(\?.*)?$")
+    } else {
+        return spelled_paths(pattern);
+    };
+    // Others mean every sign in it.
+    let pattern = [literal, ending.as_bytes()].concat();
+    if parse(&pattern).is_some() {
+        paths.extend(spelled_paths(&pattern)?);
     }
-    if let Some(page) = any_query(pattern).filter(|page| page.starts_with(b"/") && sign(page).is_none()) {
-        return Ok(vec![(Kind::Url, page.to_vec()), (Kind::Queries, page.to_vec())]);
-    }
+    Ok(distinct(paths))
+}
+
+fn spelled_paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
     let path = |spelling: String| {
+        let spelling = with_dots(&spelling)?;
         let text = spelling.trim_start_matches(ANCHOR);
         let path = text.trim_end_matches([ANCHOR, ANYTHING]);
         let (is_open, is_closed) = (text[path.len()..].contains(ANYTHING), text.ends_with(ANCHOR));
         match path {
             "" if is_open => Some((Kind::Prefix, b"/".to_vec())),
-            _ if !path.starts_with('/') || path.contains([ANCHOR, ANYTHING]) => None,
+            _ if !path.starts_with('/') || path.contains(char::is_control) => None,
             _ if is_closed && !is_open => Some((Kind::Url, path.into())),
             _ if path.find('?') == Some(path.len() - 1) => Some((Kind::Queries, path.into())),
             _ => (path.ends_with('/') && !path.contains('?')).then(|| (Kind::Prefix, path.into())),
@@ -55,6 +71,13 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
         paths.iter().filter(|(kind, _)| *kind == Kind::Queries).map(|(_, path)| (Kind::Url, path.clone()));
     paths.extend(bare.collect::<Vec<_>>());
     Ok(distinct(paths))
+}
+
+/// Clients do not escape the dot in `a.jpg` or `/.well-known`. `None` if one stands where it must be a wildcard.
+fn with_dots(spelling: &str) -> Option<String> {
+    let begins_a_name =
+        |rest: &str| rest.starts_with(|letter: char| letter.is_alphanumeric() || "-_%".contains(letter));
+    spelling.split(ANY_LETTER).skip(1).all(begins_a_name).then(|| spelling.replace(ANY_LETTER, "."))
 }
 
 /// The prefix, if a URL ends in a wildcard for everything under it.
@@ -108,6 +131,13 @@ fn names(pattern: &[u8]) -> Option<Option<Vec<String>>> {
     }
     let (mut names, mut everything) = (Vec::new(), false);
     for spelling in spell(pattern)? {
+        let read = |letter| match letter {
+            ANY_LETTER => '.',
+            WORD_BOUNDARY => ANCHOR,
+            SEPARATOR => ',',
+            other => other,
+        };
+        let spelling: String = spelling.chars().map(read).collect();
         let is_separator = |letter: char| letter == ANCHOR || letter == ',' || letter.is_ascii_whitespace();
         // `^cat_` and `node:` are only the starts of names.
         if !spelling.ends_with(is_separator)
@@ -137,9 +167,12 @@ fn distinct<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items
 }
 
+fn parse(pattern: &[u8]) -> Option<Ast> {
+    ParserBuilder::new().nest_limit(MAX_DEPTH).build().parse(str::from_utf8(pattern).ok()?).ok()
+}
+
 fn spell(pattern: &[u8]) -> Option<Vec<String>> {
-    let ast = ParserBuilder::new().nest_limit(MAX_DEPTH).build().parse(str::from_utf8(pattern).ok()?).ok()?;
-    spellings(&ast, &mut (STEPS_PER_BYTE * pattern.len().max(256)))
+    spellings(&parse(pattern)?, &mut (STEPS_PER_BYTE * pattern.len().max(256)))
 }
 
 fn spellings(ast: &Ast, steps_left: &mut usize) -> Option<Vec<String>> {
@@ -147,10 +180,10 @@ fn spellings(ast: &Ast, steps_left: &mut usize) -> Option<Vec<String>> {
     match ast {
         Ast::Empty(_) => Some(vec![String::new()]),
         Ast::Literal(literal) if !literal.c.is_control() => one(literal.c),
-        // Clients do not escape the dots in tags, hosts and file names.
-        Ast::Dot(_) => one('.'),
+        Ast::Dot(_) => one(ANY_LETTER),
         Ast::Assertion(assertion) => match assertion.kind {
-            AssertionKind::StartLine | AssertionKind::EndLine | AssertionKind::WordBoundary => one(ANCHOR),
+            AssertionKind::StartLine | AssertionKind::EndLine => one(ANCHOR),
+            AssertionKind::WordBoundary => one(WORD_BOUNDARY),
             // To PCRE, `\<` and `\>` are only escapes.
             AssertionKind::WordBoundaryStartAngle => one('<'),
             AssertionKind::WordBoundaryEndAngle => one('>'),
@@ -164,7 +197,7 @@ fn spellings(ast: &Ast, steps_left: &mut usize) -> Option<Vec<String>> {
                 ClassSetItem::Perl(class) => class.kind == ClassPerlKind::Space && !class.negated,
                 _ => false,
             };
-            one(',').filter(|_| union.items.iter().all(separates))
+            one(SEPARATOR).filter(|_| union.items.iter().all(separates))
         }
         Ast::Repetition(repetition) => match (&repetition.op.kind, &*repetition.ast) {
             (RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore, Ast::Dot(_)) => one(ANYTHING),
@@ -201,4 +234,49 @@ fn join(mut starts: Vec<String>, endings: &[String], steps_left: &mut usize) -> 
     (starts.len() * endings.len() <= MAX_SPELLINGS).then(|| {
         starts.iter().flat_map(|start| endings.iter().map(move |ending| start.clone() + ending)).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use regex::Regex;
+
+    use super::*;
+
+    /// A lone dot is left out, since it is meant to be read as a dot.
+    const PARTS: [&str; 27] = [
+        "/", "/", "/", "a", "b", "1", "(a)", "(a|b)", "(/a)?", "[ab]", "[1-2]", "[ ,]", "|/", "$", "^",
+        r"\b", "a+", "a?", "../", "./", ".$", r"\.", r"\?", r"\d", "(/|$)", "(?:b/)", "a{1,2}",
+    ];
+    const ENDINGS: [&str; 8] = ["", "$", "/", "/.*", "/.+", "/(.*)", r"(\?.*)?$", "(/.*)?$"];
+
+    fn is_reached(path: &str, (kind, key): &(Kind, Vec<u8>)) -> bool {
+        let (key, page) = (str::from_utf8(key).unwrap(), path.split('?').next().unwrap());
+        match kind {
+            Kind::Url => path.trim_end_matches('?') == key.trim_end_matches('?'),
+            Kind::Queries => page == key.trim_end_matches('?'),
+            _ => format!("{page}/").starts_with(key),
+        }
+    }
+
+    #[test]
+    fn every_path_that_a_pattern_matches_is_purged_unless_it_is_refused() {
+        let mut all_paths = vec!["/".to_owned()];
+        for shorter in 0..600 {
+            let path = all_paths[shorter].clone();
+            all_paths.extend("/ab1?, ".chars().map(|letter| format!("{path}{letter}")));
+        }
+        let (mut random, mut matches) = (fastrand::Rng::with_seed(1), 0);
+        for _ in 0..3000 {
+            let middle: String = (0..random.usize(..4)).map(|_| random.choice(PARTS).unwrap()).collect();
+            let pattern =
+                [random.choice(["/", "^/"]).unwrap(), &middle, random.choice(ENDINGS).unwrap()].concat();
+            let Ok(keys) = paths(pattern.as_bytes()) else { continue };
+            let engine = Regex::new(&format!("^(?:{pattern})")).unwrap();
+            for path in all_paths.iter().filter(|path| engine.is_match(path)) {
+                assert!(keys.iter().any(|key| is_reached(path, key)), "{pattern} misses {path}");
+                matches += 1;
+            }
+        }
+        assert!(matches > 10_000, "only {matches} paths were matched");
+    }
 }

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use http::{HeaderMap, StatusCode};
+use http::StatusCode;
 use larkspur_protocol::MAX_TABLE_BYTES;
 use larkspur_publishers::{Baseline, Change, Publishers, PublishersFile, Revision, Update};
 use larkspur_service::Verifier;
@@ -57,8 +56,8 @@ impl Port {
         Json(Challenge { challenge: port.verifier.challenge(), standing })
     }
 
-    async fn read(State(port): State<Arc<Self>>, headers: HeaderMap, body: Body) -> Result<Vec<u8>, Failure> {
-        port.verifier.signed_body(&headers, body, MAX_TABLE_BYTES).await?;
+    async fn read(State(port): State<Arc<Self>>, signed: Request) -> Result<Vec<u8>, Failure> {
+        port.verifier.signed_body(signed, MAX_TABLE_BYTES).await?;
         port.watcher.catch_up().await?;
         let table = port.editor.latest().await?;
         blocking(move || {
@@ -67,13 +66,9 @@ impl Port {
         .await
     }
 
-    async fn change(
-        State(port): State<Arc<Self>>,
-        headers: HeaderMap,
-        body: Body,
-    ) -> Result<Json<Saved>, Failure> {
+    async fn change(State(port): State<Arc<Self>>, signed: Request) -> Result<Json<Saved>, Failure> {
         let ChangeRequest { request, action, file } =
-            serde_json::from_slice(&port.verifier.signed_body(&headers, body, MAX_TABLE_BYTES).await?)
+            serde_json::from_slice(&port.verifier.signed_body(signed, MAX_TABLE_BYTES).await?)
                 .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
         // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
         let work = tokio::spawn(async move {

@@ -117,6 +117,7 @@ fn keys_in_a_fastly_target_are_read_in_the_same_way() {
     let intake = Fixture::start();
     let key = format!("Fastly-Key: {}", intake.tokens[0]);
     let cases: &[(&str, &[&str])] = &[
+        ("POST /purge/p0.example?s=r%26d", &["url:p0.example/?s=r%26d"]),
         ("POST /purge/p0.example/w/*", &["prefix:p0.example/w"]),
         ("POST /purge/p0.example%2Fw%2F%2A", &["prefix:p0.example/w"]),
         ("POST /purge/p0.example/p?a&#038;b", &["url:p0.example/p?a", "url:p0.example/p?a&b"]),

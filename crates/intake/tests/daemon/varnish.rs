@@ -16,7 +16,9 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
     let cases: &[(&str, &[&str])] = &[
         // W3 Total Cache, Proxy Cache Purge, Varnish Caching and WP Rocket
         ("PURGE /.*", &["prefix:p0.example"]),
-        ("PURGE /a_(b)/.*\nX-Purge-Method: regex", &["prefix:p0.example/a_(b)"]),
+        ("PURGE /a_(b)/.*\nX-Purge-Method: regex", &["prefix:p0.example/a_(b)", "prefix:p0.example/a_b"]),
+        ("BAN /\nX-Url: /.well-known/a.b/.*", &["prefix:p0.example/.well-known/a.b"]),
+        ("BAN /\nX-Url: /a(/.*", &["prefix:p0.example/a("]),
         ("PURGE /a?.*\nX-Purge-Method: regex", &["url:p0.example/a", "queries:p0.example/a"]),
         ("BAN /\nX-Url: ^/a(\\?.*)?$", &["url:p0.example/a", "queries:p0.example/a"]),
         ("PURGE /a?b\nX-Purge-Method: default", &["url:p0.example/a?b"]),
@@ -97,6 +99,9 @@ fn any_other_pattern_or_header_is_refused() {
         ("PURGE /\nX-Purge-Regex: .*\\.css$", "whole segments"),
         ("PURGE /\nX-Purge-Regex: ", "whole segments"),
         ("BAN /news", "whole segments"),
+        ("BAN /\nX-Url: /api/v[12]/.*", "whole segments"),
+        ("BAN /\nX-Url: ^/../news/", "whole segments"),
+        ("BAN /\nX-Url: ^/news\\b", "whole segments"),
         ("BAN /\nX-Url: ^/a/.*/b/", "whole segments"),
         ("BAN /\nX-Url: (?i)^/a/", "whole segments"),
         ("BAN /\nX-Url: .*\nX-Content-Type: image/.*", "content type"),
@@ -149,4 +154,43 @@ fn reading_a_pattern_counts_against_the_rate_even_if_it_is_refused() {
     let ban = || intake.call("BAN /", &["Host: p2.example", &intake.bearer(2), &pattern], "");
     ban().expect(400, "whole tags");
     ban().expect(429, "over its limit");
+}
+
+#[test]
+fn a_request_for_another_publishers_site_purges_nothing() {
+    let intake = Fixture::start();
+    for picks in ["Accept: */*", "Surrogate-Key: a", "Clear-Cache: true"] {
+        intake
+            .call("BAN /", &["Host: p1.example", &intake.bearer(0), picks], "")
+            .expect(403, "not one of p0's");
+        let named = addressed(&intake, &format!("BAN /\nX-Host: p1.example\n{picks}"));
+        intake.wire().send(named).reply().expect(403, "not one of p0's");
+    }
+    intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn an_apis_path_is_a_page_only_on_a_site() {
+    let intake = Fixture::start();
+    for path in [
+        "/service/p0/purge/a",
+        "/service/p0/purge_all",
+        "/purge/p0.example/a",
+        "/https://p0.example/a",
+        "/v1/purges",
+    ] {
+        intake
+            .call(format!("PURGE {path}"), &["Host: localhost", &intake.bearer(0)], "")
+            .expect(400, "takes POST");
+    }
+    intake.assert_nothing_was_purged();
+    intake.assert_purges(&addressed(&intake, "PURGE /v1/purges"), &["url:p0.example/v1/purges"]);
+}
+
+#[test]
+fn a_long_path_on_many_hosts_is_refused_before_it_is_spelled_out() {
+    let intake = Fixture::start();
+    let hosts: Vec<_> = (0..500).map(|number| format!("h{number}.example")).collect();
+    let head = format!("PURGE /{}\nX-Host: {}", "a".repeat(10_000), hosts.join("|"));
+    intake.wire().send(addressed(&intake, &head)).reply().expect(400, "split the request");
 }

@@ -133,6 +133,8 @@ fn a_cloudflare_prefix_that_may_end_inside_a_name_has_its_folder_checked() {
     let key = |path| intake.keys(0).prefix(&Prefix::parse(format!("p0.example{path}")).unwrap());
     let named = hard(["/img/hero", "/img/logo", "/whole", ""].map(key));
     assert_eq!(intake.saved(), [vec![Purge::new(key("/img"), true)], named].concat());
+    cloudflare(&intake, "p0/purge_cache", json!({"prefixes": ["p0.example/c%23/intro"]})).expect(200, "true");
+    assert!(intake.saved().contains(&Purge::new(key("/c%23"), true)));
 }
 
 #[test]

@@ -1,4 +1,5 @@
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
 use crate::common::LARKSPUR;
@@ -75,4 +76,17 @@ fn a_list_with_comments_columns_or_wildcards_purges_what_it_means() {
     }
     expect(purge(&intakes, token, &["p0.example/w/*.jpg"], ""), 2, "write %2A");
     expect(purge(&intakes, token, &["--file", "-"], "p0.example/a p0.example/b"), 2, "line 1");
+}
+
+#[test]
+fn a_purge_that_is_saved_but_gets_no_receipt_exits_1() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let intake = format!("http://{}", listener.local_addr().unwrap());
+    // An intake that dies after its first reply.
+    std::thread::spawn(move || {
+        let mut stream = BufReader::new(listener.accept().unwrap().0);
+        stream.skip_until(b'}').unwrap();
+        write!(stream.get_mut(), "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{{\"id\":\"7\"}}").unwrap();
+    });
+    expect(purge(&[&intake], "token", &["--all", "--wait", "--timeout", "1"], ""), 1, "7 is saved, but");
 }

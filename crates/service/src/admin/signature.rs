@@ -1,13 +1,14 @@
 //! Requests to the admin port that only a holder of the intake key may make.
 //!
-//! The port has no TLS, so no credential travels. A request is signed for one body and one challenge,
+//! The port has no TLS, so no credential travels. A request is signed for one path, one body and one challenge,
 //! which the node issued and takes once.
 
 use std::collections::VecDeque;
 
-use axum::body::{Body, Bytes, to_bytes};
+use axum::body::{Bytes, to_bytes};
+use axum::extract::Request;
+use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderMap, StatusCode};
 use larkspur_credentials::{IntakeKeys, Mac, digest};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -18,10 +19,10 @@ use crate::secrets::random_bytes;
 const MAX_CHALLENGES: usize = 1024;
 const PURPOSE: &str = "admin request";
 
-/// The value of `Authorization` for a request with this body.
-pub fn sign(secrets: &Secrets, challenge: &str, body: &[u8]) -> String {
+/// The value of `Authorization` for a POST of this body to this path.
+pub fn sign(secrets: &Secrets, challenge: &str, path: &str, body: &[u8]) -> String {
     let signed = format!("Larkspur {challenge}.{}", body_hash(body));
-    format!("{signed}.{}", hex::encode(secrets.keys().shared().mac(PURPOSE, &signed).0))
+    format!("{signed}.{}", hex::encode(secrets.keys().shared().mac(PURPOSE, &(path, &signed)).0))
 }
 
 fn body_hash(body: &[u8]) -> String {
@@ -49,16 +50,12 @@ impl Verifier {
         challenge
     }
 
-    pub async fn signed_body(
-        &self,
-        headers: &HeaderMap,
-        body: Body,
-        limit: usize,
-    ) -> Result<Bytes, (StatusCode, String)> {
+    pub async fn signed_body(&self, request: Request, limit: usize) -> Result<Bytes, (StatusCode, String)> {
         let refusal =
             || (StatusCode::UNAUTHORIZED, "the request is not signed with this intake's secrets".to_owned());
-        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let permit = header.and_then(|header| self.verify(header)).ok_or_else(refusal)?;
+        let (request, body) = request.into_parts();
+        let header = request.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let permit = header.and_then(|header| self.verify(request.uri.path(), header)).ok_or_else(refusal)?;
         let too_large = |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("the limit is {limit} bytes"));
         let body = to_bytes(body, limit).await.map_err(too_large)?;
         permit.covers(&body).then_some(body).ok_or_else(refusal)
@@ -67,19 +64,18 @@ impl Verifier {
     /// For a short question or command.
     pub async fn signed_json<T: DeserializeOwned>(
         &self,
-        headers: &HeaderMap,
-        body: Body,
+        request: Request,
     ) -> Result<T, (StatusCode, String)> {
-        serde_json::from_slice(&self.signed_body(headers, body, 1 << 20).await?)
+        serde_json::from_slice(&self.signed_body(request, 1 << 20).await?)
             .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
     }
 
     /// Needs only the header, so a stranger's body is never read.
-    pub fn verify<'a>(&self, authorization: &'a str) -> Option<Permit<'a>> {
+    pub fn verify<'a>(&self, path: &str, authorization: &'a str) -> Option<Permit<'a>> {
         let (signed, tag) = authorization.rsplit_once('.')?;
         let (challenge, hash) = signed.strip_prefix("Larkspur ")?.split_once('.')?;
         let tag = Mac(hex::FromHex::from_hex(tag).ok()?);
-        self.keys.as_ref().filter(|keys| keys.shared().verify(PURPOSE, signed, &tag))?;
+        self.keys.as_ref().filter(|keys| keys.shared().verify(PURPOSE, &(path, signed), &tag))?;
         let mut issued = self.challenges.lock();
         let place = issued.iter().position(|open| open == challenge)?;
         issued.remove(place).map(|_| Permit(hash))
@@ -97,15 +93,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_signature_is_good_for_one_body_once_and_at_one_node() {
+    fn a_signature_is_good_for_one_path_and_body_once_and_at_one_node() {
         let secrets = Secrets::generate();
         let node = Verifier::new(Some(&secrets.keys()));
-        let header = sign(&secrets, &node.challenge(), b"body");
-        assert!(Verifier::new(Some(&secrets.keys())).verify(&header).is_none());
-        assert!(node.verify(&header.replace(&body_hash(b"body"), &body_hash(b"other"))).is_none());
-        let permit = node.verify(&header).unwrap();
+        let header = sign(&secrets, &node.challenge(), "/a", b"body");
+        assert!(Verifier::new(Some(&secrets.keys())).verify("/a", &header).is_none());
+        assert!(node.verify("/a", &header.replace(&body_hash(b"body"), &body_hash(b"other"))).is_none());
+        assert!(node.verify("/b", &header).is_none());
+        let permit = node.verify("/a", &header).unwrap();
         assert!(permit.covers(b"body") && !permit.covers(b"other"));
-        assert!(node.verify(&header).is_none());
+        assert!(node.verify("/a", &header).is_none());
     }
 
     #[test]
@@ -114,7 +111,7 @@ mod tests {
         let (node, edge) = (Verifier::new(Some(&secrets.keys())), secrets.enrol("lima-1").unwrap());
         for intake_key in [edge.edge_key, edge.packet_key, edge.fingerprint_key, edge.intakes_public_key] {
             let signer = Secrets { intake_key, ..secrets.clone() };
-            assert!(node.verify(&sign(&signer, &node.challenge(), b"")).is_none());
+            assert!(node.verify("/a", &sign(&signer, &node.challenge(), "/a", b"")).is_none());
         }
     }
 }
