@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use larkspur_protocol::{NodeStatus, Roster, Standing};
 
-use super::Parts;
+use crate::memory::Memory;
 use crate::random_u64;
 
 /// Its city's line of succession, and the nearest other cities.
@@ -22,16 +22,16 @@ pub(super) struct Contacts {
 }
 
 impl Contacts {
-    pub fn new(parts: &Parts) -> Self {
+    pub fn new(configured_intakes: &[SocketAddr], seeds: &[SocketAddr], memory: &Memory) -> Self {
         let mut contacts = Self {
-            intakes: parts.configured_intakes.clone(),
-            configured_intakes: parts.configured_intakes.clone(),
-            seeds: [&parts.seeds, parts.memory.peers()].concat(),
+            intakes: configured_intakes.to_vec(),
+            configured_intakes: configured_intakes.to_vec(),
+            seeds: [seeds, memory.peers()].concat(),
             parents: Vec::new(),
             upstreams: Vec::new(),
             acquaintances: Vec::new(),
         };
-        if let Some(signed) = parts.memory.roster() {
+        if let Some(signed) = memory.roster() {
             contacts.follow_roster(&signed.roster);
         }
         contacts

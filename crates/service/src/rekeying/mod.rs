@@ -94,7 +94,7 @@ impl<M: Machine> Rekeyer<M> {
         let schedule = Schedule::new(Instant::now(), parts.keys.borrow().packet_keys[0]);
         Self {
             version: parts.memory.version(),
-            contacts: Contacts::new(&parts),
+            contacts: Contacts::new(&parts.configured_intakes, &parts.seeds, &parts.memory),
             parts,
             protocol,
             schedule,
