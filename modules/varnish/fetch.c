@@ -1,5 +1,7 @@
 /* The backend side: dates each fetch, and stamps its object. The stamp is a header. */
 
+#include <math.h>
+
 #include "module.h"
 
 #include "cache/cache_filter.h"
@@ -7,6 +9,7 @@
 #include "vsha256.h"
 
 #define H_VARNISH NAME("\012X-Varnish:")
+#define HIT_FOR_MISS_S 120
 
 struct fetch {
     /* Together they tell it from every other fetch. */
@@ -18,11 +21,15 @@ struct fetch {
     larkspur_request request;
     larkspur_url urls[SPELLINGS];
     bool refuses_304;
+    /* The old object is asked about only because the gate is unconfirmed, and an error has been kept from replacing it. */
+    bool is_in_doubt, has_spared_copy;
     enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_FAILED, SHIELD_PASSED_OVER } route;
     /* The backend for which the shield stands in. */
     VCL_BACKEND origin;
     /* As the shield sent it. */
     const char *vary;
+    /* For a reply that has expired at the shield: its ttl, and the one that VCL is shown. Otherwise 0. */
+    float true_ttl, shown_ttl;
 };
 
 /* std.rollback(bereq) ends a task's state. A fetch keeps to one thread, so its state waits here for the next call. */
@@ -112,7 +119,9 @@ static void undo_rewrites(struct busyobj *bo) {
 }
 
 static void limit_validators(struct busyobj *bo, const larkspur_gate *gate, struct fetch *state) {
-    larkspur_validators usable = larkspur_check(gate, &state->request, stamp_of(bo->wrk, bo->stale_oc)).validators;
+    larkspur_finding finding = larkspur_check(gate, &state->request, stamp_of(bo->wrk, bo->stale_oc));
+    larkspur_validators usable = finding.validators;
+    state->is_in_doubt = finding.verdict == LARKSPUR_UNCONFIRMED;
     state->refuses_304 |= usable == LARKSPUR_NO_VALIDATOR;
     if (usable != LARKSPUR_ANY_VALIDATOR)
         withhold(bo, H_If_Modified_Since);
@@ -134,6 +143,8 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
         state->route = SHIELD_PASSED_OVER;
         VRT_l_bereq_backend(ctx, state->origin);
     }
+    state->has_spared_copy = false;
+    state->shown_ttl = 0;
     withhold(bo, H_ASKED);
     withhold(bo, H_FRONT);
     withhold(bo, H_DEMAND);
@@ -179,6 +190,9 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_FETCH, "try_shield");
     if (!state || !state->fetch || state->request.child || state->route != NO_SHIELD_YET)
         return;
+    /* VCL may cache a POST, which a retry would send to the origin twice. */
+    if (strcmp(field(ctx->http_bereq, HTTP_HDR_METHOD).data, "GET"))
+        return;
     if (!shield || !VRT_Healthy(ctx, shield, NULL))
         return;
     name_cache_key(ctx->bo, state->fetch);
@@ -189,13 +203,38 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     VRT_l_bereq_backend(ctx, shield);
 }
 
+/* VCL would call an expired reply uncacheable, and could then not be told from VCL that takes it for one reader's. */
+static void show_as_fresh(VRT_CTX, struct fetch *state) {
+    struct objcore *object = ctx->bo->fetch_objcore;
+    vtim_dur age = ctx->now - object->t_origin;
+    if (ctx->bo->was_304 || object->ttl <= 0 || object->ttl > age)
+        return;
+    state->true_ttl = object->ttl;
+    state->shown_ttl = object->ttl = nextafterf(age + 0.1, INFINITY);
+}
+
+static void restore_ttl(VRT_CTX, const struct fetch *state) {
+    struct objcore *object = ctx->bo->fetch_objcore;
+    if (!state->shown_ttl || object->ttl != state->shown_ttl || ctx->bo->uncacheable)
+        return;
+    if (object->t_origin + state->true_ttl + object->grace > ctx->now) {
+        object->ttl = state->true_ttl;
+        return;
+    }
+    /* As the built-in VCL does, so that readers do not queue for an object that none may have. */
+    ctx->bo->uncacheable = 1;
+    object->ttl += HIT_FOR_MISS_S;
+}
+
 VCL_BOOL vmod_shield_failed(VRT_CTX) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "shield_failed");
-    if (!state || state->route != AT_SHIELD)
+    if (!state || state->route != AT_SHIELD || state->has_spared_copy)
         return false;
     state->vary = header(ctx->http_beresp, H_Vary);
     if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL))))
         state->route = SHIELD_FAILED;
+    else
+        show_as_fresh(ctx, state);
     return state->route == SHIELD_FAILED;
 }
 
@@ -249,12 +288,28 @@ static void write_stamp(struct busyobj *bo, larkspur_fetch *fetch, const larkspu
     bo->uncacheable |= !fits || !larkspur_fetch_may_store(fetch);
 }
 
+static bool is_failure(unsigned status) {
+    return status == 408 || status == 429 || status >= 500;
+}
+
+/* Any reply replaces the old object, but an error of Varnish's own does not. It must leave no marker in front either. */
+static enum vfp_status spare_copy(struct busyobj *bo, struct fetch *state) {
+    state->has_spared_copy = true;
+    bo->err_code = http_GetStatus(bo->beresp);
+    bo->uncacheable = 0;
+    bo->fetch_objcore->flags &= ~(OC_F_HFM | OC_F_HFP);
+    return VFP_Error(bo->vfc, "larkspur: keeping the unconfirmed object in spite of status %u", bo->err_code);
+}
+
 /* Varnish opens the filters after all of vcl_backend_response, which may have added tags, and before it stores. */
 static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_entry *entry) {
     struct fetch *state = entry->priv1;
+    if (state->is_in_doubt && is_failure(http_GetStatus(filters->resp)))
+        return spare_copy(ctx->bo, state);
     /* vcl_backend_error follows, and passes the shield over. */
     if (may_be_anothers(ctx->bo, state))
         return VFP_Error(filters, "larkspur: the shield's copy may be another reader's page");
+    restore_ttl(ctx, state);
     read_headers(filters->resp, state->fetch);
     write_stamp(ctx->bo, state->fetch, NULL);
     return VFP_NULL;

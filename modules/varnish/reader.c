@@ -10,6 +10,12 @@
 #define H_FORWARDED_HOST NAME("\021X-Forwarded-Host:")
 #define H_CACHE_STATUS NAME("\015Cache-Status:")
 #define CACHE_LINE_BYTES 64
+/* After this, a child gets the body as it arrives, and may not keep it. */
+#define BODY_PATIENCE_S 1
+
+/* Varnish exports these, but installs no header for them. */
+struct boc *HSH_RefBoc(const struct objcore *object);
+void HSH_DerefBoc(struct worker *worker, struct objcore *object);
 
 struct reader {
     struct req *req;
@@ -112,12 +118,13 @@ static const struct vcf_return *judge_object(struct reader *reader, struct objco
         return is_allowed || !finding.is_confirmed ? VCF_DEFAULT : discard(object);
     /* A forced miss leaves the old object behind the new, and the old may lack the key that was purged. */
     bool is_replaced = reader->refused && !(reader->finding.began && reader->finding.began < finding.began);
-    if (is_replaced && !finding.is_newer)
-        return discard(object);
-    if (is_allowed) {
+    if (finding.is_newer || (is_allowed && !is_replaced)) {
         reader->finding = finding;
         return VCF_DEFAULT;
     }
+    /* Doubt alone is no reason to drop it: the newer object may be an error that lasts a second. */
+    if (is_replaced && reader->finding.verdict != LARKSPUR_UNCONFIRMED)
+        return discard(object);
     if (reader->refused)
         return finding.verdict == LARKSPUR_PURGED ? discard(object) : VCF_CONTINUE;
     /* It stays until it is replaced, since readers that waited for it may still have it. */
@@ -245,17 +252,47 @@ VCL_BOOL vmod_is_final(VRT_CTX, struct vmod_priv *priv) {
     return reader && (reader->refusal || is_for_intake(ctx, config_of(priv)));
 }
 
+static bool is_arriving(struct worker *worker, struct objcore *object) {
+    bool has_fetch = HSH_RefBoc(object);
+    if (has_fetch)
+        HSH_DerefBoc(worker, object);
+    return has_fetch;
+}
+
+static bool awaits_end(struct worker *worker, struct objcore *object) {
+    for (vtim_mono until = VTIM_mono() + BODY_PATIENCE_S; is_arriving(worker, object); VTIM_sleep(1e-3))
+        if (VTIM_mono() > until)
+            return false;
+    return true;
+}
+
+/* Varnish rounds down, so the page would live up to a second too long over both tiers. */
+static void round_age_up(VRT_CTX, const struct objcore *object) {
+    char age[32];
+    bprintf(age, "%.0f", ceil(fmax(VTIM_real() - object->t_origin, 0)));
+    http_Unset(ctx->http_resp, H_Age);
+    add_header(ctx->http_resp, H_Age, text(age));
+}
+
+/*
+ * A child may keep a body of unstated length only once it is whole. In HTTP/1.0 a break looks like the end, and Varnish
+ * ends even a chunked body in good order if its fetch fails just before delivery begins.
+ */
 static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *reader, bool is_assembled) {
-    struct objcore *object = ctx->req->objcore;
-    /* In HTTP/1.0, a body of unstated length that breaks off looks whole. Varnish may yet unzip one that has a length. */
-    bool has_length = header(ctx->http_resp, H_Content_Length) && !header(ctx->http_resp, H_Content_Encoding);
-    bool may_break = (object->boc || object->flags & OC_F_FAILED) && !has_length;
-    /* The origin cannot stand in for a page that is assembled here, and no child stores that. */
-    if (ctx->req->http0->protover < 11 && may_break && !is_assembled)
-        return;
+    struct req *req = ctx->req;
+    struct objcore *object = req->objcore;
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
-    bool is_one_copy = !is_assembled && reader->is_first_lookup;
-    label(ctx, gate, reader, is_stored && is_one_copy ? stamp_of(ctx->req->wrk, object) : text(NULL));
+    bool may_keep = is_stored && !is_assembled && reader->is_first_lookup;
+    bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);
+    if (!header(req->resp, H_Content_Length) || is_unzipped) {
+        bool has_ended = may_keep ? awaits_end(req->wrk, object) : !is_arriving(req->wrk, object);
+        if (object->flags & OC_F_FAILED || (!has_ended && req->http0->protover < 11))
+            return;
+        may_keep &= has_ended;
+    }
+    if (may_keep && req->is_hit && !reader->finding.is_newer)
+        round_age_up(ctx, object);
+    label(ctx, gate, reader, may_keep ? stamp_of(req->wrk, object) : text(NULL));
 }
 
 /* Varnish answers 304 after vcl_deliver, by rules under which a reader could keep a version that was purged. */

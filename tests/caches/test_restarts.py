@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Any
 
 import sites
+from known_issue import known_issue
 from rig import (
     LARKSPUR,
     MODULES,
@@ -319,6 +320,14 @@ class AgentRestarts(Site):
             eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
             self.stop("agent", signal.SIGTERM)
             self.assertFalse(self.receipt(10)["done"])
+
+    @known_issue("the cache on its new port is taken for dead")
+    def test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for(self) -> None:
+        eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)
+        self.stop("cache", signal.SIGKILL)
+        with socket.create_server(("127.0.0.1", self.port + 1)):
+            eventually("the agent has looked", lambda: not self.receipt()["servers"]["applied"])
+            self.assertFalse(self.receipt(10)["done"], "the cache on its new port is taken for dead")
 
     def test_a_dead_cache_is_not_taken_for_a_neighbour_with_its_port(self) -> None:
         eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)

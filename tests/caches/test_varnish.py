@@ -355,6 +355,18 @@ class Varnish(contract.Contract):
         self.cluster.purge(tags=["gained"])
         self.assertEqual(self.get("/refreshed").body, b"3")
 
+    def test_an_error_from_the_origin_does_not_cost_an_unconfirmed_copy(self) -> None:
+        self.use()
+        self.warm("/spared")
+        self.cluster.fault("pause", 10)
+        PAGES["/spared"].status = 503
+        eventually("it is unconfirmed", lambda: self.get("/spared").status == 503)
+        PAGES["/spared"].is_personal = True
+        for _ in range(2):
+            read_together(self.port, "/spared", ["a", "b", "c"])
+        self.warm("/confirmed-again")
+        eventually("the copy is served", lambda: self.get("/spared").body == b"1")
+
     def test_a_tag_that_is_removed_above_the_include_still_purges(self) -> None:
         self.use(above="sub vcl_backend_response { unset beresp.http.Cache-Tag; }")
         page = PAGES["/stripped"] = Page(headers={"Cache-Tag": "stripped"})

@@ -1,13 +1,13 @@
 """Varnish under Varnish, with VCL that operators write."""
 
 import contextlib
-import socket
+import http.client
 import threading
 import unittest
 from typing import ClassVar
 
 import sites
-from rig import PAGES, Cluster, Page, eventually, free_port, read_together
+from rig import PAGES, Cluster, Page, free_port, read_together
 from sites import Site
 
 ASKS_SHIELD = """
@@ -93,21 +93,28 @@ class VarnishTiers(unittest.TestCase):
         child = self.child(free_port(), before='set bereq.url = "/site" + bereq.url;')
         self.assertEqual(child.get("/page").body, b"found")
 
-    def test_a_body_that_could_break_off_unseen_in_http_1_0_gets_no_label(self) -> None:
-        # The origin stands in for a shield, to catch a real demand.
-        self.child(self.cluster.origin_port).get("/demand")
-        demand = PAGES["/demand"].requests[0]["Larkspur-Demand"]
-        shield, rest = self.varnish(), threading.Event()
+    def test_a_child_keeps_a_body_of_unstated_length_only_once_it_is_whole(self) -> None:
+        child, rest = self.child(self.varnish().port), threading.Event()
         self.addCleanup(rest.set)
         PAGES["/unfinished"] = Page(unfinished_until=rest)
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", child.port)) as connection:
+            connection.request("GET", "/unfinished", headers={"Host": "p0.example"})
+            self.assertEqual(connection.getresponse().headers["Cache-Status"], "larkspur; fwd=miss")
+            rest.set()
+        child.warm("/unfinished")
+        self.assertEqual(len(PAGES["/unfinished"].requests), 1)
 
-        def head() -> bytes:
-            request = f"GET /unfinished HTTP/1.0\r\nHost: p0.example\r\nLarkspur-Demand: {demand}\r\n\r\n"
-            with socket.create_connection(("127.0.0.1", shield.port)) as connection:
-                connection.sendall(request.encode())
-                return connection.recv(65536)
+    def test_the_age_that_a_child_is_told_is_never_less_than_the_copys(self) -> None:
+        shield = self.varnish()
+        child = self.child(shield.port)
+        shield.warm("/aged")
+        self.assertGreaterEqual(int(child.get("/aged").headers["Age"]), 1)
 
-        first = head()
-        self.assertEqual((b" 200 OK" in first, b"Larkspur-Label" in first), (True, False), first)
-        rest.set()
-        eventually("the whole page has a label", lambda: b"Larkspur-Label" in head())
+    def test_a_copy_that_has_expired_at_the_shield_sends_no_child_to_the_origin(self) -> None:
+        page = PAGES["/brief"] = Page(headers={"Cache-Control": "max-age=1"})
+        shield = self.varnish("sub vcl_backend_response { set beresp.ttl = 1h; }")
+        shield.warm("/brief")
+        for grace in "0s", "1h":
+            child = self.child(shield.port, f"sub vcl_backend_response {{ set beresp.grace = {grace}; }}")
+            self.assertEqual([child.get("/brief").is_hit for _ in range(2)], [False, grace == "1h"])
+        self.assertEqual(len(page.requests), 1)

@@ -113,8 +113,9 @@ impl Fleet {
         for city in self.cities.values_mut() {
             city.is_sound = city.servers.values().all(|server| server.is_live(now) && server.obeys());
             let is_gone = |server: &Server| {
-                city.heard - server.heard > SERVER_FORGOTTEN_AFTER
-                    || now - server.heard > CITY_FORGOTTEN_AFTER
+                let is_silent = city.heard - server.heard > SERVER_FORGOTTEN_AFTER
+                    || now - server.heard > CITY_FORGOTTEN_AFTER;
+                is_silent && !server.is_unguarded()
             };
             forgotten
                 .extend(city.servers.iter().filter(|(_, server)| is_gone(server)).map(|(&edge, _)| edge));

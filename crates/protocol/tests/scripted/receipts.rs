@@ -279,3 +279,35 @@ fn an_intake_that_is_stopped_holds_up_receipts_only_for_a_head_that_it_could_not
         assert_eq!(took > ms(200), is_cut_off, "{took:?}");
     }
 }
+
+/// Whether a receipt is done after the agent of an unguarded cache has died, and then `event`.
+fn forgets_unguarded_cache(event: impl FnOnce(&mut Net)) -> bool {
+    let mut net = Net::new(3);
+    let [edge, _neighbour] = net.add_city("north");
+    let keys = intake_keys().enrol(EdgeId::named("bare"));
+    net[edge].config.credentials = Credentials::Edge(EdgeKeys { name: "bare".into(), ..keys });
+    net.restart(edge);
+    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run(secs(1));
+    net.crash(edge);
+    event(&mut net);
+    let purge = net.acknowledged_purge(0);
+    let purge = net.outcome(purge).unwrap().unwrap();
+    net.run(secs(15));
+    net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None).done)
+}
+
+#[test]
+fn an_unguarded_cache_is_not_forgotten_for_being_silent() {
+    assert!(!forgets_unguarded_cache(|net| net.run(secs(620))));
+}
+
+#[test]
+#[should_panic(expected = "a restarted intake has forgotten the unguarded cache")]
+fn known_issue_an_intake_forgets_a_silent_unguarded_cache_when_it_restarts() {
+    let forgets = forgets_unguarded_cache(|net| {
+        net.restart(0);
+        net.run(secs(15));
+    });
+    assert!(!forgets, "a restarted intake has forgotten the unguarded cache");
+}

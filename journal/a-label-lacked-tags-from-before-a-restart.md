@@ -1,0 +1,13 @@
+# A Varnish shield's label lacked the tags from before a restart
+
+**Found by** a model tester of Varnish and nginx.
+
+**How it showed.** VCL followed a redirect by a restart. A purge of the redirect's tag never reached the child.
+
+**Cause.** The label was that of the last object alone.
+
+**Fix.** After a restart that follows a lookup, the label says unknown. Adding up the keys would not do, since the first reply may also be private, or live for less time.
+
+**Cost.** Children do not keep such pages.
+
+**Test.** `test_the_tags_of_a_reply_that_the_shield_follows_purge_the_child` in `tests/caches/test_varnish_tiers.py`.

@@ -1,0 +1,13 @@
+# `std.rollback` undid Varnish's guard
+
+**Found by** a model tester of Varnish and nginx.
+
+**How it showed.** A hard-purged body came back by a 304, and then every receipt was held.
+
+**Cause.** A rollback frees a module's state, and restores the validators that it had removed.
+
+**Fix.** The fetch's state outlives a rollback, and headers are removed from the request that it restores too. A lead was true as well: `std.rollback(req)` in `vcl_miss` lost the header that marks a guarded lookup, so the module now leaves one in what is restored.
+
+**Cost.** One allocation for each fetch.
+
+**Test.** `test_a_rollback_neither_revives_a_purged_body_nor_is_a_fault` in `tests/caches/test_varnish.py`.
