@@ -1,5 +1,6 @@
 //! What an operator asks for, and the step from one version of the table to the next.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ipnet::IpNet;
@@ -85,6 +86,8 @@ pub struct Change {
     pub(crate) settles_loss: bool,
     /// The file that it takes up.
     pub(crate) file: Option<TakenFile>,
+    /// See [`crate::Publishers::dated`].
+    pub(crate) former: BTreeMap<String, u64>,
 }
 
 impl Change {
@@ -98,6 +101,7 @@ impl Change {
             revoked_edges: RevokedEdges::default(),
             settles_loss: false,
             file: None,
+            former: BTreeMap::new(),
         }
     }
 
@@ -108,6 +112,7 @@ impl Change {
             && self.revoked_edges.is_empty()
             && !self.settles_loss
             && self.file.is_none()
+            && self.former.is_empty()
     }
 
     pub fn updates(&self) -> &[Update] {

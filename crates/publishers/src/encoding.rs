@@ -4,6 +4,7 @@
 //! a byte for the format followed by Postcard, and they list the same publishers in the same order.
 //! What later releases added follows the first release's fields, where that release passes over it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -30,10 +31,10 @@ pub struct Encoded {
 
 type PublicUpdates<'a> = Vec<(&'a str, Option<Public<'a>>)>;
 
-/// Among a change's carried requests, it says that the file which the change takes up follows.
-const FILE_FOLLOWS: [u8; 8] = *b"\0\0\0\0file";
+/// Among a change's carried requests, it says that its `file` and `former` follow.
+const MORE_FOLLOWS: [u8; 8] = *b"\0\0\0\0more";
 
-/// The numbers of any requests that the change carries follow it, to the end of the part or [`FILE_FOLLOWS`].
+/// The numbers of any requests that the change carries follow it, to the end of the part or [`MORE_FOLLOWS`].
 #[derive(Default, Serialize, Deserialize)]
 struct SecretChange<'a> {
     request: u64,
@@ -77,8 +78,8 @@ struct StoredStep<'a> {
     records: Vec<Secret<'a>>,
 }
 
-/// The earliest version that is remembered, the steps and the files.
-type Recollection<Step, File> = (u64, Vec<Step>, Vec<File>);
+/// The earliest version that is remembered, the steps, the files and the former publishers.
+type Recollection<Step, File> = (u64, Vec<Step>, Vec<File>, Arc<BTreeMap<String, u64>>);
 
 fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
     (
@@ -124,8 +125,8 @@ impl Change {
         let secret = SecretChange { request, is_takeover, records, revoked, settles_loss };
         let mut secret = write(&secret);
         secret.extend(self.carried.iter().flat_map(|request| request.to_le_bytes()));
-        if let Some(file) = &self.file {
-            secret.extend(FILE_FOLLOWS.into_iter().chain(write(file)));
+        if self.file.is_some() || !self.former.is_empty() {
+            secret.extend(MORE_FOLLOWS.into_iter().chain(write(&(&self.file, &self.former))));
         }
         Encoded { public: self.revoked_edges.append_to(write(&public)), secret }
     }
@@ -136,15 +137,26 @@ impl Change {
             secret => take(secret)?,
         };
         let numbers = rest.as_chunks().0;
-        let count = numbers.iter().position(|&number| number == FILE_FOLLOWS);
+        let count = numbers.iter().position(|&number| number == MORE_FOLLOWS);
         let carried =
             numbers[..count.unwrap_or(numbers.len())].iter().copied().map(u64::from_le_bytes).collect();
-        let file = count.map(|count| read(&rest[size_of_val(&numbers[..=count])..])).transpose()?;
+        let more = count.map(|count| read(&rest[size_of_val(&numbers[..=count])..])).transpose()?;
+        let (file, former) = more.unwrap_or_default();
         let (updates, rest) = take(public)?;
         let (updates, revoked_edges) =
             (Joiner::default().updates(updates, records), RevokedEdges::decode(rest)?);
         let revoked = revoked.into_iter().map(TokenHash).collect();
-        Ok(Self { request, carried, is_takeover, updates, revoked, revoked_edges, settles_loss, file })
+        Ok(Self {
+            request,
+            carried,
+            is_takeover,
+            updates,
+            revoked,
+            revoked_edges,
+            settles_loss,
+            file,
+            former,
+        })
     }
 }
 
@@ -172,7 +184,8 @@ impl Publishers {
     }
 
     fn revoked_bytes(&self) -> usize {
-        self.revoked.len() * size_of::<TokenHash>() + self.revoked_edges.append_to(Vec::new()).len()
+        let former: usize = self.former.keys().map(|id| id.len() + 2 * size_of::<u64>()).sum();
+        former + self.revoked.len() * size_of::<TokenHash>() + self.revoked_edges.append_to(Vec::new()).len()
     }
 
     /// Moves on to `version` by an encoded change. On an edge `secret` is empty. If `public` is empty
@@ -234,7 +247,7 @@ impl Publishers {
             lost_after,
         };
         let recollection: Recollection<_, _> =
-            (earliest, history.steps().collect(), history.files().collect());
+            (earliest, history.steps().collect(), history.files().collect(), Arc::clone(&self.former));
         [write(&snapshot), write(&recollection)].concat()
     }
 
@@ -260,10 +273,16 @@ impl Publishers {
             )?;
             table.added += 1;
         }
-        let (earliest, steps, files): Recollection<Step, TakenFile> = match recollection {
-            [] => (snapshot.earliest, table.patched_steps(snapshot.steps, &mut joiner), Vec::new()),
+        let (earliest, steps, files, former): Recollection<Step, TakenFile> = match recollection {
+            [] => (
+                snapshot.earliest,
+                table.patched_steps(snapshot.steps, &mut joiner),
+                Vec::new(),
+                Arc::default(),
+            ),
             bytes => read(bytes)?,
         };
+        table.former = former;
         let history = &mut table.history;
         (history.earliest, history.table_id) = (earliest, snapshot.table_id);
         (history.is_edited, history.lost_after) = (snapshot.is_edited, snapshot.lost_after);

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustc_hash::FxHashSet;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use url::Url;
 
-use crate::{Operation, Publisher, Publishers, Revision, RevokedEdges, TokenHash, Update, check_edge_name};
+use crate::{
+    Change, Operation, Publisher, Publishers, Revision, TokenHash, Update, revoked_edges::check_revoked_name,
+};
 
 /// Follows the revision on a first line that is not also the last.
 const CONTINUES: &str = "...";
@@ -24,14 +26,25 @@ pub struct PublishersFile {
     is_mixed: bool,
 }
 
-/// Revocations come first, so that the last line stays a publisher's.
+/// Publishers come last, so that a cut takes one of them first.
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Item<P> {
     RevokedEdge(String),
     RevokedToken(TokenHash),
     #[serde(untagged)]
+    Former(Former),
+    #[serde(untagged)]
     Publisher(P),
+}
+
+/// See [`Publishers::tenure_began_ms`].
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Former {
+    removed_publisher: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reused_at_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -53,30 +66,30 @@ impl PublishersFile {
     }
 
     /// The file as a command leaves it when it has no intake at hand.
-    pub fn edited(&self, operation: Operation) -> Result<Self> {
+    pub fn edited(&self, operation: Operation, now_ms: u64) -> Result<Self> {
         self.require_whole()?;
         let old = &self.publishers;
-        let new = old.after(old.version() + 1, &old.plan(0, &[operation])?)?;
+        let new = old.after(old.version() + 1, &old.dated(old.plan(0, &[operation])?, now_ms))?;
         let revision = self.mark().edited(old.digest(), new.digest());
         Ok(Self::new(new, Some(revision)))
     }
 
-    /// The file as a command leaves it once `updates` have brought it up to a table with these revocations.
-    /// `None` if that would lose one of its own.
-    pub fn refreshed(
-        &self,
-        revision: Revision,
-        updates: Vec<Update>,
-        edges: &[String],
-        tokens: &[TokenHash],
-    ) -> Option<Self> {
-        let (old, mut new) = (&self.publishers, self.publishers.with(updates).ok()?);
-        new.revoked_edges = RevokedEdges::default();
-        new.revoked_edges.extend(edges);
-        tokens.iter().for_each(|&token| new.revoke(token));
-        let keeps_all = old.revoked_edges.without(&new.revoked_edges).is_empty()
-            && old.revoked.iter().all(|token| new.is_revoked(token));
-        keeps_all.then(|| Self::new(new, Some(revision)))
+    /// Those lines of the file of `table` that are no publisher's.
+    pub fn preamble(table: &Publishers) -> String {
+        let Publishers { revoked, revoked_edges, former, .. } = table.clone();
+        let text =
+            Self::new(Publishers { revoked, revoked_edges, former, ..Publishers::default() }, None).to_text();
+        String::from_utf8(text).expect("JSON is UTF-8")
+    }
+
+    /// The file as a command leaves it once `updates` have brought it up to a table with this [`Self::preamble`].
+    /// `None` if that would lose a line of its own.
+    pub fn refreshed(&self, revision: Revision, updates: Vec<Update>, preamble: &str) -> Option<Self> {
+        let (old, table) = (&self.publishers, Self::parse(preamble.as_bytes()).ok()?.publishers);
+        let is_lost = !table.also_revoking_as(Change::new(0, Vec::new()), old).ok()?.is_empty();
+        let Publishers { revoked, revoked_edges, former, .. } = table;
+        let new = Publishers { revoked, revoked_edges, former, ..old.with(updates).ok()? };
+        (!is_lost).then(|| Self::new(new, Some(revision)))
     }
 
     /// Fails if its revisions show that it is not all of one file.
@@ -134,7 +147,7 @@ impl PublishersFile {
         match item {
             None => {}
             Some(Item::RevokedEdge(name)) => {
-                check_edge_name(&name)?;
+                check_revoked_name(&name)?;
                 self.publishers.revoked_edges.extend([name]);
             }
             Some(Item::RevokedToken(token)) => {
@@ -146,6 +159,9 @@ impl PublishersFile {
                     );
                 }
                 self.publishers.revoke(token);
+            }
+            Some(Item::Former(Former { removed_publisher, reused_at_ms })) => {
+                self.publishers.note_former(&removed_publisher, reused_at_ms.unwrap_or(0));
             }
             Some(Item::Publisher(mut publisher)) => {
                 match origins.get(&publisher.origin) {
@@ -162,7 +178,13 @@ impl PublishersFile {
         let table = &self.publishers;
         let edges = table.revoked_edges.names().into_iter().map(|name| Item::RevokedEdge(name.into()));
         let tokens = table.revoked_tokens().into_iter().map(Item::RevokedToken);
-        let items = edges.chain(tokens).chain(table.iter().map(Item::Publisher));
+        let former = table.former.iter().map(|(id, &began_ms)| {
+            Item::Former(Former {
+                removed_publisher: id.clone(),
+                reused_at_ms: Some(began_ms).filter(|&ms| ms > 0),
+            })
+        });
+        let items = edges.chain(tokens).chain(former).chain(table.iter().map(Item::Publisher));
         let mut lines: Vec<_> = items.map(|item| Line { item: Some(item), revision: None }).collect();
         if let Some(revision) = &self.revision {
             if lines.is_empty() {
@@ -184,7 +206,7 @@ impl PublishersFile {
 
 fn parse_object(line: &str) -> Result<Line<Publisher>> {
     // Serde cannot both flatten a struct and refuse unknown fields, so the few other lines go by a map.
-    if !line.contains("\"revision\"") && !line.contains("\"revoked_") {
+    if !["\"revision\"", "\"revoked_", "\"removed_"].iter().any(|name| line.contains(name)) {
         let publisher = serde_json::from_str(line).map_err(explain)?;
         return Ok(Line { item: Some(Item::Publisher(publisher)), revision: None });
     }
@@ -198,6 +220,9 @@ fn parse_object(line: &str) -> Result<Line<Publisher>> {
             Some(Item::RevokedToken(serde_json::from_value(hash.clone()).ok().context(advice)?))
         }
         _ if fields.is_empty() => None,
+        _ if fields.contains_key("removed_publisher") => {
+            Some(Item::Former(serde_json::from_value(fields.into()).map_err(explain)?))
+        }
         _ => Some(Item::Publisher(serde_json::from_value(fields.into()).map_err(explain)?)),
     };
     Ok(Line { item, revision })

@@ -31,6 +31,8 @@ pub(crate) struct Step {
 pub(crate) struct TakenFile {
     /// The version that took it up.
     pub version: u64,
+    /// The [`crate::Baseline::holder`] that proposed it, or zero.
+    pub holder: u64,
     pub revision: Revision,
     pub digest: u64,
     /// An earlier copy of it had edits that this one lacks. Those stayed in force, and `content` has them too.

@@ -35,6 +35,7 @@ mod revoked_edges;
 mod shards;
 mod sources;
 mod table;
+mod tenures;
 mod three_way;
 
 pub use change::{Change, Fields, Operation, Update};

@@ -23,11 +23,13 @@ pub struct Baseline {
     pub file: PublishersFile,
     /// The table's version once it had every edit of that file.
     pub version: u64,
+    /// A random number that stays with the intake's disk. By it the intake finds its own files in the table.
+    pub holder: u64,
 }
 
 impl Baseline {
     /// For a file whose edits `table` now has.
-    pub fn new(file: PublishersFile, table: &Publishers, previous: Option<&Self>) -> Self {
+    pub fn new(file: PublishersFile, table: &Publishers, previous: Option<&Self>, random: u64) -> Self {
         let unchanged = previous.filter(|previous| previous.file.is_same(&file));
         let version = (table.digest == file.publishers.digest).then_some(table.version);
         let version = version
@@ -35,7 +37,21 @@ impl Baseline {
             .or_else(|| table.taken(&file.mark(), file.publishers.digest).map(|taken| taken.version))
             .or_else(|| table.version_having(&file))
             .or_else(|| table.version_with(file.publishers.digest));
-        Self { version: version.unwrap_or(table.version), file }
+        Self {
+            version: version.unwrap_or(table.version),
+            file,
+            holder: previous.map_or(random, |it| it.holder),
+        }
+    }
+
+    /// The file of the same intake that the table took up after `version`, if any. An intake that was cut off or
+    /// killed never hears that its proposal was chosen.
+    pub fn successor(&self, table: &Publishers, version: u64) -> Option<Self> {
+        let mut later =
+            table.history.files().rev().take_while(|taken| taken.version > version.max(self.version));
+        let taken = later.find(|taken| taken.holder == self.holder).filter(|taken| !taken.is_partial)?;
+        let file = PublishersFile::new(table.content_of(taken)?, Some(taken.revision.clone()));
+        Some(Self { file, version: taken.version, holder: self.holder })
     }
 }
 
@@ -69,14 +85,15 @@ impl Publishers {
         is_rewritten: bool,
     ) -> Result<Merge> {
         file.require_whole()?;
-        let merge = self.merge_publishers(request, file, baseline, is_rewritten)?;
+        let successor = baseline.and_then(|baseline| baseline.successor(self, 0));
+        let merge = self.merge_publishers(request, file, successor.as_ref().or(baseline), is_rewritten)?;
         let mut change = self.also_revoking_as(merge.change, &file.publishers)?;
         if let Some((taken, content)) = merge.record {
             let next = self.updated(self.version + 1, &change)?;
             let differing = content.updates_since(&next);
             let content = Some(next.patches_to(&content, differing.iter().map(|(id, _)| id)));
             change.is_takeover |= change.is_empty();
-            change.file = Some(TakenFile { content, ..taken });
+            change.file = Some(TakenFile { content, holder: baseline.map_or(0, |it| it.holder), ..taken });
         }
         Ok(Merge { change, is_taken: merge.is_taken, dispute: merge.dispute })
     }
@@ -162,7 +179,7 @@ impl Publishers {
             .find(|it| !it.is_partial && it.digest != 0 && mark.descends_from(&it.revision, it.digest));
         let (publishers, version, is_certain) = match (recorded, own) {
             (Some(taken), _) => (self.content_of(taken), taken.version, true),
-            (None, Some(Baseline { file: before, version })) => (
+            (None, Some(Baseline { file: before, version, .. })) => (
                 Some(before.publishers.clone()).filter(|_| *version >= self.history.earliest),
                 *version,
                 mark.descends_from(&before.mark(), before.publishers.digest),
@@ -262,7 +279,7 @@ impl Outcome {
         let (revision, digest) = (file.mark(), file.publishers.digest);
         let is_partial = self.dispute.is_some();
         let content = if is_partial { content } else { &file.publishers };
-        let taken = TakenFile { version: 0, revision, digest, is_partial, content: None };
+        let taken = TakenFile { version: 0, holder: 0, revision, digest, is_partial, content: None };
         Self { record: Some((taken, content.clone())), ..self }
     }
 }

@@ -21,8 +21,12 @@ struct Offer {
 
 impl Publishers {
     /// The request as bytes for [`Self::carry`], unless this version refuses it or has no need of it.
+    /// One that must be [dated](Self::dated) is left to its own intake too.
     pub fn offer(&self, request: u64, operations: &[Operation]) -> Option<Vec<u8>> {
-        let change = self.plan(request, operations).ok().filter(|change| !change.is_empty())?;
+        let change = self
+            .plan(request, operations)
+            .ok()
+            .filter(|it| !it.is_empty() && self.reusers(it).next().is_none())?;
         let offer =
             Offer { base: self.version, request, operations: operations.to_vec(), revoked: change.revoked };
         serde_json::to_vec(&offer).ok()
@@ -47,6 +51,7 @@ impl Publishers {
                 && offer.plan(self).is_ok_and(|alone| !alone.is_empty());
             if is_open
                 && let Ok(step) = offer.plan(&next)
+                && next.reusers(&step).next().is_none()
                 && let Ok(after) = next.after(next.version, &step)
             {
                 next = after;
@@ -69,6 +74,7 @@ impl Change {
         let replaced: BTreeSet<_> = later.updates.iter().map(|(id, _)| id).collect();
         self.updates.retain(|(id, _)| !replaced.contains(id));
         self.updates.extend(later.updates);
+        self.former.extend(later.former);
         self.revoked.extend(later.revoked);
         self.revoked_edges.extend(later.revoked_edges.names());
         self.carried.push(later.request);

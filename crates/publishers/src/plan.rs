@@ -39,9 +39,10 @@ impl Publishers {
         Ok(Change { revoked_edges: draft.revoked_edges.without(&self.revoked_edges), ..change })
     }
 
-    /// Extends a change by every revocation that `file` has and this table lacks.
+    /// Extends a change by every revocation and former publisher that `file` has and this table lacks.
     pub(crate) fn also_revoking_as(&self, mut change: Change, file: &Self) -> Result<Change> {
         change.revoked_edges = file.revoked_edges.without(&self.revoked_edges);
+        change.former.extend(self.former_lacked(file).map(|(id, &began_ms)| (id.clone(), began_ms)));
         let tokens: Vec<_> = file.revoked.iter().filter(|token| !self.is_revoked(token)).collect();
         if tokens.is_empty() {
             return Ok(change);
@@ -96,7 +97,10 @@ impl Publishers {
         revoked.retain(|token| next.by_token_hash(token).is_none() && !self.is_revoked(token));
         revoked.sort_unstable_by_key(|token| token.0);
         revoked.dedup();
-        Ok(Change { revoked, ..change })
+        let removed =
+            change.updates.iter().filter(|(id, new)| new.is_none() && !self.former.contains_key(id));
+        let former = removed.map(|(id, _)| (id.clone(), 0)).collect();
+        Ok(Change { revoked, former, ..change })
     }
 }
 

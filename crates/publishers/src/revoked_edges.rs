@@ -59,11 +59,21 @@ impl RevokedEdges {
     }
 }
 
+/// For a name that may be in lower case, which can be longer, and spells `İ` with a separate dot.
+pub(crate) fn check_revoked_name(name: &str) -> Result<()> {
+    let is_lowered =
+        name.chars().count() <= MAX_NAME_BYTES && name.split("i\u{307}").flat_map(str::chars).all(is_allowed);
+    if is_lowered && !name.is_empty() { Ok(()) } else { check_edge_name(name) }
+}
+
+fn is_allowed(letter: char) -> bool {
+    letter.is_alphanumeric() || "-_.%".contains(letter)
+}
+
 /// It names a file too.
 pub fn check_edge_name(name: &str) -> Result<()> {
     ensure!(
-        (1..=MAX_NAME_BYTES).contains(&name.len())
-            && name.chars().all(|letter| letter.is_alphanumeric() || "-_.%".contains(letter)),
+        (1..=MAX_NAME_BYTES).contains(&name.len()) && name.chars().all(is_allowed),
         "an edge's name must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_', '.' or '%', and {name:?} is not"
     );
     Ok(())

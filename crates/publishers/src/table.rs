@@ -1,5 +1,6 @@
 //! One version of the table, and the step to the next.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
@@ -28,6 +29,8 @@ pub struct Publishers {
     pub(crate) record_bytes: usize,
     pub(crate) revoked: Shards<TokenHash>,
     pub(crate) revoked_edges: RevokedEdges,
+    /// Each ID whose publisher was once removed, with the time at which another got it, or zero.
+    pub(crate) former: Arc<BTreeMap<String, u64>>,
     pub(crate) history: History,
     /// Built when first needed.
     pub(crate) sources: Arc<OnceLock<Sources>>,
@@ -218,6 +221,7 @@ impl Publishers {
         former_hosts.for_each(|host| next.hand_to_wildcard(host));
         next.revoked_edges.extend(change.revoked_edges.names());
         change.revoked.iter().for_each(|&token| next.revoke(token));
+        change.former.iter().for_each(|(id, &began_ms)| next.note_former(id, began_ms));
         Ok(next)
     }
 

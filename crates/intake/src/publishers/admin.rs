@@ -84,9 +84,9 @@ impl Port {
             blocking(move || {
                 let file_updates = file.and_then(|file| file_updates(&table, &file, baseline.as_deref()));
                 let revoked_edges = table.revoked_edges().names().into_iter().map(String::from).collect();
-                let (version, table_id, revoked_tokens) =
-                    (table.version(), table.id(), table.revoked_tokens());
-                Json(Saved { version, table_id, file_updates, revoked_edges, revoked_tokens })
+                let (version, table_id, preamble) =
+                    (table.version(), table.id(), PublishersFile::preamble(&table));
+                Json(Saved { version, table_id, file_updates, revoked_edges, preamble: Some(preamble) })
             })
             .await
         });

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_history::wall_ms;
 use larkspur_protocol::TableRefusal;
 use larkspur_publishers::{Change, Operation, Publishers};
 use larkspur_runtime::{Clock, Protocol};
@@ -90,7 +91,7 @@ impl Editor {
             let is_needed =
                 move |change: &Change, base: &Publishers| !change.is_empty() || base.version() == 0;
             let encode = move || {
-                let change = plan(&base)?;
+                let change = base.dated(plan(&base)?, wall_ms());
                 is_needed(&change, &base).then(|| base.encode_checked(&change)).transpose()
             };
             let outcome = match spawn_blocking(encode).await.map_err(|_| EditError::Unavailable)? {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use larkspur_publishers::{Baseline, PublishersFile};
-use larkspur_service::files;
+use larkspur_service::{files, random_u64};
 
 /// When a file was written, in nanoseconds. It tells a file that was copied here again from one that was left alone.
 pub type Stamp = u64;
@@ -37,8 +37,9 @@ impl LastFile {
 
     pub fn taken(&self, table_id: u64) -> Option<Taken> {
         let (numbers, text) = read(&self.path, table_id)?;
+        let (file, holder) = (PublishersFile::parse(text.as_bytes()).ok()?, numbers.get(2).copied());
         let baseline =
-            Baseline { version: *numbers.first()?, file: PublishersFile::parse(text.as_bytes()).ok()? };
+            Baseline { version: *numbers.first()?, file, holder: holder.unwrap_or_else(random_u64) };
         Some(Taken { baseline, stamp: numbers.get(1).copied() })
     }
 
@@ -48,7 +49,7 @@ impl LastFile {
     }
 
     pub fn note_taken(&self, table_id: u64, baseline: &Baseline, stamp: Stamp) {
-        let heading = format!("{table_id} {} {stamp}\n", baseline.version);
+        let heading = format!("{table_id} {} {stamp} {}\n", baseline.version, baseline.holder);
         let text = [heading.as_bytes(), &baseline.file.to_text()].concat();
         warn_of(files::replace(&self.path, &text, files::PRIVATE));
     }

@@ -1,6 +1,6 @@
 //! What the commands and an intake's admin port say to each other, as JSON.
 
-use larkspur_publishers::{Operation, TokenHash, Update};
+use larkspur_publishers::{Operation, Update};
 use serde::{Deserialize, Serialize};
 
 pub const CHALLENGE_PATH: &str = "/publishers/challenge";
@@ -56,6 +56,6 @@ pub struct Saved {
     /// What brings the command's file to that version. `None` if the file has edits that the table lacks.
     pub file_updates: Option<Vec<Update>>,
     pub revoked_edges: Vec<String>,
-    #[serde(default)]
-    pub revoked_tokens: Vec<TokenHash>,
+    /// The lines of that version's file that are no publisher's.
+    pub preamble: Option<String>,
 }

@@ -58,6 +58,8 @@ enum Task {
     Read,
     Missing,
     TakeUp(Arc<Found>),
+    /// Taken up at that version. A later one may bring an edit from here that had timed out.
+    Taken(Arc<Found>, u64),
     /// Reported at that version. A later one may settle the matter.
     Reported(Arc<Found>, u64),
 }
@@ -122,6 +124,15 @@ impl Watcher {
                 state.task = Task::None;
                 return Ok(());
             }
+            Task::Taken(found, version) => {
+                let table = self.editor.table();
+                let (baseline, seen) = (state.notes.as_ref().and_then(|it| it.baseline.as_ref()), *version);
+                if baseline.is_none_or(|baseline| baseline.successor(&table, seen).is_none()) {
+                    *version = table.version();
+                    return Ok(());
+                }
+                Arc::clone(found)
+            }
             Task::Reported(found, version) if *version != self.editor.table().version() => {
                 let (table, notes) = (self.editor.table(), state.notes.clone().unwrap_or_default());
                 let trial = trial(Arc::clone(&table), notes, Arc::clone(found)).await;
@@ -135,7 +146,8 @@ impl Watcher {
         };
         let version = self.editor.table().version();
         let report = self.take_up(&mut state.notes, &found, seats_ahead).await?;
-        state.task = if report.is_some() { Task::Reported(found, version) } else { Task::None };
+        state.task =
+            if report.is_some() { Task::Reported(found, version) } else { Task::Taken(found, version) };
         self.note(report.map(|report| format!("{} {report}. {ADVICE}", path.display())));
         Ok(())
     }
@@ -247,7 +259,7 @@ impl Watcher {
 
     async fn note_taken(&self, notes: &mut Notes, found: &Found, table: Arc<Publishers>) {
         let Found { file, stamp } = found;
-        let baseline = Arc::new(Baseline::new(file.clone(), &table, notes.baseline.as_deref()));
+        let baseline = Arc::new(Baseline::new(file.clone(), &table, notes.baseline.as_deref(), random_u64()));
         let new = Notes { baseline: Some(Arc::clone(&baseline)), stamp: Some(*stamp), refusal: None };
         let (old, last_file, stamp) = (std::mem::replace(notes, new), Arc::clone(&self.last_file), *stamp);
         let write = move || {

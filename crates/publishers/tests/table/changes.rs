@@ -150,7 +150,7 @@ fn the_stored_format_is_fixed() {
     let mut table = Publishers::default();
     table.apply(3, &change.public, &change.secret).unwrap();
     assert_eq!(table.snapshot().public, [b"\x01\x01\x01a", &record[..], b"\x01\x03\x03\x00"].concat());
-    let stored = format!("010101{hash}0000000001030700000003070101000100010307000101610000");
+    let stored = format!("010101{hash}000000000103070000000307010100010001030700010161000000");
     assert_eq!(hex::encode(table.snapshot().secret), stored);
     // As the releases up to 0.3.0 wrote it.
     let released = hex::decode(format!("010101{hash}000000000103070001016100000007010100")).unwrap();

@@ -145,3 +145,12 @@ fn a_command_does_not_write_over_edits_that_lead_back_to_an_earlier_version() {
     let is_known = |file: &PublishersFile| network.intake.recall_file(&file.mark(), file.publishers.digest());
     assert!(is_known(&there).is_some() && is_known(&back).is_none());
 }
+
+#[test]
+fn an_edit_that_timed_out_and_was_saved_after_all_can_be_taken_back() {
+    let (mut network, mut watcher, file) = start(&["a"]);
+    watcher.loses_touch_over(&mut network, &by_hand(&file, &[add_token("a", "withdrawn")]));
+    network.reload();
+    assert_eq!(watcher.sees(&mut network, &by_hand(&file, &[set_rate("a", 5)])), Ok(1));
+    assert!(network.intake.by_token(b"withdrawn").is_none());
+}

@@ -65,3 +65,23 @@ fn the_history_is_bounded_in_bytes_and_still_knows_each_request() {
     assert!(network.intake.as_of(2).is_none() && network.intake.as_of(30).is_some());
     assert_eq!(network.intake.version_made_by(request), Some(2));
 }
+
+/// It has 400 hosts of `platform`, to which each of the later versions added one.
+#[test]
+fn a_snapshot_of_0_3_0_opens_with_every_version_and_shrinks() {
+    let (public, secret) =
+        (include_bytes!("../snapshot-0.3.0/public"), include_bytes!("../snapshot-0.3.0/secret"));
+    let version = 18;
+    let mut network =
+        Network { intake: Publishers::from_snapshot(version, public, secret).unwrap(), ..Network::default() };
+    assert!(network.intake.snapshot().secret.len() * 4 < secret.len());
+    network.reload();
+    let table = &network.intake;
+    assert_eq!((table.len(), table.revoked_tokens().len(), table.as_of(5).unwrap().len()), (2, 1, 3));
+    for version in 6..=version {
+        let then = table.as_of(version).unwrap();
+        assert_eq!(then.by_id("platform").unwrap().hosts.len() as u64, 394 + version);
+        // The digests are those that 0.3.0 stored.
+        assert_eq!(table.version_with(then.digest()), Some(version));
+    }
+}

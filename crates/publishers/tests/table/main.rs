@@ -4,6 +4,7 @@ mod edits;
 mod limits;
 mod offers;
 mod revoked_edges;
+mod tenures;
 mod text;
 mod watcher;
 
@@ -54,6 +55,10 @@ impl Network {
         1000 + self.intake.version()
     }
 
+    fn now_ms(&self) -> u64 {
+        5000 + self.intake.version()
+    }
+
     fn run(&mut self, operations: &[Operation]) -> Result<(), String> {
         self.commit(&self.intake.plan(self.request(), operations).map_err(|error| format!("{error:#}"))?);
         Ok(())
@@ -68,7 +73,8 @@ impl Network {
     }
 
     fn commit(&mut self, change: &Change) {
-        let (version, encoded) = (self.intake.version() + 1, self.intake.encode_checked(change).unwrap());
+        let change = self.intake.dated(change.clone(), self.now_ms());
+        let (version, encoded) = (self.intake.version() + 1, self.intake.encode_checked(&change).unwrap());
         self.intake.apply(version, &encoded.public, &encoded.secret).unwrap();
         self.edge.apply(version, &encoded.public, &[]).unwrap();
     }

@@ -42,3 +42,13 @@ fn a_file_can_add_one_and_never_takes_one_back() {
     );
     assert_eq!((revoked(&new.intake), new.intake.len()), (vec!["lima-1"], 1));
 }
+
+#[test]
+fn every_name_that_can_be_revoked_is_read_back_from_the_file() {
+    let cased = (char::MIN..=char::MAX).filter(|letter| letter.is_uppercase() && letter.is_alphanumeric());
+    let names: Vec<_> = cased.map(|letter| letter.to_string().repeat(160 / letter.len_utf8())).collect();
+    let mut network = Network::with(&["a"]);
+    network.run(&[Operation::RevokeEdges { names }]).unwrap();
+    let file = PublishersFile::parse(&PublishersFile::of(&network.intake).to_text()).unwrap();
+    assert_eq!(file.publishers.revoked_edges(), network.intake.revoked_edges());
+}

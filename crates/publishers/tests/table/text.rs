@@ -70,7 +70,7 @@ fn a_file_shows_every_cut_and_no_command_hides_one() {
     for lines in 1..5 {
         let cut = parse(text.split_inclusive('\n').take(lines).collect::<String>()).unwrap();
         let at_a_restore = Publishers::default().merge(1, &cut, None, true).err();
-        for error in [at_a_restore, cut.edited(Operation::Add(publisher("d"))).err()] {
+        for error in [at_a_restore, cut.edited(Operation::Add(publisher("d")), 0).err()] {
             assert!(error.unwrap().to_string().contains("cut short"));
         }
     }

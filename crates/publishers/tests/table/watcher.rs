@@ -1,13 +1,29 @@
 //! An intake that watches its file, and the ways in which a file is made.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use larkspur_publishers::{Baseline, Operation, Publishers, PublishersFile};
 
 use crate::{Network, publisher};
 
-#[derive(Clone, Default)]
+static HOLDERS: AtomicU64 = AtomicU64::new(1);
+
+#[derive(Default)]
 pub struct Watcher(Option<Baseline>);
 
+/// A clone is another intake that has had the same file.
+impl Clone for Watcher {
+    fn clone(&self) -> Self {
+        Self(self.0.clone().map(|it| Baseline { holder: HOLDERS.fetch_add(1, Ordering::Relaxed), ..it }))
+    }
+}
+
 impl Watcher {
+    /// The file's edit is saved, but this intake never hears of that.
+    pub fn loses_touch_over(&self, network: &mut Network, file: &PublishersFile) {
+        Self(self.0.clone()).sees(network, file).unwrap();
+    }
+
     /// Gives the number of publishers changed.
     pub fn sees(&mut self, network: &mut Network, file: &PublishersFile) -> Result<usize, String> {
         let file = PublishersFile::parse(&file.to_text()).unwrap();
@@ -21,7 +37,12 @@ impl Watcher {
             network.commit(&merge.change);
         }
         if merge.is_taken {
-            self.0 = Some(Baseline::new(file, &network.intake, self.0.as_ref()));
+            self.0 = Some(Baseline::new(
+                file,
+                &network.intake,
+                self.0.as_ref(),
+                HOLDERS.fetch_add(1, Ordering::Relaxed),
+            ));
         }
         merge.dispute.map_or(Ok(merge.change.updates().len()), Err)
     }
@@ -40,7 +61,7 @@ pub fn by_hand(file: &PublishersFile, operations: &[Operation]) -> PublishersFil
 }
 
 pub fn by_offline_command(file: &PublishersFile, operation: Operation) -> PublishersFile {
-    file.edited(operation).unwrap()
+    file.edited(operation, 1000).unwrap()
 }
 
 pub fn by_command(network: &mut Network, operation: Operation) -> PublishersFile {

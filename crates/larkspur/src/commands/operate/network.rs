@@ -1,8 +1,9 @@
 //! Where `publisher`, `token` and `node revoke` act: on the running network, or on the file alone if there is none.
 
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use larkspur_client::publishers::{Action, Endpoint, FileState, Intakes, Saved};
@@ -81,7 +82,10 @@ impl Network {
         };
         let Some(saved) = self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
         else {
-            publishers_file::write(&self.file, &file?.edited(operation)?)?;
+            publishers_file::write(
+                &self.file,
+                &file?.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?,
+            )?;
             return Ok(Made { saved: None, revokes, moves_hosts });
         };
         let version = saved.version;
@@ -153,7 +157,18 @@ impl Network {
     pub fn pull(&self) -> Result<()> {
         let _lock = self.lock()?;
         let (version, table) = self.intakes()?.read()?.with_context(|| self.no_intake())?;
+        let is_new = !self.file.exists();
         publishers_file::write(&self.file, &table)?;
+        // An intake must be able to read it, as it can its secrets, also when root has run this.
+        if let Some(secrets) =
+            files::folder_of(&self.file).join("secrets.toml").metadata().ok().filter(|_| is_new)
+        {
+            chown(&self.file, Some(secrets.uid()), Some(secrets.gid()))
+                .and_then(|()| std::fs::set_permissions(&self.file, secrets.permissions()))
+                .with_context(|| {
+                    format!("cannot give {} the owner and mode of secrets.toml", self.file.display())
+                })?;
+        }
         eprintln!(
             "{} now has version {version}, with {} publishers.",
             self.file.display(),
@@ -208,10 +223,12 @@ impl Network {
     }
 
     fn refresh_file(&self, file: &PublishersFile, saved: Saved, watch: &mut Watch) -> Result<()> {
-        let Saved { version, table_id, file_updates, revoked_edges, revoked_tokens } = saved;
-        let new = file_updates.filter(|_| !watch.changed()).and_then(|updates| {
-            file.refreshed(Revision::new(table_id, version), updates, &revoked_edges, &revoked_tokens)
-        });
+        let Saved { version, table_id, file_updates, preamble, .. } = saved;
+        let preamble =
+            preamble.context("that intake runs an earlier release, so run `larkspur publisher pull`")?;
+        let new = file_updates
+            .filter(|_| !watch.changed())
+            .and_then(|updates| file.refreshed(Revision::new(table_id, version), updates, &preamble));
         let advice = "it has edits that the network lacks. `larkspur publisher push` shows them, and `pull` drops them";
         publishers_file::write(&self.file, &new.context(advice)?)
     }

@@ -1,0 +1,44 @@
+//! An ID that passes to a new publisher.
+
+use larkspur_publishers::{Operation, Publisher, PublishersFile};
+
+use crate::watcher::{Watcher, by_hand, by_offline_command, remove, start};
+use crate::{Network, publisher};
+
+fn add_again(id: &str) -> Operation {
+    Operation::Add(Publisher { tokens: Vec::new(), ..publisher(id) })
+}
+
+#[test]
+fn its_time_is_noted_and_outlasts_snapshots_and_restores() {
+    let mut network = Network::with(&["a", "b"]);
+    network.run(&[remove("a")]).unwrap();
+    assert!(network.intake.offer(1, &[add_again("a")]).is_none());
+    let began = network.now_ms();
+    network.run(&[add_again("a"), add_again("c")]).unwrap();
+    network.reload();
+
+    let mut restored = Network::default();
+    Watcher::default().sees(&mut restored, &PublishersFile::of(&network.intake)).unwrap();
+    for table in [network.intake, restored.intake] {
+        assert_eq!(["a", "b", "c"].map(|id| table.tenure_began_ms(id)), [began, 0, 0]);
+    }
+}
+
+#[test]
+fn in_a_master_copy_it_counts_from_when_the_table_takes_that_up() {
+    let (mut network, mut watcher, file) = start(&["a", "b"]);
+    let file = by_offline_command(&by_offline_command(&file, remove("a")), add_again("a"));
+    let began = network.now_ms();
+    watcher.sees(&mut network, &file).unwrap();
+    watcher.sees(&mut network, &file).unwrap();
+    assert_eq!(network.intake.tenure_began_ms("a"), began);
+}
+
+#[test]
+fn a_line_that_is_put_back_with_its_token_is_the_same_publisher() {
+    let (mut network, mut watcher, file) = start(&["a", "b"]);
+    watcher.sees(&mut network, &by_hand(&file, &[remove("a")])).unwrap();
+    network.commit(&network.intake.plan_replacement(1, &file.publishers).unwrap());
+    assert_eq!(network.intake.tenure_began_ms("a"), 0);
+}
