@@ -5,11 +5,12 @@
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufReader, Read, Write};
 use std::iter;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::file_id::FileId;
 
 const MAGIC: &[u8] = b"larkspur checkpoint\n";
 /// A longer length is damage.
@@ -39,7 +40,7 @@ impl Appender {
 
     /// False once the file has been deleted or replaced.
     pub fn is_at(&self, path: &Path) -> bool {
-        let identity = |found: io::Result<Metadata>| found.map(|it| (it.dev(), it.ino())).ok();
+        let identity = |found: io::Result<Metadata>| found.map(|it| FileId::of(&it)).ok();
         identity(fs::metadata(path)).is_some_and(|named| Some(named) == identity(self.file.metadata()))
     }
 

@@ -1,7 +1,6 @@
 //! The cache's side.
 
 use std::iter::once_with;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +16,7 @@ use larkspur_types::{Fingerprint, Time};
 
 use crate::child::at_origin;
 use crate::fetch::Fetch;
+use crate::file_id::FileId;
 use crate::listing;
 use crate::per_core::PerCore;
 use crate::region::Region;
@@ -96,8 +96,8 @@ impl Gate {
     }
 
     fn reopen(&self) -> io::Result<()> {
-        let inode = fs::metadata(&self.path)?.ino();
-        if !self.region.all(|region| region.as_ref().is_some_and(|region| region.inode == inode)) {
+        let file = FileId::of(&fs::metadata(&self.path)?);
+        if !self.region.all(|region| region.as_ref().is_some_and(|region| region.file == file)) {
             self.region.replace(&Some(Arc::new(Region::open(&self.path)?)));
         }
         Ok(())

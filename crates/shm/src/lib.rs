@@ -35,6 +35,7 @@ mod checkpoint;
 mod child;
 mod chunks;
 mod fetch;
+mod file_id;
 mod gate;
 mod hosts;
 mod index;

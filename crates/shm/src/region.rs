@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::hash::BuildHasher;
 use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
@@ -18,6 +17,7 @@ use larkspur_types::{Fingerprint, Time};
 use rustc_hash::FxBuildHasher;
 
 use crate::attendance::{Fault, Sockets};
+use crate::file_id::FileId;
 use crate::hosts::{HostEntry, Hosts};
 use crate::index::{Counts, Index, Slot, WAYS};
 use crate::ledger::{Bucket, Ledger};
@@ -143,7 +143,7 @@ impl Layout {
 pub struct Region {
     map: Mapping,
     slots: usize,
-    pub inode: u64,
+    pub file: FileId,
     freezes: FreezeWatch,
 }
 
@@ -191,7 +191,7 @@ impl Region {
         let region = Self {
             map: Mapping::of(file)?,
             slots,
-            inode: file.metadata()?.ino(),
+            file: FileId::of(&file.metadata()?),
             freezes: FreezeWatch::new(Clock::default()),
         };
         region.map.use_huge_pages();
@@ -236,7 +236,7 @@ impl Region {
         let mut region = Self {
             map: Mapping::of(&file)?,
             slots: 0,
-            inode: file.metadata()?.ino(),
+            file: FileId::of(&file.metadata()?),
             freezes: FreezeWatch::new(Clock::default()),
         };
         let header = region.header();

@@ -1,10 +1,10 @@
 //! A cache's side of [`crate::attendance`]: the shared lock that it holds on the gate's file.
 
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use crate::file_id::FileId;
 use crate::region::Region;
 
 struct Taken {
@@ -23,7 +23,7 @@ impl Seat {
 
     /// Locks `path`, if that is still the region's file.
     pub fn take(&self, path: &Path, region: &Region) {
-        let is_it = |file: &File| file.metadata().is_ok_and(|file| file.ino() == region.inode);
+        let is_it = |file: &File| file.metadata().is_ok_and(|file| FileId::of(&file) == region.file);
         let mut taken = self.taken();
         if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
             let file = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());
