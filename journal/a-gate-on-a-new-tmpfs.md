@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_cache_follows_its_agent_to_a_new_file_system_where_the_gate_has_the_same_inode` in `crates/shm/tests/shared`.
+**Test.** `a_cache_follows_its_agent_to_a_new_file_system_where_the_gate_has_the_same_inode` in `crates/shm/tests/remount.rs`. It first stood among the other tests, where its fork held one of their locks and made that test fail.

@@ -1,8 +1,6 @@
 //! A new agent with the old file, or with only a checkpoint. Each applies what follows its bookmark, as the protocol would.
 
 use std::fs;
-use std::io::Read;
-use std::process::{Command, Stdio};
 
 use larkspur_shm::Checkpoints;
 
@@ -289,30 +287,4 @@ fn checkpoints_taken_amid_evictions_and_purges_never_revive_a_purged_copy() {
         }
     }
     assert!(hits > 0);
-}
-
-#[test]
-fn a_cache_follows_its_agent_to_a_new_file_system_where_the_gate_has_the_same_inode() {
-    let folder = tempfile::tempdir().unwrap();
-    let script = "for n in 1 2; do mkdir $n && mount -t tmpfs gate $n || exit; done; echo; cat";
-    let mut mounts = Command::new("unshare")
-        .args(["--map-root-user", "--mount", "sh", "-c", script])
-        .current_dir(&folder)
-        .stdin(Stdio::piped())
-        .stdout(Stdio::piped())
-        .spawn()
-        .unwrap();
-    mounts.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-    let run = folder.path().join("run");
-    let cache = Cache(Gate::new(run.join("gate")));
-    for mount in [1, 2] {
-        std::os::unix::fs::symlink(format!("/proc/{}/cwd/{mount}", mounts.id()), &run).unwrap();
-        let mut agent = open(&run.join("gate"), TINY, None).unwrap().0;
-        agent.confirm(far_ahead());
-        assert_eq!(cache.0.trouble(), None);
-        assert_eq!(cache.verdict(&cache.fill("a")), Verdict::Serve);
-        agent.retire();
-        fs::remove_file(&run).unwrap();
-    }
-    mounts.wait().unwrap();
 }
