@@ -66,7 +66,7 @@ impl History {
         let query = Query {
             publisher: Some(publisher.clone()),
             subject: Some(subject),
-            since_ms: 0,
+            since_ms: asker.map_or(0, |asker| self.publishers.current().tenure_began_ms(asker)),
             before: None,
             limit: MAX_PURGES,
             key_bytes: BRIEF_KEY_BYTES,

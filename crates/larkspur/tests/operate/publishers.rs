@@ -246,7 +246,7 @@ fn changes_made_at_once_on_every_intake_and_by_hand_are_all_kept() {
 
 #[test]
 fn of_commands_given_at_once_every_revocation_holds_and_one_gets_the_host() {
-    let machines = &Machines::start(31);
+    let machines = &Machines::start(27);
     let tokens = [0, 1, 2].map(|machine| machines.run(machine, "token add a"));
     let claims: Vec<_> = std::thread::scope(|scope| {
         for (machine, token) in tokens.iter().enumerate() {

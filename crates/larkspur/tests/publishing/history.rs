@@ -193,3 +193,26 @@ fn the_history_survives_the_wiping_of_each_intake_in_turn_and_says_when_it_may_l
     let listing = site.list(2, &[("since", at.as_str().unwrap())]);
     assert_eq!((ids(&listing), &listing["complete"]), (vec![latest], &json!(true)), "{listing}");
 }
+
+#[test]
+fn a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges() {
+    let mut site = Site::start();
+    let urls = json!({"urls": ["https://p0.example/embargoed"]});
+    let former = site.purge_at(0, 0, "", urls.clone());
+    let file = site.testbed.dir().join("nodes/publishers.jsonl");
+    let run = |line: &str| {
+        let output = Command::new(LARKSPUR).args(line.split(' ')).arg("--file").arg(&file).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    };
+    run("publisher remove p0");
+    run("publisher add p0 --host p0.example --origin http://127.0.0.1:9");
+    site.manifest.publishers[0].token = run("token add p0");
+    let own = site.purge_at(0, 0, "", urls);
+
+    assert_eq!(ids(&site.list(0, &[("since", "7d")])), [&*own]);
+    assert!(ids(&site.list(0, &[("id", &former)])).is_empty());
+    let (_, explanation) = site.ask(0, 0, "/v1/explain", &[("url", "https://p0.example/embargoed")]);
+    assert_eq!(ids(&explanation["history"]), [own]);
+    assert!(site.command(None, &["history", "--json"]).1.contains(&former));
+}
