@@ -45,32 +45,19 @@ void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch) {
     static const char stem[] = " HTTP/1.";
     const ngx_buf_t *head = u->request_bufs->buf;
     u_char *version = u->uri.data + u->uri.len;
-    fetch->is_http1 = version > head->pos && version + sizeof stem < head->last && !ngx_memcmp(version, stem, sizeof stem - 1);
-    if (fetch->is_http1)
+    if (version > head->pos && version + sizeof stem < head->last && !ngx_memcmp(version, stem, sizeof stem - 1))
         version[sizeof stem - 1] = '1';
     /* So that it shows what the reply's headers allow, even if this request is not the one to store them. */
     u->cacheable = 1;
 }
 
-static bool shows_its_end(ngx_http_request_t *r, const fetch_t *fetch) {
-    const ngx_http_upstream_headers_in_t *reply = &r->upstream->headers_in;
-    bool has_body = (r->method != NGX_HTTP_HEAD || r->upstream->method.len) && reply->status_n != NGX_HTTP_NO_CONTENT &&
-                    reply->status_n != NGX_HTTP_NOT_MODIFIED;
-    return !fetch->is_http1 || !has_body || reply->chunked || reply->content_length_n >= 0;
-}
-
-static bool refuse(ngx_http_request_t *r, const char *fault) {
-    ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and %s",
-                  r->upstream->headers_in.status_n, fault);
-    return false;
-}
-
 bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch) {
     ngx_http_upstream_t *u = r->upstream;
-    if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label"))))
-        return refuse(r, "no label that fits");
-    if (!shows_its_end(r, fetch))
-        return refuse(r, "a body that is neither chunked nor of a stated length");
+    if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
+        ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: the shield gave status %ui, and no label that fits",
+                      u->headers_in.status_n);
+        return false;
+    }
     bool may_be_anothers = larkspur_fetch_is_shared(fetch->call) && !ngx_larkspur_would_store(r);
     /* A shield turns a dead origin into a status, for which nginx would not use its stale copy. */
     bool may_be_outage = u->headers_in.status_n >= NGX_HTTP_BAD_GATEWAY && u->headers_in.status_n <= NGX_HTTP_GATEWAY_TIME_OUT;

@@ -39,8 +39,6 @@ typedef struct fetch {
     larkspur_text stamp;
     /* The request has $larkspur_demand. */
     bool asks_shield;
-    /* It goes to the shield in HTTP/1.1, and not in HTTP/2. */
-    bool is_http1;
     /* The config allows the expired copy if the origin fails, but not if only the shield does. */
     bool has_stale_copy;
     /* Whether nginx meant to store the reply, before it had seen it. */

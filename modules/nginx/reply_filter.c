@@ -32,7 +32,19 @@ static bool is_one_shared_copy(ngx_http_request_t *r, const reader_t *reader) {
     return r->cached || (reader->fetch && r->upstream->buffering && ngx_larkspur_would_store(r));
 }
 
+/* Otherwise the body ends with its connection, and so does one that breaks off. */
+static bool will_show_its_end(ngx_http_request_t *r) {
+    const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
+    ngx_uint_t status = r->headers_out.status;
+    bool has_body = r->method != NGX_HTTP_HEAD && status != NGX_HTTP_NO_CONTENT && status != NGX_HTTP_NOT_MODIFIED;
+    return !has_body || r->headers_out.content_length_n >= 0 || r->http_version > NGX_HTTP_VERSION_11 ||
+           (r->http_version == NGX_HTTP_VERSION_11 && core->chunked_transfer_encoding);
+}
+
 static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
+    /* With no label, any kind of child asks the origin. */
+    if (!will_show_its_end(r))
+        return NGX_OK;
     reader_t *reader = reader_of(r);
     if (!is_one_shared_copy(r, reader)) {
         larkspur_request request = {.child = child};

@@ -109,10 +109,12 @@ ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r) {
     /* There are two tiers at most. */
     if (may_divert && (!is_safe(r) || ngx_larkspur_child(r) || avoids_cache(r, conf)) && origins_location(r))
         r->content_handler = pass_to_origin;
-    else if (!is_safe(r) && origins_location(r))
-        /* A redirect would send it a second time. */
-        r->error_page = 1;
     return NGX_DECLINED;
+}
+
+void ngx_larkspur_forbid_repeat(ngx_http_request_t *r) {
+    if (!is_safe(r) && origins_location(r))
+        r->error_page = 1;
 }
 
 /* Passing a shield over --------------------------------------------------- */

@@ -10,6 +10,9 @@ bool ngx_larkspur_asks_shield(ngx_conf_t *cf);
 /* A handler for the phase before the content. It sends straight to the origin what no shield should get. */
 ngx_int_t ngx_larkspur_choose_route(ngx_http_request_t *r);
 
+/* For a request that goes to a shield after all. If it is unsafe, no error_page will send it a second time. */
+void ngx_larkspur_forbid_repeat(ngx_http_request_t *r);
+
 bool ngx_larkspur_can_reach_origin(ngx_http_request_t *r);
 
 /* Call it before the lookup. The default cache key names the upstream, but both locations are to find one copy. */

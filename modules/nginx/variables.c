@@ -1,6 +1,7 @@
 #include "children.h"
 #include "demand.h"
 #include "hooks.h"
+#include "shields.h"
 
 static ngx_int_t set(ngx_http_variable_value_t *value, larkspur_text to) {
     *value = (ngx_http_variable_value_t){.valid = 1, .data = (u_char *)to.data, .len = to.length};
@@ -50,6 +51,7 @@ static ngx_int_t status_variable(ngx_http_request_t *r, ngx_http_variable_value_
 /* A request that is not cached has none. If it has no other way to the origin, the shield takes it for a reader's. */
 static ngx_int_t demand_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
     const reader_t *reader = reader_of(r);
+    ngx_larkspur_forbid_repeat(r);
     return set(value, reader && reader->fetch ? ngx_larkspur_demand(r, reader->fetch) : EMPTY);
 }
 

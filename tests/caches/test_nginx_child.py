@@ -1,5 +1,6 @@
 """An nginx with the lines of docs/shields.md, as they stand there. Its shield's failure must do no harm."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -168,12 +169,22 @@ class Bodies(ChildTest):
         for name, shield in shields.items():
             with self.subTest(name):
                 child = self.child(shield.port)
-                self.assertRaises((IncompleteRead, ConnectionError), child.get, f"/broken/{name}")
+                # A shield that notices in time is passed over.
+                with contextlib.suppress(IncompleteRead, ConnectionError):
+                    self.assertEqual(child.get(f"/broken/{name}").body, b"1")
                 self.assertEqual(child.get(f"/broken/{name}").body, b"1")
 
     def test_a_shield_that_would_not_show_where_a_body_ends_is_passed_over(self) -> None:
-        child = self.child(self.shield("chunked_transfer_encoding off;").port)
-        self.assertEqual([child.get("/broken/unframed").body for _ in range(2)], [b"1", b"1"])
+        shield = self.shield("chunked_transfer_encoding off;")
+        vcl = f"""backend shield {{ .host = "127.0.0.1:{shield.port}"; }}
+            sub vcl_backend_fetch {{ larkspur.try_shield(shield); }}"""
+        children = {
+            "nginx": self.child(shield.port),
+            "varnish": self.enterContext(sites.varnish(self.place, vcl)),
+        }
+        for name, child in children.items():
+            with self.subTest(name):
+                self.assertEqual([child.get(f"/broken/unframed/{name}").body for _ in range(2)], [b"1", b"1"])
 
     def test_a_shield_compresses_nothing_that_the_child_would_give_to_every_reader(self) -> None:
         child = self.child(self.shield("gzip on; gzip_min_length 1;").port)
