@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_protocol::{
-    Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, Skip, TableContent, TableHost,
-    TableUpdate,
+    Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, NetworkId, Skip, TableContent,
+    TableHost, TableUpdate,
 };
 use larkspur_runtime::{FreezeWatch, Machine, Observer, Outbox, Report};
 use larkspur_service::{Bulk, Installer};
@@ -63,7 +63,11 @@ impl Machine for EdgeMachine {
 
     fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut Outbox) {
         self.watch_for_freeze(now, outbox);
+        let network = self.core.network();
         self.core.handle_message(now, message, &mut Host(&self.effects, outbox));
+        if self.core.network() != network {
+            self.shown = Editions::default();
+        }
     }
 
     fn handle_command(&mut self, now: Time, done: Done, outbox: &mut Outbox) {
@@ -129,6 +133,13 @@ impl EdgeHost for Host<'_> {
         self.0.gate.apply(&frame, Dates { drop_by, ..dates });
         if let Some(observer) = &self.0.observer {
             observer.applied(frame.stream, frame.position);
+        }
+    }
+
+    fn enter_network(&mut self, network: NetworkId, has_left: bool) {
+        self.0.holder.update(&mut |holdings| holdings.enter(network.0));
+        if has_left {
+            self.0.installer.start_over();
         }
     }
 

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::SystemTime;
 
-use larkspur_protocol::{Position, PurgeId};
+use larkspur_protocol::{InNetwork, NetworkId, Position, PurgeId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::KeyList;
@@ -16,12 +16,29 @@ pub struct Record {
 
 /// Orders the whole history: when a request was saved, by its intake's wall clock, and then its ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "WrittenSpot", into = "WrittenSpot")]
 pub struct Spot {
     pub at_ms: u64,
+    /// A history can outlive its network, and the next one uses the same positions.
+    pub network: NetworkId,
     stream: u8,
     position: u64,
     frames: u8,
     index: u8,
+}
+
+type WrittenSpot = (InNetwork, u8, u64, u8, u8);
+
+impl From<WrittenSpot> for Spot {
+    fn from((InNetwork(network, at_ms), stream, position, frames, index): WrittenSpot) -> Self {
+        Self { at_ms, network, stream, position, frames, index }
+    }
+}
+
+impl From<Spot> for WrittenSpot {
+    fn from(Spot { at_ms, network, stream, position, frames, index }: Spot) -> Self {
+        (InNetwork(network, at_ms), stream, position, frames, index)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,7 +64,11 @@ pub enum Api {
 
 impl Spot {
     pub fn new(at_ms: u64, PurgeId { stream, position, frames, index }: PurgeId) -> Self {
-        Self { at_ms, stream, position: position.0, frames, index }
+        Self { at_ms, network: NetworkId::default(), stream, position: position.0, frames, index }
+    }
+
+    pub fn within(self, network: NetworkId) -> Self {
+        Self { network, ..self }
     }
 
     /// Before every request of that millisecond.

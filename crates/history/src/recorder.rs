@@ -1,11 +1,12 @@
 //! What an intake tells its history, and asks of it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Thread;
 
 use anyhow::{Context, Result};
-use larkspur_protocol::{Position, PurgeId};
+use larkspur_protocol::{NetworkId, Position, PurgeId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -24,19 +25,29 @@ pub struct Recorder {
     shared: Arc<Shared>,
     writer: Thread,
     recent: Arc<Mutex<Recent>>,
+    network: Arc<AtomicU64>,
 }
 
 impl Recorder {
     pub fn start(options: Options) -> Result<Self> {
         let (shared, writer) = writer::start(options)?;
-        Ok(Self { shared, writer, recent: Arc::default() })
+        Ok(Self { shared, writer, recent: Arc::default(), network: Arc::default() })
+    }
+
+    /// The network that purges are saved in. Call it before the first is.
+    pub fn set_network(&self, network: NetworkId) {
+        self.network.store(network.0, Relaxed);
+    }
+
+    pub fn network(&self) -> NetworkId {
+        NetworkId(self.network.load(Relaxed))
     }
 
     /// Takes requests that have just been saved. It never waits for the disk.
     pub fn record<'a>(&self, saved: impl IntoIterator<Item = (PurgeId, &'a Request)>) {
         let (now_ms, mut queue, mut recent) = (wall_ms(), self.shared.queue.lock(), self.recent.lock());
         for (id, request) in saved {
-            let spot = Spot::new(now_ms, id);
+            let spot = Spot::new(now_ms, id).within(self.network());
             recent.push(spot, request);
             match queue.records.bytes() {
                 ..=MEMORY_BYTES => queue.records.push(spot, request),
@@ -69,7 +80,7 @@ impl Recorder {
         self.read(move |store| store.search(&query, run, expired_ms)).await
     }
 
-    /// One purge, with all its keys.
+    /// One purge, with all its keys. It is the latest network's, if several have had one in that place.
     pub async fn find(&self, publisher: String, id: PurgeId) -> Result<Option<Found>> {
         self.flush().await?;
         self.read(move |store| store.find(&publisher, id, usize::MAX)).await
@@ -83,7 +94,10 @@ impl Recorder {
 
     /// One request, with [`BRIEF_KEY_BYTES`] of its keys. It is for those that are too old to be [`Self::recent`].
     pub async fn brief(&self, publisher: String, id: PurgeId) -> Result<Option<Request>> {
-        let find = move |store: &Store| store.find(&publisher, id, BRIEF_KEY_BYTES);
+        let network = self.network();
+        let find = move |store: &Store| {
+            Ok(store.find(&publisher, id, BRIEF_KEY_BYTES)?.filter(|it| it.record.spot.network == network))
+        };
         let mut found = self.read(find.clone()).await;
         if !matches!(found, Ok(Some(_))) && id.stream == self.shared.options.stream {
             self.flush().await?;

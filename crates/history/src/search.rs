@@ -17,6 +17,8 @@ const SCAN_BYTES: usize = 48 << 20;
 /// Opening a row costs as much as reading this many bytes of it.
 const ROW_COST_BYTES: usize = 1 << 10;
 const ANSWER_BYTES: usize = 64 << 10;
+/// A purge can be done a moment before it is recorded. Any earlier mark is of a former network's positions.
+const DONE_AHEAD_MS: u64 = 500;
 /// Other tags are the weakest of near misses, and must not crowd out the rest.
 const MAX_OTHER_TAGS: usize = 3;
 
@@ -171,30 +173,34 @@ impl Store {
             "SELECT data FROM rows INDEXED BY by_position
              WHERE owner = ?1 AND stream = ?2 AND last_position >= ?3 AND first_position <= ?3",
         )?;
+        let mut latest: Option<Record> = None;
         for owner in [owner::TAIL, publisher] {
             let mut rows = statement.query(params![owner, id.stream, id.position.0])?;
             while let Some(row) = rows.next()? {
                 for record in Items::<Record>::of(row.get_ref(0)?.as_blob()?)? {
-                    let mut record = record?;
-                    if record.spot.id() == id && record.request.publisher == publisher {
-                        record.request.keys = record.request.keys.shortened(key_bytes);
-                        return self
-                            .with_done_time(Found { record, matches: Vec::new(), done_ms: None })
-                            .map(Some);
+                    let record = record?;
+                    let is_later = latest.as_ref().is_none_or(|it| it.spot.network < record.spot.network);
+                    if record.spot.id() == id && record.request.publisher == publisher && is_later {
+                        latest = Some(record);
                     }
                 }
             }
         }
-        Ok(None)
+        let Some(mut record) = latest else { return Ok(None) };
+        record.request.keys = record.request.keys.shortened(key_bytes);
+        self.with_done_time(Found { record, matches: Vec::new(), done_ms: None }).map(Some)
     }
 
     fn with_done_time(&self, found: Found) -> Result<Found> {
         let (id, at_ms) = (found.record.spot.id(), found.record.spot.at_ms);
         let mut statement = self.0.prepare_cached(
-            "SELECT data FROM rows WHERE owner = ? AND stream = ? AND last_position >= ? ORDER BY last_position LIMIT 1",
+            "SELECT data FROM rows WHERE owner = ? AND stream = ? AND last_position >= ? AND +last_ms >= ?
+             ORDER BY last_position LIMIT 1",
         )?;
-        let data = statement
-            .query_row(params![owner::DONE, id.stream, id.position.0], |row| row.get::<_, Vec<u8>>(0));
+        let since_ms = at_ms.saturating_sub(DONE_AHEAD_MS);
+        let data = statement.query_row(params![owner::DONE, id.stream, id.position.0, since_ms], |row| {
+            row.get::<_, Vec<u8>>(0)
+        });
         let Some(data) = data.optional()? else { return Ok(found) };
         let mark = Items::<(u64, u64)>::of(&data)?.flatten().find(|&(through, _)| through >= id.position.0);
         Ok(Found { done_ms: mark.map(|(_, done_ms)| done_ms.max(at_ms)), ..found })

@@ -9,7 +9,7 @@ use larkspur_history::{
     Understood,
 };
 use larkspur_keys::{Fingerprinter, Host, Prefix, Tag, Url};
-use larkspur_protocol::{Position, PurgeId};
+use larkspur_protocol::{NetworkId, Position, PurgeId};
 use tokio::time::timeout;
 
 const CENTURY: Duration = Duration::from_secs(100 * 366 * 86_400);
@@ -340,4 +340,24 @@ async fn format_1_opens_whole() {
         ..Understood::default()
     };
     assert_eq!(found[0].record.request.keys.understood(false, 1000), understood);
+}
+
+#[tokio::test]
+async fn a_former_networks_rows_say_nothing_of_a_new_purge() {
+    let folder = tempfile::tempdir().unwrap();
+    let former = start(options(folder.path(), 0));
+    former.record([(id(1), &noise("p0", 32))]);
+    former.note_done(&[Position(9)]);
+    former.end().await.unwrap();
+    // No network is born sooner.
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    let (restored, request) = (start(options(folder.path(), 0)), noise("p0", 32));
+    restored.set_network(NetworkId(7));
+    assert_eq!(restored.brief("p0".into(), id(1)).await.unwrap(), None);
+    restored.record([(id(1), &request)]);
+    let found = restored.find("p0".into(), id(1)).await.unwrap().unwrap();
+    assert_eq!(
+        (found.record.spot.network, found.record.request, found.done_ms),
+        (NetworkId(7), request, None)
+    );
 }

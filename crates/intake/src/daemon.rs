@@ -4,7 +4,7 @@ use std::fs::Permissions;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
@@ -13,7 +13,9 @@ use larkspur_keys::Fingerprinter;
 use larkspur_log::{Folder, Log, Options, Reader, Storage, TableStore};
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
-use larkspur_service::{Admin, CancellationToken, Config, Installer, Node, TlsFiles, http, workers};
+use larkspur_service::{
+    Admin, CancellationToken, Config, Installer, Node, NodeKeys, TlsFiles, http, workers,
+};
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
 use tokio::task::JoinHandle;
@@ -34,7 +36,7 @@ use crate::publishers::admin::Port;
 use crate::publishers::{Confirmation, Editor, Watcher};
 use crate::service::Service;
 use crate::waiters::Waiters;
-use crate::{Limits, Settings, answerer, roster};
+use crate::{Limits, Settings, answerer, owner, roster};
 
 /// For the log, the admin port and reloads.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -49,6 +51,7 @@ const BASELINE_FILE: &str = "last-file";
 /// Runs an intake until SIGINT or SIGTERM.
 pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<()> {
     let folder = Folder::lock(&config.role.data)?;
+    owner::claim(&config.role.data, &NodeKeys::of(config)?.fingerprint_key.0)?;
     let table_path = config.role.data.join(TABLE_FOLDER);
     let table_folder = Folder::lock(&table_path)?;
     // It holds the hashes of tokens.
@@ -83,12 +86,15 @@ impl Daemon {
         let intake_config = IntakeConfig {
             index: config.intake_index().context("[[intakes]] does not list this intake")?,
             trust_disks,
+            wall_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            has_fresh_keys: config.lab.is_some(),
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config, seams)?;
         let (log, stored) = open_log(storage, settings, intake_config, &node)?;
         let started_empty = table_storage.list()?.is_empty();
         let (store, stored_table) = open_table(table_storage, settings)?;
+        owner::check_parts(&settings.data, &stored, &stored_table)?;
         let threads = workers::start(config.http_threads()?)?;
         let listeners = workers::listen(settings.listen, &threads).context("for `listen`")?;
         let address = listeners[0].1.local_addr()?;

@@ -1,7 +1,8 @@
-//! The text form of a purge's ID: 32 hex digits, of which the last ten bind it to its publisher.
+//! The text form of a purge's ID: 32 hex digits, of which the last ten bind it to its publisher and its network.
+//! A restored network uses the same places again, and so its IDs differ only there.
 
 use aws_lc_rs::{constant_time, hmac};
-use larkspur_protocol::{Position, PurgeId};
+use larkspur_protocol::{NetworkId, Position, PurgeId};
 
 const PLACE_BYTES: usize = 11;
 const ID_BYTES: usize = 16;
@@ -16,17 +17,17 @@ impl IdKey {
         Self(hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref()))
     }
 
-    pub fn issue(&self, publisher: &str, id: PurgeId) -> String {
-        hex::encode(self.sign(publisher, id))
+    pub fn issue(&self, network: NetworkId, publisher: &str, id: PurgeId) -> String {
+        hex::encode(self.sign(network, publisher, id))
     }
 
-    /// The purge that `text` names, if it was issued to this publisher.
-    pub fn verify(&self, publisher: &str, text: &str) -> Option<PurgeId> {
+    /// The purge that `text` names, if it was issued to this publisher in this network.
+    pub fn verify(&self, network: NetworkId, publisher: &str, text: &str) -> Option<PurgeId> {
         let (id, bytes) = decode(text)?;
-        constant_time::verify_slices_are_equal(&self.sign(publisher, id), &bytes).ok().map(|()| id)
+        constant_time::verify_slices_are_equal(&self.sign(network, publisher, id), &bytes).ok().map(|()| id)
     }
 
-    fn sign(&self, publisher: &str, id: PurgeId) -> [u8; ID_BYTES] {
+    fn sign(&self, network: NetworkId, publisher: &str, id: PurgeId) -> [u8; ID_BYTES] {
         let mut bytes = [0; ID_BYTES];
         bytes[0] = id.stream;
         bytes[1..9].copy_from_slice(&id.position.0.to_be_bytes());
@@ -36,6 +37,10 @@ impl IdKey {
         let mut context = hmac::Context::with_key(&self.0);
         context.update(place);
         context.update(publisher.as_bytes());
+        if network.is_named() {
+            context.update(&[0]);
+            context.update(&network.0.to_be_bytes());
+        }
         check.copy_from_slice(&context.sign().as_ref()[..ID_BYTES - PLACE_BYTES]);
         bytes
     }
@@ -57,26 +62,29 @@ fn decode(text: &str) -> Option<(PurgeId, [u8; ID_BYTES])> {
 mod tests {
     use super::*;
 
+    const NETWORK: NetworkId = NetworkId(7);
     const ID: PurgeId = PurgeId { stream: 6, position: Position::new(3, 77_000), frames: 2, index: 159 };
 
     #[test]
     fn an_id_reads_back_with_or_without_the_key() {
-        let text = IdKey::derive(b"secret").issue("p0", ID);
+        let text = IdKey::derive(b"secret").issue(NETWORK, "p0", ID);
         assert_eq!(text.len(), 32);
         assert_eq!(parse_id(&text), Some(ID));
-        assert_eq!(IdKey::derive(b"secret").verify("p0", &text), Some(ID));
+        assert_eq!(IdKey::derive(b"secret").verify(NETWORK, "p0", &text), Some(ID));
     }
 
     #[test]
     fn a_foreign_or_altered_id_does_not_verify() {
         let key = IdKey::derive(b"secret");
-        let text = key.issue("p0", ID);
-        assert_eq!(key.verify("p1", &text), None);
-        assert_eq!(IdKey::derive(b"other").verify("p0", &text), None);
+        let text = key.issue(NETWORK, "p0", ID);
+        assert_ne!(key.issue(NetworkId(8), "p0", ID), text);
+        assert_eq!(key.verify(NetworkId(8), "p0", &text), None);
+        assert_eq!(key.verify(NETWORK, "p1", &text), None);
+        assert_eq!(IdKey::derive(b"other").verify(NETWORK, "p0", &text), None);
         for index in 0..text.len() {
             let mut altered = text.clone();
             altered.replace_range(index..=index, if &text[index..=index] == "0" { "1" } else { "0" });
-            assert_eq!(key.verify("p0", &altered), None);
+            assert_eq!(key.verify(NETWORK, "p0", &altered), None);
             assert_eq!(parse_id(&text[..index]), None);
         }
     }

@@ -23,6 +23,7 @@ mod meaning;
 mod metrics;
 mod order;
 mod outcomes;
+mod owner;
 mod peers;
 pub mod publishers;
 mod roster;

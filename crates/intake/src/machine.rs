@@ -242,6 +242,7 @@ impl Machine for IntakeMachine {
     }
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+        self.recorder.set_network(self.intake.network());
         for note in self.bulk.take_notes() {
             self.intake.handle_note(now, note);
         }
@@ -350,6 +351,10 @@ fn explain(status: &IntakeStatus) {
                 "refusing purges: another process has taken this intake's place. Stop one of them"
             );
         }
+        IntakeState::Outlived => tracing::error!(
+            "refusing purges and not voting: other intakes have begun a new network on empty disks, and this data \
+             folder is from before that. Stop this intake, and empty the folder before it starts again"
+        ),
         IntakeState::Unlisted => tracing::warn!(
             "refusing purges: the network has no intake with this `city` and `index`, or none has answered yet. \
              See `larkspur intakes list`"

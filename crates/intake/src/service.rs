@@ -161,7 +161,8 @@ impl Service {
         self.hold_back(admitted, &verdict).await;
         let key_bytes = if api == Api::Larkspur { BRIEF_KEY_BYTES } else { HEADER_KEY_BYTES };
         let understood = request.expect("it comes back").keys.understood(soft, key_bytes);
-        Ok(Acknowledged { id, text: self.ids.issue(&publisher.id, id), understood })
+        let text = self.ids.issue(self.history.recorder.network(), &publisher.id, id);
+        Ok(Acknowledged { id, text, understood })
     }
 
     async fn save(
@@ -215,7 +216,8 @@ impl Service {
 
     /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
     pub async fn look_up(&self, publisher: &Publisher, text: &str) -> Result<PurgeId, Failure> {
-        let id = self.ids.verify(&publisher.id, text).ok_or(Failure::NO_SUCH_PURGE)?;
+        let network = self.history.recorder.network();
+        let id = self.ids.verify(network, &publisher.id, text).ok_or(Failure::NO_SUCH_PURGE)?;
         self.admit_question(publisher).await.map(|()| id)
     }
 

@@ -73,7 +73,7 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<Slot> {
     for record in records {
         match record {
             Record::Era(era) => checkpoint.era = era,
-            Record::Mileages(mileages) => checkpoint.mileages = *mileages,
+            Record::Mileages(mileages) => checkpoint.mileages = Some(*mileages),
             Record::Roster(roster) => checkpoint.roster = Some(roster.into()),
             _ => break,
         }
@@ -93,7 +93,7 @@ impl CheckpointFile {
         let (era, mileages, roster) = (checkpoint.era, checkpoint.mileages, checkpoint.roster.clone());
         encoder.push(&Record::Checkpoint(self.next_serial, Box::new(checkpoint)));
         encoder.push(&Record::Era(era));
-        encoder.push(&Record::Mileages(Box::new(mileages)));
+        encoder.push(&Record::Mileages(Box::new(mileages.unwrap_or_default())));
         encoder.push_roster(roster.as_deref());
         // This also wipes the slot of release 0.2.0, which must not stand in for newer ones that are lost.
         encoder.bytes.resize(SLOT_BYTES, 0);

@@ -35,13 +35,13 @@ pub enum Record<'a> {
     HasCheckpoint,
     /// Only in the checkpoint file, with its serial number.
     Checkpoint(u64, Box<Checkpoint>),
-    /// Follows each checkpoint, and each state after the first era.
+    /// Follows each checkpoint, and each state unless the network has no identity and is in its first era.
     Era(EraMarks),
     /// Precedes each state, and says when its clocks were read, in milliseconds since 1970.
     MarksWritten(u64),
     /// Only in the checkpoint file, after the era.
     Mileages(Box<Mileages>),
-    /// Precedes each state and follows each checkpoint, once the network's first roster has been replaced.
+    /// Precedes each state and follows each checkpoint, once the intake has one that is more than its config.
     Roster(Box<Roster>),
 }
 
@@ -78,7 +78,7 @@ pub struct Checkpoint {
     #[serde(skip)]
     pub era: EraMarks,
     #[serde(skip)]
-    pub mileages: Mileages,
+    pub mileages: Option<Mileages>,
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
 }

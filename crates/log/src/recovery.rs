@@ -104,6 +104,11 @@ pub fn recover(
         held.insert(Span { after: Position(0), through });
         recovered.damage.incomplete_streams += u64::from(held.prefix() < *once_held);
     }
+    // Releases before 0.3.0 counted no writes. An intake's own frames show that it has recovered on this disk.
+    if checkpoint.map_or(!recovered.expects_checkpoint, |checkpoint| checkpoint.mileages.is_none()) {
+        let own = usize::from(options.index);
+        marks.mileages.counts[own] = Position::new(held[own].highest().epoch(), 0);
+    }
     once_held.raise_to(&held.iter().map(SpanSet::prefix).collect());
     Ok(recovered)
 }
@@ -123,7 +128,8 @@ fn segment_names(storage: &dyn Storage) -> Result<Vec<SegmentName>, Error> {
 impl Recovered {
     /// Only a roster may change the number. If every config were given one more, majorities would no longer meet.
     fn intakes(&self, options: &Options) -> Result<usize, Error> {
-        match (&self.stored.marks.roster, self.other_size) {
+        let roster = self.stored.marks.roster.as_ref().filter(|it| it.version > 0 || options.may_be_more);
+        match (roster, self.other_size) {
             (Some(roster), _) => Ok(roster.members.len().max(usize::from(options.index) + 1)),
             (None, None) => Ok(options.intakes),
             (None, Some(found)) if options.may_be_more && found > options.intakes => Ok(found),
@@ -144,7 +150,7 @@ impl Recovered {
         }
         self.stored.once_held = checkpoint.once_held.clone();
         self.stored.marks.discarded.raise_to(&checkpoint.discarded);
-        self.stored.marks.mileages = checkpoint.mileages;
+        self.stored.marks.mileages = checkpoint.mileages.unwrap_or_default();
         self.raise_own_epoch(checkpoint.epoch, options);
         if checkpoint.era.era.number() >= self.stored.marks.era.era.number() {
             self.stored.marks.era = checkpoint.era;

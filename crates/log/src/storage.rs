@@ -19,6 +19,7 @@ pub trait Storage: Send + Sync {
     /// Creates the file if there is none.
     fn open_to_write(&self, name: &str) -> io::Result<Box<dyn File>>;
 
+    /// A file that somebody else has removed is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// Makes creations and removals durable.

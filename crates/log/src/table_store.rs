@@ -95,6 +95,9 @@ impl TableStore {
     }
 
     fn try_write(&mut self, batch: &TableBatch) -> Result<(), Error> {
+        if !batch.replaces_all {
+            self.write_again_if_deleted()?;
+        }
         if let Some(file) = self.file.as_ref().filter(|_| !batch.replaces_all) {
             self.end = write_record(&**file, self.end, batch)?;
             return Ok(());
@@ -106,6 +109,22 @@ impl TableStore {
         self.storage.sync_names()?;
         (self.number, self.file, self.end) = (number, Some(file), end);
         replaced.map_or(Ok(()), |number| self.storage.remove(&name(number)).map_err(Error::Disk))
+    }
+
+    /// A record that is added to a deleted file would count as a vote, and be gone at the next start.
+    fn write_again_if_deleted(&mut self) -> Result<(), Error> {
+        let Some(file) = &self.file else { return Ok(()) };
+        if self.storage.list()?.contains(&name(self.number)) {
+            return Ok(());
+        }
+        let mut bytes = vec![0; self.end as usize];
+        file.read_at(0, &mut bytes)?;
+        let copy = self.storage.open_to_write(&name(self.number + 1))?;
+        copy.write_at(0, &bytes)?;
+        copy.sync()?;
+        self.storage.sync_names()?;
+        (self.number, self.file) = (self.number + 1, Some(copy));
+        Ok(())
     }
 }
 

@@ -359,7 +359,7 @@ impl Log {
             }
             encoder.push(&Record::State(Box::new(self.state.clone())));
             encoder.push(&Record::HasCheckpoint);
-            if self.state.marks.era.era.number() > 0 {
+            if self.state.marks.era.era != Default::default() {
                 encoder.push(&Record::Era(self.state.marks.era));
             }
         }
@@ -393,7 +393,7 @@ impl Log {
             discarded,
             retired: None,
             era: self.state.marks.era,
-            mileages: self.state.marks.mileages,
+            mileages: Some(self.state.marks.mileages),
             roster: self.state.marks.roster.clone(),
         })
     }

@@ -160,3 +160,27 @@ fn a_log_of_release_0_1_0_that_lacks_its_oldest_segment_is_damaged_unless_the_ca
         assert_eq!(stored.once_held[1] > stored.held[1].highest(), missing_segments > 0);
     }
 }
+
+#[test]
+fn a_segment_that_somebody_has_deleted_expires_like_any_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut log, _) = open_folder(&folder, small()).unwrap();
+    log.commit(at(0), &batch(0, [1])).unwrap();
+    for entry in fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if entry.extension().is_some_and(|extension| extension == "segment") {
+            fs::remove_file(entry).unwrap();
+        }
+    }
+    let commit = |number: u64| log.commit(at(3600 * number), &batch(0, [number + 1])).unwrap()[0];
+    assert!((1..5).map(commit).max() > Some(Position(0)));
+}
+
+/// Release 0.2.0 wrote `format-1-recovered`, as the first of three intakes.
+#[test]
+fn a_log_from_before_writes_were_counted_is_not_taken_for_an_empty_disk() {
+    let folder = copy_of("format-1-recovered");
+    for _ in 0..2 {
+        let (log, stored) = open_folder(&folder, Options { index: 0, ..options() }).unwrap();
+        assert_eq!((log.damage(), stored.marks.mileages.counts[0]), (Damage::default(), Position::new(1, 0)));
+    }
+}

@@ -196,7 +196,9 @@ fn nor_does_the_loss_of_either_of_its_disk_blocks() {
 fn a_log_grows_with_its_roster_which_outlives_either_the_checkpoint_or_every_segment() {
     // The largest that there can be.
     let member = |index| (format!("{index:048}"), ([0xffff; 8], 7400).into());
-    let mut grown = Marks { roster: Some(Roster::founding((0..MAX_INTAKES).map(member)).into()), ..marks(1) };
+    let mut roster = Roster::founding((0..MAX_INTAKES).map(member));
+    roster.version = u64::MAX;
+    let mut grown = Marks { roster: Some(roster.into()), ..marks(1) };
     grown.resize(MAX_INTAKES);
     for loses_checkpoint in [true, false] {
         let disk = MemoryDisk::default();

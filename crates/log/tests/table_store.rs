@@ -78,8 +78,7 @@ impl Driver {
             credentials: larkspur_protocol::Credentials::Intake(larkspur_protocol::IntakeKeys::new(&[7; 32])),
         };
         let now = Time::ZERO + Duration::from_secs(100);
-        let intake =
-            Intake::new(config, IntakeConfig { index: 0, trust_disks: false }, Stored::empty(1), stored, now);
+        let intake = Intake::new(config, IntakeConfig::new(0), Stored::empty(1), stored, now);
         let mut driver =
             Self { intake, host: Host::default(), now, version: 0, table: Vec::new(), batches: Vec::new() };
         driver.run();
@@ -228,4 +227,20 @@ fn the_first_format_opens_whole() {
     let (store, stored) = TableStore::open(Folder::lock(folder.path()).unwrap()).unwrap();
     assert_eq!((store.damaged_bytes(), stored.version()), (0, 2));
     assert_eq!(Driver::start(stored).table, b"onetwo");
+}
+
+#[test]
+fn a_file_that_is_deleted_meanwhile_is_written_again() {
+    let batches = batches();
+    for deleted_after in 1..batches.len() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = filled(Folder::lock(folder.path()).unwrap(), &batches[..deleted_after]);
+        for entry in std::fs::read_dir(folder.path()).unwrap() {
+            std::fs::remove_file(entry.unwrap().path()).unwrap();
+        }
+        store.write(&batches[deleted_after]).unwrap();
+        drop(store);
+        let (_, stored) = TableStore::open(Folder::lock(folder.path()).unwrap()).unwrap();
+        assert_eq!(stored.version(), version_after(&batches[..=deleted_after]));
+    }
 }

@@ -1,4 +1,5 @@
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_credentials::Credentials;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,13 @@ impl Config {
         (0..).zip(&self.intakes).filter(|&(index, _)| self.roster.has(index)).map(|(_, &address)| address)
     }
 
+    /// For a network that has nothing to do with the present roster, whose addresses become seeds.
+    pub(crate) fn forget_roster(&mut self) {
+        let known = Vec::from_iter(self.present_intakes().filter(|address| !self.seeds.contains(address)));
+        self.seeds.extend(known);
+        self.roster = Roster::default();
+    }
+
     /// Returns the indexes whose addresses it has set.
     pub(crate) fn follow(&mut self, roster: Roster) -> Vec<u8> {
         // A first roster is only some intake's config, and no better than this one's.
@@ -68,6 +76,16 @@ pub struct IntakeConfig {
     pub index: u8,
     /// The operator's override: recover from any majority, on the promise that none of its disks is old or empty.
     pub trust_disks: bool,
+    /// The wall clock at the start, since 1970. It only helps to order a new network after earlier ones.
+    pub wall_time: Duration,
+    /// The lab's word that these keys have served no earlier network, so that no edge holds a lease from one.
+    pub has_fresh_keys: bool,
+}
+
+impl IntakeConfig {
+    pub fn new(index: u8) -> Self {
+        Self { index, trust_disks: false, wall_time: Duration::ZERO, has_fresh_keys: false }
+    }
 }
 
 /// Settings that trade speed against cost. None affects safety, and nodes need not agree on them.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::era::{Era, Home};
 use crate::frame::Frame;
-use crate::position::{MAX_INTAKES, PerIntake, Positions, widen};
+use crate::position::{MAX_INTAKES, PerIntake, Position, Positions, widen};
 use crate::replication::Mileages;
 use crate::roster::Roster;
 use crate::span::{Span, SpanSet};
@@ -51,7 +51,7 @@ pub struct Marks {
     pub era: EraMarks,
     #[serde(skip)]
     pub mileages: Mileages,
-    /// Absent while the intake goes by its config.
+    /// Absent until the intake has recovered under its config's, or has been shown another.
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
 }
@@ -110,11 +110,23 @@ impl Stored {
         }
     }
 
+    /// Whether it holds no frame, and has no sign of having held one.
+    pub fn is_blank(&self) -> bool {
+        let mut ends = self
+            .held
+            .iter()
+            .map(SpanSet::highest)
+            .chain(self.once_held.iter().copied())
+            .chain(self.marks.mileages.counts);
+        ends.all(|end| end == Position(0)) && self.era_marks().era.number() == 0
+    }
+
     /// If damage has cost the record of the newest era, its name is lost, and only its epochs show its number.
     pub(crate) fn era_marks(&self) -> EraMarks {
         let fences = self.marks.fences.iter().map(|fence| fence.epoch);
         let epochs = fences.chain(self.held.iter().map(|held| held.highest().epoch()));
-        let (era, recorded) = (Era::of_epoch(epochs.max().unwrap_or(0)), self.marks.era);
+        let recorded = self.marks.era;
+        let era = Era::of_epoch(epochs.max().unwrap_or(0)).within(recorded.era.network());
         if era.number() > recorded.era.number() {
             EraMarks { era, has_strayed: true, ..recorded }
         } else {

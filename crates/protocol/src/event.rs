@@ -7,6 +7,7 @@ use larkspur_types::Time;
 use serde::Serialize;
 
 use crate::host::Skip;
+use crate::network_id::NetworkId;
 use crate::position::Position;
 use crate::status::IntakeState;
 use crate::wire::LinkState;
@@ -62,6 +63,11 @@ pub enum Event {
     StartedLate,
     EpochOpened {
         epoch: u32,
+    },
+    /// The node has joined this network. An intake that `has_drawn` it has begun it.
+    NetworkEntered {
+        network: NetworkId,
+        has_drawn: bool,
     },
     /// The intake has founded an era with a bare majority, and so every edge empties its cache.
     EraBegan,

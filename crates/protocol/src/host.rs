@@ -7,6 +7,7 @@ use serde::Serialize;
 use crate::datagram::Network;
 use crate::disk::{Batch, Read};
 use crate::frame::{FrameRef, PurgeId};
+use crate::network_id::NetworkId;
 use crate::streams::{Dates, Holding};
 use crate::table::{TableBatch, TableContent, TableRefusal, TableUpdate};
 
@@ -26,6 +27,10 @@ pub trait EdgeHost: TableHost {
     /// Kills each matching copy whose fetch began at or before `drop_by`, and has the origin check each that it last
     /// vouched for at or before `heard_by`. It must have taken effect when it returns.
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates);
+
+    /// The edge is now in this network. If it `has_left` another, the next table replaces the one in force, whatever
+    /// their versions, and no position that it has named counts any longer. No table is being installed.
+    fn enter_network(&mut self, _: NetworkId, _has_left: bool) {}
 
     /// Kills every copy and every fetch in flight, because frames are being skipped.
     fn invalidate_all(&mut self, cause: Skip);
@@ -52,6 +57,8 @@ pub enum Skip {
     NewEra,
     /// The last resort: the network has never come as far as the bookmark that this process was given.
     UnknownBookmark,
+    /// The last resort: the intakes have begun again on empty disks.
+    NewNetwork,
 }
 
 pub trait IntakeHost: TableHost {

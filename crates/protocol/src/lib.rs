@@ -27,6 +27,7 @@ mod lease;
 #[cfg(feature = "liar")]
 mod liar;
 mod multicast;
+mod network_id;
 mod node;
 mod position;
 mod replication;
@@ -60,6 +61,7 @@ pub use larkspur_credentials::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Mac, M
 pub use lease::Terms;
 #[cfg(feature = "liar")]
 pub use liar::Liar;
+pub use network_id::{InNetwork, NetworkId};
 pub use position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use replication::Mileages;
 pub use roster::{Member, Roster, RosterChange, RosterRefusal, SignedRoster, Standing, Voters};

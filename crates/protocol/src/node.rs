@@ -2,6 +2,7 @@
 //!
 //! Only [`Edge`](crate::Edge) and [`Intake`](crate::Intake) see a node. No part does, so none can change another.
 
+mod network;
 mod roster;
 
 use std::net::SocketAddr;
@@ -46,6 +47,8 @@ pub(crate) struct Node {
     pub table: Replica,
     /// Only heads and intakes have one.
     pub meter: Option<Meter>,
+    /// An intake that has yet to join a network takes every message as foreign.
+    pub is_outside: bool,
     eras: EraProofs,
     seats: Seats,
     roster_proof: RosterProof,
@@ -56,6 +59,12 @@ pub(crate) struct Node {
     largest_digest_bytes: usize,
     was_confirmed: bool,
     last_housekeeping: Time,
+}
+
+/// A message, by where it came from.
+pub(crate) enum Decoded<'a> {
+    Own(Message<'a>),
+    Foreign(Era, Message<'a>),
 }
 
 impl Node {
@@ -70,6 +79,7 @@ impl Node {
             clocks: PeerClocks::default(),
             table: Replica::new(&config),
             meter: is_intake.then(|| Meter::new(now, intakes)),
+            is_outside: false,
             eras: EraProofs::default(),
             seats: Seats::new(&config.intakes),
             roster_proof: RosterProof::default(),
@@ -94,8 +104,9 @@ impl Node {
 
     /// Positions mean nothing across eras, so no confirmation is adopted or granted in another than its own.
     fn enter_era(&mut self) {
-        if self.eras.era() != self.era() {
-            self.cx.outbox.era = self.eras.era();
+        let era = self.eras.era().within(self.network());
+        if era != self.era() {
+            self.cx.outbox.era = era;
             self.lease.forget();
         }
     }
@@ -104,7 +115,7 @@ impl Node {
     fn compare_eras(&mut self, message: &Message, era: Era, network: &mut impl Network) {
         let shows_proofs = match &message.body {
             Body::Eras(shown) => {
-                let is_true = self.eras.learn(shown, &self.cx.config().credentials);
+                let is_true = self.eras.learn(shown, self.network(), &self.cx.config().credentials);
                 self.cx.counters.forged_messages += u64::from(!is_true);
                 self.enter_era();
                 self.eras.can_teach(shown)
@@ -117,7 +128,12 @@ impl Node {
     }
 
     /// Drops a message that claims more than it can prove: to be an intake's, or to come from a later era.
-    pub fn decode<'a>(&mut self, bytes: &'a [u8], network: &mut impl Network) -> Option<Message<'a>> {
+    pub fn decode<'a>(
+        &mut self,
+        now: Time,
+        bytes: &'a [u8],
+        network: &mut impl Network,
+    ) -> Option<Decoded<'a>> {
         let message = Message::decode(bytes, self.streams.count());
         self.cx.counters.malformed_messages += u64::from(matches!(message, Err(Undecodable::Malformed)));
         if let Err(Undecodable::OtherRoster(from)) = message {
@@ -128,15 +144,21 @@ impl Node {
             let tail = self.cx.intake_keys().and_then(|keys| proven_tail(bytes, message.tail, keys));
             self.cx.counters.forged_messages += u64::from(tail.is_none());
             message.tail = tail?;
+        }
+        if self.is_outside || era.network() != self.network() {
+            self.introduce(now, message.from, &message.body, network);
+            return Some(Decoded::Foreign(era, message));
+        }
+        if message.body.is_between_intakes() {
             self.meet_era(era);
         }
         self.compare_eras(&message, era, network);
-        if self.era().merge(era) != self.era() {
+        if !self.era().admits(era) {
             return None;
         }
         self.compare_rosters(&message, network);
         self.check_seat(&mut message, network);
-        Some(message)
+        Some(Decoded::Own(message))
     }
 
     fn check_seat(&mut self, Message { from, body, .. }: &mut Message, network: &mut impl Network) {
@@ -423,6 +445,7 @@ impl Node {
         let subscribers = self.multicast.subscribers();
         NodeStatus {
             role: if role == Role::Leaf && subscribers > 0 { Role::Relay } else { role },
+            network: self.network(),
             symptoms: Vec::new(),
             confirmation_age_ms: self.lease.age(now).map(|age| age.as_millis() as u64),
             catching_up: self.catch_up.backlog().target().is_some(),

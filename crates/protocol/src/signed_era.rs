@@ -8,6 +8,7 @@ use larkspur_credentials::{Credentials, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::era::Era;
+use crate::network_id::NetworkId;
 
 const PURPOSE: &str = "era";
 
@@ -44,15 +45,15 @@ impl EraProofs {
     /// An intake meets an era on its own word or another intake's. An edge ignores this.
     pub fn merge(&mut self, era: Era, credentials: &Credentials) {
         if let Some(keys) = credentials.intake().filter(|_| self.lacks(era)) {
-            let era = self.era().merge(era);
+            let era = self.era().merge(era).within(era.network());
             self.0 = [SignedEra { era, signature: keys.sign(PURPOSE, &era) }].into_iter().collect();
         }
     }
 
     /// Returns whether all that was of use was true.
-    pub fn learn(&mut self, shown: &Self, credentials: &Credentials) -> bool {
+    pub fn learn(&mut self, shown: &Self, network: NetworkId, credentials: &Credentials) -> bool {
         for &proof in &shown.0 {
-            if !self.lacks(proof.era) {
+            if proof.era.network() != network || !self.lacks(proof.era) {
                 continue;
             }
             if !credentials.intakes_public_key().verify(PURPOSE, &proof.era, &proof.signature) {

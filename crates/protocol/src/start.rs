@@ -5,11 +5,12 @@
 //! A peer may lie, so it must name the frames by their links, which show later whether they existed.
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
-//! hear that the network has come as far as its landmark. [`crate::witness`] then tells whether it is the same network.
+//! hear that the network has come as far as its landmark. [`crate::witness`] then tells whether it has the same past.
 
 use larkspur_types::Time;
 
 use crate::era::Era;
+use crate::network_id::NetworkId;
 use crate::position::{MAX_INTAKES, Position, Positions};
 use crate::streams::Streams;
 use crate::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
@@ -40,17 +41,23 @@ impl Bookmark {
             |positions: &Positions| std::array::from_fn::<_, MAX_INTAKES, _>(|stream| positions[stream]);
         let positions = all_streams(&self.positions).into_iter().chain(all_streams(&self.landmark));
         let witness = self.witness.map_or(0, |witness| witness.0);
-        [self.era.0].into_iter().chain(positions.map(|position| position.0)).chain([witness])
+        let positions = positions.map(|position| position.0);
+        [self.era.word].into_iter().chain(positions).chain([witness, self.era.network.0])
     }
 
     pub fn from_words(words: &[u64]) -> Option<Self> {
-        let (&era, rest) = words.split_first().filter(|(_, rest)| rest.len() / 2 <= MAX_INTAKES)?;
+        // Release 0.3.0 wrote no network.
+        let (words, network) = match words.split_at_checked(2 * MAX_INTAKES + 2) {
+            Some((words, &[network])) => (words, NetworkId(network)),
+            _ => (words, NetworkId::default()),
+        };
+        let (&word, rest) = words.split_first().filter(|(_, rest)| rest.len() / 2 <= MAX_INTAKES)?;
         // Release 0.2.0 wrote no witness.
         let (rest, witness) = rest.split_at(rest.len() / 2 * 2);
         let witness = witness.iter().find(|&&word| word != 0).copied().map(Witness);
         let halves = <[_; 2]>::from(rest.split_at(rest.len() / 2));
         let [positions, landmark] = halves.map(|half| half.iter().copied().map(Position).collect());
-        Some(Self { era: Era(era), positions, landmark, witness })
+        Some(Self { era: Era { network, word }, positions, landmark, witness })
     }
 }
 
@@ -132,9 +139,25 @@ impl Start {
         matches!(self, Self::Resuming { .. })
     }
 
-    /// Takes positions that a peer holds. `is_goal` says that it is a confirmed intake.
-    pub fn review_bookmark(&mut self, now: Time, held: &Positions, is_goal: bool) -> Option<Resumption> {
+    pub fn bookmark(&self) -> Option<&Bookmark> {
+        if let Self::Resuming { bookmark, .. } = self { Some(bookmark) } else { None }
+    }
+
+    /// Takes positions that a peer holds in `network`. `is_goal` says that it is a confirmed intake.
+    pub fn review_bookmark(
+        &mut self,
+        now: Time,
+        network: NetworkId,
+        held: &Positions,
+        is_goal: bool,
+    ) -> Option<Resumption> {
         let Self::Resuming { bookmark, heard, first_goal } = self else { return None };
+        if bookmark.era.network() != network {
+            return is_goal.then(|| {
+                *self = Self::Unheard { since: now };
+                Resumption::Refused
+            });
+        }
         heard.raise_to(held);
         if heard.covers(&bookmark.landmark) {
             heard.lower_to(&bookmark.positions);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::network_id::NetworkId;
 use crate::roster::{Roster, SignedRoster, Standing};
 use crate::symptom::Symptom;
 use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
@@ -57,6 +58,8 @@ pub enum Role {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub role: Role,
+    #[serde(default, with = "crate::network_id::in_hex")]
+    pub network: NetworkId,
     /// The age of the newest confirmation, if there has been one.
     pub confirmation_age_ms: Option<u64>,
     pub catching_up: bool,
@@ -111,6 +114,8 @@ pub enum IntakeState {
     Accepting,
     /// Another live process has taken this intake's place.
     Replaced,
+    /// A network that began later has taken the place of the one on its disk. It does nothing more.
+    Outlived,
     /// It has been removed, or is yet to hear that it has been added.
     Unlisted,
     /// Until a restart, or if the disk is only full, until there is room.

@@ -1,6 +1,6 @@
-//! Whether a bookmark is of this network's history at all.
+//! Whether a bookmark is of the history that its network has now.
 //!
-//! Intakes that have all lost their logs use the same positions again, so coming as far as a bookmark proves nothing.
+//! Intakes whose folders are all old copies use the same positions again, so coming as far as a bookmark proves nothing.
 //! A frame's link does. A bookmark therefore names one frame of its landmark, and the edge reads that stream again
 //! from there, until an intake or the next frame shows which frame this network has in that place.
 

@@ -24,6 +24,7 @@ fn topic(event: &Event) -> &'static str {
         Event::LastResort { .. } => "last_resort",
         Event::StartedLate => "start",
         Event::EpochOpened { .. } => "epoch",
+        Event::NetworkEntered { .. } => "network",
         Event::EraBegan => "era",
         Event::IntakeStateChanged { .. } => "state",
         Event::FramesGivenUp { .. } => "frames",
@@ -125,6 +126,10 @@ fn write((event, skipped): (Event, u64)) {
             warn!(topic, skipped, "invalidated the copies that were fetched before it knew where to start");
         }
         Event::EpochOpened { epoch } => info!(topic, epoch, skipped, "recovered, and opened an epoch"),
+        Event::NetworkEntered { network, has_drawn: true } => {
+            info!(topic, %network, skipped, "every intake's log is blank, so a new network begins");
+        }
+        Event::NetworkEntered { network, .. } => info!(topic, %network, skipped, "joined a network"),
         Event::EraBegan => {
             warn!(
                 topic,

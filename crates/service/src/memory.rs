@@ -7,15 +7,19 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use larkspur_protocol::SignedRoster;
+use larkspur_protocol::{NetworkId, NodeStatus, SignedRoster};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Key, NodeKeys, RoleSettings, files};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Contents {
-    /// A file of another network's, or from before the intake key was replaced, is ignored.
-    network: String,
+    /// A file that was written under other secrets is ignored.
+    #[serde(rename = "network")]
+    secrets: String,
+    /// Whose the roster is.
+    #[serde(default)]
+    network_id: u64,
     roster: Option<SignedRoster>,
     #[serde(default)]
     peers: Vec<SocketAddr>,
@@ -27,24 +31,30 @@ struct Contents {
 pub struct Memory {
     path: Option<PathBuf>,
     contents: Contents,
+    /// Whether there is anything to keep.
+    is_needed: bool,
+    is_failing: bool,
 }
 
 impl Memory {
     pub fn open<S: RoleSettings>(config: &Config<S>, keys: &NodeKeys) -> Self {
-        let network =
+        let secrets =
             hex::encode(larkspur_credentials::MacKey::new(&keys.first_packet_key.0).mac("memory", &()).0);
         let path = config.role.data_folder().map(|folder| folder.join(format!("{}-memory.json", S::SECTION)));
+        Self::new(path, secrets, keys.first_packet_key)
+    }
+
+    fn new(path: Option<PathBuf>, secrets: String, packet_key: Key) -> Self {
         let stored =
             path.as_ref().and_then(|path| serde_json::from_slice::<Contents>(&files::read(path).ok()?).ok());
-        let stored = stored.filter(|stored| stored.network == network);
-        let blank = Contents {
-            network,
-            roster: None,
-            peers: Vec::new(),
-            packet_key: keys.first_packet_key,
-            version: 0,
-        };
-        Self { path, contents: stored.unwrap_or(blank) }
+        let stored = stored.filter(|stored| stored.secrets == secrets);
+        let blank =
+            Contents { secrets, network_id: 0, roster: None, peers: Vec::new(), packet_key, version: 0 };
+        Self { path, is_needed: stored.is_some(), is_failing: false, contents: stored.unwrap_or(blank) }
+    }
+
+    pub fn network(&self) -> NetworkId {
+        NetworkId(self.contents.network_id)
     }
 
     pub fn roster(&self) -> Option<&SignedRoster> {
@@ -63,16 +73,11 @@ impl Memory {
         self.contents.version
     }
 
-    pub async fn update(
-        &mut self,
-        roster: Option<&SignedRoster>,
-        peers: &[SocketAddr],
-        packet_key: Key,
-        version: u64,
-    ) {
+    pub async fn update(&mut self, node: &NodeStatus, peers: &[SocketAddr], packet_key: Key, version: u64) {
         let mut contents = self.contents.clone();
-        if let Some(signed) = roster.filter(|signed| signed.roster.version > 0) {
-            contents.roster = Some(signed.clone());
+        let is_of_use = |signed: &&SignedRoster| signed.roster.version > 0 || contents.roster.is_some();
+        if let Some(signed) = node.signed_roster.as_ref().filter(is_of_use) {
+            (contents.network_id, contents.roster) = (node.network.0, Some(signed.clone()));
         }
         // Neighbours change places often, and a few that are out of date do no harm.
         if 4 * peers.iter().filter(|peer| !contents.peers.contains(peer)).count() > peers.len() {
@@ -81,17 +86,47 @@ impl Memory {
         if packet_key != contents.packet_key {
             (contents.packet_key, contents.version) = (packet_key, version);
         }
-        if contents == self.contents {
-            return;
-        }
-        self.contents = contents.clone();
-        let Some(path) = self.path.clone() else { return };
+        self.keep(contents).await;
+    }
+
+    /// It writes again after a failure, and if the file has gone.
+    async fn keep(&mut self, contents: Contents) {
+        let has_changed = contents != self.contents;
+        (self.contents, self.is_needed) = (contents.clone(), self.is_needed || has_changed);
+        let Some(path) = self.path.clone().filter(|_| self.is_needed) else { return };
+        let is_unwritten = has_changed || self.is_failing;
         let write = move || {
+            if !is_unwritten && path.exists() {
+                return Ok(());
+            }
             std::fs::create_dir_all(files::folder_of(&path))?;
             files::replace(&path, &serde_json::to_vec_pretty(&contents)?, files::PRIVATE)
         };
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
+        let Ok(written) = tokio::task::spawn_blocking(write).await else { return };
+        let was_failing = std::mem::replace(&mut self.is_failing, written.is_err());
+        if let Some(error) = written.err().filter(|_| !was_failing) {
             tracing::warn!(error = format!("{error:#}"), "cannot keep the roster and the packet key");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_failed_write_is_tried_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (obstacle, key) = (folder.path().join("data"), Key::generate());
+        let path = obstacle.join("edge-memory.json");
+        let mut memory = Memory::new(Some(path.clone()), String::new(), key);
+        std::fs::write(&obstacle, "").unwrap();
+        let contents = Contents { version: 7, ..memory.contents.clone() };
+        memory.keep(contents.clone()).await;
+        for obstacle in [&obstacle, &path] {
+            std::fs::remove_file(obstacle).unwrap();
+            memory.keep(contents.clone()).await;
+            assert_eq!(Memory::new(Some(path.clone()), String::new(), key).version(), 7);
         }
     }
 }

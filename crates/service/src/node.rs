@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use larkspur_path::Paths;
-use larkspur_protocol::{ChunkWorker, City, Roster, SignedRoster};
+use larkspur_protocol::{ChunkWorker, City, NetworkId, Roster, SignedRoster};
 use larkspur_runtime::{
     BulkThread, Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
 };
@@ -49,7 +49,7 @@ pub struct Node {
     pub keys: watch::Receiver<KeysInForce>,
     pub protocol: larkspur_protocol::Config,
     /// The newest that an earlier process knew, for an edge.
-    pub remembered_roster: Option<SignedRoster>,
+    pub remembered_roster: Option<(NetworkId, SignedRoster)>,
     pub fingerprint_key: [u8; 32],
     /// Empty until the role's [`crate::Installer`] puts the network's table in force.
     pub publishers: LivePublishers,
@@ -84,7 +84,7 @@ impl Node {
         let verifier = Arc::new(Verifier::new(secrets.credentials.intake()));
 
         let memory = Memory::open(config, &secrets);
-        let remembered_roster = memory.roster().cloned();
+        let remembered_roster = memory.roster().map(|roster| (memory.network(), roster.clone()));
         let protocol = protocol_config(config, &secrets, seams.machine.map_or_else(this_machine, Ok)?);
         let keys = watch::Sender::new(KeysInForce::new(secrets.clone(), memory.packet_key()));
         let (unsealed, inbox) = mpsc::channel(REKEYING_INBOX_DATAGRAMS);

@@ -73,7 +73,11 @@ pub struct Holdings {
     /// When the latest fetch through a shield began.
     date_floor: AtomicU64,
     sources: [Held; MAX_STREAMS + 1],
+    /// Whose positions and versions those are. It lies in what earlier releases left as padding.
+    network: AtomicU64,
 }
+
+const _: () = assert!(size_of::<Holdings>() == 232_448, "a gate's layout has changed");
 
 #[derive(Default)]
 #[repr(C)]
@@ -174,7 +178,26 @@ impl Held {
     }
 }
 
+/// A demand has it in place of the table's link.
+fn network_link(network: u64) -> [u8; 12] {
+    Run::from_words([0, network, 0]).link
+}
+
 impl Holdings {
+    /// Forgets all that it held in any other network.
+    pub fn enter(&self, network: u64) {
+        if self.network.load(SeqCst) != network {
+            self.unsettle();
+            for held in &self.sources {
+                set(&held.proven, 0);
+                held.expected.write(empty());
+                held.detached.write(empty());
+                held.chain.0.as_flattened().iter().for_each(|word| set(word, 0));
+            }
+            self.network.store(network, SeqCst);
+        }
+    }
+
     /// Call it before new frames take effect, with the runs as they will be. Then date their purges no earlier than
     /// [`Self::date_floor`]. A fetch raises the floor and then reads the runs, so one side always sees the other.
     pub fn expect(&self, source: Source, runs: impl Iterator<Item = Run>) {
@@ -229,17 +252,29 @@ impl Holdings {
     /// Each source's runs, for a fetch that has begun. It is empty if the server cannot say.
     pub(crate) fn wanted(&self, began: Time) -> Vec<Vec<Run>> {
         self.date_floor.fetch_max(began.as_nanos(), SeqCst);
+        let network = self.network.load(SeqCst);
         if self.is_settled.load(SeqCst) == 0 {
             return Vec::new();
         }
         let wanted: Option<Vec<_>> = self.sources.iter().map(|held| held.expected.read()).collect();
         let mut wanted = wanted.unwrap_or_default();
         wanted.truncate(wanted.iter().rposition(|runs| !runs.is_empty()).unwrap_or(0) + 1);
-        wanted
+        if let Some(table) = wanted.first_mut().and_then(|runs| runs.first_mut()) {
+            table.link = network_link(network);
+        }
+        if self.is_in_network_of(&wanted) { wanted } else { Vec::new() }
     }
 
     pub(crate) fn covers(&self, wanted: &[Vec<Run>]) -> bool {
+        // The network can change while the positions are read.
         (1..=self.sources.len()).contains(&wanted.len())
+            && self.is_in_network_of(wanted)
             && self.sources.iter().zip(wanted).all(|(held, runs)| runs.iter().all(|&run| held.covers(run)))
+            && self.is_in_network_of(wanted)
+    }
+
+    fn is_in_network_of(&self, wanted: &[Vec<Run>]) -> bool {
+        let table = wanted.first().and_then(|runs| runs.first());
+        table.map_or([0; _], |table| table.link) == network_link(self.network.load(SeqCst))
     }
 }

@@ -139,3 +139,23 @@ fn a_label_answers_only_its_own_demand() {
     assert_eq!(later.read_label(label.as_bytes()), None);
     assert_eq!(later.read_label(b""), None);
 }
+
+#[test]
+fn a_shield_meets_no_demand_from_another_network() {
+    let hold = |holdings: &Holdings, network, proven| {
+        holdings.enter(network);
+        holdings.hold_through(Source::Table, 1);
+        holdings.hold_through(STREAM, proven);
+        holdings.settle();
+    };
+    let (child, shield) = (Holdings::default(), Holdings::default());
+    for (childs, shields) in [(7, 0), (0, 7), (8, 7), (8, 8)] {
+        hold(&child, childs, 5);
+        hold(&shield, shields, 9);
+        assert_eq!(demand(&child).is_met_by(&shield), childs == shields, "{childs} and {shields}");
+    }
+    hold(&child, 9, 5);
+    shield.enter(9);
+    shield.hold_through(Source::Table, 1);
+    assert!(!demand(&child).is_met_by(&shield), "it has kept its positions");
+}

@@ -30,7 +30,8 @@ mod wire;
 // The files that are compiled in from the protocol name its public types by these paths.
 use {
     larkspur_protocol as disk, larkspur_protocol as era, larkspur_protocol as frame,
-    larkspur_protocol as position, larkspur_protocol as roster, larkspur_protocol as status,
+    larkspur_protocol as network_id, larkspur_protocol as position, larkspur_protocol as roster,
+    larkspur_protocol as status,
 };
 
 mod streams {

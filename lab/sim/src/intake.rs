@@ -67,8 +67,10 @@ impl IntakeProcess {
         let (log, stored) = Log::open(disk.log.clone(), options, now)?;
         let (store, stored_table) = TableStore::open(disk.table.clone())?;
         host.notify(Notice::Opened(stored.held.clone()));
+        let wall_time = host.clock.wall(host.env.now_ns);
+        let own = IntakeConfig { wall_time, has_fresh_keys: true, ..IntakeConfig::new(index) };
         Ok(Self {
-            core: Intake::new(config, IntakeConfig { index, trust_disks: false }, stored, stored_table, now),
+            core: Intake::new(config, own, stored, stored_table, now),
             daemon: Daemon {
                 admission: Admission::new(),
                 log,

@@ -56,13 +56,19 @@ impl History {
     }
 
     async fn list_one(&self, publisher: Option<String>, text: &str) -> Result<Listing, Failure> {
-        let is_issued = |publisher: &String| self.ids.verify(publisher, text).is_some();
-        let publisher = match publisher {
-            Some(publisher) => Some(publisher).filter(is_issued),
-            None => self.publishers.current().iter().map(|one| &one.id).find(|id| is_issued(id)).cloned(),
-        };
+        let is_issued = |network, publisher: &str| self.ids.verify(network, publisher, text).is_some();
+        let network = self.recorder.network();
+        let publisher = publisher.or_else(|| {
+            self.publishers.current().iter().map(|one| &one.id).find(|id| is_issued(network, id)).cloned()
+        });
         let (publisher, id) = publisher.zip(parse_id(text)).ok_or(Failure::NO_SUCH_PURGE)?;
-        let found = self.find(&publisher, id).await.ok_or(Failure::NotFound(
+        // Only its record can show that an ID is from before a restore.
+        let found =
+            self.find(&publisher, id).await.filter(|it| is_issued(it.record.spot.network, &publisher));
+        if found.is_none() && !is_issued(network, &publisher) {
+            return Err(Failure::NO_SUCH_PURGE);
+        }
+        let found = found.ok_or(Failure::NotFound(
             "that purge was saved, but its record has expired, was dropped, or is at intakes that did not answer",
         ))?;
         let kept_since_ms = found.record.spot.at_ms;
@@ -77,11 +83,14 @@ impl History {
             .await
             .ok_or(Failure::BUSY)?;
         let entry = |Found { record, matches, done_ms }| {
-            let (id, request) = (record.spot.id(), record.request);
+            let (id, network, request) = (record.spot.id(), record.spot.network, record.request);
+            // Once anything is done, no lease is left of a former network.
+            let is_former = network != self.recorder.network();
+            let is_done = if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(&done) };
             Entry {
-                id: self.ids.issue(&request.publisher, id),
+                id: self.ids.issue(network, &request.publisher, id),
                 at: timestamp(record.spot.at_ms),
-                done: done_ms.is_some() || id.is_within(&done),
+                done: done_ms.is_some() || is_done,
                 done_at: done_ms.map(timestamp),
                 token_id: request.token.map(hex::encode),
                 from: request.from,

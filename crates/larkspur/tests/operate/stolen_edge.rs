@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_credentials::{Cipher, Credentials, IntakeKeys, MacKey};
-use larkspur_protocol::IntakeState;
+use larkspur_protocol::{Era, IntakeState, NetworkId, NodeStatus, Position};
 use larkspur_service::Secrets;
 use serde_json::Value;
 
@@ -31,7 +31,7 @@ fn forged_messages(machines: &Machines, machine: usize) -> u64 {
 
 /// All that three intakes and an edge say while they vote on changes, fetch them, and found an era, if they take the
 /// stolen key for the intake key. They run in virtual time.
-fn forgeries(thief: &Thief) -> Vec<Packet> {
+fn forgeries(thief: &Thief, network: NetworkId) -> Vec<Packet> {
     let keys = IntakeKeys::new(&thief.secrets.edge_key.0);
     let mut net = Net::starting(3, Default::default());
     let edge = net.add_edge("lima");
@@ -40,6 +40,9 @@ fn forgeries(thief: &Thief) -> Vec<Packet> {
             true => Credentials::Edge(keys.enrol(Default::default())),
             false => Credentials::Intake(keys.clone()),
         };
+        // Disks that have been in use in the real network, so that no forgery is dropped as another's.
+        let marks = &mut net[node].host.disk.marks;
+        (marks.era.era, marks.mileages.counts[node]) = (Era::default().within(network), Position(1));
         net.restart(node);
     }
     net.settle();
@@ -70,7 +73,8 @@ fn as_sent_by(thief: &Thief, packet: &Packet) -> Vec<u8> {
 fn it_can_neither_vote_nor_found_an_era_nor_change_or_fetch_the_table() {
     let machines = Machines::start(36);
     let thief = Thief::with(&machines, "lima-1.secrets.toml");
-    let (forgeries, listed) = (forgeries(&thief), machines.run(0, "publisher list"));
+    let status: NodeStatus = serde_json::from_value(report(&machines, EDGE)).unwrap();
+    let (forgeries, listed) = (forgeries(&thief, status.network), machines.run(0, "publisher list"));
     let (epoch, page) = (report(&machines, 0)["epoch"].take(), machines.read("a.example"));
     machines.change_pages();
 

@@ -49,11 +49,15 @@ impl Storage for Folder {
     }
 
     fn open_to_write(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(fs::File::options().write(true).create(true).truncate(false).open(self.path.join(name))?))
+        let path = self.path.join(name);
+        Ok(Box::new(fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
     }
 
     fn sync_names(&self) -> io::Result<()> {

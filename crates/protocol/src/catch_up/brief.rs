@@ -6,6 +6,7 @@ use super::chunk::Chunk;
 use super::sources::Surroundings;
 use crate::era::Era;
 use crate::frame::{CHUNK_FRAMES, Frame};
+use crate::network_id::NetworkId;
 use crate::position::{Position, Positions};
 use crate::span::{Span, SpanSet};
 use crate::streams::{Dater, Run};
@@ -21,8 +22,8 @@ pub(super) enum ToWorker {
     Frames(ChunkName, Vec<Frame>),
 }
 
-/// From a worker to its node.
-pub struct Note(pub(super) FromWorker);
+/// From a worker to its node, with the network of its last view.
+pub struct Note(pub(super) FromWorker, pub(super) NetworkId);
 
 impl Note {
     /// Whether a peer waits for the node's answer. Any other can wait for the node's next turn.

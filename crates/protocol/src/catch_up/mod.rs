@@ -146,6 +146,11 @@ impl CatchUp {
         self.applying[usize::from(stream)]
     }
 
+    /// The node has entered a network, so the worker's round will have no tally, and it needs a view at once.
+    pub fn restart_worker(&mut self) {
+        (self.awaits_tally, self.is_worker_busy) = (false, true);
+    }
+
     pub fn take_brief(&mut self) -> Option<Brief> {
         self.briefs.pop_front()
     }
@@ -172,6 +177,7 @@ impl CatchUp {
     ) -> Option<Delivery> {
         match note.0 {
             FromWorker::Woken => self.is_worker_busy = true,
+            _ if note.1 != cx.outbox.era.network() => {}
             FromWorker::Tally(tally) => self.handle_tally(now, tally, cx),
             FromWorker::Read(name) => self.read(name, streams),
             FromWorker::Unreadable(name) => self.unreadable = Some(name),

@@ -35,6 +35,7 @@ use crate::wire::{
 /// The host gives it each [`Brief`] of the node's, and each message that [`crate::is_bulk`]. After any input it calls
 /// [`Self::deliver`] and [`Self::poll`], and then takes the [`Note`]s and the spool's jobs.
 pub struct ChunkWorker {
+    config: Config,
     view: View,
     next_view: Option<View>,
     /// While it is idle its view is old, so these wait for the next.
@@ -71,6 +72,7 @@ impl ChunkWorker {
         let (tuning, has_log) = (&config.tuning, config.credentials.intake().is_some());
         let sending_mbit_s = if has_log { tuning.catch_up_root_mbit_s } else { tuning.catch_up_mbit_s };
         Self {
+            config: config.clone(),
             view: View::default(),
             next_view: None,
             parked: Vec::new(),
@@ -127,7 +129,7 @@ impl ChunkWorker {
     }
 
     fn note(&mut self, note: FromWorker) {
-        self.notes.push_back(Note(note));
+        self.notes.push_back(Note(note, self.view.era.network()));
     }
 
     /// Takes an authenticated message, which reached the machine at about `came`.
@@ -141,9 +143,7 @@ impl ChunkWorker {
             return;
         }
         match Message::decode(message, self.view.streams.len()) {
-            Ok((message, era)) if self.view.era.merge(era) == self.view.era => {
-                self.take(came, message, network)
-            }
+            Ok((message, era)) if self.view.era.admits(era) => self.take(came, message, network),
             Err(Undecodable::Malformed) => self.tally.malformed_messages += 1,
             // The node itself learns of a later era or roster from its peers.
             Ok(_) | Err(Undecodable::UnknownKind | Undecodable::OtherRoster(_)) => {}
@@ -280,11 +280,16 @@ impl ChunkWorker {
             self.send_tally(now);
         }
         let due = if self.last_used.is_some() { self.transfer(now, network) } else { Time::NEVER };
-        self.notes.extend(self.shelf.reads.drain(..).map(|name| Note(FromWorker::Read(name))));
+        self.notes.extend(
+            self.shelf.reads.drain(..).map(|name| Note(FromWorker::Read(name), self.view.era.network())),
+        );
         due
     }
 
     fn take_view(&mut self, now: Time, mut view: View, network: &mut impl Network) {
+        if view.era.network() != self.view.era.network() {
+            self.start_over();
+        }
         for (stream, span) in self.delivered.drain(..) {
             view.streams[usize::from(stream)].held.insert(span);
         }
@@ -299,6 +304,14 @@ impl ChunkWorker {
         for (came, message) in std::mem::take(&mut self.parked) {
             self.handle_message(came, &message, network);
         }
+    }
+
+    /// Another network has other chunks under the same names.
+    fn start_over(&mut self) {
+        self.shelf.clear();
+        let former = std::mem::replace(self, Self::new(&self.config));
+        (self.parked, self.pool, self.shelf.spool_jobs) =
+            (former.parked, former.pool, former.shelf.spool_jobs);
     }
 
     fn begin_round(&mut self, now: Time, network: &mut impl Network) {

@@ -3,6 +3,8 @@
 mod asks;
 mod leases;
 mod leaving;
+mod network;
+mod past;
 mod position;
 mod remarks;
 mod roster;
@@ -20,9 +22,9 @@ use crate::contact::Source;
 use crate::courier::{self, Courier, Schedule};
 use crate::era::Era;
 use crate::event::Events;
-use crate::host::EdgeHost;
+use crate::host::{EdgeHost, Skip};
 use crate::multicast::{Membership, forward};
-use crate::node::Node;
+use crate::node::{Decoded, Node};
 use crate::position::Positions;
 use crate::start::{Bookmark, Landmark, Start};
 use crate::status::{Counters, NodeStatus};
@@ -30,6 +32,7 @@ use crate::table::{Parcel, TableContent, TablePiece};
 use crate::timing::{LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
 use crate::wire::{Answer, Ask, Body, Digest, Message};
 use crate::witness::Trial;
+use past::Past;
 use remarks::Remarks;
 
 pub struct Edge {
@@ -43,6 +46,8 @@ pub struct Edge {
     start: Start,
     landmark: Landmark,
     trial: Option<Trial>,
+    past: Past,
+    pool: Option<std::sync::Arc<dyn crate::PayloadPool>>,
     /// The era that had opened when the cache was last emptied. In any other, it waits for a grant to start from.
     emptied_in: Era,
     next_tick: Time,
@@ -71,6 +76,8 @@ impl Edge {
             emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
             landmark: Landmark::of(bookmark.as_ref()),
             trial,
+            past: Past::default(),
+            pool: None,
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             next_poll: Time::NEVER,
@@ -80,16 +87,21 @@ impl Edge {
     }
 
     pub fn sharing_payloads(mut self, pool: std::sync::Arc<dyn crate::PayloadPool>) -> Self {
-        self.node.streams.share_payloads(pool);
+        self.node.streams.share_payloads(pool.clone());
+        self.pool = Some(pool);
         self
     }
 
     /// Takes an authenticated message. `now` is read after it was received.
     pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
-        let decoded = self.node.decode(message, host);
+        let decoded = self.node.decode(now, message, host);
         if self.follow_roster(now) {
             self.node.spread_roster([].into_iter(), host);
         }
+        let decoded = decoded.and_then(|decoded| match decoded {
+            Decoded::Own(message) => Some(message),
+            Decoded::Foreign(era, message) => self.hear_foreigner(now, era.network(), message, host),
+        });
         let Some(Message { from, body, tail }) = decoded else { return };
         let (node, city) = (&mut self.node, &mut self.city);
         let is_on_own_way = matches!(body, Body::Push { .. }) && city.hear_push(now, from);
@@ -175,6 +187,9 @@ impl Edge {
         host: &mut impl EdgeHost,
     ) {
         self.node.handle_table_installed(now, snapshot);
+        if std::mem::take(&mut self.past.has_foreign_table) {
+            host.invalidate_all(Skip::FreshStart);
+        }
         self.node.spread_table(host);
         self.adopt_confirmation(now, host);
     }
@@ -219,7 +234,7 @@ impl Edge {
 
     fn adopt_confirmation(&mut self, now: Time, host: &mut impl EdgeHost) {
         if let Some(as_of) = self.node.adopt_confirmation() {
-            self.start = Start::Settled;
+            (self.start, self.past.latest) = (Start::Settled, self.network());
             self.landmark.confirm(now, as_of, &self.node.streams);
             host.confirm(as_of);
         }
@@ -263,6 +278,7 @@ impl Edge {
         }
         self.send_asks(now, host);
         self.ask_for_lease(now, host);
+        self.tell_of_former_table(now, host);
         self.tick_catch_up(now);
         let keeps_long = self.city.is_in_line();
         self.node.keep_house(now, if keeps_long { LONG_HISTORY } else { SHORT_HISTORY });

@@ -19,7 +19,7 @@ impl Edge {
         is_goal: bool,
         host: &mut impl EdgeHost,
     ) {
-        match self.start.review_bookmark(now, held, is_goal) {
+        match self.start.review_bookmark(now, self.node.network(), held, is_goal) {
             Some(Resumption::From(mut bookmark)) => {
                 if let Some(trial) = &self.trial {
                     trial.hold_back(&mut bookmark);

@@ -3,13 +3,22 @@
 use larkspur_types::Time;
 
 use super::Edge;
+use crate::network_id::NetworkId;
 use crate::roster::{RosterProof, SignedRoster};
 
 impl Edge {
-    /// Takes the roster from an earlier process's status, unless it is another network's.
-    pub fn recall_roster(&mut self, now: Time, signed: SignedRoster) {
-        self.node.learn_roster(&RosterProof(Some(Box::new(signed))));
-        self.follow_roster(now);
+    /// Takes the roster from an earlier process's status, before any other input. That network may be gone, so the
+    /// roster only says where to look.
+    pub fn recall_roster(&mut self, now: Time, network: NetworkId, signed: SignedRoster) {
+        let proof = RosterProof(Some(Box::new(signed)));
+        if !network.is_named() {
+            self.node.learn_roster(&proof);
+            self.follow_roster(now);
+        } else if let Some(roster) = self.node.check_roster(network, &proof) {
+            let mut config = self.node.cx.config().clone();
+            config.follow(roster.clone());
+            self.begin_again(now, config, false);
+        }
     }
 
     /// Returns whether the node had taken another.

@@ -106,6 +106,11 @@ impl Intake {
     }
 
     fn count_server(&mut self, now: Time, sighting: Sighting) {
+        // A goodbye goes straight to each intake, and overtakes the asks that couriers still carry.
+        let asker = Asker { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
+        if sighting.dated != Time::NEVER && self.granter.has_left(asker) {
+            return;
+        }
         self.receipts.hear_aged(sighting.edge, sighting.about.aged_table);
         self.fleet.hear(now, sighting);
     }

@@ -1,6 +1,7 @@
 //! An intake: a [`Node`] that writes one stream, saves all of them, starts confirmations and issues receipts.
 
 mod leases;
+mod network;
 mod receipts;
 mod roster;
 mod table;
@@ -23,7 +24,7 @@ use crate::frame::Frame;
 use crate::host::IntakeHost;
 use crate::lease::{EarlyClaims, Granter, Receipts};
 use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
-use crate::node::{Node, Via};
+use crate::node::{Decoded, Node, Via};
 use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
 use crate::roster::{Roster, Standing};
@@ -47,6 +48,7 @@ pub struct Intake {
     /// Those that the other intakes have yet to be sent.
     unshared: Vec<Sighting>,
     capacity: Capacity,
+    has_fresh_keys: bool,
     next_tick: Time,
     next_count: Time,
     /// Set once it has begun to hand over.
@@ -55,7 +57,8 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(mut config: Config, own: IntakeConfig, stored: Stored, table: StoredTable, now: Time) -> Self {
-        if let Some(roster) = stored.marks.roster.as_deref() {
+        let is_better = |roster: &&Roster| roster.version > 0 || config.roster.is_unknown();
+        if let Some(roster) = stored.marks.roster.as_deref().filter(is_better) {
             config.follow(roster.clone());
         } else if config.roster.is_unknown() {
             config.follow(Roster::unknown(stored.held.len() as u8 - 1));
@@ -66,8 +69,13 @@ impl Intake {
         let mut node = Node::new(config, Some(&stored), now);
         let mut receipts = Receipts::new(incarnation, intakes, predates_table);
         receipts.recall_done(table.done());
-        let table = TableDuties::new(now, table, &mut node);
-        let replication = Replication::new(now, own, node.cx.config(), stored, table.synced());
+        let tables_network = table.network();
+        let mut table = TableDuties::new(now, table, &mut node);
+        table.recall(now, stored.marks.mileages.table());
+        let replication =
+            Replication::new(now, own, node.cx.config(), stored, (table.synced(), tables_network));
+        node.set_network(replication.era().network());
+        node.is_outside = replication.is_outside();
         node.meet_era(replication.era());
         let mut intake = Self {
             capacity: Capacity::new(own.index, intakes),
@@ -77,6 +85,7 @@ impl Intake {
             early_claims: EarlyClaims::default(),
             fleet: Fleet::default(),
             unshared: Vec::new(),
+            has_fresh_keys: own.has_fresh_keys,
             next_tick: now,
             next_count: now,
             leaves_by: None,
@@ -94,9 +103,13 @@ impl Intake {
         if self.replication.has_failed() {
             return;
         }
-        let message = self.node.decode(message, host);
+        let decoded = self.node.decode(now, message, host);
         self.replication.meet_era(self.node.era());
         self.follow_roster(now, host);
+        let message = decoded.and_then(|decoded| match decoded {
+            Decoded::Own(message) => Some(message),
+            Decoded::Foreign(era, message) => self.hear_foreigner(now, era, message, host),
+        });
         let Some(Message { from, body, tail }) = message else { return };
         let (node, overlay) = (&mut self.node, &mut self.overlay);
         if matches!(body, Body::Push { .. }) {
@@ -138,6 +151,8 @@ impl Intake {
                 let seat = Seat::new(self.node.cx.address(), index, epoch, self.keys());
                 self.node.cx.outbox.send(from, &Body::Seat(Box::new(seat)), host);
             }
+            Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
+            Body::FormerTable(former) => self.table.hear_former(now, former),
             Body::TableOffer => self.table.hear_offer(now, tail),
             Body::Push { .. } | Body::DirectPush | Body::Repair | Body::ChunkPiece { .. }
                 if self.replication.is_full() => {}
@@ -294,7 +309,8 @@ impl Intake {
         if let Some((epoch, recovery)) =
             self.replication.review_epoch(now, &self.node.streams, &self.node.cx, host)
         {
-            self.receipts.recovered(now, epoch);
+            self.receipts.recovered(now, epoch == 1 && self.has_fresh_keys);
+            self.receipts.starts_alone = epoch == 1 && self.roster().voters().count() == 1;
             self.node.cx.events.emit(now, Event::EpochOpened { epoch });
             if recovery == Recovery::Founded {
                 self.node.cx.counters.fleet_refetches += 1;
@@ -339,6 +355,7 @@ impl Intake {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl IntakeHost) {
+        self.review_birth(now);
         self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
         self.node.meet_era(self.replication.era());
         self.replication.announce(now, &mut self.node.cx.events);

@@ -23,6 +23,9 @@ impl Intake {
 
     /// Takes up a roster that its table has chosen, and signs the one that it has once that is more than a config.
     pub(super) fn vouch_for_roster(&mut self, now: Time, network: &mut impl Network) {
+        if self.replication.is_outside() {
+            return;
+        }
         if let Some(chosen) =
             self.node.table.roster().filter(|it| it.version > self.roster().version).cloned()
         {

@@ -21,7 +21,7 @@ use crate::table::{
     TableRequest, Voter, Voting, is_vouched_for,
 };
 use crate::timing::INTAKE_OVERDUE_AFTER;
-use crate::wire::{Ask, Body, Report};
+use crate::wire::{Ask, Body, FormerTable, Report};
 
 /// What is encrypted between intakes, since it holds the hashes of tokens.
 const SECRETS: &str = "table secrets";
@@ -124,6 +124,23 @@ impl TableDuties {
         {
             self.voter.hear_rumour(now, ask.table);
         }
+    }
+
+    pub fn hear_former(&mut self, now: Time, former: FormerTable) {
+        if former.version > self.rumoured() && is_vouched_for(former.version, &former.voucher, &self.keys) {
+            self.voter.hear_rumour(now, former.version);
+        }
+    }
+
+    /// The log says that the table's store once held this version.
+    pub fn recall(&mut self, now: Time, version: u64) {
+        if version > self.synced().committed.version {
+            self.voter.hear_rumour(now, version);
+        }
+    }
+
+    pub fn has_content(&self) -> bool {
+        self.voter.has_content()
     }
 
     /// The highest version that any node has claimed.
@@ -240,7 +257,7 @@ impl TableDuties {
             if let Some((ticket, outcome)) = self.voter.settle(now, &node.table) {
                 host.settle_table(ticket, outcome);
             }
-            if let Some(batch) = self.voter.take_batch(&node.table, done) {
+            if let Some(batch) = self.voter.take_batch(&node.table, done, node.network()) {
                 host.write_table(batch);
             }
         }

@@ -69,6 +69,11 @@ impl Granter {
         processes.any(|process| process.incarnation == asker.incarnation && process.newest().sent == sent)
     }
 
+    pub fn has_left(&self, asker: Asker) -> bool {
+        let mut processes = self.processes.get(&asker.edge).into_iter().flatten();
+        processes.any(|process| process.incarnation == asker.incarnation && process.dated == Time::NEVER)
+    }
+
     /// Takes an authentic ask, in which the asker says what it has applied and how its lease is `dated`.
     pub fn hear(&mut self, now: Time, asker: Asker, sent: Time, progress: &Progress, dated: Time) {
         self.holders.record(&asker, progress);

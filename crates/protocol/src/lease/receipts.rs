@@ -61,6 +61,8 @@ pub(crate) struct Receipts {
     knows_all_leases: bool,
     /// Whether this index's log is older than any table. Its edges may hold the longer leases of that time.
     predates_table: bool,
+    /// A new network's only intake may have no edge yet, and so no second clock by which to time its first wait.
+    pub starts_alone: bool,
     is_timer_held: bool,
     /// What this intake's own leaseholders had applied at the last count.
     progress: Progress,
@@ -84,6 +86,7 @@ impl Receipts {
             took_over: Some(Time::NEVER),
             knows_all_leases: false,
             predates_table,
+            starts_alone: false,
             is_timer_held: false,
             progress: zero.clone(),
             settled: zero.clone(),
@@ -109,8 +112,9 @@ impl Receipts {
         self.aged_at_one = self.aged_at_one.max(Some((version, from)));
     }
 
-    pub fn recovered(&mut self, now: Time, epoch: u32) {
-        self.took_over = (epoch > 1).then_some(now);
+    /// Even in a network's first epoch, edges may hold leases from the network before. Only the lab can rule that out.
+    pub fn recovered(&mut self, now: Time, is_first_ever: bool) {
+        self.took_over = (!is_first_ever).then_some(now);
         self.knows_all_leases = false;
         // A process that gets its index back has been counting without the leases that another gave meanwhile.
         self.settled = Progress::zero(self.settled.positions.len());
@@ -164,7 +168,9 @@ impl Receipts {
         self.askers.expire(horizon);
         self.reported.retain(|incarnation, _| self.askers.holds(incarnation));
         let known_since = if self.predates_table { clocks.horizon(now, STALENESS_BOUND) } else { horizon };
-        self.knows_all_leases = self.took_over.is_none_or(|at| at < known_since);
+        let has_run_out =
+            |at| at < known_since || self.starts_alone && now - at > lease_wait(STALENESS_BOUND);
+        self.knows_all_leases = self.took_over.is_none_or(has_run_out);
 
         let votes = quorum.table_votes();
         let saved_table = saved_version(&votes, quorum.voters().majority());

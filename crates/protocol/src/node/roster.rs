@@ -45,7 +45,7 @@ impl Node {
         {
             return;
         }
-        if signed.is_true(&self.cx.config().credentials) {
+        if signed.is_true(self.network(), &self.cx.config().credentials) {
             self.take_roster(&signed.roster, shown.clone());
         } else {
             self.cx.counters.forged_messages += 1;
@@ -57,11 +57,11 @@ impl Node {
         if roster.version >= self.roster_proof.rank()
             && roster.members.len() >= self.cx.roster().members.len()
         {
-            self.take_roster(roster, RosterProof::of(roster, &self.cx.config().credentials));
+            self.take_roster(roster, RosterProof::of(roster, self.network(), &self.cx.config().credentials));
         }
     }
 
-    fn take_roster(&mut self, roster: &Roster, proof: RosterProof) {
+    pub(super) fn take_roster(&mut self, roster: &Roster, proof: RosterProof) {
         self.roster_proof = proof;
         let moved = self.cx.follow_roster(roster.clone());
         self.moved_intakes.get_or_insert_default().extend(moved);

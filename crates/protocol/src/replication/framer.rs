@@ -55,9 +55,7 @@ impl Framer {
     pub fn open(now: Time, stream: u8, own: &Stream, epoch: u32, cx: &Context) -> Self {
         let opening = Position::new(epoch, 0);
         let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
-        // A random start keeps two networks' first frames from being alike, so that a bookmark can tell them apart.
-        let start_us =
-            own.clock.estimate(now).micros + if epoch == 1 { cx.incarnation() & 0xffff } else { 0 };
+        let start_us = own.clock.estimate(now).micros;
         let mut framer = Self {
             stream,
             opening,

@@ -38,9 +38,15 @@ impl Mileages {
 
     /// Takes the version that the table's store holds.
     pub(super) fn check_table(&mut self, own: u8, version: u64) {
-        if version < std::mem::replace(&mut self.table, version) {
+        if version < self.table {
             self.note(own, Position(0));
         }
+        self.table = self.table.max(version);
+    }
+
+    /// The newest version that the table's store has ever held.
+    pub(crate) fn table(&self) -> u64 {
+        self.table
     }
 
     /// An intake that is recovered in `epoch` has written these.

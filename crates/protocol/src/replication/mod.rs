@@ -4,11 +4,13 @@
 //! counts the reports in which intakes tell each other what they have synced.
 
 mod backfill;
+mod birth;
 mod claimer;
 mod copies;
 mod era_timer;
 mod framer;
 mod mileage;
+mod networks;
 mod pending;
 mod quorum;
 mod recovery_guard;
@@ -33,6 +35,7 @@ use crate::event::{Event, Events};
 use crate::frame::Frame;
 use crate::host::{IntakeHost, MAX_REQUEST_PURGES, Refusal};
 use crate::multicast::Overlay;
+use crate::network_id::NetworkId;
 use crate::position::{Position, Positions};
 use crate::roster::{Roster, Standing};
 use crate::span::SpanSet;
@@ -42,6 +45,7 @@ use crate::table::Registers;
 use crate::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
 use crate::wire::ChunkName;
 use backfill::Backfill;
+use birth::Birth;
 use claimer::Claimer;
 use copies::Copies;
 use era_timer::EraTimer;
@@ -54,10 +58,13 @@ use writer::Writer;
 
 pub(crate) struct Replication {
     index: u8,
-    /// The newest, unless that is its config's. It counts in the quorum once it is synced.
+    /// The newest, unless that is only its config's so far. It counts in the quorum once it is synced.
     roster: Option<Arc<Roster>>,
     /// Whether the roster has no place for this process.
     is_unlisted: bool,
+    birth: Birth,
+    /// Whether a later network has taken the place of its own.
+    is_outlived: bool,
     quorum: Quorum,
     claimer: Claimer,
     mileages: Mileages,
@@ -86,9 +93,19 @@ pub(crate) struct Replication {
 }
 
 impl Replication {
-    /// `table` is what the table's own store holds.
-    pub fn new(now: Time, own: IntakeConfig, config: &Config, stored: Stored, table: Registers) -> Self {
-        let (marks, intakes) = ((stored.marks.fences.clone(), stored.era_marks()), stored.held.len());
+    /// `table` is what the table's own store holds, and its network unless it is empty.
+    pub fn new(
+        now: Time,
+        own: IntakeConfig,
+        config: &Config,
+        stored: Stored,
+        (table, tables_network): (Registers, Option<NetworkId>),
+    ) -> Self {
+        let mut era_marks = stored.era_marks();
+        // Damage can cost the log its record of the network.
+        let logs_network = Some(era_marks.era.network()).filter(|it| it.is_named() && !stored.is_blank());
+        era_marks.era = era_marks.era.within(logs_network.or(tables_network).unwrap_or_default());
+        let (marks, intakes) = ((stored.marks.fences.clone(), era_marks), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
         let mut mileages = stored.marks.mileages;
         mileages.check_table(own.index, table.committed.version);
@@ -103,8 +120,10 @@ impl Replication {
         quorum.set_outdated(mileages.is_outdated(own.index));
         Self {
             index: own.index,
-            roster: stored.marks.roster.clone(),
+            roster: stored.marks.roster.clone().filter(|roster| roster.voters() == config.roster.voters()),
             is_unlisted: false,
+            birth: Birth::new(now, own, stored.is_blank(), tables_network),
+            is_outlived: false,
             quorum,
             mileages,
             claimer: Claimer::default(),
@@ -136,7 +155,9 @@ impl Replication {
 
     pub fn follow_roster(&mut self, config: &Config) {
         let (roster, intakes) = (&config.roster, config.roster.members.len());
-        if roster.version > 0 || roster.voters() != self.quorum.voters() {
+        // The first is kept too, since the config may be given an `index` in its place.
+        let is_tried = self.has_ever_recovered() && !roster.is_unknown();
+        if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
             self.roster = Some(Arc::new(roster.clone()));
         }
         self.is_unlisted = roster.standing_of(self.index, &config.city.name) == Standing::Removed;
@@ -195,6 +216,7 @@ impl Replication {
     pub fn state(&self) -> IntakeState {
         let is_open = self.framer.as_ref().is_some_and(|framer| framer.is_open(self.saved));
         match self.quorum.phase() {
+            _ if self.is_outlived => IntakeState::Outlived,
             _ if self.is_disk_full => IntakeState::DiskFailed,
             _ if self.is_unlisted => IntakeState::Unlisted,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
@@ -237,6 +259,7 @@ impl Replication {
                 self.state(),
                 IntakeState::Accepting
                     | IntakeState::Replaced
+                    | IntakeState::Outlived
                     | IntakeState::Unlisted
                     | IntakeState::DiskFailed
             )
@@ -265,7 +288,8 @@ impl Replication {
     ) -> Option<(u32, Recovery)> {
         let phase = self.quorum.phase();
         if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
-            framer.close(if self.has_failed() { Refusal::DiskFailed } else { Refusal::Recovering }, host);
+            let has_failed = self.state() == IntakeState::DiskFailed;
+            framer.close(if has_failed { Refusal::DiskFailed } else { Refusal::Recovering }, host);
         }
         let may_open = phase == Phase::Recovering && self.guard.allows_opening(now, &self.quorum);
         let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
@@ -381,7 +405,7 @@ impl Replication {
         if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) && !self.is_disk_full {
             self.quorum.draw_era(rng.u32(1..));
         }
-        if !self.is_unlisted {
+        if !self.is_unlisted && !self.is_outside() {
             self.claimer.tick(now, &mut self.quorum, rng);
         }
         self.count_votes(now);

@@ -7,7 +7,7 @@ use super::quorum::{Phase, Quorum};
 use crate::disk::Stored;
 use crate::position::{Position, Positions};
 use crate::streams::Stream;
-use crate::timing::{FIRST_EPOCH_WAIT, LOSS_AGREED_AFTER, MENDING_ENDS_AFTER};
+use crate::timing::{LOSS_AGREED_AFTER, MENDING_ENDS_AFTER};
 
 /// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
 /// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
@@ -15,8 +15,6 @@ use crate::timing::{FIRST_EPOCH_WAIT, LOSS_AGREED_AFTER, MENDING_ENDS_AFTER};
 /// without them empties its cache.
 pub(super) struct RecoveryGuard {
     own: usize,
-    first_epoch_from: Time,
-    started_empty: bool,
     once_held: Positions,
     /// A sum of everyone's prefixes, and until when it may yet rise.
     mended: u64,
@@ -29,8 +27,6 @@ impl RecoveryGuard {
     pub fn new(now: Time, own: u8, stored: &Stored) -> Self {
         Self {
             own: own.into(),
-            first_epoch_from: now + FIRST_EPOCH_WAIT,
-            started_empty: stored.marks.fences[usize::from(own)].epoch == 0,
             once_held: stored.once_held.clone(),
             mended: u64::MAX,
             mending_until: now,
@@ -38,13 +34,17 @@ impl RecoveryGuard {
         }
     }
 
-    /// The most that this index can have voted for. An empty disk may have held any of its earlier epochs.
+    /// The most that this index can have voted for. An empty or old disk may have held any of its earlier epochs.
     fn once_held(&self, quorum: &Quorum) -> Positions {
         let mut once_held = self.once_held.clone();
-        if self.started_empty && quorum.epoch() > 1 {
+        if quorum.is_outdated() && quorum.epoch() > 1 {
             once_held[self.own] = Position::new(quorum.epoch(), 0).previous();
         }
         once_held
+    }
+
+    pub fn held_nothing(&self) -> bool {
+        self.once_held.iter().all(|&position| position == Position(0))
     }
 
     pub fn lacks_frames(&self, quorum: &Quorum) -> bool {
@@ -52,9 +52,7 @@ impl RecoveryGuard {
     }
 
     pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
-        !quorum.majority_lacks_frames(self.lacks_frames(quorum))
-            && (quorum.epoch() > 1 || now >= self.first_epoch_from)
-            && self.agrees_on_loss(now, quorum)
+        !quorum.majority_lacks_frames(self.lacks_frames(quorum)) && self.agrees_on_loss(now, quorum)
     }
 
     /// Each log gives up what it once held, and some held more. An edge that started from the lesser loss would
@@ -87,7 +85,8 @@ impl RecoveryGuard {
     }
 }
 
-/// Gives up an epoch of which only edges still had a frame. Edges would drop its frames as duplicates.
+/// Gives up an epoch of which only edges still had a frame, as when every disk is an old copy.
+/// Edges would drop its frames as duplicates.
 pub(super) fn avoid_forgotten_epoch(own: &Stream, framer: Option<&Framer>, quorum: &mut Quorum) {
     let unused = framer.map_or(Position::new(quorum.epoch(), 0), Framer::next_position);
     let heard = own.held.highest();

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use larkspur_types::Time;
 
 use super::Replication;
+use super::birth::Stage;
 use crate::config::Config;
 use crate::context::Context;
 use crate::datagram::Network;
@@ -20,11 +21,7 @@ use crate::wire::{Body, Report};
 impl Replication {
     /// Returns whether the report is the newest word of the process that holds its index.
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
-        // An address can pass to another index, and a config can list other cities.
-        if report.receiver != self.index
-            || report.voters.origin != self.quorum.voters().origin
-            || !config.roster.has(report.index)
-        {
+        if !self.is_meant_for_it(report, config) {
             return false;
         }
         let sender =
@@ -53,6 +50,13 @@ impl Replication {
         is_newest
     }
 
+    /// An address can pass to another index, and a config can list other cities.
+    pub(super) fn is_meant_for_it(&self, report: &Report, config: &Config) -> bool {
+        report.receiver == self.index
+            && report.voters.origin == self.quorum.voters().origin
+            && config.roster.has(report.index)
+    }
+
     /// Some node says that it has this index. If that intake is silent it may have moved, so that node gets a report too.
     pub fn hear_of(&mut self, now: Time, index: u8, address: SocketAddr) {
         if self.quorum.latest(index).is_none_or(|&(_, heard)| now - heard > INTAKE_UNHEARD_AFTER) {
@@ -70,8 +74,17 @@ impl Replication {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
+        if self.birth.stage == Stage::Joining && self.quorum.synced_fences() == self.quorum.fences() {
+            self.birth.stage = Stage::Inside;
+        }
         while let Some((index, stranger)) = self.reporter.take_turn(now) {
-            if !cx.roster().has(index) {
+            if !cx.roster().has(index) || self.birth.stage == Stage::Joining {
+                continue;
+            }
+            if self.is_outside() {
+                let blank = Body::Blank(self.birth.blank_for(index, self.quorum.voters()));
+                self.send(now, overlay, index, &blank, cx, network);
+                stranger.into_iter().for_each(|stranger| cx.outbox.send(stranger, &blank, network));
                 continue;
             }
             let theirs = self.quorum.latest(index).map(|(report, _)| report);
@@ -150,6 +163,9 @@ impl Replication {
     pub fn peers(&self, now: Time, config: &Config, overlay: &Overlay) -> Vec<PeerStatus> {
         let peer = |(index, member): (u8, &Member)| {
             let latest = self.quorum.latest(index).filter(|_| config.roster.has(index));
+            let heard = latest
+                .map(|&(_, heard)| heard)
+                .or(self.birth.heard(index, self.quorum.voters()).filter(|_| self.is_outside()));
             let peer = PeerStatus {
                 city: member.city.clone(),
                 standing: member.standing,
@@ -157,7 +173,7 @@ impl Replication {
                 epoch: self.quorum.fences()[usize::from(index)].epoch,
                 recovered: latest.is_some_and(|(report, _)| report.recovered),
                 table_version: latest.map_or(0, |(report, _)| report.table.committed.version),
-                silent_ms: latest.map(|&(_, heard)| (now - heard).as_millis() as u64),
+                silent_ms: heard.map(|heard| (now - heard).as_millis() as u64),
                 disk_failed: false,
             };
             if index != self.index {

@@ -4,6 +4,7 @@ use larkspur_credentials::{Credentials, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::Roster;
+use crate::network_id::NetworkId;
 
 const PURPOSE: &str = "roster";
 
@@ -14,9 +15,14 @@ pub struct SignedRoster {
 }
 
 impl SignedRoster {
-    pub(crate) fn is_true(&self, credentials: &Credentials) -> bool {
-        credentials.intakes_public_key().verify(PURPOSE, &self.roster, &self.signature)
+    /// Whether it is that network's, and so proves that there is such a network.
+    pub(crate) fn is_true(&self, network: NetworkId, credentials: &Credentials) -> bool {
+        credentials.intakes_public_key().verify(&purpose(network), &self.roster, &self.signature)
     }
+}
+
+fn purpose(network: NetworkId) -> String {
+    if network.is_named() { format!("{PURPOSE} of {network}") } else { PURPOSE.into() }
 }
 
 /// The roster that a node can show to others. It has none while it goes by its config.
@@ -25,8 +31,8 @@ pub(crate) struct RosterProof(pub Option<Box<SignedRoster>>);
 
 impl RosterProof {
     /// Only an intake can make one.
-    pub fn of(roster: &Roster, credentials: &Credentials) -> Self {
-        let signature = credentials.intake().map(|keys| keys.sign(PURPOSE, roster));
+    pub fn of(roster: &Roster, network: NetworkId, credentials: &Credentials) -> Self {
+        let signature = credentials.intake().map(|keys| keys.sign(&purpose(network), roster));
         Self(signature.map(|signature| Box::new(SignedRoster { roster: roster.clone(), signature })))
     }
 

@@ -101,10 +101,13 @@ impl StreamClock {
         }
     }
 
-    /// For an intake that hears another's estimate, which counts unless its own rests on better.
+    /// For an intake that hears another's estimate, which counts unless its own rests on better. Of two peers that
+    /// disagree it believes the one that is behind, whichever speaks last.
     pub fn hear_peer(&mut self, asked: Time, now: Time, time: StreamTime) {
         let witness = if time.is_from_disk { Witness::Disk } else { Witness::Peer };
-        if (time.estimate.epoch, witness) >= (self.epoch, self.witness) {
+        let (theirs, own) = ((time.estimate.epoch, witness), (self.epoch, self.witness));
+        let is_racing = witness == Witness::Peer && self.lead_of(now, time.estimate) > DATING_MARGIN;
+        if theirs > own || theirs == own && !is_racing {
             self.correct(asked, now, time.estimate, Duration::ZERO);
             self.witness = witness;
         }

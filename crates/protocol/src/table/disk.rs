@@ -1,5 +1,5 @@
 //! What an intake keeps of the table on disk: a run of records, each with the registers, and then any new entries
-//! or else the newest version that is done.
+//! or else the newest version that is done. A network that has an identity names itself between the two.
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -7,6 +7,10 @@ use rustc_hash::FxHashMap;
 use super::entry::{Base, TableEntry};
 use super::history::History;
 use super::rules::{Registers, Revision};
+use crate::network_id::NetworkId;
+
+/// No entry begins with it.
+const NETWORK_FOLLOWS: u8 = 0x80;
 
 /// One record to be synced. An intake has at most one in progress.
 #[derive(Clone, Debug)]
@@ -24,6 +28,7 @@ pub struct StoredTable {
     pub(super) history: History,
     pub(super) accepted: Option<TableEntry>,
     done: u64,
+    network: NetworkId,
 }
 
 impl StoredTable {
@@ -31,9 +36,13 @@ impl StoredTable {
     /// that the intake once had. `None` if they are not such records.
     pub fn from_records(records: impl IntoIterator<Item = Bytes>) -> Option<Self> {
         let (mut registers, mut entries, mut done) = (Registers::default(), FxHashMap::default(), 0);
+        let mut network = NetworkId::default();
         for record in records {
-            let rest;
+            let mut rest;
             (registers, rest) = postcard::take_from_bytes(&record).ok()?;
+            if let Some((&[NETWORK_FOLLOWS, ref id @ ..], after)) = rest.split_first_chunk::<9>() {
+                (network, rest) = (NetworkId(u64::from_le_bytes(*id)), after);
+            }
             // No entry is this short.
             if let Ok(version) = rest.try_into() {
                 done = u64::from_le_bytes(version);
@@ -60,12 +69,23 @@ impl StoredTable {
         run.reverse();
         let mut history = History::default();
         history.extend(run);
-        (history.newest() == registers.committed).then_some(Self { registers, history, accepted, done })
+        (history.newest() == registers.committed).then_some(Self {
+            registers,
+            history,
+            accepted,
+            done,
+            network,
+        })
     }
 
     /// A version that was known to be in force everywhere. That stays true, however old the disk is.
     pub(crate) fn done(&self) -> u64 {
         self.done
+    }
+
+    /// `None` if it is empty.
+    pub fn network(&self) -> Option<NetworkId> {
+        Some(self.network).filter(|_| !Registers::default().holds_all_of(&self.registers))
     }
 
     /// The newest version that it holds as chosen.
@@ -109,13 +129,20 @@ impl Recorder {
         history: &History,
         accepted: Option<&TableEntry>,
         done: u64,
+        network: NetworkId,
     ) -> Option<TableBatch> {
         let snapshot = history.snapshot().map(|snapshot| snapshot.base);
         let replaces_all = snapshot != self.written_snapshot;
         if self.is_writing {
             return None;
         }
-        let header = || Bytes::from(postcard::to_stdvec(&registers).expect("a Vec takes any write"));
+        let header = || {
+            let mut header = postcard::to_stdvec(&registers).expect("a Vec takes any write");
+            if network.is_named() {
+                header.extend([NETWORK_FOLLOWS].into_iter().chain(network.0.to_le_bytes()));
+            }
+            Bytes::from(header)
+        };
         if registers == self.written && !replaces_all {
             // Only when all that this disk holds is done, so that a run of changes costs one more sync in all.
             let version = registers.committed.version;

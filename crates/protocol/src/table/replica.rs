@@ -75,6 +75,10 @@ impl Replica {
         self.installed.version
     }
 
+    pub fn is_installing(&self) -> bool {
+        self.installing.is_some()
+    }
+
     /// The newest version that was in force here so long ago that, by this node's clock, no lease is older.
     pub fn aged(&self) -> u64 {
         self.aged

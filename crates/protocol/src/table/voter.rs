@@ -10,6 +10,7 @@ use super::parcel::TableParcel;
 use super::proposer::{Proposer, Settled, TableRefusal};
 use super::replica::{Replica, whole_parcel};
 use super::rules::{Ballot, Proposal, Registers, Revision, saved_version};
+use crate::network_id::NetworkId;
 use crate::roster::{Roster, Voters};
 use crate::timing::CHANGE_DUE_AFTER;
 
@@ -86,6 +87,10 @@ impl Voter {
 
     pub fn give_up(&mut self) -> Option<Settled> {
         self.proposer.give_up()
+    }
+
+    pub fn has_content(&self) -> bool {
+        !Registers::default().holds_all_of(&self.registers)
     }
 
     pub fn rumoured(&self) -> u64 {
@@ -186,7 +191,7 @@ impl Voter {
         }
         if self.accepted.is_none() {
             let used = base.version.max(self.rumoured.0).max(voting.roster.version);
-            let version = used.max(voting.era * VERSIONS_IN_AN_ERA).checked_add(1)?;
+            let version = next_version(base.version, used, voting.era)?;
             let revision = Revision { version, id: self.rng.u64(..) };
             let change = self.proposer.take_change(base, revision);
             let content = change.map(|change| complete(base.version, change)).unwrap_or_default();
@@ -205,13 +210,35 @@ impl Voter {
     }
 
     /// What has changed and must be written.
-    pub fn take_batch(&mut self, replica: &Replica, done: u64) -> Option<TableBatch> {
+    pub fn take_batch(&mut self, replica: &Replica, done: u64, network: NetworkId) -> Option<TableBatch> {
         let accepted = self.accepted.as_ref().map(|(entry, _)| entry);
         debug_assert_eq!(
             accepted.map(|entry| entry.revision),
             self.registers.accepted.map(|proposal| proposal.revision),
             "a vote names content that is not held"
         );
-        self.recorder.next_batch(self.registers, &replica.history, accepted, done)
+        self.recorder.next_batch(self.registers, &replica.history, accepted, done, network)
+    }
+}
+
+/// A version that follows neither its base nor the start of an era tells the host that versions were lost. So one that
+/// passes over any that were `used` is never the first of an era.
+fn next_version(base: u64, used: u64, era: u64) -> Option<u64> {
+    let version = used.max(era * VERSIONS_IN_AN_ERA).checked_add(1)?;
+    version.checked_add(u64::from(used > base && version % VERSIONS_IN_AN_ERA == 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_skip_past_used_versions_reads_as_a_loss() {
+        let era = VERSIONS_IN_AN_ERA;
+        for (base, used, number, expected) in
+            [(4, 4, 0, 5), (4, 4, 1, era + 1), (4, 6, 0, 7), (4, 6, 1, era + 2)]
+        {
+            assert_eq!(next_version(base, used, number), Some(expected));
+        }
     }
 }

@@ -35,8 +35,8 @@ fits!(INTAKE_UNHEARD_AFTER.saturating_mul(2) => INTAKE_DOWN_AFTER);
 
 // ---- Epochs and recovery ----
 
-/// An intake with nothing on record listens first, since edges may remember a network whose disks are all lost.
-pub(crate) const FIRST_EPOCH_WAIT: Duration = ms(500);
+/// Intakes with blank logs listen before they begin a network, since others may have been added to theirs.
+pub(crate) const BIRTH_WAIT: Duration = ms(500);
 /// Damaged logs that have copied nothing from each other for this long never will.
 pub(crate) const MENDING_ENDS_AFTER: Duration = secs(2);
 /// How long a bare majority waits for the missing intakes, before it founds an era at the cost of every edge's cache.

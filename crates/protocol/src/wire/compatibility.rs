@@ -335,6 +335,26 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
                 signature: signed_era.signature,
             })))),
         ),
+        (
+            "introduction",
+            Body::Introduction(super::Introduction {
+                roster: RosterProof(None),
+                is_confirmed: true,
+                is_intake: false,
+                is_reply: true,
+            }),
+        ),
+        (
+            "blank",
+            Body::Blank(super::Blank {
+                index: 1,
+                receiver: 0,
+                voters: crate::Voters::new(7, 0, 0..2),
+                table: Some(crate::NetworkId(8)),
+                latest: crate::NetworkId(9),
+            }),
+        ),
+        ("former_table", Body::FormerTable(super::FormerTable { version: 5, voucher: crate::Mac([3; _]) })),
         ("seat_wanted", Body::SeatWanted),
         (
             "seat",
@@ -439,4 +459,12 @@ fn a_message_that_is_cut_short_or_of_another_version_is_malformed() {
         bytes[0] += 1;
         assert_eq!(understood(&bytes), Err(Undecodable::Malformed), "{name}");
     }
+}
+
+#[test]
+fn an_era_names_its_network_only_if_that_has_an_identity() {
+    let (plain, named) = (Era::new(1, 5), Era::new(1, 5).within(crate::NetworkId(0x0907)));
+    assert_eq!(encoded(plain), [0x85, 0x80, 0x80, 0x80, 0x10]);
+    assert_eq!(encoded(named), [&[1, 7, 9, 0, 0, 0, 0, 0, 0], &encoded(plain)[..]].concat());
+    assert_eq!(postcard::from_bytes(&encoded((plain, named))), Ok((plain, named)));
 }

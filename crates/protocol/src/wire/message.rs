@@ -10,6 +10,7 @@ use super::city::Join;
 use super::envelope::{Envelope, Undecodable};
 use super::exchange::{Answer, Ask, Nonce};
 use super::lease::{Consignment, GrantBatch, Handout};
+use super::network::{Blank, FormerTable, Introduction};
 use super::parity::Parity;
 use super::plan::{Advice, Links};
 use super::sightings::Sightings;
@@ -92,6 +93,9 @@ pub(crate) enum Body {
     Sightings(Sightings),
     /// For a node that has another roster, or may have.
     Roster(RosterProof),
+    Introduction(Introduction),
+    Blank(Blank),
+    FormerTable(FormerTable),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -190,6 +194,7 @@ impl Body {
     pub fn is_between_intakes(&self) -> bool {
         match self {
             Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
+            Self::Blank(_) => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,
@@ -217,6 +222,7 @@ impl Body {
             Self::ChunkOrder(order) => order.names.iter().all(|name| name.fits(intakes)),
             Self::ChunkOffer(offer) => offer.gone.as_ref().is_none_or(|gone| gone.len() <= intakes),
             Self::ChunkFetch(fetch) => fetch.name.fits(intakes),
+            Self::Blank(blank) => exists(blank.index),
             Self::Seat(seat) => exists(seat.index),
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),

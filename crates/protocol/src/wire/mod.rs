@@ -12,6 +12,7 @@ mod frames;
 mod intakes_only;
 mod lease;
 mod message;
+mod network;
 mod outbox;
 mod packer;
 mod parity;
@@ -37,6 +38,7 @@ pub(crate) use lease::{
     Trail, Wants, in_datagrams,
 };
 pub(crate) use message::{Body, EraStanding, Message, Pull, Report};
+pub(crate) use network::{Blank, FormerTable, Introduction};
 pub(crate) use outbox::Outbox;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, MAX_SITES, Site};

@@ -43,6 +43,10 @@ impl Disk {
         }
     }
 
+    pub fn without_log(&self) -> Self {
+        Self { table: self.table.clone(), ..Self::empty(self.marks.fences.len()) }
+    }
+
     pub fn open(&self, now: Duration) -> Stored {
         let marks_age = self.marks_written.map_or(Duration::ZERO, |written| now - written);
         let mut held: Vec<_> = self.marks.discarded.iter().copied().map(SpanSet::through).collect();

@@ -62,19 +62,25 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// Past the network's identity, if it has one.
+    pub fn era_offset(&self) -> usize {
+        ERA_OFFSET + if self.bytes.get(ERA_OFFSET) == Some(&1) { 9 } else { 0 }
+    }
+
     pub fn kind(&self) -> u8 {
-        let mut after_era = self.bytes.iter().skip(ERA_OFFSET).skip_while(|&&byte| byte >= 0x80).skip(1);
+        let mut after_era =
+            self.bytes.iter().skip(self.era_offset()).skip_while(|&&byte| byte >= 0x80).skip(1);
         after_era.next().copied().unwrap_or(u8::MAX)
     }
 
     /// All that follows the kind.
     pub fn fields(&self) -> &[u8] {
-        let era_bytes = 1 + self.bytes[ERA_OFFSET..].iter().take_while(|&&byte| byte >= 0x80).count();
-        &self.bytes[ERA_OFFSET + era_bytes + 1..]
+        let era_bytes = 1 + self.bytes[self.era_offset()..].iter().take_while(|&&byte| byte >= 0x80).count();
+        &self.bytes[self.era_offset() + era_bytes + 1..]
     }
 
     pub fn is_in_a_later_era(&self) -> bool {
-        self.bytes[ERA_OFFSET] != 0
+        self.bytes[self.era_offset()] != 0
     }
 
     pub fn carries_frames(&self) -> bool {

@@ -107,7 +107,11 @@ impl Machine {
         self.process = match self.intake_config {
             Some(intake_config) => Process::Intake(Box::new(Intake::new(
                 config,
-                intake_config,
+                IntakeConfig {
+                    wall_time: self.host.now + intake_config.wall_time,
+                    has_fresh_keys: self.host.now.is_zero(),
+                    ..intake_config
+                },
                 self.host.disk.open(self.host.now),
                 self.host.disk.open_table(),
                 now,

@@ -103,14 +103,14 @@ impl Net {
 
     /// Starts a machine with an empty disk that claims this index.
     pub fn add_intake(&mut self, index: usize) -> NodeId {
-        self.add(&format!("intake-{index}"), Some(IntakeConfig { index: index as u8, trust_disks: false }))
+        self.add(&format!("intake-{index}"), Some(IntakeConfig::new(index as u8)))
     }
 
     /// Starts a machine that knows only the index which it has been given, and one node to join through.
     pub fn add_newcomer(&mut self, index: u8, city: &str, seed: NodeId) -> NodeId {
         let node = self.add(city, None);
         let Machine { config, intake_config, host, .. } = &mut self[node];
-        *intake_config = Some(IntakeConfig { index, trust_disks: false });
+        *intake_config = Some(IntakeConfig::new(index));
         config.credentials = larkspur_protocol::Credentials::Intake(links::intake_keys());
         (config.roster, config.seeds) = (Roster::unknown(index), vec![address(seed)]);
         (config.intakes, host.disk) = (config.roster.addresses(), Disk::empty(usize::from(index) + 1));
@@ -173,6 +173,12 @@ impl Net {
     pub fn resume(&mut self, edge: NodeId, bookmark: Option<larkspur_protocol::Bookmark>) {
         self.starts += 1;
         self.machines[edge].start(1000 + self.starts, bookmark);
+    }
+
+    /// The intakes are about to begin again, and may give out the same positions and versions. Edges still owe purges.
+    pub fn forget_network(&mut self) {
+        self.promises.ids.clear();
+        self.table_promises = TablePromises::default();
     }
 
     pub fn crash(&mut self, node: NodeId) {

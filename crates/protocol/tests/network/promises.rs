@@ -22,7 +22,7 @@ pub(super) struct Owed {
 pub(super) struct Promises {
     /// With the true time of each.
     outcomes: BTreeMap<Ticket, (Duration, Result<PurgeId, Refusal>)>,
-    ids: BTreeSet<PurgeId>,
+    pub(super) ids: BTreeSet<PurgeId>,
     /// For each running edge, by the purge's number.
     owed: BTreeMap<NodeId, BTreeMap<u64, Owed>>,
 }

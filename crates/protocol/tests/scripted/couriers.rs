@@ -173,6 +173,19 @@ fn a_dead_server_is_counted_alone_and_a_stopped_one_not_at_all() {
     assert_eq!(counts(&net), (2, 0, 1));
 }
 
+#[test]
+fn a_late_ask_does_not_undo_a_goodbye() {
+    let (mut net, [.., stopped]) = far_city();
+    let packets = net.record(|net| net.run(secs(2)));
+    net.leave(stopped);
+    net.run(ms(500));
+    for packet in packets.iter().filter(|packet| packet.kind() == kind::LEASE_ASKS) {
+        net.inject(packet.to, &packet.bytes);
+    }
+    net.run(ms(500));
+    assert_eq!([0, 1, 2].map(|intake| net.intake_status(intake).cities[0].servers), [3; 3]);
+}
+
 /// The network fails the script if the edge serves too long, or the receipt comes too soon.
 #[test]
 fn old_or_altered_messages_neither_keep_an_edge_serving_nor_end_a_receipt() {

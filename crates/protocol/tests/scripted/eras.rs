@@ -34,6 +34,7 @@ fn await_service(net: &mut Net, intakes: &[NodeId], edge: NodeId) {
 /// Restarts an intake on a disk whose age no peer can show. Eras must keep purges safe even then.
 fn restore_unnoticed(net: &mut Net, intake: NodeId, mut disk: Disk) {
     disk.marks.mileages.counts = net[intake].host.disk.marks.mileages.counts;
+    disk.marks.era.era = disk.marks.era.era.within(net[intake].host.disk.marks.era.era.network());
     net[intake].host.disk = disk;
     net.restart(intake);
 }
@@ -192,9 +193,10 @@ fn an_intake_whose_disk_is_stuck_counts_as_missing() {
 #[test]
 fn an_intake_that_has_used_its_eras_last_epoch_takes_everyone_to_the_next_unless_there_is_none() {
     for (number, goes_on) in [(1, true), (u32::MAX, false)] {
-        let (mut net, next) = (Net::new(3), Era::new(number, 0));
+        let mut net = Net::new(3);
+        let next = Era::new(number, 0).within(net.status(0).network);
         let disk = &mut net[0].host.disk;
-        disk.marks.era.era = Era::new(next.number() - 1, 0);
+        disk.marks.era.era = Era::new(next.number() - 1, 0).within(next.network());
         disk.marks.fences[0].epoch = next.floor_epoch() - 1;
         net.restart(0);
         assert_eq!(net.time_until(secs(30), |net| all_accept(net, 0..3)).is_some(), goes_on);
@@ -213,7 +215,7 @@ fn a_majority_that_breaks_up_at_the_last_moment_draws_no_era() {
     net.heal();
     net.restart(2);
     net.settle();
-    assert_eq!(net[0].host.disk.marks.era.era, Era::default());
+    assert_eq!(net[0].host.disk.marks.era.era.number(), 0);
 }
 
 #[test]

@@ -53,6 +53,7 @@ fn an_edge_says_whom_it_joined_and_that_it_took_over_from_a_silent_head() {
         net.run(secs(2));
     });
     let joined = [
+        Event::NetworkEntered { network: net.status(0).network, has_drawn: false },
         head(first, HeadCause::Joined),
         Event::FeederChanged { is_feeder: true },
         route(0, RouteCause::Found),

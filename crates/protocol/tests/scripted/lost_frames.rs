@@ -1,6 +1,6 @@
 //! When intakes give up frames that their logs have lost, and when they must not.
 
-use larkspur_protocol::{IntakeState, Position, Skip};
+use larkspur_protocol::{IntakeConfig, IntakeState, Position, Skip};
 
 use crate::network::{Disk, Fate, Net, NodeId, ms, secs};
 
@@ -28,6 +28,43 @@ fn an_edge_empties_its_cache_for_a_purge_that_was_only_on_a_wiped_disk_and_a_dam
     net.run_until(secs(10), |net| net[edge].host.last_resorts().contains(&Skip::PastRetention));
     net.settle();
     assert!(!has_given_up(&net, 1) && !has_given_up(&net, 2), "the other streams lost nothing");
+}
+
+/// Intakes 0 and 1 alone save a purge, and die. Returns the edge that has missed it.
+fn save_on_two(net: &mut Net) -> NodeId {
+    let [edge] = net.add_city("north");
+    net.isolate(&[2, edge]);
+    net.acknowledged_purge(0);
+    net.run(ms(100));
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.heal();
+    edge
+}
+
+#[test]
+fn so_it_does_if_the_wiped_intake_has_been_started_twice() {
+    let mut net = Net::new(3);
+    let edge = save_on_two(&mut net);
+    net[0].host.disk = Disk::empty(3);
+    for _ in 0..2 {
+        net.restart(0);
+        net.run(secs(3));
+    }
+    restart_without(&mut net, 1, |sequence| sequence == 1);
+    net.run_until(secs(10), |net| net[edge].host.last_resorts().contains(&Skip::PastRetention));
+}
+
+#[test]
+fn and_if_the_other_disk_is_gone_and_the_survivors_are_trusted() {
+    let mut net = Net::new(3);
+    let edge = save_on_two(&mut net);
+    for index in 1..3 {
+        net[usize::from(index)].intake_config =
+            Some(IntakeConfig { trust_disks: true, ..IntakeConfig::new(index) });
+        restart_without(&mut net, index.into(), |sequence| sequence == 1);
+    }
+    net.run_until(secs(10), |net| net[edge].host.last_resorts().contains(&Skip::PastRetention));
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod heuristics;
 mod large_frames;
 mod leases;
 mod lost_frames;
+mod networks;
 mod newer_releases;
 mod outages;
 mod quorum;

@@ -163,7 +163,8 @@ fn an_operator_who_trusts_the_disks_needs_any_majority() {
     net.ids().for_each(|intake| net.crash(intake));
     for intake in 0..3 {
         assert!((0..intake).all(|earlier| net.state(earlier) == IntakeState::AwaitingPeers));
-        net[intake].intake_config = Some(IntakeConfig { index: intake as u8, trust_disks: true });
+        net[intake].intake_config =
+            Some(IntakeConfig { trust_disks: true, ..IntakeConfig::new(intake as u8) });
         net.restart(intake);
         net.run(secs(2));
     }
@@ -309,6 +310,7 @@ fn purges_reach_an_edge_that_remembers_a_network_whose_disks_are_all_lost() {
         let [edge] = net.add_city("north");
         net.run_with_purges(secs(10), 0, ms(500));
         (0..3).for_each(|intake| restart_with(&mut net, intake, Disk::empty(3)));
+        net.forget_network();
         net.isolate(&[edge]);
         net.run(unheard);
         net.heal();

@@ -390,3 +390,37 @@ fn an_intake_that_was_added_in_a_split_has_its_late_purges_dated() {
     net.run(secs(1));
     assert_dated_despite_the_split(&mut net, edge, added, secs(1));
 }
+
+#[test]
+fn an_intake_that_is_given_its_index_restarts_from_its_own_log() {
+    let mut net = network(1);
+    net.run(secs(1));
+    let config = &mut net[0].config;
+    config.roster = Roster::unknown(0);
+    config.intakes = config.roster.addresses();
+    net.restart(0);
+    net.settle();
+}
+
+#[test]
+fn an_edge_that_remembers_other_intakes_follows_a_restored_network_and_stops_none() {
+    let mut net = network(3);
+    let [edge] = net.add_city("north");
+    let added = add(&mut net, 0, "oslo");
+    net.run(secs(1));
+    let remembered = net.status(edge);
+    net.ids().for_each(|node| net.crash(node));
+    net.run(ms(100));
+    net.forget_network();
+    for intake in 0..3 {
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+    }
+    net.settle();
+    net.restart(edge);
+    let now = net[edge].now();
+    net[edge].edge_mut().unwrap().recall_roster(now, remembered.network, remembered.signed_roster.unwrap());
+    assert!(roster(&net, edge).has(added as u8 - 1));
+    net.settle();
+    assert!([0, 1, 2, edge].into_iter().all(|node| roster(&net, node).members.len() == 3));
+}

@@ -15,7 +15,12 @@ pub fn table_content(Encoded { public, secret }: Encoded) -> TableContent {
 }
 
 /// The thread ends when this is dropped.
-pub struct Installer(Sender<TableUpdate>);
+pub struct Installer(Sender<Job>);
+
+enum Job {
+    Install(TableUpdate),
+    StartOver,
+}
 
 impl Installer {
     /// `prepare` sees the old table and the new one before any request sees the new one. `installed` is
@@ -25,10 +30,14 @@ impl Installer {
         prepare: impl Fn(&Publishers, &Publishers) + Send + 'static,
         installed: impl Fn(Option<TableContent>) + Send + 'static,
     ) -> std::io::Result<Self> {
-        let (sender, updates) = mpsc::channel::<TableUpdate>();
+        let (sender, jobs) = mpsc::channel();
         let run = move || {
-            let mut table = Publishers::default();
-            for update in updates {
+            let (mut table, mut is_foreign) = (Publishers::default(), false);
+            for job in jobs {
+                let Job::Install(update) = job else {
+                    is_foreign = true;
+                    continue;
+                };
                 let new = match apply(table.clone(), &update) {
                     Ok(new) => new,
                     Err(error) => {
@@ -39,6 +48,9 @@ impl Installer {
                         );
                     }
                 };
+                if std::mem::take(&mut is_foreign) {
+                    prepare(&std::mem::take(&mut table), &Publishers::default());
+                }
                 prepare(&table, &new);
                 live.replace(new.clone());
                 tracing::info!(version = new.version(), publishers = new.len(), "publishers in force");
@@ -55,7 +67,13 @@ impl Installer {
 
     pub fn install(&self, update: TableUpdate) {
         // The thread has ended only if it could not read an update, and has said so.
-        _ = self.0.send(update);
+        _ = self.0.send(Job::Install(update));
+    }
+
+    /// The next table is another network's, whose versions and generations say nothing of what has changed. So
+    /// `prepare` sees every publisher go, and then the new ones come.
+    pub fn start_over(&self) {
+        _ = self.0.send(Job::StartOver);
     }
 }
 

@@ -181,7 +181,7 @@ impl<M: Machine> Rekeyer<M> {
         self.contacts.follow(status);
         let peers = if self.is_starved { Vec::new() } else { self.contacts.worth_remembering() };
         let newest = Key(self.schedule.newest());
-        self.parts.memory.update(status.signed_roster.as_ref(), &peers, newest, self.version).await;
+        self.parts.memory.update(status, &peers, newest, self.version).await;
     }
 
     /// Asks if there is cause, and returns when to look again.

@@ -119,7 +119,7 @@ impl Seat for Real {
     fn poll(&mut self, now: Time, installed: u64, bounds: &Bounds) -> bool {
         let has_recovered = self.quorum.try_recover().is_some();
         if has_recovered {
-            self.receipts.recovered(now, if bounds.has(Rule::RecoveryGuard) { self.epoch() } else { 1 });
+            self.receipts.recovered(now, self.epoch() == 1 || !bounds.has(Rule::RecoveryGuard));
         }
         let shown = if bounds.has(Rule::DemandInForce) { installed } else { u64::MAX };
         self.lease.renew(now, self.quorum.table_demand(now), shown);

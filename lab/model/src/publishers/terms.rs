@@ -155,7 +155,7 @@ impl World {
         quorum.handle_synced((quorum.fences().clone(), Default::default()), positions(false));
         assert!(quorum.try_recover().is_some());
         let mut receipts = Receipts::new(1, 1, false);
-        receipts.recovered(Time::ZERO, 1);
+        receipts.recovered(Time::ZERO, true);
 
         let mut saves: Vec<_> =
             self.versions.iter().map(|&(saved, _)| saved).chain(self.purge_saved).collect();

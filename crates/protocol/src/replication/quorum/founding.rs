@@ -5,6 +5,7 @@
 
 use crate::disk::{EraMarks, Fence};
 use crate::era::{Era, Home, Sender};
+use crate::network_id::NetworkId;
 use crate::position::MAX_INTAKES;
 use crate::wire::EraStanding;
 
@@ -40,12 +41,16 @@ impl Founding {
         self.synced_homes = marks.homes;
     }
 
+    pub fn enter(&mut self, network: NetworkId) {
+        self.marks.era = self.marks.era.within(network);
+    }
+
     /// Returns whether the era has changed.
     pub fn meet(&mut self, era: Era) -> bool {
         let before = self.marks.era;
         self.marks.era = before.merge(era);
         if self.marks.era != before {
-            self.marks.has_strayed |= before != Era::default();
+            self.marks.has_strayed |= before.number() > 0;
             (self.has_drawn, self.founders) = (false, [None; _]);
         }
         self.marks.era != before

@@ -16,6 +16,7 @@ use larkspur_types::Time;
 
 use crate::disk::{EraMarks, Fence};
 use crate::era::{Era, Home, Sender};
+use crate::network_id::NetworkId;
 use crate::position::{PerIntake, Positions};
 use crate::roster::Voters;
 use crate::table::Registers;
@@ -212,11 +213,21 @@ impl Quorum {
     /// A higher era ends this process's epoch, and voids whatever its peers have said.
     pub fn meet_era(&mut self, era: Era) {
         if self.founding.meet(era) {
-            self.peers.fill_with(Peer::default);
             self.raise_fences_to_era();
-            if self.phase != Phase::DiskFailed {
-                self.phase = Phase::Superseded;
-            }
+            self.start_over();
+        }
+    }
+
+    /// Only while its log is blank.
+    pub fn enter_network(&mut self, network: NetworkId) {
+        self.founding.enter(network);
+        self.start_over();
+    }
+
+    fn start_over(&mut self) {
+        self.peers.fill_with(Peer::default);
+        if self.phase != Phase::DiskFailed {
+            self.phase = Phase::Superseded;
         }
     }
 
@@ -244,6 +255,10 @@ impl Quorum {
 
     fn is_vote(&self, report: &Report) -> bool {
         report.voters == self.voters && self.voters.contains(report.index)
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.founding.is_outdated
     }
 
     pub fn set_outdated(&mut self, is_outdated: bool) {
@@ -408,11 +423,15 @@ impl Quorum {
         self.suffices(answers.map(|answer| (answer.recovered, answer.standing)))
     }
 
-    /// Whether so many logs lack frames they once held that an acknowledged one may be in none.
+    /// Whether so many logs lack frames they once held that an acknowledged one may be in none. An intake that
+    /// recovers without some voters' answers has no frame of theirs either.
     pub fn majority_lacks_frames(&self, own_lacks_frames: bool) -> bool {
         let lacks = |peer: &&Peer| peer.met.iter().chain(&peer.unmet).any(|answer| answer.lacks_frames);
         let own = self.voters.among(own_lacks_frames.then_some(self.index()));
-        self.peers.iter().filter(lacks).count() + own >= self.voters.majority()
+        let lacking = self.peers.iter().filter(lacks).count() + own;
+        let answered = self.peers.iter().filter(|peer| peer.met.is_some() || peer.unmet.is_some()).count();
+        let missing = self.voters.count().saturating_sub(answered + self.voters.among([self.index()]));
+        lacking + if self.trust_disks && lacking > 0 { missing } else { 0 } >= self.voters.majority()
     }
 
     /// Opens the epoch if the answers allow it, and says how.

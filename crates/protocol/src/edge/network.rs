@@ -1,0 +1,123 @@
+//! An edge follows the latest network that is at work, and never goes back to an earlier one.
+//!
+//! Positions and versions mean nothing in another network. So the edge begins again as a new process would.
+
+use std::net::SocketAddr;
+
+use larkspur_types::Time;
+
+use super::Edge;
+use crate::config::Config;
+use crate::datagram::Network;
+use crate::host::{EdgeHost, Skip};
+use crate::network_id::NetworkId;
+use crate::position::Position;
+use crate::start::Start;
+use crate::timing::HOUSEKEEPING_INTERVAL;
+use crate::wire::{Body, FormerTable, Introduction, Message};
+
+impl Edge {
+    pub fn network(&self) -> NetworkId {
+        self.node.network()
+    }
+
+    /// Returns the message if it is to be handled as one from its own network.
+    pub(super) fn hear_foreigner<'a>(
+        &mut self,
+        now: Time,
+        theirs: NetworkId,
+        message: Message<'a>,
+        host: &mut impl EdgeHost,
+    ) -> Option<Message<'a>> {
+        match &message.body {
+            // It names no position, and the other edge has been sent an introduction first.
+            Body::Join(_) => return Some(message),
+            Body::Introduction(introduction) if self.should_follow(theirs, introduction) => {
+                self.follow_network(now, message.from, theirs, introduction, host);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// One that has yet to find a network takes any, since it may have started in a split.
+    fn should_follow(&self, theirs: NetworkId, introduction: &Introduction) -> bool {
+        let is_new = !self.network().is_named() && !self.holds_anything();
+        (introduction.is_confirmed || is_new)
+            && theirs >= self.past.latest
+            && !self.node.table.is_installing()
+            && self.leaves_by == Time::NEVER
+    }
+
+    fn holds_anything(&self) -> bool {
+        !matches!(self.start, Start::Unheard { .. } | Start::Resuming { .. })
+            || self.node.table.installed() > 0
+            || self.node.streams.iter().any(|(_, stream)| stream.held.highest() > Position(0))
+    }
+
+    fn follow_network(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        network: NetworkId,
+        introduction: &Introduction,
+        host: &mut impl EdgeHost,
+    ) {
+        let Some(roster) = self.node.check_roster(network, &introduction.roster) else { return };
+        let (mut config, has_left) = (self.node.cx.config().clone(), self.holds_anything());
+        // A config's own addresses are as good as those of a first roster.
+        if has_left || config.roster.version > 0 {
+            config.forget_roster();
+        }
+        config.follow(roster.clone());
+        if has_left && !introduction.is_intake && !config.seeds.contains(&from) {
+            config.seeds.push(from);
+        }
+        if introduction.is_confirmed {
+            self.past.latest = network;
+        }
+        let table = self.node.table.voucher().map(|voucher| (self.node.table.offered(), voucher));
+        if let Some((version, voucher)) = table.filter(|&(version, _)| version > 1) {
+            self.past.table = Some(FormerTable { version, voucher });
+        }
+        self.past.has_foreign_table |= self.node.table.installed() > 0;
+        let has_started = !matches!(self.start, Start::Unheard { .. } | Start::Resuming { .. });
+        if has_started {
+            host.withdraw_confirmation();
+            self.take_last_resort(now, Skip::NewNetwork, host);
+        }
+        self.begin_again(now, config, has_started);
+        self.node.enter_network(now, network, false);
+        self.node.learn_roster(&introduction.roster);
+        self.follow_roster(now);
+        if !self.start.is_resuming() {
+            self.emptied_in = self.node.era();
+        }
+        host.enter_network(network, has_left);
+    }
+
+    /// It keeps what is the process's own. One that has not `started` keeps its bookmark too.
+    pub(super) fn begin_again(&mut self, now: Time, config: Config, has_started: bool) {
+        let former = std::mem::replace(self, Self::resume(config, now, self.start.bookmark().cloned()));
+        (self.past, self.remarks.health) = (former.past, former.remarks.health);
+        (self.node.cx.counters, self.node.cx.events) = (former.node.cx.counters, former.node.cx.events);
+        if let Some(pool) = former.pool {
+            self.node.streams.share_payloads(pool.clone());
+            self.pool = Some(pool);
+        }
+        if !has_started && !self.start.is_resuming() {
+            self.start = former.start;
+        }
+    }
+
+    pub(super) fn tell_of_former_table(&mut self, now: Time, network: &mut impl Network) {
+        self.past.table.take_if(|former| former.version <= self.node.table.offered());
+        let Some(former) = self.past.table.filter(|_| self.past.next_telling <= now) else { return };
+        self.past.next_telling = now + HOUSEKEEPING_INTERVAL;
+        let cx = &mut self.node.cx;
+        let intakes = Vec::from_iter(cx.config().present_intakes());
+        if let Some(intake) = cx.rng.choice(intakes) {
+            cx.outbox.send(intake, &Body::FormerTable(former), network);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+use larkspur_types::Time;
+
+use crate::network_id::NetworkId;
+use crate::wire::FormerTable;
+
+/// What an edge knows of the networks that it has been in.
+#[derive(Default)]
+pub(super) struct Past {
+    /// The latest that it has seen at work.
+    pub latest: NetworkId,
+    /// It tells the intakes until their table has passed this, so that they can report lost changes.
+    pub table: Option<FormerTable>,
+    pub next_telling: Time,
+    /// The host still has another network's table, under which it may be fetching from other origins.
+    pub has_foreign_table: bool,
+}

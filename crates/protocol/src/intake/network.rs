@@ -1,0 +1,93 @@
+//! An intake's dealings with other networks, and the birth of its own.
+
+use larkspur_types::Time;
+
+use super::Intake;
+use crate::datagram::Network;
+use crate::era::Era;
+use crate::network_id::NetworkId;
+use crate::roster::RosterProof;
+use crate::wire::{Body, Introduction, Message, Profile};
+
+impl Intake {
+    pub fn network(&self) -> NetworkId {
+        self.node.network()
+    }
+
+    fn is_blank(&self) -> bool {
+        self.replication.is_blank(&self.node.streams, self.table.has_content())
+    }
+
+    /// Returns the message if it is to be handled as one from its own network.
+    pub(super) fn hear_foreigner<'a>(
+        &mut self,
+        now: Time,
+        era: Era,
+        message: Message<'a>,
+        network: &mut impl Network,
+    ) -> Option<Message<'a>> {
+        let (from, theirs) = (message.from, era.network());
+        match &message.body {
+            // It names no position, and the edge has been sent an introduction first.
+            Body::Join(_) => return Some(message),
+            Body::Report(report)
+                if self.is_blank() && self.replication.should_join(theirs, report, self.node.cx.config()) =>
+            {
+                self.enter_network(now, theirs, false);
+                self.replication.meet_era(era);
+                self.node.meet_era(era);
+                return Some(message);
+            }
+            Body::Blank(blank) => self.replication.hear_blank(now, from, *blank),
+            Body::Ask(ask) => {
+                let index = ask.profile.as_ref().and_then(Profile::intake);
+                index.into_iter().for_each(|index| self.replication.hear_of(now, index, from));
+            }
+            Body::Introduction(introduction) => self.hear_introduction(theirs, introduction),
+            // Release 0.3.0 makes no introductions.
+            Body::Roster(shown) if !theirs.is_named() => self.find_roster(theirs, shown, true),
+            _ => {}
+        }
+        self.follow_roster(now, network);
+        None
+    }
+
+    fn hear_introduction(&mut self, theirs: NetworkId, introduction: &Introduction) {
+        let Introduction { ref roster, is_confirmed, is_intake, .. } = *introduction;
+        self.find_roster(theirs, roster, is_confirmed || is_intake);
+        let is_of_use = self.replication.is_later(theirs) && (is_confirmed || self.replication.is_outside());
+        if is_of_use && self.node.check_roster(theirs, roster).is_some() {
+            self.replication.hear_of_later(theirs, is_confirmed, self.is_blank());
+        }
+    }
+
+    /// An intake that is outside must know who the others are. One whose config lists them all is corrected only by a
+    /// network that `is_alive`, so that what edges remember of a lost one cannot spoil a restore.
+    fn find_roster(&mut self, theirs: NetworkId, shown: &RosterProof, is_alive: bool) {
+        let own = self.roster();
+        let is_better = shown.0.as_ref().is_some_and(|signed| {
+            let follows = signed.roster.voters().origin == own.voters().origin
+                && signed.roster.version > own.version
+                && (is_alive || own.version > 0);
+            (own.is_unknown() || follows) && signed.roster.members.len() >= own.members.len()
+        });
+        if is_better
+            && self.replication.is_outside()
+            && let Some(roster) = self.node.check_roster(theirs, shown)
+        {
+            self.node.borrow_roster(roster);
+        }
+    }
+
+    pub(super) fn review_birth(&mut self, now: Time) {
+        if let Some(network) = self.replication.draw_network(now, &mut self.node.cx.rng) {
+            self.enter_network(now, network, true);
+        }
+    }
+
+    fn enter_network(&mut self, now: Time, network: NetworkId, has_drawn: bool) {
+        self.replication.enter_network(network);
+        self.node.is_outside = false;
+        self.node.enter_network(now, network, has_drawn);
+    }
+}

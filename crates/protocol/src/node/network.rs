@@ -1,0 +1,58 @@
+//! Keeps networks apart. A node takes nothing from another network but its introduction, and answers with its own.
+
+use std::net::SocketAddr;
+
+use larkspur_types::Time;
+
+use super::Node;
+use crate::datagram::Network;
+use crate::event::Event;
+use crate::network_id::NetworkId;
+use crate::roster::{Roster, RosterProof};
+use crate::signed_era::EraProofs;
+use crate::wire::{Body, Introduction};
+
+impl Node {
+    pub fn network(&self) -> NetworkId {
+        self.era().network()
+    }
+
+    /// Only for a node that holds nothing of another.
+    pub fn enter_network(&mut self, now: Time, network: NetworkId, has_drawn: bool) {
+        self.set_network(network);
+        self.cx.events.emit(now, Event::NetworkEntered { network, has_drawn });
+    }
+
+    pub fn set_network(&mut self, network: NetworkId) {
+        (self.eras, self.roster_proof) = (EraProofs::default(), RosterProof::default());
+        self.cx.outbox.era = self.eras.era().within(network);
+        self.catch_up.restart_worker();
+    }
+
+    /// The roster, if the intakes of that network have signed it.
+    pub fn check_roster<'a>(&mut self, network: NetworkId, shown: &'a RosterProof) -> Option<&'a Roster> {
+        let signed = shown.0.as_ref()?;
+        let is_true = signed.is_true(network, &self.cx.config().credentials);
+        self.cx.counters.forged_messages += u64::from(!is_true);
+        is_true.then_some(&signed.roster)
+    }
+
+    /// Goes by another network's roster as it would by a config, and shows it to nobody.
+    pub fn borrow_roster(&mut self, roster: &Roster) {
+        self.take_roster(roster, RosterProof::default());
+    }
+
+    pub(super) fn introduce(&mut self, now: Time, to: SocketAddr, heard: &Body, network: &mut impl Network) {
+        let is_reply = match heard {
+            Body::Introduction(theirs) if theirs.is_reply => return,
+            heard => matches!(heard, Body::Introduction(_)),
+        };
+        let introduction = Introduction {
+            roster: self.roster_proof.clone(),
+            is_confirmed: self.lease.is_valid(now),
+            is_intake: self.cx.intake_keys().is_some(),
+            is_reply,
+        };
+        self.cx.outbox.send(to, &Body::Introduction(introduction), network);
+    }
+}

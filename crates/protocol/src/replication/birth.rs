@@ -1,0 +1,92 @@
+//! How an intake with a blank log comes to be in a network.
+//!
+//! It stays outside, where it neither votes nor holds anything, until it has heard a report. If every voter says that
+//! it is outside too, no log is left of any network, and the first of them draws a new identity.
+
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use crate::config::IntakeConfig;
+use crate::network_id::NetworkId;
+use crate::position::MAX_INTAKES;
+use crate::roster::Voters;
+use crate::timing::{BIRTH_WAIT, INTAKE_UNHEARD_AFTER};
+use crate::wire::Blank;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Outside,
+    /// Others would join on its reports, so it sends none until the epochs that it has heard of are on its disk.
+    Joining,
+    Inside,
+}
+
+pub(super) struct Birth {
+    pub stage: Stage,
+    own: IntakeConfig,
+    started: Time,
+    /// The network of the table that it started with, unless that was empty.
+    table: Option<NetworkId>,
+    latest: NetworkId,
+    peers: [Option<(Blank, Time)>; MAX_INTAKES],
+}
+
+impl Birth {
+    pub fn new(now: Time, own: IntakeConfig, is_blank: bool, table: Option<NetworkId>) -> Self {
+        let stage = if is_blank { Stage::Outside } else { Stage::Inside };
+        Self { stage, own, started: now, table, latest: table.unwrap_or_default(), peers: [None; _] }
+    }
+
+    pub fn blank_for(&self, receiver: u8, voters: Voters) -> Blank {
+        Blank { index: self.own.index, receiver, voters, table: self.table, latest: self.latest }
+    }
+
+    pub fn hear(&mut self, now: Time, blank: Blank) {
+        self.hear_of(blank.latest);
+        self.peers[usize::from(blank.index)] = Some((blank, now));
+    }
+
+    /// When a peer with the same voters last said that it was outside.
+    pub fn heard(&self, index: u8, voters: Voters) -> Option<Time> {
+        self.peers[usize::from(index)].filter(|(blank, _)| blank.voters == voters).map(|(_, heard)| heard)
+    }
+
+    /// Edges never go back to an earlier network, so a new one must be later than any that they are in.
+    pub fn hear_of(&mut self, network: NetworkId) {
+        self.latest = self.latest.max(network);
+    }
+
+    pub fn is_news(&self, network: NetworkId) -> bool {
+        network > self.latest
+    }
+
+    pub fn has_table(&self) -> bool {
+        self.table.is_some()
+    }
+
+    /// Its table would otherwise replace that network's, or be taken for a part of it.
+    pub fn suits_table(&self, network: NetworkId) -> bool {
+        self.table.is_none_or(|table| table.line() == network.line())
+    }
+
+    /// The identity of a new network, if this intake should begin one now.
+    pub fn draw(&self, now: Time, voters: Voters, rng: &mut fastrand::Rng) -> Option<NetworkId> {
+        let is_peer = |(blank, heard): &&(Blank, Time)| {
+            blank.voters == voters && voters.contains(blank.index) && now - *heard < INTAKE_UNHEARD_AFTER
+        };
+        let peers = || self.peers.iter().flatten().filter(is_peer).map(|(blank, _)| blank);
+        let needed = if self.own.trust_disks { voters.majority() } else { voters.count() };
+        let waited: Duration = now - self.started;
+        let is_due = self.stage == Stage::Outside
+            && waited >= BIRTH_WAIT
+            && voters.contains(self.own.index)
+            && peers().all(|blank| blank.index > self.own.index)
+            && peers().count() + 1 >= needed;
+        is_due.then(|| {
+            let table = self.table.or_else(|| peers().filter_map(|blank| blank.table).max());
+            let line = table.map_or_else(|| rng.u64(..), NetworkId::line);
+            NetworkId::born((self.own.wall_time + waited).as_millis() as u64, self.latest, line)
+        })
+    }
+}

@@ -1,0 +1,71 @@
+//! Which network an intake is in. Only one with a blank log ever moves to another.
+
+use std::net::SocketAddr;
+
+use larkspur_types::Time;
+
+use super::Replication;
+use super::birth::Stage;
+use super::quorum::Phase;
+use crate::config::Config;
+use crate::network_id::NetworkId;
+use crate::position::Position;
+use crate::streams::Streams;
+use crate::wire::{Blank, Report};
+
+impl Replication {
+    pub fn is_outside(&self) -> bool {
+        self.birth.stage == Stage::Outside
+    }
+
+    /// Whether it has nothing that could be mistaken for a part of another network.
+    pub fn is_blank(&self, streams: &Streams, has_table: bool) -> bool {
+        self.is_outside()
+            || self.quorum.phase() != Phase::Recovered
+                && self.era().number() == 0
+                && self.guard.held_nothing()
+                && (self.birth.has_table() || !has_table)
+                && streams.iter().all(|(_, stream)| stream.held.highest() == Position(0))
+    }
+
+    /// Whether a blank intake should move to the network of a peer's report. Of two that are both blank so far, the later stays.
+    pub fn should_join(&self, network: NetworkId, report: &Report, config: &Config) -> bool {
+        let is_in_use = report.synced.iter().any(|&position| position > Position(0));
+        self.is_meant_for_it(report, config)
+            && self.birth.suits_table(network)
+            && (self.is_outside() || is_in_use || network > self.era().network())
+    }
+
+    pub fn enter_network(&mut self, network: NetworkId) {
+        self.birth.stage = Stage::Joining;
+        self.quorum.enter_network(network);
+    }
+
+    /// The identity of a new network, if this intake should begin one now.
+    pub fn draw_network(&self, now: Time, rng: &mut fastrand::Rng) -> Option<NetworkId> {
+        self.birth.draw(now, self.quorum.voters(), rng).filter(|_| !self.is_unlisted)
+    }
+
+    pub fn hear_blank(&mut self, now: Time, from: SocketAddr, blank: Blank) {
+        if blank.receiver == self.index && blank.index != self.index {
+            self.birth.hear(now, blank);
+            self.reporter.notice_stranger(blank.index, from);
+        }
+    }
+
+    /// Whether a proof of this network would tell it anything.
+    pub fn is_later(&self, network: NetworkId) -> bool {
+        let is_free = self.is_outside() && self.birth.suits_table(network);
+        if is_free { self.birth.is_news(network) } else { network > self.era().network() }
+    }
+
+    /// Takes the proof of a later network. If that is at work, edges have gone or will go to it, so whatever this one
+    /// acknowledged would not reach them.
+    pub fn hear_of_later(&mut self, network: NetworkId, is_at_work: bool, is_blank: bool) {
+        self.birth.hear_of(network);
+        if is_at_work && !(is_blank && self.birth.suits_table(network)) {
+            self.is_outlived = true;
+            self.quorum.fail();
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Intakes that begin again on empty disks are a new network, and nothing of the old one passes for a part of it.
+
+use larkspur_protocol::{IntakeConfig, IntakeState, NetworkId, Skip};
+
+use crate::network::{Disk, Net, NodeId, ms, secs};
+
+fn network_of(net: &Net, node: NodeId) -> NetworkId {
+    net.status(node).network
+}
+
+fn await_intakes(net: &mut Net, intakes: &[NodeId]) {
+    net.run_until(secs(5), |net| intakes.iter().all(|&it| net.state(it) == IntakeState::Accepting));
+}
+
+/// Stops the three intakes, harms each disk, and starts them again.
+fn begin_again(net: &mut Net, harm: impl Fn(&mut Disk)) {
+    (0..3).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.forget_network();
+    for intake in 0..3 {
+        harm(&mut net[intake].host.disk);
+        net.restart(intake);
+    }
+    await_intakes(net, &[0, 1, 2]);
+}
+
+fn restore(net: &mut Net) {
+    begin_again(net, |disk| *disk = Disk::empty(3));
+}
+
+#[test]
+fn an_edge_takes_the_purges_of_a_restored_network_though_it_has_had_their_positions() {
+    for is_cut_off in [false, true] {
+        let mut net = Net::new(3);
+        let edges: [_; 3] = net.add_city("north");
+        (0..3).for_each(|intake| _ = net.run_with_purges(ms(100), intake, ms(10)));
+        if is_cut_off {
+            net.isolate(&edges);
+        }
+        restore(&mut net);
+        let purges = [0, 1, 2].map(|intake| net.acknowledged_purge(intake));
+        (0..3).for_each(|intake| _ = net.run_with_purges(ms(300), intake, ms(10)));
+        net.heal();
+        net.run_until(secs(10), |net| purges.iter().all(|&purge| net.is_done(purge)));
+        net.settle();
+        let later = net.acknowledged_purge(0);
+        net.run(secs(1));
+        for edge in edges {
+            assert!(net.is_serving(edge) && purges.iter().chain([&later]).all(|&it| !net.lacks(edge, it)));
+            assert_eq!(net[edge].host.last_resorts(), [Skip::NewNetwork]);
+        }
+    }
+}
+
+#[test]
+fn a_restored_networks_receipts_wait_out_the_leases_of_the_last() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[edge]);
+    restore(&mut net);
+    let purge = net.acknowledged_purge(0);
+    assert!(net.is_serving(edge) && net.lacks(edge, purge), "the script has missed its aim");
+    net.run_until(secs(10), |net| net.is_done(purge));
+    assert!(!net.is_serving(edge));
+}
+
+#[test]
+fn an_edge_takes_the_restored_table_whatever_its_number() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.acknowledged_change(0, b"old");
+    net.run(secs(1));
+    net.isolate(&[edge]);
+    restore(&mut net);
+    assert_eq!(net.acknowledged_change(0, b"new"), net.table(edge).version);
+    net.excused = vec![edge];
+    net.heal();
+    net.run_until(secs(3), |net| net.table(edge).public == b"new" && net.is_serving(edge));
+}
+
+#[test]
+fn the_restored_table_passes_over_the_versions_that_an_edge_had() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let lost = [b"a", b"b", b"c"].map(|text| net.acknowledged_change(0, text))[2];
+    net.run(secs(1));
+    net.isolate(&[edge]);
+    restore(&mut net);
+    net.acknowledged_change(0, b"z");
+    net.heal();
+    net.run_until(secs(5), |net| net.all_have(lost + 1));
+    assert_eq!(net.table(edge).public, b"z");
+}
+
+#[test]
+fn logs_that_are_all_lost_begin_a_new_network_with_the_same_table() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let (version, former) = (net.acknowledged_change(0, b"a"), network_of(&net, 0));
+    net.isolate(&[edge]);
+    let purge = net.acknowledged_purge(0);
+    begin_again(&mut net, |disk| *disk = disk.without_log());
+    net.heal();
+    net.run_until(secs(3), |net| !net.lacks(edge, purge));
+    net.settle();
+    assert!(network_of(&net, 0) > former && net.ids().all(|node| net.table(node).version == version));
+}
+
+#[test]
+fn tables_that_are_all_lost_do_not_use_their_versions_again() {
+    let mut net = Net::new(3);
+    let lost = [b"a", b"b"].map(|text| net.acknowledged_change(0, text))[1];
+    net.run(secs(1));
+    begin_again(&mut net, |disk| disk.table.clear());
+    assert!(net.acknowledged_change(0, b"z") > lost);
+}
+
+#[test]
+fn an_intake_that_returns_with_a_folder_from_before_the_restore_changes_nothing() {
+    for has_log in [true, false] {
+        let mut net = Net::new(3);
+        [b"a", b"b", b"c"].into_iter().for_each(|text| _ = net.acknowledged_change(0, text));
+        net.run(secs(1));
+        let old = net[2].host.disk.clone();
+        restore(&mut net);
+        net.acknowledged_change(0, b"z");
+        net[2].host.disk = if has_log { old } else { old.without_log() };
+        // Its disk calls versions done that this network has never had.
+        net.checks_promises = false;
+        net.restart(2);
+        net.run(secs(30));
+        assert_eq!(net.state(2), IntakeState::Outlived);
+        assert!((0..2).all(|intake| net.table(intake).public == b"z"));
+        net.acknowledged_purge(0);
+    }
+}
+
+#[test]
+fn an_edge_that_hears_two_networks_goes_to_the_later_and_the_earlier_stops() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let restored = [0, 1, 2].map(|index| net.add_intake(index));
+    let roster = larkspur_protocol::Roster::founding(
+        (0..3).map(|index| (format!("intake-{index}"), crate::network::address(restored[index]))),
+    );
+    for intake in restored {
+        let config = &mut net[intake].config;
+        (config.intakes, config.roster) = (roster.addresses(), roster.clone());
+        config.seeds = vec![crate::network::address(edge)];
+        net.restart(intake);
+    }
+    net.isolate(&restored);
+    await_intakes(&mut net, &restored);
+    net.heal();
+    net.run_until(secs(5), |net| (0..3).all(|old| net.state(old) != IntakeState::Accepting));
+    net.run_until(secs(5), |net| net.is_serving(edge));
+    net.run_while(secs(20), |net| network_of(net, edge) == network_of(net, restored[0]));
+    let purge = net.acknowledged_purge(restored[0]);
+    net.run_until(secs(1), |net| !net.lacks(edge, purge));
+}
+
+#[test]
+fn a_network_is_born_later_than_its_edges_last_one_though_the_clocks_have_gone_back() {
+    let mut net = Net::new(3);
+    let set_clocks = |net: &mut Net, wall_time| {
+        for index in 0..3 {
+            net[usize::from(index)].intake_config =
+                Some(IntakeConfig { wall_time, ..IntakeConfig::new(index) });
+        }
+    };
+    set_clocks(&mut net, secs(86_400));
+    restore(&mut net);
+    let [edge] = net.add_city("north");
+    set_clocks(&mut net, secs(0));
+    restore(&mut net);
+    let purge = net.acknowledged_purge(0);
+    net.run_until(secs(3), |net| net.is_serving(edge) && !net.lacks(edge, purge));
+}
+
+#[test]
+fn an_intake_that_is_replaced_begins_no_network() {
+    let mut net = Net::new(3);
+    let ([edge], network) = (net.add_city("north"), network_of(&net, 0));
+    net[0].host.disk = Disk::empty(3);
+    net.restart(0);
+    net.settle();
+    assert_eq!((network_of(&net, 0), net[edge].host.last_resorts()), (network, Vec::new()));
+}
