@@ -10,6 +10,10 @@ the child's rules call personal.
 that its own rules would give to one reader only. Sending every read with a cookie past the shield was the simpler plan, but most
 browsers have one.
 
+**A wrong turn.** A body that a 304 had confirmed for a child's own request was not called its own. A model tester of the fix
+found that a `no-cache` page then cost the origin a 304 and a whole page for each read.
+`tiers::a_body_that_the_origin_confirms_for_a_child_is_that_childs_own` shows that.
+
 **Cost.** A Varnish or nginx shield fetches a page once for each class that reads it: by scheme, and for guests, readers with
 cookies and those with `Authorization`.
 

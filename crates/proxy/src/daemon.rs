@@ -30,7 +30,7 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     proxy.register(agent.registry());
     let seen = Arc::clone(&proxy);
     agent.explain_with(move |page| seen.look(page));
-    crate::memory::govern(Arc::clone(&proxy)).context("cannot measure this process's memory")?;
+    crate::memory::govern(Arc::clone(&proxy), workers).context("cannot measure this process's memory")?;
     let reported = Arc::clone(&proxy);
     let admin = Admin { details: Box::new(move || reported.status()), ..Admin::default() };
     let shutdown = agent.shutdown();

@@ -195,8 +195,9 @@ impl Job {
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
         let own = body.map(|body| self.for_leader(reply.status, reply.headers, body));
-        let own = own
-            .map(|response| children::of_copy(read.child.as_deref(), &object, renewed.is_none(), response));
+        // A 304 to a validator that names the body says that this reader would have got the same.
+        let is_own = renewed.is_none() || trust == Trust::Strong;
+        let own = own.map(|response| children::of_copy(read.child.as_deref(), &object, is_own, response));
         let arriving =
             new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
         (Outcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)

@@ -6,8 +6,10 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
+
+use tokio::runtime::Handle;
 
 use crate::Proxy;
 use crate::shares::Shares;
@@ -39,14 +41,14 @@ impl Resident {
 }
 
 /// Starts a thread that calls [`Proxy::fit`] for as long as the process runs.
-pub fn govern(proxy: Arc<Proxy>) -> io::Result<()> {
+pub fn govern(proxy: Arc<Proxy>, workers: Vec<Handle>) -> io::Result<()> {
     let (resident, limit) = (Resident::open()?, proxy.shares.process - MARGIN_BYTES);
     let watch = move || {
         loop {
             let mut bytes = resident.bytes();
             let mut interval_ms = limit.saturating_sub(bytes) / GROWTH_BYTES_PER_MS;
             if bytes > limit {
-                release_free_pages();
+                release_free_pages(&workers);
                 (bytes, interval_ms) = (resident.bytes(), 0);
             }
             if bytes + HUGE_PAGE_MARGIN_BYTES > limit {
@@ -62,9 +64,19 @@ pub fn govern(proxy: Arc<Proxy>) -> io::Result<()> {
 }
 
 /// The allocator would keep them for a second, and copies would be evicted for memory that is already free.
-fn release_free_pages() {
+/// Each thread must release those that it allocated.
+fn release_free_pages(workers: &[Handle]) {
     // SAFETY: it takes no pointers, and may be called on any thread.
-    unsafe { libmimalloc_sys::mi_collect(true) };
+    let release = || unsafe { libmimalloc_sys::mi_collect(true) };
+    let (busy, all_done) = mpsc::channel::<()>();
+    for (worker, busy) in workers.iter().zip(std::iter::repeat(busy)) {
+        worker.spawn(async move {
+            release();
+            drop(busy);
+        });
+    }
+    let _ = all_done.recv_timeout(Duration::from_millis(4 * LEAST_INTERVAL_MS as u64));
+    release();
 }
 
 impl Proxy {
@@ -85,7 +97,43 @@ impl Proxy {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicPtr;
+
     use super::*;
+
+    #[test]
+    fn pages_that_one_thread_allocated_and_another_freed_are_released() {
+        let (resident, workers) = (Resident::open().unwrap(), larkspur_service::workers::start(1).unwrap());
+        let (sender, blocks) = mpsc::channel();
+        workers[0].spawn(async move {
+            let filled = |_| {
+                // SAFETY: the block has that size, and is freed once.
+                unsafe {
+                    let block = libmimalloc_sys::mi_malloc(8 << 10);
+                    block.cast::<u8>().write_bytes(1, 8 << 10);
+                    AtomicPtr::new(block)
+                }
+            };
+            sender.send((0..50_000).map(filled).collect::<Vec<_>>())
+        });
+        let (mut blocks, full) = (blocks.recv().unwrap(), resident.bytes());
+        // A thread gives up its full pages, and keeps those in which it has freed a block.
+        let some: Vec<_> = (0..blocks.len()).step_by(2).rev().map(|at| blocks.swap_remove(at)).collect();
+        // SAFETY: each came from `mi_malloc`.
+        let free = |block: AtomicPtr<_>| unsafe { libmimalloc_sys::mi_free(block.into_inner()) };
+        let (sender, freed) = mpsc::channel();
+        workers[0].spawn(async move {
+            some.into_iter().for_each(free);
+            sender.send(())
+        });
+        freed.recv().unwrap();
+        blocks.into_iter().for_each(free);
+        let is_released = |_| {
+            release_free_pages(&workers);
+            resident.bytes() + (200 << 20) < full
+        };
+        assert!((0..500).any(is_released), "{} of {full} bytes are resident", resident.bytes());
+    }
 
     #[test]
     fn the_resident_size_counts_pages_once_they_are_touched() {

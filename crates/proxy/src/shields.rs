@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::HOST;
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
@@ -23,6 +24,8 @@ use crate::rules::freshness;
 /// A shield that keeps a request this long may be waiting for the origin, or may be frozen. A probe tells which.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A shield that is stopping answers no probe, but finishes its bodies. So one is given up only after this silence.
+const BODY_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Shields(Vec<Arc<Shield>>);
 
@@ -117,7 +120,7 @@ impl Shield {
             let chunk = tokio::select! {
                 biased;
                 chunk = body.try_next() => chunk?,
-                () = shield.found_dead() => return Err(io::Error::other("the shield has fallen silent")),
+                _ = join(sleep(BODY_PATIENCE), shield.found_dead()) => return Err(io::Error::other("the shield has fallen silent")),
             };
             Ok(chunk.map(|chunk| (chunk, (body, shield))))
         };

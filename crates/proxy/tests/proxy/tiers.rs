@@ -53,11 +53,15 @@ async fn asked_of(shield: &TcpListener) -> Asked<TcpStream> {
     Asked::read(shield.accept().await.unwrap().0).await
 }
 
-/// Whether a child is told that it may keep what it got.
-fn is_known(demand: &str, got: &Got) -> bool {
+fn label_in(demand: &str, got: &Got) -> Label {
     let text = demand.strip_prefix("Larkspur-Demand: ").unwrap();
     let demand = Member { keys: TierKeys::new([7]), id: 2 }.admit(text.as_bytes(), boot_time()).unwrap();
-    matches!(demand.read_label(got.header("larkspur-label").as_bytes()).unwrap(), Label::Known(_))
+    demand.read_label(got.header("larkspur-label").as_bytes()).unwrap()
+}
+
+/// Whether a child is told that it may keep what it got.
+fn is_known(demand: &str, got: &Got) -> bool {
+    matches!(label_in(demand, got), Label::Known(_))
 }
 
 #[tokio::test]
@@ -275,4 +279,29 @@ async fn a_shield_keeps_apart_what_a_childs_own_key_does() {
         rig.miss_as(&request, "/", FRESH, body).await;
     }
     assert_eq!(rig.send("GET", "/", &demand(1 << 20)).await.unwrap().body, "one");
+}
+
+#[tokio::test]
+async fn a_body_that_the_origin_confirms_for_a_child_is_that_childs_own() {
+    let (rig, demand) = (Rig::new().await, childs_demand());
+    rig.miss("/", "Cache-Control: no-cache\nETag: \"1\"", "page").await;
+    let label = label_in(&demand, &rig.read(&demand, "/", 304, "").await.0);
+    assert!(matches!(label, Label::Known(Provenance { is_own: true, .. })), "{label:?}");
+}
+
+#[tokio::test]
+async fn a_shield_that_has_stopped_listening_may_finish_its_bodies() {
+    let (rig, shield) = shielded().await;
+    let reader = rig.stream("/");
+    let mut asked = asked_of(&shield).await;
+    let label = label_for(&asked, Trust::Strong, &[]);
+    asked.start(200, &format!("{FRESH}\nTransfer-Encoding: chunked\n{label}")).await;
+    let reader = tokio::spawn(Got::read(reader.await.unwrap()));
+    drop(shield);
+    for page in ["/a", "/b", "/c"] {
+        rig.miss(page, FRESH, "page").await;
+        asked.chunk("x").await;
+    }
+    asked.chunk("").await;
+    assert_eq!(reader.await.unwrap().body, "xxx");
 }

@@ -1,0 +1,13 @@
+# On a small edge with many threads, a scan evicted the hot pages
+
+**Found** by a model tester of limits. With 256 MiB and 32 threads, 87% of the pages that had been read twice missed after a scan.
+
+**Cause.** Evicted copies stayed in the heaps of the threads that had allocated them. The resident size did not fall, so the same
+excess was evicted again at every look.
+
+**Fix.** When the process is over its limit, each HTTP thread releases its own free pages before copies are cut. In one run of the
+same load, no hot page missed.
+
+**Cost.** Near the limit, each HTTP thread does that as often as every 5 ms. The CPU was not measured.
+
+**Test.** `memory::tests::pages_that_one_thread_allocated_and_another_freed_are_released` in `crates/proxy`.
