@@ -52,14 +52,18 @@ class Deployment:
                     file=file,
                 )
         nodes = []
-        (self.folder / "secrets.toml").rename(self.folder / "old.toml")
-        for path in sorted(self.folder.glob("*-*.toml")):
-            path.write_text("threads = 1\n" + path.read_text().replace("secrets.toml", "old.toml"))
+        # Before 0.3.0 every node had the same keys, which the upgrade replaces.
+        needs_keys = not any(self.folder.glob("*.secrets.toml"))
+        keys = "old.toml" if needs_keys else "secrets.toml"
+        (self.folder / "secrets.toml").rename(self.folder / keys)
+        for path in sorted(set(self.folder.glob("*-*.toml")) - set(self.folder.glob("*.secrets.toml"))):
+            path.write_text("threads = 1\n" + path.read_text().replace("secrets.toml", keys))
             config, role = tomllib.loads(path.read_text()), path.stem.partition("-")[0]
             urls = {"http": f"http://{config[role]['listen']}", "admin": f"http://{config['admin']}"}
             nodes.append({"name": path.stem, "role": role, "city": config["city"], "continent": "eu", **urls})
             await self.launch(self.released, path.stem)
-        await self.make_keys([node["name"] for node in nodes if node["role"] == "edge"])
+        if needs_keys:
+            await self.make_keys([node["name"] for node in nodes if node["role"] == "edge"])
         return {"nodes": nodes, "publishers": publishers}
 
     async def make_keys(self, edges: list[str]) -> None:
