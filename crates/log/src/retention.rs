@@ -69,6 +69,7 @@ pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &
 ///
 /// Those lie above a gap, such as a dead intake leaves. Discarding them would claim the gap as held,
 /// and send every edge after frames that never existed. Only when they are too many does that happen.
+/// A quiet stream's last frame is written again too, since its link is how a new edge is told where to start.
 pub fn discard(
     shared: &Shared,
     expiry: &Expiry,
@@ -81,15 +82,17 @@ pub fn discard(
         let segments = shared.segments.read();
         let expiring = || segments.range(..expiry.segments);
         let highest = expiring().map(|segment| segment.index.highest(stream)).max().unwrap_or_default();
-        let read = Read { stream: stream as u8, span: Span { after: held.prefix(), through: highest } };
+        let read =
+            Read { stream: stream as u8, span: Span { after: held.prefix().previous(), through: highest } };
         let places: Vec<_> = expiring().map(|segment| (segment.name, segment.index.find(read))).collect();
         drop(segments);
 
         let mut stranded = Vec::new();
         let budget_bytes = options.segment_bytes() / CARRIED_SHARE;
+        let is_above_gap = |frame: &&Frame| frame.position > held.prefix();
         let fits = places.iter().filter(|(_, extents)| !extents.is_empty()).all(|(name, extents)| {
             shared.read_extents(*name, extents, read, &mut stranded);
-            stranded.iter().map(bytes_at_most).sum::<u64>() <= budget_bytes
+            stranded.iter().filter(is_above_gap).map(bytes_at_most).sum::<u64>() <= budget_bytes
         });
         if fits {
             carried.append(&mut stranded);

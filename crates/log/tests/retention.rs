@@ -56,7 +56,7 @@ fn a_dead_intakes_last_gap_is_never_claimed_as_held() {
     }
     let (log, stored) = open(&disk, small());
     assert_eq!((stored.marks.discarded[0].0, stored.held[0].prefix().0), (2, 2));
-    assert_eq!(read(&log, 0, span(0, 256)), [4]);
+    assert_eq!(read(&log, 0, span(0, 256)), [2, 4]);
 }
 
 #[test]
@@ -79,4 +79,17 @@ fn marks_can_raise_discarded_but_never_lower_it() {
     log.commit(at(0), &Batch { frames: Vec::new(), marks: Some(raised) }).unwrap();
     assert_eq!(log.commit(at(0), &only_marks(2)).unwrap()[2], Position(90));
     assert_eq!(open(&disk, options()).1.held[2].prefix(), Position(90));
+}
+
+#[test]
+fn a_quiet_streams_last_frame_outlives_the_retention() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, small());
+    log.commit(at(0), &batch(1, 1..=3)).unwrap();
+    for second in 1..300 {
+        log.commit(at(second), &batch(0, [second])).unwrap();
+    }
+    let (_, stored) = open(&disk, small());
+    assert_eq!(stored.marks.discarded[1], Position(3));
+    assert!(stored.ends.iter().any(|end| (end.stream, end.position) == (1, Position(3))));
 }

@@ -386,7 +386,7 @@ impl Node {
         let answer = Answer {
             nonce: ask.nonce,
             pulse: Pulse::at(now),
-            digest: self.streams.digest_for(now, &ask.digest),
+            digest: self.streams.digest_for(now, &ask.digest, self.era().floor()),
             table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),
             placement,
@@ -415,6 +415,9 @@ impl Node {
             self.cx.events.emit(now, if is_confirmed { Event::LeaseGained } else { Event::LeaseLost });
         }
         let elapsed = now - self.last_housekeeping;
+        if let Some(lease) = self.lease.valid(now) {
+            self.streams.hear_confirmation(now, lease.as_of);
+        }
         if elapsed >= HOUSEKEEPING_INTERVAL {
             self.last_housekeeping = now;
             self.streams.trim_history(now, history);
@@ -430,6 +433,7 @@ impl Node {
         repair_source: impl Fn(Need, u8) -> Option<Source>,
         network: &mut impl Network,
     ) -> Time {
+        self.multicast.leave_backlog(self.catch_up.fills_link());
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
         self.catch_up.notice_push(pushed_bytes);
         self.multicast.due()

@@ -55,6 +55,11 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
         transfers.filter(|transfer| counts(&transfer.name)).map(Transfer::pieces_come).sum()
     }
 
+    /// Whether the way from some source has had a deep queue.
+    pub fn has_met_queue(&self) -> bool {
+        self.links.values().any(Link::has_met_queue)
+    }
+
     /// How many more bytes of blobs it may begin.
     pub fn spare_bytes(&self) -> usize {
         MOST_OPEN_BYTES.saturating_sub(self.bytes())
@@ -86,6 +91,13 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
             .or_insert_with(|| Link::new(now, round_trip, self.limits, self.most_bytes_per_s));
         let resumed = self.set_aside.take_if(|transfer| transfer.name == name).map(Transfer::resumed);
         link.begin(self.next_transfer, resumed.unwrap_or_else(|| Transfer::new(name, pieces)));
+    }
+
+    /// Takes how long a source has just taken to answer something else, queues included.
+    pub fn expect(&mut self, source: SocketAddr, round_trip: Duration) {
+        if let Some(link) = self.links.get_mut(&source) {
+            link.expect(round_trip);
+        }
     }
 
     /// Gives up the other transfers.

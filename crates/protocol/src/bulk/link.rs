@@ -8,20 +8,17 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use super::messages::{
-    Blob, Fetch, Indexes, Limits, MOST_COPIES, PIECES_IN_A_FETCH, Piece, Ticket, stamp_us,
-};
+use super::messages::{Blob, Fetch, Indexes, Limits, MOST_COPIES, Piece, Ticket, stamp_us};
 use super::pace::{Answer, Delay, Pace};
 use super::transfer::{Progress, Transfer};
+use super::window::{Sample, Window};
 use crate::timing::{
-    BULK_BURST, LONGEST_ROUND_TRIP_ALLOWANCE, ORDER_INTERVAL, ROUND_TRIPS_KEPT_FOR, SOURCE_SILENT_AFTER,
-    TARGET_QUEUEING,
+    BULK_BURST, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR, SOURCE_SILENT_AFTER, TARGET_QUEUEING,
 };
 
 /// A source that ignores so many is given up, after about half a second and as many round trips. They are counted and
 /// not timed, so that a reader that was paused does not blame its source.
 pub(crate) const MOST_PROBES: u8 = 8;
-const LEAST_ON_ORDER: usize = 3 * PIECES_IN_A_FETCH;
 
 /// How long to wait for a source that has ignored so many `probes`. Each end may rest for a burst's time.
 pub(crate) fn patience(round_trip: Duration, probes: u8) -> Duration {
@@ -49,8 +46,7 @@ pub(super) struct Link<Name> {
     next_request: u32,
     /// The pieces of the requests that have not been answered.
     on_order: usize,
-    /// A source that is slow or dead holds up no more.
-    most_on_order: usize,
+    window: Window,
     limits: Limits,
     pace: Pace,
     /// Of the path alone.
@@ -66,15 +62,13 @@ pub(super) struct Link<Name> {
 
 impl<Name: Clone> Link<Name> {
     pub fn new(now: Time, round_trip: Duration, limits: Limits, most_bytes_per_s: f32) -> Self {
-        let in_flight = round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE) + TARGET_QUEUEING;
-        let most_on_order = (most_bytes_per_s / 4.0 * in_flight.as_secs_f32()) as usize / limits.piece_bytes;
         Self {
             transfers: BTreeMap::new(),
             requests: VecDeque::new(),
             answered: 0,
             next_request: 0,
             on_order: 0,
-            most_on_order: most_on_order.max(LEAST_ON_ORDER),
+            window: Window::new(),
             limits,
             // The reader's pace for all its sources holds it back at first.
             pace: Pace::new(now, most_bytes_per_s, most_bytes_per_s),
@@ -94,6 +88,13 @@ impl<Name: Clone> Link<Name> {
         self.transfers.insert(number, transfer);
     }
 
+    /// Until pieces show better. Otherwise a source behind a queue would be given up before its first could come.
+    pub fn expect(&mut self, round_trip: Duration) {
+        if self.least_way_back.is_none() {
+            self.round_trip = self.round_trip.max(round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE));
+        }
+    }
+
     pub fn retain(&mut self, is_wanted: impl Fn(&Name) -> bool) {
         self.transfers.retain(|_, transfer| is_wanted(&transfer.name));
     }
@@ -102,8 +103,12 @@ impl<Name: Clone> Link<Name> {
         self.transfers.into_values()
     }
 
+    pub fn has_met_queue(&self) -> bool {
+        self.window.has_met_queue()
+    }
+
     fn has_room(&self) -> bool {
-        self.on_order + PIECES_IN_A_FETCH <= self.most_on_order
+        self.on_order + self.window.longest_request() <= self.window.pieces()
     }
 
     /// When it can send its next request, unless a piece must come first.
@@ -143,23 +148,20 @@ impl<Name: Clone> Link<Name> {
             let (in_all, waited) =
                 (came - request.answer.asked, Duration::from_micros(piece.waited_us.into()));
             self.round_trip = (self.round_trip * 3 + in_all.min(SOURCE_SILENT_AFTER)) / 4;
-            let delay = Some(self.delay(came, in_all.saturating_sub(waited), piece.sent_us));
+            let delay = self.delay(came, in_all.saturating_sub(waited), piece.sent_us);
             let answer = &mut self.requests[place].answer;
-            (answer.delay, answer.pieces_sent) = (delay, pieces_sent);
-            self.follow_wait(waited, pieces_sent);
+            (answer.delay, answer.pieces_sent) = (Some(delay), pieces_sent);
+            let sample = Sample {
+                asked: answer.asked,
+                pieces: pieces_sent,
+                waited_at_source: waited,
+                delay: delay.standing,
+            };
+            self.window.measure(came, self.on_order, sample);
         }
         let answer = &mut self.requests[place].answer;
         answer.pieces_come = (answer.pieces_come + 1).min(answer.pieces_sent);
         self.count_answered(came, place + usize::from(is_last));
-    }
-
-    /// Keeps the source busy, but with no long line of requests, in which lost pieces and urgent blobs would wait too.
-    fn follow_wait(&mut self, waited: Duration, pieces: usize) {
-        if waited > ORDER_INTERVAL {
-            self.most_on_order = self.most_on_order.saturating_sub(pieces / 2).max(LEAST_ON_ORDER);
-        } else if 2 * self.on_order > self.most_on_order {
-            self.most_on_order += pieces;
-        }
     }
 
     /// Only the way back counts as grown. Requests may queue behind this node's uploads, however little it asks.
@@ -250,7 +252,7 @@ impl<Name: Clone> Link<Name> {
         else {
             return;
         };
-        let (indexes, tries) = transfer.take_request(burst.max(1));
+        let (indexes, tries) = transfer.take_request(burst.clamp(1, self.window.longest_request()));
         if indexes.is_empty() {
             return;
         }
@@ -274,7 +276,8 @@ impl<Name: Clone> Link<Name> {
     ) -> usize {
         let ticket = Ticket { transfer, request: self.next_request };
         self.next_request = self.next_request.wrapping_add(1);
-        let room = self.pace.burst_bytes() / self.limits.piece_bytes / indexes.len();
+        let burst = self.pace.burst_bytes() / self.limits.piece_bytes;
+        let room = burst.min(self.window.pieces() / 2) / indexes.len();
         let copies = (1_usize << tries.saturating_sub(1).min(MOST_COPIES.ilog2() as u8)).min(room).max(1);
         let fetch =
             Fetch { name: self.transfers[&transfer].name.clone(), ticket, copies: copies as u8, indexes };

@@ -13,6 +13,7 @@ mod pace;
 mod tests;
 mod transfer;
 mod uploads;
+mod window;
 
 pub use downloads::Downloads;
 pub(crate) use link::{MOST_PROBES, patience};

@@ -12,6 +12,9 @@ use crate::span::{Span, SpanSet};
 use crate::streams::{Dater, Run};
 use crate::wire::ChunkName;
 
+/// So many of a gap's epochs are asked for at once. An era leaves out millions.
+const MOST_OPENINGS: u32 = 64;
+
 /// From a node to its worker.
 pub struct Brief(pub(super) ToWorker);
 
@@ -62,6 +65,7 @@ pub(super) struct Tally {
     pub state_bytes: usize,
     /// Of the chunks that are not whole yet, and that the node itself lacks.
     pub pieces_come: usize,
+    pub has_met_queue: bool,
     /// An intake has said that no log has any frame up to here.
     pub gone: Option<Positions>,
     pub bytes_sent: u64,
@@ -127,13 +131,18 @@ impl View {
             view.held.gaps(Span { after: Position(0), through }).map(move |gap| (stream, gap))
         });
         let names = gaps.flat_map(|(stream, gap)| {
-            // Only the frame that opens an epoch says where the one before it ended.
-            let first = gap.after.next().max(Position::new(gap.through.epoch(), 0));
+            // Only the frame that opens an epoch says where the one before it ended. An epoch that was never opened is
+            // covered by the opening of the next.
+            let newest = gap.through.epoch();
+            let earlier =
+                gap.after.epoch().saturating_add(1).max(newest.saturating_sub(MOST_OPENINGS))..newest;
+            let openings = earlier.map(move |epoch| ChunkName { stream, position: Position::new(epoch, 0) });
+            let first = gap.after.next().max(Position::new(newest, 0));
             let next = move |name: &ChunkName| {
                 let position = Position(name.whole().after.0.checked_add(CHUNK_FRAMES + 1)?);
                 (position <= gap.through).then_some(ChunkName { stream, position })
             };
-            std::iter::successors(Some(ChunkName { stream, position: first }), next)
+            openings.chain(std::iter::successors(Some(ChunkName { stream, position: first }), next))
         });
         let mut last = None;
         names.filter(move |name| last.replace(name.first()) != Some(name.first()))

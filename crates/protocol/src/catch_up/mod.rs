@@ -50,6 +50,8 @@ pub(crate) struct CatchUp {
     awaits_tally: bool,
     is_worker_busy: bool,
     worker_bytes: usize,
+    /// Since this catch-up began.
+    has_met_queue: bool,
     /// How far the last view let the worker apply each stream, and how far it may be doing so.
     allowed: [Position; MAX_INTAKES],
     applying: [Position; MAX_INTAKES],
@@ -75,6 +77,7 @@ impl CatchUp {
             awaits_tally: false,
             is_worker_busy: false,
             worker_bytes: 0,
+            has_met_queue: false,
             allowed: Default::default(),
             applying: Default::default(),
             log_reads: VecDeque::new(),
@@ -90,6 +93,11 @@ impl CatchUp {
 
     pub fn backlog(&self) -> &Backlog {
         &self.backlog
+    }
+
+    /// Whether it is reading chunks over a link that has no room for more.
+    pub fn fills_link(&self) -> bool {
+        self.has_met_queue && self.backlog.target().is_some()
     }
 
     /// Some intake's log held these positions after `asked`.
@@ -192,6 +200,7 @@ impl CatchUp {
     fn handle_tally(&mut self, now: Time, tally: Tally, cx: &mut Context) {
         (self.awaits_tally, self.applying) = (false, self.allowed);
         (self.is_worker_busy, self.worker_bytes) = (tally.is_busy, tally.state_bytes);
+        self.has_met_queue = self.backlog.target().is_some() && (self.has_met_queue || tally.has_met_queue);
         self.backlog.notice_pieces(now, tally.pieces_come);
         if let Some(gone) = tally.gone {
             self.gone.raise_to(&gone);

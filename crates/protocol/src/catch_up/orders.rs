@@ -36,9 +36,9 @@ enum Stage {
 struct Order {
     name: ChunkName,
     stage: Stage,
-    /// Those that have declined or failed, since it last went round all sources.
-    passed: Vec<SocketAddr>,
-    /// It has gone round them all, and now goes round the relays.
+    /// Those that have declined or failed, since it last went round all sources, each with `insists` as it then was.
+    passed: Vec<(SocketAddr, bool)>,
+    /// Its source is a relay, which is asked to fetch it for this node's sake.
     insists: bool,
     /// How many others have passed the order on, if any relies on this node for it.
     relays: u8,
@@ -84,8 +84,9 @@ pub(super) struct Orders {
     rounds: u32,
     /// [`Sources::changes`] when it last chose them all.
     sources_seen: u32,
-    /// Rounds since a chunk last came.
+    /// Rounds since a chunk last came, or more of the unfinished ones than ever since then.
     idle_rounds: u32,
+    most_pieces: usize,
     /// It has given up waiting for some source since then.
     is_stuck: bool,
 }
@@ -102,7 +103,11 @@ impl Orders {
     }
 
     /// Returns whether to [`Self::renew`] the orders in this one.
-    pub fn begin_round(&mut self) -> bool {
+    pub fn begin_round(&mut self, pieces_come: usize) -> bool {
+        // On a slow link the first chunks take long. Those that others fetch are then no faster than its own.
+        if pieces_come > self.most_pieces {
+            (self.most_pieces, self.idle_rounds) = (pieces_come, 0);
+        }
         self.rounds += 1;
         self.idle_rounds += 1;
         if ORDER_INTERVAL * self.idle_rounds > WORD_TRUSTED_FOR {
@@ -141,7 +146,7 @@ impl Orders {
         (self.idle_rounds, self.is_stuck) = (0, true);
         for order in self.all.values_mut() {
             if let Stage::Placed(source) | Stage::Awaited(source) = order.stage {
-                order.passed.push(source);
+                order.passed.push((source, order.insists));
             }
         }
     }
@@ -158,7 +163,7 @@ impl Orders {
             let is_due = |order: &Order| match order.stage {
                 Stage::Unplaced | Stage::Placed(_) => true,
                 Stage::Awaited(source) | Stage::Offered(source) => {
-                    reviews_all || silent.contains(&source) || order.passed.contains(&source)
+                    reviews_all || silent.contains(&source) || order.passed.contains(&(source, order.insists))
                 }
                 Stage::Fetching(_) | Stage::Fulfilled => false,
             };
@@ -173,18 +178,18 @@ impl Orders {
             else {
                 continue;
             };
-            let is_passed = |source| {
-                order.passed.contains(&source)
+            let is_passed = |source, insists| {
+                order.passed.contains(&(source, insists))
                     || silent.contains(&source)
-                    || waiters.includes(key, source, order.insists)
+                    || waiters.includes(key, source, insists)
             };
-            let source = if order.insists {
-                sources.choose_relay(order.name, is_passed)
-            } else {
-                // The readers nearby may all be waiting for the one that this node relays for.
-                let reader = (order.relays == 0).then(|| sources.choose_reader(order.name, is_passed));
-                reader.flatten().or_else(|| sources.choose_further(order.name, is_passed))
-            };
+            // The readers nearby may all be waiting for the one that this node relays for.
+            let reader =
+                (order.relays == 0).then(|| sources.choose_reader(order.name, |it| is_passed(it, false)));
+            let plain =
+                reader.flatten().or_else(|| sources.choose_further(order.name, |it| is_passed(it, false)));
+            let source = plain.or_else(|| sources.choose_relay(order.name, |it| is_passed(it, true)));
+            order.insists = plain.is_none();
             match source {
                 Some(source) if order.stage == Stage::Offered(source) => {
                     if waiters.awaits(key) {
@@ -200,9 +205,7 @@ impl Orders {
                         .or_default()
                         .push(order.name);
                 }
-                None => {
-                    (order.stage, order.passed, order.insists) = (Stage::Unplaced, Vec::new(), !order.insists)
-                }
+                None => (order.stage, order.passed) = (Stage::Unplaced, Vec::new()),
             }
         }
         if is_new_round {
@@ -259,7 +262,7 @@ impl Orders {
             && let Stage::Placed(source) | Stage::Awaited(source) | Stage::Fetching(source) = order.stage
         {
             order.stage = Stage::Unplaced;
-            order.passed.push(source);
+            order.passed.push((source, order.insists));
             self.unplaced.push(name.first());
         }
     }
@@ -287,6 +290,7 @@ impl Orders {
                     let likely_bytes = self.likely_bytes[usize::from(key.stream)]
                         .unwrap_or(PIECES_IN_A_FETCH * LIMITS.piece_bytes);
                     downloads.begin(now, order.name, source, round_trip, likely_bytes);
+                    downloads.expect(source, measured.unwrap_or_default());
                     (has_begun, has_memory) = (true, None);
                 }
             }
@@ -299,14 +303,14 @@ impl Orders {
         if let Some(order) = self.all.get_mut(&name.first())
             && let Stage::Fetching(source) = std::mem::replace(&mut order.stage, Stage::Fulfilled)
         {
-            order.passed.push(source);
+            order.passed.push((source, order.insists));
         }
         self.likely_bytes[usize::from(name.stream)] = Some(chunk.blob.bytes.len() * 9 / 8);
-        self.idle_rounds = 0;
+        (self.idle_rounds, self.most_pieces) = (0, 0);
         // While nothing came, every reader has worked its way towards the same few sources.
         if std::mem::take(&mut self.is_stuck) {
             for order in self.all.values_mut() {
-                (order.passed, order.insists) = (Vec::new(), false);
+                order.passed.clear();
             }
         }
     }

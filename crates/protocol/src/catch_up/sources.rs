@@ -289,6 +289,8 @@ impl Sources {
         let Surroundings { sites, upstreams, intakes, .. } = &self.around;
         let is_open = |address: &SocketAddr| !is_passed(*address);
         match sites {
+            // Just after a heal it knows of no way yet, and nor do its neighbours.
+            Some(_) if upstreams.is_empty() && self.logs.is_empty() => None,
             Some(sites) => {
                 let logs = self.logs.iter().map(|log| log.address);
                 upstreams.iter().copied().chain(logs).chain(sites.iter().map(|it| it.address)).find(is_open)

@@ -316,7 +316,7 @@ impl ChunkWorker {
 
     fn begin_round(&mut self, now: Time, network: &mut impl Network) {
         self.lacking = self.view.lacking().take(32 * MOST_ORDERS).count() as u32;
-        if self.orders.begin_round() {
+        if self.orders.begin_round(self.downloads.pieces_come(|_| true)) {
             self.waiters.expire(now);
             self.shelf.expire(now);
             self.renew_orders();
@@ -347,6 +347,7 @@ impl ChunkWorker {
             is_busy: self.is_busy,
             state_bytes: self.shelf.bytes() + self.downloads.bytes(),
             pieces_come: self.downloads.pieces_come(|&name| !self.view.holds(name)),
+            has_met_queue: self.downloads.has_met_queue(),
             ..std::mem::take(&mut self.tally)
         };
         self.note(FromWorker::Tally(tally));

@@ -189,10 +189,11 @@ impl Edge {
         if self.schedule.hear_answer(asked) && (grant.date.is_some() || self.wants(now) == Wants::Goal) {
             self.schedule.hear_grant(now, intake, courier, &self.feeders());
         }
+        // With or without a date, it is an intake's own word on where the streams stand.
+        if !matches!(self.start, Start::Settled | Start::Resuming { .. }) {
+            self.start_from(now, &demand.positions, host);
+        }
         if let Some(date) = grant.date.filter(|&date| date <= now && !self.start.is_resuming()) {
-            if !matches!(self.start, Start::Settled) {
-                self.start_from(now, &demand.positions, host);
-            }
             if self.awaits_era() {
                 self.take_last_resort(now, Skip::NewEra, host);
                 self.emptied_in = self.node.era();

@@ -76,6 +76,12 @@ impl Multicast {
         }
     }
 
+    /// A chunk crosses a link once for a whole region, and a repair once for each feeder. So on a full link only the
+    /// newest frames are pulled.
+    pub fn leave_backlog(&mut self, is_left: bool) {
+        self.puller.leave_backlog(is_left);
+    }
+
     pub fn pass_on(&mut self, now: Time, arrival: &Arrival) {
         if arrival.is_fresh {
             self.push.enqueue(now, &arrival.frame);

@@ -13,7 +13,7 @@ use crate::contact::{Need, Source};
 use crate::position::{MAX_INTAKES, PerIntake, Position};
 use crate::span::{Span, SpanSet};
 use crate::streams::{Arrival, LONG_GAP_FRAMES, Stream, Streams};
-use crate::timing::{BEAT, PUSH_FLOWING_FOR, REPAIR_GRACE};
+use crate::timing::{BEAT, LONGEST_QUEUE, PUSH_FLOWING_FOR, REPAIR_GRACE};
 use crate::wire::{Digest, Spacing};
 
 const MAX_WANTS: usize = 512;
@@ -34,6 +34,8 @@ struct Want {
     span: Span,
     /// Who offered it, and so is asked first.
     holder: Option<Source>,
+    /// It is the newest part of a gap that catch-up reads too.
+    is_backlog: bool,
     tries: u8,
     due: Time,
     /// About how much the last try asked for.
@@ -54,6 +56,7 @@ pub(super) struct Puller {
     /// Pulls share datagrams as pushes do, so each round of them is followed by half a spacing's rest.
     rests_until: Time,
     backoff: u32,
+    leaves_backlog: bool,
     /// Since the last review.
     pushed_frames: usize,
     ordered_frames: usize,
@@ -73,6 +76,7 @@ impl Puller {
             spacings: PerIntake::new(),
             rests_until: Time::ZERO,
             backoff: 0,
+            leaves_backlog: false,
             pushed_frames: 0,
             ordered_frames: 0,
             repaired_frames: 0,
@@ -146,11 +150,23 @@ impl Puller {
         if span.is_empty() || stream.held.contains(span) {
             return;
         }
-        let mut settled = SpanSet::through(left_to_catch_up(stream, span.through));
+        let left = match self.leaves_backlog {
+            true => Position(span.through.max(stream.held.highest()).0.saturating_sub(SHORT_GAP_FRAMES)),
+            false => left_to_catch_up(stream, span.through),
+        };
+        let mut settled = SpanSet::through(left);
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index) + self.loss_delay();
         let lacking = settled.gaps(span).flat_map(|span| stream.held.gaps(span));
-        let wants = lacking.map(|span| Want { stream: index, span, holder, tries: 0, due, ordered_bytes: 0 });
+        let wants = lacking.map(|span| Want {
+            stream: index,
+            span,
+            holder,
+            is_backlog: left > Position(0) && span.len() > SHORT_GAP_FRAMES,
+            tries: 0,
+            due,
+            ordered_bytes: 0,
+        });
         self.wants.extend(wants.take(MAX_WANTS - self.wants.len()));
     }
 
@@ -167,6 +183,13 @@ impl Puller {
     /// A full link has little room for repairs.
     pub fn back_off(&mut self) {
         self.backoff = self.backoff.max(MAX_BACKOFF / 2);
+    }
+
+    pub fn leave_backlog(&mut self, is_left: bool) {
+        if is_left && !self.leaves_backlog {
+            self.wants.clear();
+        }
+        self.leaves_backlog = is_left;
     }
 
     pub fn due(&self) -> Time {
@@ -234,7 +257,9 @@ impl Puller {
             // A far source is not waited for if the next is nearer, unless it has said that it holds the frames.
             let next = source(want.need(), want.tries).filter(|_| !is_offered);
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
-            want.due = now + self.timeout(round_trip, want.tries - 1);
+            // A whole region pulls its backlog at once, and may share a link on which the answers queue.
+            let least = if want.is_backlog { LONGEST_QUEUE } else { Duration::ZERO };
+            want.due = now + self.timeout(round_trip, want.tries - 1).max(least);
         }
         remainders.append(&mut wants);
         self.wants = remainders.split_off(remainders.len().saturating_sub(MAX_WANTS));

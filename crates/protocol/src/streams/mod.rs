@@ -18,7 +18,7 @@ use larkspur_types::Time;
 use crate::disk::{ClockReading, Stored};
 use crate::frame::{CHUNK_FRAMES, FrameRef, PayloadPool};
 use crate::position::{PerIntake, Position, Positions};
-use crate::timing::CLOCK_LEAP;
+use crate::timing::{CLOCK_LEAP, FRAME_SHARED_WITHIN};
 use crate::trailer::Tip;
 use crate::wire::{Claim, Claims, Digest, StreamDigest, StreamTime, Vouch};
 pub use dates::Dates;
@@ -35,12 +35,13 @@ pub(crate) const LONG_GAP_FRAMES: u64 = 4 * CHUNK_FRAMES;
 pub(crate) struct Streams {
     streams: Vec<Stream>,
     pool: Option<Arc<dyn PayloadPool>>,
+    ends_noted: Time,
 }
 
 impl Streams {
     pub fn new(stored: &Stored, now: Time) -> Self {
         let streams = (0..stored.held.len() as u8).map(|index| Stream::new(now, index, stored));
-        Self { streams: streams.collect(), pool: None }
+        Self { streams: streams.collect(), pool: None, ends_noted: Time::ZERO }
     }
 
     /// Makes room for intakes that have been added.
@@ -199,11 +200,19 @@ impl Streams {
             .collect()
     }
 
+    /// The node was in touch with a majority `as_of` then, so what it held a while before has been saved.
+    pub fn hear_confirmation(&mut self, now: Time, as_of: Time) {
+        if as_of > self.ends_noted + FRAME_SHARED_WITHIN {
+            self.ends_noted = now;
+            self.streams.iter_mut().for_each(Stream::note_end);
+        }
+    }
+
     /// The same for the sender of `theirs`, which may need to know where to start.
-    pub fn digest_for(&self, now: Time, theirs: &Digest) -> Digest {
+    pub fn digest_for(&self, now: Time, theirs: &Digest, floor: Position) -> Digest {
         let mut digest = self.digest(now);
         for ((own, theirs), stream) in digest.iter_mut().zip(theirs).zip(&self.streams) {
-            own.start = stream.proof.end().filter(|_| theirs.prefix == Position(0));
+            own.start = stream.start(floor).filter(|_| theirs.prefix == Position(0));
         }
         digest
     }

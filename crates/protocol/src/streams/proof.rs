@@ -24,6 +24,9 @@ use crate::trailer::{Link, Tip};
 /// Past this many, frames in doubt are forgotten and fetched again, and further wanted ones are not remembered.
 const MAX_UNSETTLED: usize = 1 << 15;
 
+/// Intakes go on offering a silent stream's last chunk.
+const MAX_STRAYS: usize = 2 * CHUNK_FRAMES as usize;
+
 /// More would let a liar flood the network, since each new frame is passed on.
 const MAX_RIVALS: usize = 3;
 
@@ -45,6 +48,9 @@ pub(crate) struct Proof {
     cleared: Option<Span>,
     /// Frames that have been taken out of doubt without being proven.
     forgotten: Vec<(Tip, Span)>,
+    /// When each frame first came that was forgotten because no intake vouched for it. It may be a true one above a
+    /// hole that its intake never lived to write off, and then comes again and again.
+    strays: BTreeMap<Tip, Time>,
     false_frames: u64,
     wary_until: Time,
     /// Rises whenever what is proven, doubted or claimed may have changed.
@@ -124,6 +130,11 @@ impl Proof {
         let has_no_other = self.doubted.len() as u64 == claim.position.0 - end.position.0;
         (has_no_other && self.proven.highest() == end.position && self.before(first) == Some(end))
             .then_some(claim)
+    }
+
+    /// When this very frame first came, if it has been forgotten as a stray.
+    pub(super) fn first_came(&self, tip: Tip) -> Option<Time> {
+        self.strays.get(&tip).copied()
     }
 
     /// How many frames have been shown to be false.
@@ -276,6 +287,14 @@ impl Proof {
         if self.doubted.last_key_value().is_some_and(|(last, frame)| {
             is_stray(Span { after: frame.after, through: last.position }, frame.came)
         }) {
+            for (&tip, frame) in &self.doubted {
+                if is_stray(Span { after: frame.after, through: tip.position }, frame.came) {
+                    self.strays.entry(tip).or_insert(frame.came);
+                }
+            }
+            while self.strays.len() > MAX_STRAYS {
+                self.strays.pop_first();
+            }
             self.forget(.., is_stray);
         }
     }

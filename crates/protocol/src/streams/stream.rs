@@ -31,6 +31,9 @@ pub(crate) struct Stream {
     pub history: History,
     pub clock: StreamClock,
     mentions: Mentions,
+    /// The proven end as of an earlier confirmation, and of one before that.
+    noted_end: Option<Tip>,
+    shared_end: Option<Tip>,
 }
 
 /// A frame that the node did not hold before.
@@ -75,12 +78,23 @@ impl Stream {
             history,
             clock: StreamClock::restored(now, stored.marks.clocks[usize::from(index)], stored.marks_age),
             mentions: Mentions::default(),
+            noted_end: None,
+            shared_end: None,
         }
     }
 
     /// What it tells its peers that it has.
     pub(super) fn offered(&self, now: Time) -> &SpanSet {
         if self.proof.is_wary(now) { self.proof.proven() } else { &self.held }
+    }
+
+    pub(super) fn note_end(&mut self) {
+        self.shared_end = std::mem::replace(&mut self.noted_end, self.proof.end());
+    }
+
+    /// Where a new edge may start. The last frames before a split may never be saved, and no later one would name them.
+    pub(super) fn start(&self, floor: Position) -> Option<Tip> {
+        self.shared_end.filter(|end| end.position > floor).or(self.proof.end())
     }
 
     /// Whether a frame that came without its link is one that the node has.
@@ -132,9 +146,10 @@ impl Stream {
         if !overtook.is_empty() && self.held.above().len() >= MAX_HOLES {
             return None;
         }
-        let dates =
-            Dates::new(now, age.unwrap_or_default(), self.mentions.first_of(frame.position).unwrap_or(now));
         let tip = frame.tip();
+        let heard = [self.mentions.first_of(frame.position), self.proof.first_came(tip)];
+        let dates =
+            Dates::new(now, age.unwrap_or_default(), heard.into_iter().flatten().fold(now, Time::min));
         let reception = match check {
             Check::Links => self.proof.receive(now, frame, tip, is_fresh, via == Via::Chunk),
             Check::Tag(key) if !frame.is_authentic(key) => {

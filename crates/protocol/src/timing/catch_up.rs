@@ -23,6 +23,9 @@ pub(crate) const SOURCE_SILENT_AFTER: Duration = ms(500);
 pub const BULK_BURST: Duration = ms(2);
 /// Queueing beyond this slows a reader.
 pub(crate) const TARGET_QUEUEING: Duration = ms(8);
+/// Queueing beyond this is a link's and no busy host's, and halves what a reader has on order.
+pub(crate) const DEEP_QUEUEING: Duration = ms(80);
 
 fits!(ORDER_INTERVAL.saturating_mul(8) => SOURCE_SILENT_AFTER);
 fits!(BULK_BURST => TARGET_QUEUEING);
+fits!(DEEP_QUEUEING.saturating_mul(4) => SOURCE_SILENT_AFTER);

@@ -6,6 +6,8 @@ use super::units::{ms, secs};
 
 /// A frame that arrives later than this is not pushed on. Only nodes that are catching up still need it.
 pub(crate) const FRAME_FRESH_FOR: Duration = secs(2);
+/// A frame reaches a majority of the intakes' disks within this, if they are in touch.
+pub(crate) const FRAME_SHARED_WITHIN: Duration = ms(500);
 /// Heads, standbys and intakes keep frames this long, and other edges read through them.
 pub(crate) const LONG_HISTORY: Duration = secs(60);
 pub(crate) const SHORT_HISTORY: Duration = secs(3);

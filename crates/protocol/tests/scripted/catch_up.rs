@@ -257,3 +257,24 @@ fn a_racing_clock_does_not_shorten_the_wait_for_the_last_resort() {
     let took = net.run_until(secs(28), |net| !net[edge].host.last_resorts().is_empty());
     assert!(took > secs(24), "{took:?}");
 }
+
+#[test]
+fn a_gap_of_many_epochs_takes_only_a_few_round_trips() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    (0..3).for_each(|intake| net.set_delay(edge, intake, ms(140)));
+    net.run(secs(3));
+    net.isolate(&[edge]);
+    for restart in 0..100 {
+        net.restart(0);
+        // Some epochs are claimed and never opened.
+        net.time_until(if restart % 7 == 3 { ms(4) } else { secs(3) }, |net| net.takes_tokens(0));
+        if net.takes_tokens(0) {
+            net.acknowledged_purge(0);
+        }
+    }
+    net.run(secs(70));
+    net.heal();
+    net.run_until(secs(8), |net| net.is_serving(edge));
+    assert_eq!(net[edge].host.last_resorts(), []);
+}

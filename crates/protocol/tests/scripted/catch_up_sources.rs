@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_protocol::{Role, Tuning};
 
 use crate::catch_up::{far_cities, miss_a_minute, pieces_during, thin};
-use crate::network::{Net, NodeId, Packet, kind, ms, secs};
+use crate::network::{Fate, Net, NodeId, Packet, kind, ms, secs};
 
 /// About so many pieces hold what [`miss_a_minute`] makes an edge miss.
 const BACKLOG_PIECES: usize = 3500;
@@ -195,5 +195,33 @@ fn a_region_that_is_back_only_through_a_far_city_reads_up_the_routes() {
             (0..far + usize::from(!is_near_far)).for_each(|other| net.cut(edge, other));
         }
         finish(&mut net, &region, secs(10));
+    }
+}
+
+#[test]
+fn edges_that_share_a_link_with_a_deep_queue_do_not_fill_it() {
+    for (cities, per_city, delay, mbit_s) in [(4, 3, ms(1), 10.0), (1, 12, ms(1), 10.0), (4, 2, ms(60), 10.0)]
+    {
+        let mut net = Net::new(3);
+        let edges =
+            Vec::from_iter((0..cities * per_city).map(|it| net.add_edge(&format!("city-{}", it % cities))));
+        edges.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, delay)));
+        net.settle();
+        net.run(secs(3));
+        miss_a_minute(&mut net, &edges);
+        let mut free_at = Duration::ZERO;
+        net.filter(move |packet| {
+            if packet.from >= 3 || packet.to < 3 {
+                Fate::Deliver
+            } else if free_at > packet.sent + secs(3) {
+                Fate::Drop
+            } else {
+                let sending = Duration::from_secs_f64(packet.bytes.len() as f64 * 8e-6 / mbit_s);
+                free_at = packet.sent.max(free_at) + sending;
+                Fate::Delay(free_at - packet.sent)
+            }
+        });
+        // The link carries the backlog in 3.2 s.
+        finish(&mut net, &edges, secs(20));
     }
 }

@@ -376,3 +376,26 @@ fn an_edge_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock
         assert_dated_despite_the_split(&mut net, member, 0, wait);
     }
 }
+
+#[test]
+fn a_frame_above_a_dead_intakes_hole_keeps_its_first_dates_however_often_it_comes() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.isolate(&[0]);
+    net.submit(0, 1);
+    net.run(ms(400));
+    net.heal();
+    net.drop_if(|packet| packet.from == 0 && !matches!(packet.kind(), kind::PUSH | kind::DIRECT_PUSH));
+    let stray = net.submit(0, 1);
+    net.run(ms(2));
+    net.crash(0);
+    net.run(secs(130));
+    let dates = Vec::from_iter(net[edge].host.told.iter().filter_map(|(_, told)| match told {
+        Told::Apply { frame, dates } if frame.purges().any(|it| it.to_bytes() == stray.to_le_bytes()) => {
+            Some(dates.heard_by)
+        }
+        _ => None,
+    }));
+    assert!(dates.len() > 1, "the script has missed its aim");
+    assert!(dates.iter().all(|&date| date == dates[0]), "{dates:?}");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::Skip;
+use larkspur_protocol::{Position, Skip};
 
 use crate::network::{Net, NodeId, Packet, Told, kind, ms, secs};
 
@@ -176,4 +176,27 @@ fn a_member_takes_no_first_word_from_a_recovering_intake_that_it_asks_as_a_witne
         |packet: &Packet| packet.from < 3 && packet.to == member && packet.kind() == kind::ANSWER;
     assert!(packets.iter().any(is_witness), "the script has missed its aim");
     assert_eq!(city.map(|edge| last_emptied(&net, edge)), [None; 2]);
+}
+
+#[test]
+fn an_edge_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning() {
+    // Soon after the cut, the intake on its side still answers asks. Later, it has written off its last frames.
+    for (cut_off_for, is_busy) in [(secs(2), false), (secs(10), true)] {
+        let mut net = Net::new(3);
+        let edges: [_; 3] = net.add_city("north");
+        for intake in 0..3 {
+            net.run_with_purges(secs(1), intake, ms(10));
+        }
+        (0..3).for_each(|intake| net[intake].host.disk.marks.discarded.fill(Position::new(1, 50)));
+        net.run_with_purges(secs(70), 2, ms(20));
+        if is_busy {
+            // It is confirmed with frames that no other intake has.
+            net.drop_if(|packet| packet.to < 2 && packet.carries_frames());
+            net.run_with_purges(ms(300), 2, ms(10));
+        }
+        net.isolate(&[2, edges[0], edges[1], edges[2]]);
+        net.run(cut_off_for);
+        net.restart(edges[2]);
+        assert_keeps_copies_through_the_heal(&mut net, edges[2]);
+    }
 }

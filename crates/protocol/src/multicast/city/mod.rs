@@ -35,6 +35,8 @@ pub(crate) struct Membership {
     machine: u64,
     standing: Standing,
     view: Option<CityView>,
+    /// The head feeds a member for as long as that reaches none of its parents.
+    stand_in: Option<SocketAddr>,
     /// When the view last named other parents.
     parents_changed: Time,
     /// The parent that pushed last, and so is the likeliest to be awake.
@@ -55,6 +57,7 @@ impl Membership {
             machine: cx.config().machine,
             standing: Standing::Joining { next_try: now, dead_head: None },
             view: None,
+            stand_in: None,
             parents_changed: now,
             last_pusher: None,
             strays: BTreeSet::new(),

@@ -22,7 +22,15 @@ impl Membership {
     /// Those in the city.
     fn near_parents(&self) -> impl Iterator<Item = SocketAddr> {
         let parents = self.view.iter().flat_map(|view| &view.parents);
-        parents.copied().filter(|&parent| parent != self.address)
+        parents.copied().chain(self.stand_in).filter(|&parent| parent != self.address)
+    }
+
+    /// The head moves only edges that it cannot hear itself, so it knows nothing of a broken path between two others.
+    pub(super) fn review_parents(&mut self, now: Time) {
+        let parents = self.view.as_ref().map_or(&[][..], |view| &view.parents);
+        let is_cut_off =
+            !parents.is_empty() && parents.iter().all(|&parent| self.contacts.is_lost(now, parent));
+        self.stand_in = self.head().filter(|head| is_cut_off && !self.is_feeder() && !parents.contains(head));
     }
 
     /// Whether any edge or city but another feeder, which has parents of its own, relies on this edge.
@@ -59,7 +67,10 @@ impl Membership {
 
     fn near_subscription(&self, parent: SocketAddr) -> Option<Subscription> {
         let parents = &self.view.as_ref()?.parents;
-        let way = Way::new(parents.iter().position(|&it| it == parent)?, parents.len());
+        let way = match parents.iter().position(|&it| it == parent) {
+            Some(place) => Way::new(place, parents.len()),
+            None => self.stand_in.filter(|&it| it == parent).map(|_| Way::ONLY)?,
+        };
         let feeds = self.spacings().into_iter().map(|spacing| Some(Feed { spacing, has_parity: false }));
         Some(Subscription { feeds: feeds.collect(), way, is_thin: false })
     }

@@ -131,6 +131,7 @@ impl Membership {
             _ => {}
         }
         self.review_roster(now, cx);
+        self.review_parents(now);
         if let Standing::Joining { next_try, dead_head } = &mut self.standing
             && *next_try <= now
         {

@@ -176,3 +176,17 @@ fn a_former_feeder_is_soon_sent_nothing_from_other_cities() {
     let mut from_intake = sent.iter().filter(|it| (it.from, it.to) == (0, former));
     assert!(!from_intake.any(|it| matches!(it.kind(), kind::PUSH | kind::DIRECT_PUSH)));
 }
+
+#[test]
+fn an_edge_that_reaches_neither_parent_is_fed_by_the_head_until_it_does() {
+    let (mut net, city) = deep_city::<8>();
+    let (leaf, parents) = (city[7], net.status(city[7]).parents);
+    let is_parent = |&edge: &NodeId| parents.contains(&address(edge));
+    city.into_iter().filter(is_parent).for_each(|parent| net.cut(leaf, parent));
+    net.run(secs(2));
+    let took = slowest(&mut net, secs(2), &[leaf], |_, _| {});
+    assert!(took < PROMPT, "{took:?}");
+    net.heal();
+    net.run(secs(2));
+    assert_eq!(net.status(leaf).parents, parents);
+}

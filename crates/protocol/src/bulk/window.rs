@@ -1,0 +1,98 @@
+//! How many pieces a reader may have on order from one source.
+//!
+//! The pace keeps queues short on a link that drops what it cannot carry. But it has a floor, and a link with a deep
+//! buffer drops nothing until its queue is seconds long. Every answer then comes too late, and is asked for again. The
+//! window bounds what a reader can put into any queue: it starts small, and halves whenever one has grown deep.
+
+use std::time::Duration;
+
+use larkspur_types::Time;
+
+use super::messages::PIECES_IN_A_FETCH;
+use crate::timing::{DEEP_QUEUEING, ORDER_INTERVAL, ROUND_TRIPS_KEPT_FOR};
+
+/// A piece that comes shows the loss of those before it.
+const LEAST_PIECES: usize = 4;
+/// A slow source is kept this busy.
+const LEAST_PIECES_FOR_A_SLOW_SOURCE: usize = 3 * PIECES_IN_A_FETCH;
+/// So many late answers in a row are no accident.
+const LEAST_STREAK: usize = 3;
+
+pub(super) struct Window {
+    pieces: f32,
+    /// What it had when it last met a deep queue, and when that was.
+    too_many: f32,
+    halved: Time,
+    /// When the answers began to come from a deep queue, and how many have.
+    streak: Option<(Time, usize)>,
+    /// The part of the delay that stayed when it asked for next to nothing. The path has grown by that.
+    path_growth: Duration,
+}
+
+/// What the first piece of an answer shows.
+pub(super) struct Sample {
+    pub asked: Time,
+    pub pieces: usize,
+    pub waited_at_source: Duration,
+    /// How much longer the round trip took than the least that is known.
+    pub delay: Duration,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        Self {
+            pieces: PIECES_IN_A_FETCH as f32,
+            too_many: 0.0,
+            halved: Time::ZERO,
+            streak: None,
+            path_growth: Duration::ZERO,
+        }
+    }
+
+    pub fn pieces(&self) -> usize {
+        self.pieces as usize
+    }
+
+    pub fn has_met_queue(&self) -> bool {
+        self.too_many > 0.0
+    }
+
+    /// A request is no longer than this, so that several are always under way.
+    pub fn longest_request(&self) -> usize {
+        (self.pieces() / 3).min(PIECES_IN_A_FETCH)
+    }
+
+    pub fn measure(&mut self, now: Time, on_order: usize, sample: Sample) {
+        let answered = sample.pieces as f32;
+        self.path_growth = self.path_growth.min(sample.delay);
+        let queueing = sample.delay - self.path_growth;
+        if queueing > DEEP_QUEUEING {
+            return self.meet_queue(now, on_order, sample);
+        }
+        self.streak = None;
+        if sample.waited_at_source > ORDER_INTERVAL {
+            // In a long line of requests, lost pieces and urgent blobs would wait too.
+            let least = self.pieces.min(LEAST_PIECES_FOR_A_SLOW_SOURCE as f32);
+            self.pieces = (self.pieces - answered / 2.0).max(least);
+        } else if 2 * on_order > self.pieces() {
+            // In a round trip it grows fourfold, or by an eighth while a queue is near.
+            let is_near_queue = self.pieces < 2.0 * self.too_many || queueing > DEEP_QUEUEING / 2;
+            self.pieces += answered * if is_near_queue { 0.125 } else { 3.0 };
+        }
+    }
+
+    fn meet_queue(&mut self, now: Time, on_order: usize, Sample { asked, delay, .. }: Sample) {
+        let (began, answers) = self.streak.get_or_insert((now, 0));
+        *answers += 1;
+        // Earlier requests say nothing of the present window.
+        if *answers < LEAST_STREAK || now - *began < DEEP_QUEUEING / 2 || asked < self.halved {
+            return;
+        }
+        if self.pieces() > LEAST_PIECES {
+            self.too_many = self.pieces.min(on_order as f32);
+            (self.pieces, self.halved) = ((self.too_many / 2.0).max(LEAST_PIECES as f32), now);
+        } else if asked - self.halved > ROUND_TRIPS_KEPT_FOR {
+            (self.path_growth, self.too_many) = (delay, 0.0);
+        }
+    }
+}
