@@ -46,15 +46,15 @@ static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
     if (!will_show_its_end(r))
         return NGX_OK;
     reader_t *reader = reader_of(r);
+    bool has_fetched = !ngx_larkspur_visit(r)->has_used_copy;
     if (!is_one_shared_copy(r, reader)) {
-        larkspur_request request = {.child = child};
+        larkspur_request request = {.child = child, .has_fetched = has_fetched};
         if (ngx_larkspur_name_request(r, &request) != NGX_OK)
             return NGX_ERROR;
         return ngx_larkspur_label(r, &request, (larkspur_text){0});
     }
     bool is_stored = r->cached && r->upstream->cache_status != NGX_HTTP_CACHE_REVALIDATED;
-    /* After a 304 the body is still an earlier reader's. */
-    reader->request.has_fetched = !r->cached;
+    reader->request.has_fetched = has_fetched;
     return ngx_larkspur_label(r, &reader->request, is_stored ? reader->note.stamp : ngx_larkspur_stamp_reply(r, reader));
 }
 

@@ -68,7 +68,7 @@ larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next) {
 }
 
 ngx_int_t ngx_larkspur_abandon_download(ngx_http_request_t *r) {
-    ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: the file has changed since its first slice");
+    ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: the file may have changed since its first slice");
     /* The next download must not begin with it. */
     if (r->parent->cache)
         ngx_larkspur_condemn_copy(r->parent);

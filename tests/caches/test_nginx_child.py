@@ -141,6 +141,12 @@ class DeadShield(ChildTest):
         reply = child.get("/missing")
         self.assertEqual((reply.status, reply.body), (404, b"sorry"))
 
+    def test_a_request_that_an_error_page_has_led_to_the_shield_reaches_the_origin(self) -> None:
+        child = self.child(
+            free_port(), "location / { error_page 404 = @app; return 404; }", ("location /", "location @app")
+        )
+        self.assertEqual(child.get("/routed").body, b"1")
+
     def test_a_stale_copy_is_for_a_failure_of_the_origin_and_not_of_the_shield(self) -> None:
         ways = {
             "header": ("", "max-age=1, stale-if-error=600"),
@@ -211,6 +217,7 @@ class Sharing(ChildTest):
     def test_a_child_shares_nothing_that_only_its_shield_would_store(self) -> None:
         shields = {
             "nginx": self.shield("proxy_cache_valid 1h;"),
+            "assembling": self.shield("proxy_cache_valid 1h; ssi on;"),
             "varnish": self.enterContext(sites.varnish(self.place, "")),
         }
         for name, shield in shields.items():

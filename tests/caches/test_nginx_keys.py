@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import sites
 from nginx_case import SLICED, ConfigTest, etag_of_a_new_file, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Page, eventually
 from sites import Site
@@ -197,6 +198,16 @@ class Keys(ConfigTest):
                 else:
                     self.assertRaisesRegex(Exception, "IncompleteRead|closed connection", download.result)
                 self.assertEqual(site.get(path).body.decode(), page.text)
+
+    @needs_slice
+    def test_an_unconfirmed_nginx_joins_only_slices_that_a_validator_shows_to_be_of_one_version(self) -> None:
+        place = sites.beside(self.cluster)
+        place.gate = place.folder / "no-agent"
+        site = self.enterContext(sites.nginx(place, SLICED))
+        PAGES["/doubted/none"] = Page(text="0123456789", headers={"ETag": WITHHELD})
+        PAGES["/doubted/etag"] = Page(text="0123456789")
+        self.download_fails(site, "/doubted/none")
+        self.assertEqual(site.get("/doubted/etag").body, b"0123456789")
 
     @needs_slice
     def test_slices_may_differ_in_an_etag_that_the_operator_hides(self) -> None:

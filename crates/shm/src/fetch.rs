@@ -40,6 +40,7 @@ pub struct Fetch {
     pub(crate) is_for_one_reader: bool,
     pub(crate) partition: Partition,
     pub(crate) insists: bool,
+    pub(crate) is_shared: bool,
 }
 
 /// The copy that a 304 refers to.
@@ -108,6 +109,7 @@ impl Fetch {
             is_for_one_reader: false,
             partition: Partition::NONE,
             insists: false,
+            is_shared: false,
         }
     }
 

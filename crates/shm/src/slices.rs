@@ -14,7 +14,7 @@ pub enum Joint {
     Sound,
     /// The next slice may be of an earlier version, and must be fetched again.
     NextIsOlder,
-    /// A purge says that the file has changed since the first slice.
+    /// A purge says that the file has changed since the first slice, or the cache would not have heard of one.
     FirstIsPurged,
 }
 
@@ -28,14 +28,16 @@ pub struct Slices<'a> {
 
 impl Gate {
     pub fn check_joint(&self, request: &Request<'_>, slices: Slices<'_>) -> Joint {
-        // A reply that was stamped with no agent says nothing of purges.
-        let Some(first) = Stamp::parse(slices.first).filter(|first| first.epoch.is_some()) else {
-            return Joint::Sound;
-        };
+        let Some(first) = Stamp::parse(slices.first) else { return Joint::Sound };
         if slices.have_same_validator && first.trust == Trust::Strong {
             return Joint::Sound;
         }
-        if is_purged(self.check(request, slices.first).verdict) {
+        let finding = self.check(request, slices.first);
+        // A stamp that was dead from the start says nothing of purges.
+        if finding.is_confirmed && first.epoch.is_none() {
+            return Joint::Sound;
+        }
+        if !finding.is_confirmed || is_purged(finding.verdict) {
             return Joint::FirstIsPurged;
         }
         let now = boot_time();

@@ -8,7 +8,9 @@ use std::time::Duration;
 use larkspur_clock::boot_time;
 use larkspur_gate::{GATHER, rule};
 use larkspur_keys::{Host, SenderKey};
-use larkspur_tier::{Demand, Label, Member, Partition, Provenance, Refusal, Spellings, Standing, TierKeys};
+use larkspur_tier::{
+    Assembly, Demand, Label, Member, Partition, Provenance, Refusal, Spellings, Standing, TierKeys,
+};
 use larkspur_types::Fingerprint;
 use memchr::memmem;
 
@@ -109,8 +111,8 @@ impl Gate {
         };
         let region = self.region(boot_time());
         let region = region.as_deref()?;
-        let assembled =
-            || Label::Assembled(request.keys(region).owners().map(|owner| owner.everything()).collect());
+        let owners = || request.keys(region).owners().map(|owner| owner.everything()).collect();
+        let assembled = || Label::Assembled(Assembly { owners: owners(), is_own });
         Some(demand.label_text(&provenance(region).map_or_else(assembled, Label::Known)))
     }
 
@@ -157,16 +159,17 @@ impl Fetch {
 
     /// Whether the shield may have fetched its reply for another reader.
     pub fn is_shared(&self) -> bool {
-        self.shields_copy.as_ref().is_some_and(|copy| !copy.is_own)
+        self.is_shared
     }
 
     /// Takes the label of a shield's reply. If it returns false, the reply must not be used.
     #[must_use]
     pub fn accept_label(&mut self, demand: &Demand, label: &[u8]) -> bool {
-        match demand.read_label(label) {
-            Some(Label::Known(copy)) => self.shields_copy = Some(copy),
-            Some(Label::Unknown | Label::Assembled(_)) => self.is_for_one_reader = true,
-            None => return false,
+        let Some(label) = demand.read_label(label) else { return false };
+        self.is_shared = label.is_shared();
+        match label {
+            Label::Known(copy) => self.shields_copy = Some(copy),
+            Label::Unknown | Label::Assembled(_) => self.is_for_one_reader = true,
         }
         true
     }

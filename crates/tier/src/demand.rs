@@ -109,9 +109,26 @@ pub enum Label {
     Known(Provenance),
     /// The shield cannot name all that purges the reply, or may not share it. The child gives it to one reader only.
     Unknown,
-    /// The same, of a reply that may be made of copies. It has the key for everything of each publisher whose tags
-    /// those carry. A child reads it as [`Self::Unknown`].
-    Assembled(Vec<Fingerprint>),
+    /// The same, of a reply that may be made of copies.
+    Assembled(Assembly),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Assembly {
+    /// The key for everything of each publisher whose tags the copies carry.
+    pub owners: Vec<Fingerprint>,
+    /// As [`Provenance::is_own`], of the page whose headers the reply has.
+    pub is_own: bool,
+}
+
+impl Label {
+    /// Whether the origin may have made the reply for another reader.
+    pub fn is_shared(&self) -> bool {
+        match self {
+            Self::Known(Provenance { is_own, .. }) | Self::Assembled(Assembly { is_own, .. }) => !is_own,
+            Self::Unknown => false,
+        }
+    }
 }
 
 /// In the place of a label's trust.
@@ -286,7 +303,8 @@ impl Demand {
             Label::Known(Provenance { keys, age, trust, is_own }) => {
                 (keys, nanos(*age), *trust as u64 | if *is_own { IS_OWN } else { 0 })
             }
-            Label::Assembled(owners) => (owners, 0, ASSEMBLED),
+            // It has no age, so that word is free.
+            Label::Assembled(Assembly { owners, is_own }) => (owners, u64::from(*is_own), ASSEMBLED),
             Label::Unknown => return words::to_text([self.signature]),
         };
         let keys = keys.iter().map(|key| key.to_bits());
@@ -302,7 +320,7 @@ impl Demand {
                 let (keys, age) = (fingerprints(keys), Duration::from_nanos(age_ns));
                 let has_owners = self.owners.iter().all(|owner| keys.contains(owner));
                 has_owners.then(|| match trust {
-                    ASSEMBLED => Label::Unknown,
+                    ASSEMBLED => Label::Assembled(Assembly { owners: keys, is_own: age_ns != 0 }),
                     _ => Label::Known(Provenance {
                         keys,
                         age,

@@ -28,8 +28,8 @@ mod partition;
 mod words;
 
 pub use demand::{
-    DEMAND_HEADER, Demand, LABEL_HEADER, Label, Member, POLL_INTERVAL, Provenance, Refusal, Spellings,
-    Standing, TierKeys, names_larkspur,
+    Assembly, DEMAND_HEADER, Demand, LABEL_HEADER, Label, Member, POLL_INTERVAL, Provenance, Refusal,
+    Spellings, Standing, TierKeys, names_larkspur,
 };
 pub use holdings::{Holdings, MAX_RUNS, MAX_STREAMS, Run, Source};
 pub use partition::Partition;
