@@ -1,9 +1,9 @@
 //! The disk's threads. Reads and the table of publishers have their own, so that neither delays an acknowledgement.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use larkspur_log::{Error, Log, Reader, TableStore};
 use larkspur_protocol::{Batch, Positions, Read, TableBatch};
@@ -13,16 +13,31 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::machine::{Command, Disk, IntakeMachine};
 
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// By then every request that waited for the commit has been refused.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
+const HUNG: &str = "the disk does not answer: a write to the log has been open for over 3 s";
 
 /// The error that keeps the intake from voting, if one does.
 pub type DiskFailure = Arc<Failure>;
 
 #[derive(Default)]
-pub struct Failure(Mutex<Option<String>>);
+pub struct Failure {
+    error: Mutex<Option<String>>,
+    commit: Mutex<Commit>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Commit {
+    #[default]
+    None,
+    Open(Instant),
+    Hung,
+}
 
 impl Failure {
     pub fn get(&self) -> Option<String> {
-        self.0.lock().clone()
+        let is_hung = *self.commit.lock() == Commit::Hung;
+        self.error.lock().clone().or(is_hung.then(|| HUNG.into()))
     }
 }
 
@@ -49,6 +64,8 @@ impl Disk {
         let (table_writes, table_batches) = mpsc::channel();
         let spare = Arc::<Mutex<_>>::default();
         let writer = Writer { log: Arc::new(Mutex::new(log)), spare: spare.clone(), protocol, failure };
+        let (watched, protocol) = (Arc::downgrade(&writer.failure), writer.protocol.clone());
+        thread::Builder::new().name("log-watch".into()).spawn(move || watch(&watched, &protocol))?;
         let table_writer = writer.clone();
         thread::Builder::new()
             .name("table-writer".into())
@@ -69,10 +86,12 @@ impl Writer {
         for batch in batches {
             let mut is_appended = false;
             let committed = self.until_there_is_room(batches, || {
+                *self.failure.commit.lock() = Commit::Open(Instant::now());
                 let mut log = self.log();
                 let appended = if is_appended { Ok(()) } else { log.append(clock.now(), &batch) };
                 is_appended = appended.is_ok();
                 let synced = appended.and_then(|()| log.sync());
+                *self.failure.commit.lock() = Commit::None;
                 if matches!(synced, Err(Error::Full)) {
                     self.protocol.send(Command::DiskFull);
                 }
@@ -113,21 +132,36 @@ impl Writer {
             tracing::error!("{full}. The intake votes again when there is room");
             let message = full.to_string();
             while matches!(result, Err(Error::Full)) {
-                self.failure.0.lock().get_or_insert_with(|| message.clone());
+                self.failure.error.lock().get_or_insert_with(|| message.clone());
                 if !matches!(queue.recv_timeout(ROOM_CHECK_INTERVAL), Err(RecvTimeoutError::Timeout)) {
                     return result;
                 }
                 result = write();
             }
-            self.failure.0.lock().take_if(|failure| *failure == message);
+            self.failure.error.lock().take_if(|failure| *failure == message);
         }
         result
     }
 
     fn fail(&self, what: &str, error: &Error) {
         tracing::error!(%error, "cannot save to {what}");
-        *self.failure.0.lock() = Some(error.to_string());
+        *self.failure.error.lock() = Some(error.to_string());
         self.protocol.send(Command::DiskFailed);
+    }
+}
+
+/// A hung disk gives no error, so it is treated as a full one until the commit returns.
+fn watch(failure: &Weak<Failure>, protocol: &Protocol<IntakeMachine>) {
+    while let Some(failure) = failure.upgrade() {
+        // The lock is held while it sends, so that the commit's `Synced` comes later.
+        let mut commit = failure.commit.lock();
+        if matches!(*commit, Commit::Open(since) if since.elapsed() >= HUNG_AFTER) {
+            *commit = Commit::Hung;
+            tracing::error!("{HUNG}. The intake votes again when it returns");
+            protocol.send(Command::DiskFull);
+        }
+        drop(commit);
+        thread::sleep(ROOM_CHECK_INTERVAL);
     }
 }
 

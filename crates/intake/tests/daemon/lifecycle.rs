@@ -109,6 +109,21 @@ fn a_full_disk_ends_acknowledgements_until_there_is_room() {
 }
 
 #[test]
+fn an_intake_whose_disk_hangs_is_not_ready_until_it_answers() {
+    let intake = Fixture::start();
+    intake.disk.set_syncs_hang(true);
+    eventually("the disk is blamed", || intake.admin("/readyz").text.contains("disk_failed"));
+    intake.admin("/readyz").expect(503, "disk has failed");
+    intake.admin("/status").expect(200, "the disk does not answer");
+    intake.purge(0, json!({"all": true})).expect(503, "disk has failed");
+
+    intake.disk.set_syncs_hang(false);
+    eventually("the intake is ready", || intake.admin("/readyz").status == 200);
+    intake.purge(1, json!({"all": true})).expect(200, "id");
+    intake.admin("/status").expect(200, r#""disk_failure":null"#);
+}
+
+#[test]
 fn a_shutdown_answers_the_requests_in_progress() {
     let mut intake = Fixture::with_limits(Limits { longest_delay_ms: 60_000, ..Limits::default() });
     intake.purge(2, json!({"tags": tags(6_000)})).expect(200, "id");

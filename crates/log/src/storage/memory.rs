@@ -22,6 +22,7 @@ struct Disk {
     removed_unsynced: BTreeMap<String, MemoryFile>,
     capacity_bytes: Option<u64>,
     syncs_fail: bool,
+    syncs_hang: bool,
     wall_time: Duration,
     steps_left: Option<u64>,
 }
@@ -73,6 +74,11 @@ impl MemoryDisk {
     /// What a failed sync covered stays readable, but reaches the disk only if it is written again.
     pub fn set_syncs_fail(&self, fail: bool) {
         self.0.lock().syncs_fail = fail;
+    }
+
+    /// Syncs of files do not return meanwhile.
+    pub fn set_syncs_hang(&self, hang: bool) {
+        self.0.lock().syncs_hang = hang;
     }
 
     /// Lets this many more changes or syncs through, and fails the rest.
@@ -188,6 +194,9 @@ impl File for Handle {
     }
 
     fn sync(&self) -> io::Result<()> {
+        while self.disk.0.lock().syncs_hang {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         let mut disk = self.disk.step()?;
         if disk.syncs_fail {
             disk.file(&self.name)?.fail_sync();
