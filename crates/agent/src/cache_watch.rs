@@ -52,7 +52,10 @@ impl CacheWatch {
     fn update(&mut self) {
         let attendance = self.attendance();
         let state = match &attendance {
-            Attendance::Guarded => self.learn().and_then(|()| self.look_beside_cache()),
+            Attendance::Guarded => self.learn().and_then(|()| self.look_beside_cache()).map(|state| {
+                let is_frozen = state == CacheState::Guarded && self.gate.writer.lock().is_cache_frozen();
+                if is_frozen { CacheState::Down } else { state }
+            }),
             Attendance::Unguarded(reason) => Ok(CacheState::Unguarded(reason.clone())),
             Attendance::Absent => self.look_for_impostor(),
         };

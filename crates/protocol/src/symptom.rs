@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Symptom {
-    /// Nothing listens where Varnish or nginx did.
+    /// Nothing listens where Varnish or nginx did, or it is frozen.
     CacheDown = 1,
     /// The cache serves some readers without asking the gate, or may.
     CacheUnguarded = 2,
@@ -36,7 +36,7 @@ impl Symptom {
 
     pub fn meaning(self) -> &'static str {
         match self {
-            Self::CacheDown => "the cache is down",
+            Self::CacheDown => "the cache is down or frozen",
             Self::CacheUnguarded => "the cache does not consult the gate, so purges do not reach it",
             Self::BoundMissed => "a publisher's own bound is being missed, so its reads go to the origin",
         }

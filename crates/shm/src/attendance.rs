@@ -15,6 +15,8 @@ use crate::note::Note;
 
 /// A cache repeats its fault twenty times as often.
 const FAULT_LASTS: Duration = Duration::from_secs(1);
+/// Sixty heartbeats, and longer than readers care to wait.
+const FROZEN_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Attendance {
@@ -47,6 +49,26 @@ impl Fault {
             Err(TryLockError::WouldBlock) => Attendance::Guarded,
             _ => Attendance::Absent,
         }
+    }
+}
+
+/// When a process that attends last ran. A frozen one keeps its lock. Zero if none has said so, as a 0.3.0 module does not.
+#[repr(C)]
+pub struct Heartbeat(AtomicU64);
+
+impl Heartbeat {
+    pub fn beat(&self) {
+        self.0.store(boot_time().as_nanos(), Relaxed);
+    }
+
+    /// The next cache may have an older module.
+    pub fn forget(&self) {
+        self.0.store(0, Relaxed);
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        let last = self.0.load(Relaxed);
+        last != 0 && last < (boot_time() - FROZEN_AFTER).as_nanos()
     }
 }
 

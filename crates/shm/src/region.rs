@@ -16,7 +16,7 @@ use larkspur_tier::Holdings;
 use larkspur_types::{Fingerprint, Time};
 use rustc_hash::FxBuildHasher;
 
-use crate::attendance::{Fault, Sockets};
+use crate::attendance::{Fault, Heartbeat, Sockets};
 use crate::file_id::FileId;
 use crate::hosts::{HostEntry, Hosts};
 use crate::index::{Counts, Index, Slot, WAYS};
@@ -31,6 +31,7 @@ const MAGIC: u64 = u64::from_le_bytes(*b"larkspr3");
 /// Release 0.2.0's file is the same but for the ledger, the holdings and the end of the header.
 const MAGIC_WITHOUT_LEDGER: u64 = u64::from_le_bytes(*b"larkspr2");
 const HEADER_BYTES: usize = 4096;
+const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 
 /// Tells this machine's clock from that of another boot or time namespace, whose times mean nothing here.
 pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
@@ -73,6 +74,7 @@ pub struct Header {
     pub sender_key: SharedKey,
     pub edge_id: AtomicU64,
     pub cache_sockets: Sockets,
+    pub heartbeat: Heartbeat,
 }
 
 impl Header {

@@ -24,6 +24,7 @@ impl Seat {
     /// Locks `path`, if that is still the region's file.
     pub fn take(&self, path: &Path, region: &Region) {
         let is_it = |file: &File| file.metadata().is_ok_and(|file| FileId::of(&file) == region.file);
+        region.header().heartbeat.beat();
         let mut taken = self.taken();
         if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
             let file = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());

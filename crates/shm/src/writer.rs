@@ -230,7 +230,17 @@ impl Writer {
 
     /// It takes a system call or two.
     pub fn attendance(&self) -> Attendance {
-        self.region.header().fault.attendance(&self.file)
+        let header = self.region.header();
+        let attendance = header.fault.attendance(&self.file);
+        if attendance == Attendance::Absent {
+            header.heartbeat.forget();
+        }
+        attendance
+    }
+
+    /// Whether caches attend, but none has run for seconds.
+    pub fn is_cache_frozen(&self) -> bool {
+        self.region.header().heartbeat.has_stopped()
     }
 
     /// The inodes of listening sockets whose caches attend, or did.
