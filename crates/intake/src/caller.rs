@@ -1,3 +1,4 @@
+use std::borrow::Cow;
 use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -11,6 +12,8 @@ pub struct Caller {
     /// A sender in `purge_from` has none.
     pub token: Option<TokenHash>,
     pub address: IpAddr,
+    /// Only an edge has seen that address, and the edge may be stolen.
+    pub is_vouched_for: bool,
     /// The version and digest of the table that showed it.
     table: (u64, u64),
 }
@@ -22,7 +25,18 @@ impl Caller {
         token: Option<TokenHash>,
         address: IpAddr,
     ) -> Self {
-        Self { publisher: Arc::clone(publisher), token, address, table: (table.version(), table.digest()) }
+        Self {
+            publisher: Arc::clone(publisher),
+            token,
+            address,
+            is_vouched_for: false,
+            table: (table.version(), table.digest()),
+        }
+    }
+
+    /// What its requests are charged to. Those on an edge's word must not use up the rate that the others need.
+    pub fn account(&self) -> Cow<'_, str> {
+        if self.is_vouched_for { format!("{}\nvouched for", self.id).into() } else { self.id.as_str().into() }
     }
 
     /// What the history keeps of one of its requests.

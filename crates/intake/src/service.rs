@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkspur_history::{Api, BRIEF_KEY_BYTES, Request, Understood};
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
-use larkspur_publishers::{Publisher, Publishers, TokenHash};
+use larkspur_publishers::{Publishers, TokenHash};
 use larkspur_runtime::{Clock, Machine, Protocol};
 use larkspur_service::http::Capacity;
 use larkspur_service::{CancellationToken, LivePublishers};
@@ -195,7 +195,7 @@ impl Service {
 
     async fn admit(
         &self,
-        publisher: &Publisher,
+        publisher: &Caller,
         body: &mut Body,
         translate: impl FnOnce(&[u8]) -> Result<Order<'_>, Failure>,
     ) -> Result<Admitted, Failure> {
@@ -215,40 +215,35 @@ impl Service {
     }
 
     /// Asking for a receipt counts as one purge, since it too takes a turn on the protocol thread.
-    pub async fn look_up(&self, publisher: &Publisher, text: &str) -> Result<PurgeId, Failure> {
+    pub async fn look_up(&self, publisher: &Caller, text: &str) -> Result<PurgeId, Failure> {
         let network = self.history.recorder.network();
         let id = self.ids.verify(network, &publisher.id, text).ok_or(Failure::NO_SUCH_PURGE)?;
         self.admit_question(publisher).await.map(|()| id)
     }
 
     /// Counts a request that purges nothing as one purge.
-    pub async fn admit_question(&self, publisher: &Publisher) -> Result<(), Failure> {
+    pub async fn admit_question(&self, publisher: &Caller) -> Result<(), Failure> {
         let _place = self.admission.screen(publisher).await?;
         self.hold_back(self.clock.now(), &self.admission.charge(publisher, 1)?).await;
         Ok(())
     }
 
     /// A question for the history or the edges also waits until the publisher's last one has been answered.
-    pub async fn admit_search(&self, publisher: &Publisher) -> Result<impl Send, Failure> {
+    pub async fn admit_search(&self, publisher: &Caller) -> Result<impl Send, Failure> {
         self.admit_question(publisher).await?;
         let _place = self.admission.park(publisher).ok_or(Failure::TooManyQuestions)?;
         self.history.turns.take(&publisher.id).await
     }
 
     /// `None` if the history cannot tell promptly.
-    pub async fn understood(&self, publisher: &Publisher, id: PurgeId) -> Option<Understood> {
+    pub async fn understood(&self, publisher: &Caller, id: PurgeId) -> Option<Understood> {
         let request = self.history.brief(&publisher.id, id).await?;
         Some(request.keys.understood(request.soft, BRIEF_KEY_BYTES))
     }
 
     /// What is known once the purge is done or `wait` is over. With no room to wait, what is known now.
     /// `None` if the protocol thread is too busy to be asked.
-    pub async fn receipt(
-        &self,
-        publisher: &Publisher,
-        id: PurgeId,
-        wait: Option<Duration>,
-    ) -> Option<Receipt> {
+    pub async fn receipt(&self, publisher: &Caller, id: PurgeId, wait: Option<Duration>) -> Option<Receipt> {
         if let Some(wait) = wait
             && let Some(_place) = self.admission.park(publisher)
             && let Ok(Some(receipt)) =
@@ -259,7 +254,7 @@ impl Service {
         self.receipt_now(publisher, id).await
     }
 
-    async fn done(&self, publisher: &Publisher, id: PurgeId) -> Option<Receipt> {
+    async fn done(&self, publisher: &Caller, id: PurgeId) -> Option<Receipt> {
         let queue = self.waiters.queue_of(publisher);
         loop {
             queue.done(id).await;
@@ -271,7 +266,7 @@ impl Service {
         }
     }
 
-    async fn receipt_now(&self, publisher: &Publisher, id: PurgeId) -> Option<Receipt> {
+    async fn receipt_now(&self, publisher: &Caller, id: PurgeId) -> Option<Receipt> {
         let publisher = publisher.id.clone();
         self.protocol.call(move |machine, now| machine.receipt(now, &publisher, id)).await
     }

@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use larkspur_protocol::Intake;
-use larkspur_publishers::Publisher;
 use larkspur_runtime::Clock;
 use larkspur_service::pool::{self, Pool};
 use parking_lot::Mutex;
@@ -17,6 +16,7 @@ use tokio::time::sleep;
 pub use self::rates::{Rates, Verdict};
 use self::turnstile::Turnstile;
 use crate::Limits;
+use crate::caller::Caller;
 use crate::failure::Failure;
 
 /// A client that retries the moment it is refused would otherwise spin, on our processor.
@@ -24,7 +24,7 @@ pub const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
 /// For a publisher with so many connections that even the short pause would leave it spinning.
 const LONG_REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
-/// A share of a pool, by the id of its publisher.
+/// A share of a pool, by [`Caller::account`].
 pub type Lease = pool::Lease<String>;
 
 /// How many purges a second this intake may take now. The protocol's thread keeps it current.
@@ -67,7 +67,7 @@ impl Admission {
     }
 
     /// Refuses a flood before any work is spent on it. A request that will be slowed gets a place to wait.
-    pub async fn screen(&self, publisher: &Publisher) -> Result<Option<Lease>, Failure> {
+    pub async fn screen(&self, publisher: &Caller) -> Result<Option<Lease>, Failure> {
         let verdict = self.verdict(publisher, 0);
         if verdict.delay.is_zero() {
             return Ok(None);
@@ -80,29 +80,29 @@ impl Admission {
         Err(verdict.into())
     }
 
-    pub fn charge(&self, publisher: &Publisher, purges: usize) -> Result<Verdict, Failure> {
+    pub fn charge(&self, publisher: &Caller, purges: usize) -> Result<Verdict, Failure> {
         let verdict = self.verdict(publisher, purges);
         if verdict.admitted { Ok(verdict) } else { Err(verdict.into()) }
     }
 
-    pub fn park(&self, publisher: &Publisher) -> Option<Lease> {
-        self.parked.lease(publisher.id.clone(), 1)
+    pub fn park(&self, publisher: &Caller) -> Option<Lease> {
+        self.parked.lease(publisher.account().into(), 1)
     }
 
-    pub fn reserve_body(&self, publisher: &Publisher, bytes: usize) -> Result<Lease, Failure> {
-        self.body_bytes.lease(publisher.id.clone(), bytes).ok_or(Failure::TooManyUploads)
+    pub fn reserve_body(&self, publisher: &Caller, bytes: usize) -> Result<Lease, Failure> {
+        self.body_bytes.lease(publisher.account().into(), bytes).ok_or(Failure::TooManyUploads)
     }
 
     pub fn fair_share_per_s(&self) -> u32 {
         self.rates.lock().fair_share_per_s()
     }
 
-    fn verdict(&self, publisher: &Publisher, purges: usize) -> Verdict {
+    fn verdict(&self, publisher: &Caller, purges: usize) -> Verdict {
         let (now, limit_per_s) =
             (self.clock.now(), publisher.purges_per_s.unwrap_or(self.default_purges_per_s));
         let mut rates = self.rates.lock();
         rates.set_capacity(self.allowance.per_s());
-        rates.charge(now, &publisher.id, limit_per_s, purges)
+        rates.charge(now, &publisher.account(), limit_per_s, purges)
     }
 }
 

@@ -68,7 +68,11 @@ fn trusting_publisher(service: &Service, head: &Head, host: &Host) -> Result<Cal
     let (publishers, method) = (service.publishers()?, &head.method);
     let owner = publishers.by_host(host.as_str()).map(|site| site.publisher);
     let sender = sender(service, head, owner)?;
-    let caller = |publisher| Caller::new(&publishers, publisher, None, sender);
+    let caller = |publisher| {
+        let mut caller = Caller::new(&publishers, publisher, None, sender);
+        caller.is_vouched_for = head.header(SENDER_HEADER).is_some();
+        caller
+    };
     if let Some(owner) = owner {
         let is_trusted = owner.purge_from.iter().any(|network| network.contains(&sender));
         return is_trusted.then(|| caller(owner)).ok_or_else(|| {

@@ -8,6 +8,7 @@ mod lifecycle;
 mod meaning;
 mod native;
 mod openapi;
+mod stolen_edge;
 mod varnish;
 mod vendors;
 mod wire;

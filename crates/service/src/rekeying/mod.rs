@@ -271,7 +271,7 @@ impl<M: Machine> Rekeyer<M> {
             }
         }
         if !is_revoked {
-            self.schedule.extend(Instant::now(), &grant.notices);
+            self.schedule.follow(Instant::now(), &grant.notices);
             self.version = grant.version;
         }
     }

@@ -60,6 +60,16 @@ impl Schedule {
         }
     }
 
+    /// Takes an intake's [`Self::notices`]. If it has dropped every key that this node has, so have all the others, and
+    /// only a revoked edge still uses one.
+    pub fn follow(&mut self, now: Instant, notices: &[Notice]) {
+        let is_accepted = |turn: &Turn| notices.iter().any(|notice| notice.key == turn.key);
+        if let Some(first) = notices.first().filter(|_| !self.0.iter().any(is_accepted)) {
+            *self = Self::new(now, first.key);
+        }
+        self.extend(now, notices);
+    }
+
     pub fn newest(&self) -> Secret {
         self.0.last().expect("one key seals").key
     }
@@ -68,16 +78,19 @@ impl Schedule {
         self.0.iter().rposition(|turn| turn.seals_from <= now).unwrap_or(0)
     }
 
-    /// Tells another node of the key that seals, and of those to come.
+    fn oldest_accepted(&self, now: Instant) -> usize {
+        self.0.iter().rposition(|turn| turn.seals_from + OVERLAP <= now).unwrap_or(0)
+    }
+
+    /// Tells another node of the keys that are accepted.
     pub fn notices(&self, now: Instant) -> Vec<Notice> {
-        let first = self.sealing(now).max(self.0.len().saturating_sub(MAX_NOTICES));
+        let first = self.oldest_accepted(now).max(self.0.len().saturating_sub(MAX_NOTICES));
         self.0[first..].iter().map(|turn| Notice { key: turn.key, seals_in: turn.seals_from - now }).collect()
     }
 
     /// The key that seals, and then the other accepted ones, nearest first.
     pub fn keys(&mut self, now: Instant) -> Vec<Secret> {
-        let ended = self.0.iter().rposition(|turn| turn.seals_from + OVERLAP <= now).unwrap_or(0);
-        self.0.drain(..ended);
+        self.0.drain(..self.oldest_accepted(now));
         let sealing = self.sealing(now);
         let mut places = Vec::from_iter(0..self.0.len());
         places.sort_by_key(|place| place.abs_diff(sealing));
@@ -110,13 +123,27 @@ mod tests {
                     _ => {}
                 }
                 if ms == told_after_ms || ms == told_after_ms + 1000 {
-                    edge.extend(now, &intake.notices(now));
+                    edge.follow(now, &intake.notices(now));
                 }
                 let (theirs, ours) = (intake.keys(now), edge.keys(now));
                 assert!(theirs.contains(&ours[0]) && ours.contains(&theirs[0]), "{told_after_ms}: at {ms}");
                 assert!(ms < 6000 || (theirs == [KEYS[2]] && ours == [KEYS[2]]));
             }
         }
+    }
+
+    #[test]
+    fn a_node_that_is_told_late_keeps_its_old_key_only_if_the_intake_still_does() {
+        let start = Instant::now();
+        let mut intake = Schedule::new(start, KEYS[0]);
+        intake.extend(start, &[Notice::early(KEYS[1])]);
+        let keys_if_told = |now| {
+            let mut edge = Schedule::new(now, KEYS[0]);
+            edge.follow(now, &intake.notices(now));
+            edge.keys(now)
+        };
+        assert_eq!(keys_if_told(start + NOTICE), [KEYS[1], KEYS[0]]);
+        assert_eq!(keys_if_told(start + NOTICE + OVERLAP), [KEYS[1]]);
     }
 
     #[test]

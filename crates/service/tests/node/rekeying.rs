@@ -63,3 +63,15 @@ async fn an_edge_gets_the_key_through_several_nodes_none_of_which_lists_a_runnin
     }
     chain[4].status_when(|status| status.packet_keys == keys_id).await;
 }
+
+/// Its file has the first packet key, and nothing but an intake can tell it of a later one.
+#[tokio::test]
+#[should_panic(expected = "a new edge hears a revoked one")]
+async fn known_issue_a_new_edge_takes_a_replaced_packet_key_until_it_has_reached_an_intake() {
+    let files = Files::new();
+    let _out_of_reach = intake(&files).await;
+    let (revoked, mut new) = (Running::start_confirmed(&files.config()), Running::start(&files.config()));
+    revoked.say(&new, b"a false purge");
+    let heard = tokio::time::timeout(std::time::Duration::from_secs(10), new.hear()).await;
+    assert!(heard.is_err(), "a new edge hears a revoked one");
+}

@@ -1,0 +1,36 @@
+//! Purges that a thief sends from its own address, with an edge's word that they come from a publisher's.
+
+use larkspur_protocol::EdgeId;
+use larkspur_service::{Secrets, publishers_file, sender_key};
+use serde_json::json;
+
+use crate::fixture::{Fixture, eventually, tags};
+use crate::wire::Reply;
+
+fn purge_as(intake: &Fixture, publisher: usize, tags: &[String]) -> Reply {
+    let stolen = Secrets::load(&intake.config.secrets).unwrap().keys().enrol(EdgeId::named("lima-1"));
+    let voucher = sender_key(&stolen).vouch(&intake.keys(publisher), [192, 0, 2, 1].into());
+    let headers = [
+        format!("Host: p{publisher}.example"),
+        format!("Larkspur-Sender: {voucher}"),
+        format!("xkey: {}", tags.join(" ")),
+    ];
+    intake.call("PURGE /", &headers.each_ref().map(String::as_str), "")
+}
+
+#[test]
+fn they_do_not_use_up_the_rate_of_the_publishers_own() {
+    let mut intake = Fixture::start();
+    intake.publishers[2].purge_from = intake.publishers[0].purge_from.clone();
+    publishers_file::generate(&intake.config.publishers, intake.publishers.clone()).unwrap();
+    eventually("the thief is over the rate", || purge_as(&intake, 2, &tags(1000)).status == 429);
+    intake.purge(2, json!({"all": true})).expect(200, "id");
+}
+
+/// Only the edge sees the sender's address, so the intake cannot tell this from a purge that was really passed on.
+#[test]
+#[should_panic(expected = "a stolen edge has purged for a publisher")]
+fn known_issue_they_are_taken_until_the_edge_is_revoked() {
+    let intake = Fixture::start();
+    assert_ne!(purge_as(&intake, 0, &tags(1)).status, 200, "a stolen edge has purged for a publisher");
+}
