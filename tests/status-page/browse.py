@@ -12,7 +12,7 @@ from locators import finding, row, total
 from monitoring import check_monitoring
 from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
 from report import check_report
-from troubles import check_troubles
+from troubles import check_troubles, holds_for
 
 MARKUP = "<img src=x onerror=alert(1)>"
 QUIET_BROWSER = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
@@ -92,6 +92,7 @@ def check_nothing_is_forgotten(page: Page, cluster: Cluster) -> None:
     check_losses_shown(page)
     picture(page, "outage")
     check_layout(page)
+    check_a_new_intakes_doubt(page)
     # The head and the intake each lose all that they knew.
     cluster.fault("kill", 1, where="tokyo-0")
     cluster.fault("wipe", 4, where="london-intake")
@@ -109,6 +110,21 @@ def check_nothing_is_forgotten(page: Page, cluster: Cluster) -> None:
     expect(page.locator("tbody tr")).to_have_count(89)
 
 
+def check_a_new_intakes_doubt(page: Page) -> None:
+    """Tokyo has a dead server and São Paulo is cut off, but an intake that has just begun to listen cannot know."""
+
+    def doubt(route: Any) -> None:
+        status = route.fetch().json()
+        status["intake"]["may_miss_servers"] = True
+        route.fulfill(json=status)
+
+    page.route("**/status", doubt)
+    for city in ("tokyo", "sao-paulo"):
+        expect(row(page, city)).to_contain_text("not heard here")
+    check_nobody_is_called_down(page)
+    page.unroute_all(behavior="wait")
+
+
 def check_a_cut_off_intake(page: Page, cluster: Cluster) -> None:
     page.goto(cluster.admin("frankfurt-intake"))
     cluster.fault("partition", 25, sides=[["eu"], ["rest"]])
@@ -123,6 +139,11 @@ def check_a_cut_off_intake(page: Page, cluster: Cluster) -> None:
     expect(total(page, "Intakes up")).to_have_text("7 / 7")
 
 
+def check_nobody_is_called_down(page: Page) -> None:
+    text = page.locator("#findings").inner_text() + page.locator("tbody").inner_text()
+    assert not re.search("larkspur forget|servers down|cut off or down", text), text
+
+
 def check_dead_intakes(page: Page, cluster: Cluster) -> None:
     for city, tone, words in [
         ("tokyo", "warn", r"without 1 of 7 intakes \(tokyo\). 2 more may fail"),
@@ -132,6 +153,7 @@ def check_dead_intakes(page: Page, cluster: Cluster) -> None:
     ]:
         cluster.fault("kill", FOR_GOOD, where=f"{city}-intake")
         expect(finding(page, tone, words)).to_be_visible()
+    holds_for(page, 8, lambda: check_nobody_is_called_down(page))
     expect(total(page, "Serving from cache")).to_contain_text(re.compile("^0 / "))
     expect(page.locator("#findings li.good, #map circle.good")).to_have_count(0)
     picture(page, "no-majority")

@@ -70,9 +70,9 @@ def check_all_well(page: Page, cluster: Cluster) -> None:
     assert fetch(f"{cluster.admin(WATCHER)}/readyz") == (200, "ready\n")
 
 
-def check_dead_cache(page: Page, cluster: Cluster, kind: str) -> None:
+def check_dead_cache(page: Page, cluster: Cluster, kind: str, fault: str, seconds: int) -> None:
     edge = cluster.edge_with(kind)
-    cluster.fault("kill", 12, strike="cache", where=edge["name"])
+    cluster.fault(fault, seconds, strike="cache", where=edge["name"])
     check_shown(page, cluster, edge["city"], "cache_down", "cache down", 2)
     check_shown_on_edge(page, edge["admin"], "cache_down", "Cache down", 503)
     receipt = json.loads(purge(cluster, WATCHER)[1])
@@ -117,6 +117,24 @@ def check_heavy_loss(page: Page, cluster: Cluster, city: str) -> None:
     expect(finding(page, "warn", f"Heavy packet loss in {city}")).to_be_visible()
 
 
+def check_cut_after_heavy_loss(page: Page, cluster: Cluster, city: str) -> None:
+    cluster.fault("partition", FOR_GOOD, sides=[[city], ["rest"]])
+    # The loss itself is remembered for 30 s.
+    expect(row(page, city)).to_contain_text("cut off after heavy loss")
+    expect(finding(page, "bad", f"Cut off or down: {city}.*goes to the origin")).to_be_visible()
+    assert "Purges arrive late" not in page.locator("#findings").inner_text()
+
+
+def check_dead_cache_in_a_cut_off_city(page: Page, cluster: Cluster, city: str) -> None:
+    cluster.fault("kill", 20, strike="cache", where=city)
+    check_shown(page, cluster, city, "cache_down", "cache down", 1)
+    cluster.fault("partition", 15, sides=[[city], ["rest"]])
+    expect(row(page, city)).to_contain_text("cut off or down")
+    findings = page.locator("#findings").inner_text()
+    assert "Cache down when last heard" in findings and "goes to the origin" not in findings, findings
+    check_all_well(page, cluster)
+
+
 def check_failed_disk(page: Page, cluster: Cluster) -> None:
     # Every write to a file now fails.
     resource.prlimit(cluster.node("london-intake")["pid"], resource.RLIMIT_FSIZE, (0, 0))
@@ -141,10 +159,14 @@ def check_troubles(page: Page, larkspur: str, folder: Path) -> None:
     with started(larkspur, folder / "caches", "--cache=mixed", "--servers=9") as cluster:
         check_all_well(page, cluster)
         for kind in ("varnish", "nginx"):
-            check_dead_cache(page, cluster, kind)
+            check_dead_cache(page, cluster, kind, "kill", 12)
+            check_dead_cache(page, cluster, kind, "pause", 16)
         check_unguarded_cache(page, cluster)
         intake_cities = {node["city"] for node in cluster.manifest["nodes"] if node["role"] == "intake"}
         city = next(node["city"] for node in cluster.manifest["nodes"] if node["city"] not in intake_cities)
         check_missed_bound(page, cluster, city)
+        with_caches = {node["city"] for node in cluster.manifest["nodes"] if node.get("cache")}
+        check_dead_cache_in_a_cut_off_city(page, cluster, min(with_caches - intake_cities))
         check_heavy_loss(page, cluster, city)
+        check_cut_after_heavy_loss(page, cluster, city)
         check_failed_disk(page, cluster)

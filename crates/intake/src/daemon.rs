@@ -35,6 +35,7 @@ use crate::peers::Peers;
 use crate::publishers::admin::Port;
 use crate::publishers::{Confirmation, Editor, Watcher};
 use crate::service::Service;
+use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
 use crate::{Limits, Settings, answerer, owner, roster};
 
@@ -46,6 +47,7 @@ const THREAD_DESCRIPTORS: usize = 8;
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
 const CENSUS_FILE: &str = "census.json";
+const SUCCESSION_FILE: &str = "succession.json";
 const BASELINE_FILE: &str = "last-file";
 
 /// Runs an intake until SIGINT or SIGTERM.
@@ -175,13 +177,14 @@ impl Daemon {
                 .run_until_cancelled_owned(roster::stop_when_removed(protocol.clone(), shutdown.clone())),
         );
         let admin = Admin { details, routes, ..admin };
+        let succession = SuccessionFile(settings.data.join(HISTORY_FOLDER).join(SUCCESSION_FILE));
         node.run_with(
             protocol.clone(),
             IntakeMachine::new(
                 intake,
                 disk,
                 table,
-                Services { recorder: recorder.clone(), bulk: node.bulk.clone(), census, health },
+                Services { recorder: recorder.clone(), bulk: node.bulk.clone(), census, health, succession },
                 waiters,
                 Arc::clone(&admission.allowance),
                 node.clock.now(),

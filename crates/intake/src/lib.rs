@@ -29,6 +29,7 @@ pub mod publishers;
 mod roster;
 mod service;
 mod settings;
+mod succession;
 mod waiters;
 
 pub use admission::{REFUSAL_PAUSE, Rates};

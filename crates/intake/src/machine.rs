@@ -23,6 +23,7 @@ use crate::census::counts::Census;
 use crate::health::record::Health;
 use crate::outcomes::Ticket;
 use crate::publishers::Confirmation;
+use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
 
 /// A healthy start waits a moment for its peers, which is no cause for a warning.
@@ -86,6 +87,7 @@ pub struct Services {
     pub bulk: Bulk,
     pub census: Arc<Census>,
     pub health: Arc<Health>,
+    pub succession: SuccessionFile,
 }
 
 pub struct IntakeMachine {
@@ -101,6 +103,7 @@ pub struct IntakeMachine {
     allowance: Arc<Allowance>,
     census: Arc<Census>,
     health: Arc<Health>,
+    succession: SuccessionFile,
     announced_done: Positions,
     next_own_bounds_check: Time,
     logged_state: Option<(IntakeState, Time)>,
@@ -118,14 +121,17 @@ struct Host<'a> {
 
 impl IntakeMachine {
     pub fn new(
-        intake: Intake,
+        mut intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, bulk, census, health }: Services,
+        Services { recorder, bulk, census, health, succession }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
     ) -> Self {
+        if let Some(succession) = succession.read() {
+            intake.succeed(succession);
+        }
         Self {
             intake,
             disk,
@@ -139,6 +145,7 @@ impl IntakeMachine {
             allowance,
             census,
             health,
+            succession,
             announced_done: Positions::default(),
             next_own_bounds_check: now,
             logged_state: None,
@@ -256,6 +263,7 @@ impl Machine for IntakeMachine {
             *self.disk.spare.lock() = self.intake.spare_frames(now);
             let status = self.intake.status(now);
             self.census.count(&status.cities);
+            self.intake.expect_servers(self.census.counts().servers());
             self.health.note_loss(now, &status.cities);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
@@ -276,7 +284,9 @@ impl Machine for IntakeMachine {
     }
 
     fn stop(self, now: Time, outbox: &mut Outbox) {
-        self.intake.leave(now, outbox);
+        if let Some(succession) = self.intake.leave(now, outbox) {
+            self.succession.write(&succession);
+        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! What an intake has heard from each server. It gives receipts their counts and the status page its rows, and
 //! never makes a purge `done`.
 
+mod hearing;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -8,17 +10,20 @@ use larkspur_credentials::EdgeId;
 use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
+use self::hearing::Hearing;
 use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
 use crate::status::{CityStatus, Receipt};
 use crate::symptom::Symptom;
-use crate::timing::{CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
+use crate::timing::{ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
 use crate::wire::{About, Nonce, Sighting};
 
 struct Server {
     /// Of its newest ask that had an `About`.
     nonce: Nonce,
+    /// Since when it has been live without a break.
+    arrived: Time,
     heard: Time,
     progress: Progress,
     about: About,
@@ -55,6 +60,11 @@ struct City {
 pub(crate) struct Fleet {
     cities: BTreeMap<String, City>,
     homes: FxHashMap<EdgeId, String>,
+    hearing: Hearing,
+    /// The most servers that this process has known of at once, in each city of the census.
+    most_known: BTreeMap<String, u32>,
+    /// The census of the cities in which it has never known so many. A restart forgets those that are silent.
+    incomplete: BTreeMap<String, u32>,
 }
 
 impl Fleet {
@@ -66,6 +76,12 @@ impl Fleet {
             }
             return;
         }
+        // Asks come by several ways, and overtake each other.
+        let held = self.server(edge);
+        if held.is_some_and(|it| it.nonce.incarnation == nonce.incarnation && it.nonce.sent >= nonce.sent) {
+            return;
+        }
+        let heard = self.hearing.date(now);
         if self.homes.get(&edge) != Some(&about.city.name) {
             self.remove(edge);
             self.homes.insert(edge, about.city.name.clone());
@@ -74,10 +90,39 @@ impl Fleet {
         let city = self.cities.get_mut(&about.city.name).expect("a server's home has a row");
         // It stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
         about.unguarded_as.take_if(|name| EdgeId::named(name) != edge);
-        let server = Server { nonce, heard: now, progress, about };
-        city.heard = now;
-        city.is_sound &= server.obeys();
+        let arrived = city.servers.get(&edge).filter(|it| it.is_live(heard)).map_or(heard, |it| it.arrived);
+        let server = Server { nonce, arrived, heard, progress, about };
+        city.heard = heard;
+        city.is_sound &= server.obeys() && server.is_live(now);
         city.servers.insert(edge, server);
+    }
+
+    pub fn tick(&mut self, now: Time, has_majority: bool) {
+        self.hearing.tick(now, has_majority);
+    }
+
+    /// Whether a message that is read now may have waited out a stall of this intake.
+    pub fn reads_backlog(&mut self, now: Time) -> bool {
+        self.hearing.date(now) < now
+    }
+
+    /// Whether a server that is silent here is silent to the network.
+    pub fn hears_all(&self, now: Time) -> bool {
+        self.hearing.is_sound(now)
+    }
+
+    pub fn expect(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
+        self.incomplete.clear();
+        for (city, expected) in census {
+            let known = self.known_in(&city);
+            self.incomplete.extend((known < expected).then(|| (city.clone(), expected)));
+            self.most_known.insert(city, known);
+        }
+    }
+
+    fn known_in(&self, city: &str) -> u32 {
+        let present = self.cities.get(city).map_or(0, |city| city.servers.len() as u32);
+        self.most_known.get(city).map_or(present, |&most| most.max(present))
     }
 
     pub fn count(&self) -> usize {
@@ -140,7 +185,7 @@ impl Fleet {
         let mut receipt = Receipt { done, ..Receipt::default() };
         for (name, city) in &self.cities {
             let servers = city.servers.len() as u32;
-            let applied = match is_done_for_all && city.is_sound {
+            let applied = match is_done_for_all && city.is_sound && now - city.heard < SERVER_SILENT_AFTER {
                 true => servers,
                 false => city.servers.values().filter(has_applied).count() as u32,
             };
@@ -153,6 +198,13 @@ impl Fleet {
                 receipt.unguarded += city.servers.values().filter(|it| it.is_unguarded()).count() as u32;
                 receipt.barred += servers - applied - pending;
                 receipt.lagging.push(name.clone());
+            }
+        }
+        for (name, expected) in &self.incomplete {
+            let unheard = expected.saturating_sub(self.known_in(name));
+            *(if done { &mut receipt.barred } else { &mut receipt.pending }) += unheard;
+            if let (1.., Err(place)) = (unheard, receipt.lagging.binary_search(name)) {
+                receipt.lagging.insert(place, name.clone());
             }
         }
         receipt.done &= receipt.pending == 0;
@@ -172,6 +224,9 @@ impl City {
             now - server.heard <= STALENESS_BOUND
                 && (server.about.is_confirmed || !server.is_live(self.heard))
         });
+        // One that has just died or changed its name still counts as live beside its successor.
+        let last_arrival = live().map(|server| server.arrived).max().unwrap_or_default();
+        let together = live().filter(|server| server.heard - last_arrival >= ABOUT_INTERVAL);
         let confirmed = || live().filter(|server| server.about.is_confirmed);
         let lag = |server: &Server| {
             receipts.lag(if server.is_live(now) { server.heard } else { now }, &server.progress.positions)
@@ -196,6 +251,7 @@ impl City {
             location: live().find_map(|server| server.about.city.location),
             servers: self.servers.len() as u32,
             live: live().count() as u32,
+            together: together.count() as u32,
             confirmed: confirmed().filter(|server| now - server.heard <= STALENESS_BOUND).count() as u32,
             barred: (self.servers.len() - may_serve.count()) as u32,
             table_version: live().map(version).min().unwrap_or(0),

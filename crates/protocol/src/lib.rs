@@ -58,7 +58,7 @@ pub use frame::{
 pub use host::{EdgeHost, IntakeHost, MAX_REQUEST_PURGES, Refusal, Skip, TableHost};
 pub use intake::Intake;
 pub use larkspur_credentials::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Mac, MacKey};
-pub use lease::Terms;
+pub use lease::{Succession, Terms};
 #[cfg(feature = "liar")]
 pub use liar::Liar;
 pub use network_id::{InNetwork, NetworkId};

@@ -134,6 +134,9 @@ pub struct IntakeStatus {
     /// By index, with this one and those that have been removed.
     pub intakes: Vec<PeerStatus>,
     pub cities: Vec<CityStatus>,
+    /// It lacks a majority, or has only just started or woken. So servers that it does not hear may be well.
+    #[serde(default)]
+    pub may_miss_servers: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,6 +186,9 @@ pub struct CityStatus {
     /// Servers that were in touch when the city was last heard.
     #[serde(default)]
     pub live: u32,
+    /// Those of them that have all been heard since the last of them came, and so were surely there at once.
+    #[serde(skip)]
+    pub together: u32,
     pub confirmed: u32,
     /// Servers that can no longer serve unchecked.
     pub barred: u32,

@@ -35,11 +35,15 @@ impl Counts {
         }
     }
 
-    fn raise(&mut self, reported: &[CityStatus]) {
+    pub fn servers(self) -> impl Iterator<Item = (String, u32)> {
+        self.0.into_iter().map(|(city, entry)| (city, entry.servers))
+    }
+
+    fn raise(&mut self, reported: &[CityStatus], servers: fn(&CityStatus) -> u32) {
         for city in reported {
             let entry = self.0.entry(city.name.clone()).or_default();
             entry.location = city.location;
-            entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { city.live } else { 0 });
+            entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { servers(city) } else { 0 });
         }
     }
 }
@@ -85,14 +89,14 @@ impl Census {
     }
 
     pub fn count(&self, reported: &[CityStatus]) {
-        self.counts.lock().raise(reported);
+        self.counts.lock().raise(reported, |city| city.together);
     }
 
     /// The cities as reported, with the servers and cities that should be there too.
     pub fn show(&self, reported: Vec<CityStatus>) -> Vec<CityStatus> {
         let (uptime_ms, mut counts) = (self.opened.elapsed().as_millis() as u64, self.counts());
         // Some may have come since the last count.
-        counts.raise(&reported);
+        counts.raise(&reported, |city| city.live);
         let mut reported = BTreeMap::from_iter(reported.into_iter().map(|city| (city.name.clone(), city)));
         let complete = |(name, &Entry { servers, location, .. }): (&String, &Entry)| {
             let unheard =
@@ -126,6 +130,7 @@ mod tests {
             name: name.into(),
             servers: live,
             live,
+            together: live,
             confirmed: live,
             silent_ms,
             ..Default::default()
@@ -171,6 +176,14 @@ mod tests {
         let census = Census::open(folder.path().join("census"));
         assert_eq!(shown(&census, vec![city("lima", 2, 0)]), [("lima".into(), 2, 0)]);
         assert_eq!(shown(&census, Vec::new()), []);
+    }
+
+    #[test]
+    fn a_server_and_its_successor_count_as_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let census = Census::open(folder.path().join("census"));
+        census.count(&[CityStatus { together: 1, ..city("lima", 2, 0) }]);
+        assert_eq!(Vec::from_iter(census.counts().servers()), [("lima".into(), 1)]);
     }
 
     #[test]

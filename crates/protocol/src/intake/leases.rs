@@ -43,7 +43,10 @@ impl Intake {
             let progress = self.early_claims.credit(now, asker(ask), ask, &self.node.streams);
             self.granter.hear(now, asker(ask), ask.nonce.sent, &progress, ask.dated);
             if let Some(sighting) = Sighting::of(ask) {
-                self.unshared.extend(probe.map(|_| sighting.clone()));
+                // The others would take a stale ask for a sign of life. Only the first copy of a goodbye gets this far.
+                if signed.is_goodbye() || probe.is_some() && !self.fleet.reads_backlog(now) {
+                    self.unshared.push(sighting.clone());
+                }
                 self.count_server(now, sighting);
             }
             self.hear_echo(now, ask);

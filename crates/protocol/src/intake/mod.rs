@@ -22,7 +22,7 @@ use crate::event::{Event, Events};
 use crate::fleet::Fleet;
 use crate::frame::Frame;
 use crate::host::IntakeHost;
-use crate::lease::{EarlyClaims, Granter, Receipts};
+use crate::lease::{EarlyClaims, Granter, Receipts, Succession};
 use crate::multicast::{DirectPush, Overlay, Turn, forward, send_to_intake};
 use crate::node::{Decoded, Node, Via};
 use crate::position::Positions;
@@ -42,6 +42,8 @@ pub struct Intake {
     replication: Replication,
     table: TableDuties,
     receipts: Receipts,
+    /// From the last process that stopped cleanly here, until this one has recovered.
+    succession: Option<Succession>,
     granter: Granter,
     early_claims: EarlyClaims,
     fleet: Fleet,
@@ -81,6 +83,7 @@ impl Intake {
             capacity: Capacity::new(own.index, intakes),
             replication,
             receipts,
+            succession: None,
             granter: Granter::new(intakes),
             early_claims: EarlyClaims::default(),
             fleet: Fleet::default(),
@@ -311,6 +314,11 @@ impl Intake {
         {
             self.receipts.recovered(now, epoch == 1 && self.has_fresh_keys);
             self.receipts.starts_alone = epoch == 1 && self.roster().voters().count() == 1;
+            if let Some(last) =
+                self.succession.take().filter(|it| it.leads_to(now, self.replication.quorum()))
+            {
+                self.receipts.take_over_askers(now, &last.askers);
+            }
             self.node.cx.events.emit(now, Event::EpochOpened { epoch });
             if recovery == Recovery::Founded {
                 self.node.cx.counters.fleet_refetches += 1;
@@ -361,6 +369,7 @@ impl Intake {
         self.replication.announce(now, &mut self.node.cx.events);
         self.replication.pace_commits(now, &self.overlay);
         self.renew_leases(now, host);
+        self.fleet.tick(now, self.replication.is_recovered() && self.replication.has_majority());
         let node = &mut self.node;
         self.table.steward.tick(
             now,
@@ -421,16 +430,19 @@ impl Intake {
     }
 
     /// Tells receipts not to wait for this intake. Call it only once it has stopped taking tokens for good.
-    pub fn leave(mut self, now: Time, network: &mut impl Network) {
+    /// What it returns is for the next process's [`Self::succeed`].
+    pub fn leave(mut self, now: Time, network: &mut impl Network) -> Option<Succession> {
         // Edges may still serve on its grants, and nobody else knows which.
         if self.granter.holders() > 0 {
-            return;
+            return None;
         }
         let cx = &mut self.node.cx;
         let leave = Body::IntakeLeave { incarnation: cx.incarnation() };
         for index in (0..GOODBYES).flat_map(|_| self.overlay.other_intakes()) {
             send_to_intake(now, &self.overlay, index, &leave, &[], &mut cx.outbox, network);
         }
+        let askers = self.receipts.all_askers().filter(|_| self.replication.is_recovered())?;
+        Some(Succession::new(self.replication.quorum(), askers))
     }
 
     /// How many purges a second to submit at most, if all intakes together may take `limit`.
@@ -450,6 +462,7 @@ impl Intake {
             table_done: self.table_done(),
             intakes: self.replication.peers(now, self.node.cx.config(), &self.overlay),
             cities: self.fleet.cities(now, &self.receipts),
+            may_miss_servers: !self.fleet.hears_all(now),
         }
     }
 

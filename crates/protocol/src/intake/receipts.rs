@@ -5,7 +5,7 @@ use larkspur_types::Time;
 use super::Intake;
 use crate::frame::PurgeId;
 use crate::host::IntakeHost;
-use crate::lease::Terms;
+use crate::lease::{Succession, Terms};
 use crate::position::{Positions, Progress};
 use crate::status::Receipt;
 use crate::timing::next_beat;
@@ -27,6 +27,16 @@ impl Intake {
     /// This version is in force on every node that can still serve unchecked or take a token. It only rises.
     pub fn table_done(&self) -> u64 {
         self.receipts.done().table
+    }
+
+    /// Call it before the first poll.
+    pub fn succeed(&mut self, succession: Succession) {
+        self.succession = Some(succession);
+    }
+
+    /// How many servers each city should have. Receipts count those too that this process has never heard.
+    pub fn expect_servers(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
+        self.fleet.expect(census);
     }
 
     pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {

@@ -9,6 +9,7 @@ mod holders;
 mod own;
 mod peer_clocks;
 mod receipts;
+mod succession;
 mod tokens;
 
 pub(crate) use early_claims::EarlyClaims;
@@ -17,6 +18,7 @@ pub(crate) use own::Lease;
 pub(crate) use peer_clocks::PeerClocks;
 pub(crate) use receipts::Receipts;
 pub use receipts::Terms;
+pub use succession::Succession;
 pub(crate) use tokens::TokenLease;
 
 use crate::replication::Quorum;

@@ -120,6 +120,21 @@ impl Receipts {
         self.settled = Progress::zero(self.settled.positions.len());
     }
 
+    /// Call it after [`Self::recovered`]. It waits for those whom its predecessor answered, in place of everyone.
+    pub fn take_over_askers(&mut self, now: Time, askers: &[u64]) {
+        for &asker in askers {
+            self.askers.enrol(asker, now, Time::ZERO);
+            self.reported.entry(asker).or_insert_with(|| Progress::zero(self.settled.positions.len()));
+        }
+        self.took_over = None;
+    }
+
+    /// The processes whose leases may rest on answers from this index, once it knows them all.
+    pub fn all_askers(&self) -> Option<Vec<u64>> {
+        let staying = self.reported.iter().filter(|(_, reported)| reported.table != u64::MAX);
+        self.knows_all_leases.then(|| staying.map(|(&incarnation, _)| incarnation).collect())
+    }
+
     /// `answered` says whether this intake will answer the report's ask.
     pub fn hear(&mut self, now: Time, report: &Report, answered: bool) {
         if answered {

@@ -47,6 +47,9 @@ fits!(INTAKE_LAGS_AFTER, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL => LEASE_HU
 /// How often every intake hears of each server.
 pub(crate) const ABOUT_INTERVAL: Duration = ms(400);
 pub(crate) const SERVER_SILENT_AFTER: Duration = secs(3);
+/// An intake that has not run for this long cannot tell how old the messages in its socket are.
+pub(crate) const STALLED_AFTER: Duration = secs(1);
+pub(crate) const BACKLOG_READ_WITHIN: Duration = ms(500);
 pub(crate) const CITY_FORGOTTEN_AFTER: Duration = secs(3600);
 pub(crate) const SERVER_FORGOTTEN_AFTER: Duration = secs(600);
 

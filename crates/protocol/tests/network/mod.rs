@@ -198,15 +198,17 @@ impl Net {
     }
 
     /// Runs until an intake has handed over, and stops it with a goodbye.
-    pub fn stop_intake(&mut self, node: NodeId) {
+    pub fn stop_intake(&mut self, node: NodeId) -> Option<larkspur_protocol::Succession> {
         while !self.with_intake(node, |intake, now, _| intake.hand_over(now)) {
             self.advance();
         }
         let (now, machine) = (self[node].now(), &mut self[node]);
-        if let Process::Intake(intake) = std::mem::replace(&mut machine.process, Process::Stopped) {
-            intake.leave(now, &mut machine.host);
-        }
+        let Process::Intake(intake) = std::mem::replace(&mut machine.process, Process::Stopped) else {
+            panic!("node {node} is no running intake");
+        };
+        let succession = intake.leave(now, &mut machine.host);
         self.flush(node);
+        succession
     }
 
     /// Stops an edge at once, with a goodbye.

@@ -1,20 +1,28 @@
+use std::net::UdpSocket;
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use larkspur_intake::Settings;
 use larkspur_intake::publishers::LOSS_ADVICE;
 use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
 use larkspur_runtime::Report;
-use larkspur_service::Status;
+use larkspur_service::{Config, Status};
 
 use super::table;
 
 const PATIENCE: Duration = Duration::from_secs(6);
+const INTAKE_ADMIN: &str = "127.0.0.1:7401";
+const EDGE_ADMIN: &str = "127.0.0.1:7411";
+/// Where the package keeps configs, and where `init` writes them.
+const CONFIG_FOLDERS: [&str; 2] = ["/etc/larkspur", "."];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Admin ports to try in turn, such as 127.0.0.1:7401
-    #[arg(value_name = "ADMIN", default_values = ["127.0.0.1:7401", "127.0.0.1:7411"])]
+    /// Admin ports to try in turn [default: 127.0.0.1:7401, and then 127.0.0.1:7411 unless /etc/larkspur or this
+    /// folder has the config of an intake on this machine]
+    #[arg(value_name = "ADMIN")]
     admins: Vec<String>,
     /// Ask the intakes of the cluster that `larkspur up` runs in this folder
     #[cfg(feature = "lab")]
@@ -32,8 +40,22 @@ impl Args {
             let manifest = larkspur_harness::Manifest::read(dir)?;
             return Ok(manifest.intakes().map(|intake| intake.admin.clone()).collect());
         }
-        Ok(self.admins.clone())
+        if !self.admins.is_empty() {
+            return Ok(self.admins.clone());
+        }
+        Ok(default_admins(&CONFIG_FOLDERS.map(Path::new)))
     }
+}
+
+/// An edge must not answer for the intake beside it, when that is down.
+fn default_admins(config_folders: &[&Path]) -> Vec<String> {
+    let files =
+        config_folders.iter().flat_map(std::fs::read_dir).flatten().flatten().map(|entry| entry.path());
+    let files = files.filter(|path| path.extension().is_some_and(|extension| extension == "toml"));
+    let has_intake = files
+        .flat_map(|path| Config::<Settings>::load(&path))
+        .any(|config| UdpSocket::bind((config.bind.unwrap_or(config.address).ip(), 0)).is_ok());
+    [INTAKE_ADMIN].into_iter().chain((!has_intake).then_some(EDGE_ADMIN)).map(String::from).collect()
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -46,6 +68,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             println!("live map at {admin}/\n");
             print_intakes(intake.present())?;
             print_cities(&intake.cities)?;
+            if intake.may_miss_servers {
+                println!(
+                    "\nThis intake lacks a majority, or has just started or woken. Servers that it does not hear may be well."
+                );
+            }
         }
     }
     Ok(if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -174,4 +201,23 @@ fn print_cities(cities: &[CityStatus]) -> Result<()> {
         ]
     });
     table::print(["CITY", "CONFIRMED", "BARRED", "VERSION", "LAG", "LOSS", "REPAIRS/S", "HEARD"], rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_edge_answers_by_default_on_a_machine_with_an_intake() {
+        let folder = tempfile::tempdir().unwrap();
+        let admins = |section: &str, ip: &str| {
+            let node = format!("city = 'a', address = '{ip}:7400'");
+            let text = format!("{}\nintakes = [{{{node}}}]\n[{section}]", node.replace(", ", "\n"));
+            std::fs::write(folder.path().join("node.toml"), text).unwrap();
+            default_admins(&[folder.path()])
+        };
+        assert_eq!(admins("intake", "127.0.0.1"), [INTAKE_ADMIN]);
+        assert_eq!(admins("intake", "192.0.2.1"), [INTAKE_ADMIN, EDGE_ADMIN]);
+        assert_eq!(admins("edge", "127.0.0.1"), [INTAKE_ADMIN, EDGE_ADMIN]);
+    }
 }

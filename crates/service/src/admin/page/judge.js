@@ -6,9 +6,12 @@ const TONES = ["good", "note", "warn", "unknown", "bad"];
 // Lag includes the time that a city's report takes to come back, so a healthy city shows some.
 export const LAGGING_MS = 1500;
 export const SILENT_MS = 3000;
+// Under heavy loss a city is silent for seconds at a time. After this long it serves nothing from cache, whatever the cause.
+const CUT_OFF_MS = 10_000;
 const LOSSY_PERCENT = 5;
 const BAD_SHARE_OUT = 0.25;
 
+const CUT_OFF_AFTER_LOSS = "cut off after heavy loss";
 const FROM_ORIGIN = "Every read there goes to the origin, or fails if the origin does";
 
 /** What an edge may report of itself, worst first. With `isOut`, it does not count as serving from cache. */
@@ -23,7 +26,7 @@ const SYMPTOMS = {
     state: "cache down",
     tone: "bad",
     isOut: true,
-    effect: "Varnish or nginx is not running",
+    effect: "Varnish or nginx is stopped or frozen, so reads there fail",
   },
   bound_missed: {
     state: "tight bound missed",
@@ -36,15 +39,21 @@ const capital = (text) => text[0].toUpperCase() + text.slice(1);
 const sum = (cities, value) => cities.reduce((total, city) => total + value(city), 0);
 const worstFirst = (a, b) => TONES.indexOf(b.tone) - TONES.indexOf(a.tone);
 
-/** Only an intake that accepts purges knows that a city which it cannot hear has no lease. */
-function judgeCity(city, { state, table_done }) {
+/** Servers whose readers get neither the cache nor the origin's pages, as far as is known. */
+const withoutCache = (city) => sum(Object.entries(city.symptoms), ([name, servers]) => (SYMPTOMS[name].isOut ? servers.length : 0));
+
+/** Only an intake that has been accepting purges for a while knows that a server which it cannot hear has no lease. */
+function judgeCity(city, { state, may_miss_servers, table_done }) {
   const { servers, live, confirmed } = city;
   const symptom = Object.keys(SYMPTOMS).map((name) => city.symptoms[name] && SYMPTOMS[name]).find(Boolean);
-  // Its servers come and go, and so would any state that went by them.
-  if (city.has_heavy_loss && !symptom?.isOut) return ["warn", "heavy loss"];
-  if (city.silent_ms >= SILENT_MS) {
-    return state === "accepting" ? ["bad", "cut off or down"] : ["unknown", "not heard here"];
+  const isSilent = city.silent_ms >= SILENT_MS;
+  if ((state !== "accepting" || may_miss_servers) && (isSilent || live < servers)) return ["unknown", "not heard here"];
+  if (city.has_heavy_loss && !symptom?.isOut) {
+    if (city.silent_ms >= CUT_OFF_MS) return ["bad", CUT_OFF_AFTER_LOSS];
+    // Its servers come and go, and so would any state that went by them.
+    return ["warn", isSilent ? "heavy loss, or cut off" : "heavy loss"];
   }
+  if (isSilent) return ["bad", "cut off or down"];
   const tone = servers - confirmed > BAD_SHARE_OUT * servers ? "bad" : "warn";
   if (symptom?.isOut) return [symptom.tone, symptom.state];
   if (confirmed < live) return [tone, "asking origins"];
@@ -59,8 +68,7 @@ export function judgeCities(intake) {
   const judge = (city) => {
     const [tone, state] = judgeCity(city, intake);
     const isHeard = city.silent_ms < SILENT_MS;
-    const withoutCache = sum(Object.entries(city.symptoms), ([name, servers]) => (SYMPTOMS[name].isOut ? servers.length : 0));
-    const confirmed = isHeard ? Math.min(city.confirmed, city.live - withoutCache) : 0;
+    const confirmed = isHeard ? Math.min(city.confirmed, city.live - withoutCache(city)) : 0;
     return { ...city, tone, state, isHeard, confirmed, out: city.servers - confirmed };
   };
   const isWhole = (city) => Number(city.confirmed === 0);
@@ -81,17 +89,24 @@ function* readerFindings(cities) {
   const inState = (state) => cities.filter((city) => city.state === state);
   const toneOf = (cities) => (cities.some((city) => city.tone === "bad") ? "bad" : "warn");
   const servers = (cities, value) => counted(sum(cities, value), "server");
-  const heard = cities.filter((city) => city.isHeard);
+  const heard = cities.filter((city) => city.isHeard && city.tone !== "unknown");
+  const cutOff = [...inState("cut off or down"), ...inState(CUT_OFF_AFTER_LOSS)];
   const [asking, down] = [inState("asking origins"), heard.filter((city) => city.live < city.servers && !city.has_heavy_loss)];
 
-  yield* group(inState("cut off or down"), "bad", (cities, where) =>
+  yield* group(cutOff.filter((city) => withoutCache(city) === 0), "bad", (cities, where) =>
     `Cut off or down: ${where}, with ${servers(cities, (city) => city.servers)}. Within 10 s of the cut, ` +
     "every read there goes to the origin, or fails if the origin does. Nothing stale is served after that.");
-  for (const [name, { state, tone, effect }] of Object.entries(SYMPTOMS)) {
-    yield* group(cities.filter((city) => (city.isHeard || city.has_heavy_loss) && city.symptoms[name]), tone, (cities, where) => {
+  yield* group(cutOff.filter((city) => withoutCache(city) > 0), "bad", (cities, where) =>
+    `Cut off or down: ${where}, with ${servers(cities, (city) => city.servers)}. ` +
+    "Caches there were down or unguarded before that, so what its readers get is not known.");
+  for (const [name, { state, tone, effect, isOut }] of Object.entries(SYMPTOMS)) {
+    const describe = (when) => (cities, where) => {
       const addresses = cities.flatMap((city) => city.symptoms[name]).sort();
-      return `${capital(state)}: ${counted(addresses.length, "server")} in ${where} (${names(addresses)}). ${effect}.`;
-    });
+      return `${capital(state)}${when}: ${counted(addresses.length, "server")} in ${where} (${names(addresses)}). ${effect}.`;
+    };
+    const hit = cities.filter((city) => city.symptoms[name]);
+    yield* group(hit.filter((city) => city.isHeard), tone, describe(""));
+    yield* group(hit.filter((city) => !city.isHeard && (isOut || city.has_heavy_loss)), tone, describe(" when last heard"));
   }
   yield* group(cities.filter((city) => city.unguarded.length > 0), "bad", (cities) =>
     `No receipt is done because of ${names(cities.flatMap((city) => city.unguarded))}. ` +
@@ -103,10 +118,13 @@ function* readerFindings(cities) {
     "Their readers must use other servers. If they are gone for good, run larkspur forget CITY.");
   yield* group(inState("not heard here"), "unknown", (cities, where) =>
     `This intake cannot tell what readers get in ${where}, with ${servers(cities, (city) => city.servers)}. ` +
-    "If other intakes have a majority, their pages can. If not, every read goes to the origin.");
+    "It lacks a majority, or has just started or woken. If other intakes have a majority, their pages can tell. " +
+    "If not, every read goes to the origin.");
   yield* group(inState("lagging"), "warn", (_, where) => `Purges arrive late in ${where}, and receipts wait for them.`);
-  yield* group(cities.filter((city) => city.has_heavy_loss), "warn", (_, where) =>
+  yield* group(cities.filter((city) => city.has_heavy_loss && city.isHeard), "warn", (_, where) =>
     `Heavy packet loss in ${where}. Purges arrive late there, and servers that fall out of touch ask the origin.`);
+  yield* group(inState("heavy loss, or cut off"), "warn", (_, where) =>
+    `Heavy packet loss in ${where}, and now silence. If that lasts 10 s, every read there goes to the origin.`);
   yield* group(inState("lossy"), "note", (_, where) => `Packet loss in ${where}. Purges still arrive in time.`);
   if (cities.length === 0) yield { who: "Readers", tone: "unknown", text: "No edge has reported to this intake yet." };
   else if (cities.every((city) => city.out === 0 && !city.has_heavy_loss && !city.symptoms.bound_missed)) {

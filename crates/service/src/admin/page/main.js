@@ -43,7 +43,7 @@ function showNetwork(status) {
   showRows(find("#intakes ul"), intakes.map(line), withChildren("li", "b", "span", "small"));
 
   const total = (value) => cities.reduce((sum, city) => sum + value(city), 0);
-  const [servers, confirmed] = [total((city) => city.servers), total((city) => city.confirmed)];
+  const [servers, confirmed] = [total((city) => city.servers), total((city) => (city.tone === "unknown" ? 0 : city.confirmed))];
   const unknown = total((city) => (city.tone === "unknown" ? city.servers : 0));
   const worstLag = Math.max(0, ...cities.filter((city) => city.isHeard).map((city) => city.lag_ms));
   const up = intakes.filter((intake) => intake.tone === "good").length;

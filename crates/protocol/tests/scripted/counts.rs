@@ -1,0 +1,132 @@
+//! What receipts and the status say of servers. None of it decides when a purge is done.
+
+use larkspur_protocol::{Credentials, EdgeId, PurgeId, Receipt, Symptom};
+
+use crate::network::{Net, NodeId, intake_keys, ms, secs};
+
+fn purge(net: &mut Net, intake: NodeId) -> PurgeId {
+    let ticket = net.acknowledged_purge(intake);
+    net.outcome(ticket).unwrap().unwrap()
+}
+
+fn receipt(net: &mut Net, intake: NodeId, id: PurgeId) -> Receipt {
+    net.with_intake(intake, |intake, now, _| intake.receipt(now, id, None))
+}
+
+fn servers(net: &Net, intake: NodeId) -> u32 {
+    net.intake_status(intake).cities.iter().map(|city| city.servers).sum()
+}
+
+fn together(net: &Net, intake: NodeId) -> u32 {
+    net.intake_status(intake).cities.iter().map(|city| city.together).sum()
+}
+
+/// Its asks and whatever the intakes say to each other reach intake 0 only when the script releases them.
+fn hold_for_a_second(net: &mut Net) {
+    net.hold_if(|packet| packet.to == 0);
+    net.run(secs(1));
+    net.heal();
+}
+
+#[test]
+fn a_late_ask_does_not_undo_a_goodbye() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    hold_for_a_second(&mut net);
+    net.leave(edge);
+    net.run(ms(100));
+    net.release();
+    net.run(secs(1));
+    assert_eq!([0, 1, 2].map(|intake| servers(&net, intake)), [0; 3]);
+}
+
+#[test]
+fn a_goodbye_reaches_an_intake_that_the_edge_cannot() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.cut(edge, 2);
+    net.run(secs(2));
+    net.leave(edge);
+    net.run(secs(1));
+    assert_eq!([0, 1, 2].map(|intake| servers(&net, intake)), [0; 3]);
+}
+
+#[test]
+fn a_late_ask_does_not_undo_a_later_ones_news() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    hold_for_a_second(&mut net);
+    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+    net.run(secs(1));
+    net.crash(edge);
+    net.run(ms(100));
+    net.release();
+    net.run(secs(1));
+    assert!(net.intake_status(0).cities[0].symptoms.contains_key(&Symptom::CacheDown));
+}
+
+#[test]
+fn a_woken_intake_does_not_say_that_a_dead_edge_applied_a_purge() {
+    let mut net = Net::new(3);
+    net.add_city::<1>("north");
+    let [dead] = net.add_city("south");
+    net[0].is_paused = true;
+    net.run(ms(1500));
+    net.crash(dead);
+    let id = purge(&mut net, 1);
+    net.run(secs(10));
+    net[0].is_paused = false;
+    for _ in 0..200 {
+        net.run(ms(10));
+        assert!(receipt(&mut net, 0, id).applied <= 1, "a dead edge counts as applied");
+        assert!(net.intake_status(0).may_miss_servers);
+    }
+    net.run(secs(3));
+    let Receipt { done, applied, barred, .. } = receipt(&mut net, 0, id);
+    assert_eq!((done, applied, barred, net.intake_status(0).may_miss_servers), (true, 1, 1, false));
+}
+
+#[test]
+fn a_woken_intake_does_not_count_a_server_beside_its_replacement() {
+    let mut net = Net::new(3);
+    let [dead] = net.add_city("north");
+    net[0].is_paused = true;
+    net.run(secs(2));
+    net.crash(dead);
+    net.run(secs(5));
+    net.add_edge("north");
+    net.run(secs(3));
+    net[0].is_paused = false;
+    net.run_while(secs(5), |net| together(net, 0) <= 1);
+    assert_eq!(together(&net, 0), 1);
+}
+
+#[test]
+fn an_edge_with_a_new_name_is_not_counted_twice() {
+    let mut net = Net::new(3);
+    let [edge, _] = net.add_city("north");
+    net[edge].config.credentials = Credentials::Edge(intake_keys().enrol(EdgeId::named("new")));
+    net.restart(edge);
+    net.run_while(secs(5), |net| together(net, 0) <= 2);
+    assert_eq!(together(&net, 0), 2);
+}
+
+#[test]
+fn a_restarted_intake_counts_the_servers_of_the_census_that_it_has_not_heard() {
+    let mut net = Net::new(3);
+    let ([_, leaver], south) = (net.add_city("north"), net.add_city::<2>("south"));
+    net.isolate(&south);
+    net.restart(0);
+    net.run(secs(3));
+    let census = [("north".to_owned(), 2), ("south".to_owned(), 2)];
+    net.with_intake(0, |intake, _, _| intake.expect_servers(census.clone()));
+    net.leave(leaver);
+    net.run(ms(100));
+    net.with_intake(0, |intake, _, _| intake.expect_servers(census));
+    let id = purge(&mut net, 0);
+    net.run(secs(1));
+    let waiting = Receipt { applied: 1, pending: 2, lagging: vec!["south".into()], ..Receipt::default() };
+    assert_eq!(receipt(&mut net, 0, id), waiting);
+    net.run(secs(10));
+    assert_eq!(receipt(&mut net, 0, id), Receipt { done: true, pending: 0, barred: 2, ..waiting });
+}

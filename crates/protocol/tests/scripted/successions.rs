@@ -1,0 +1,64 @@
+//! What an intake's next process may take over from one that stopped cleanly.
+
+use larkspur_protocol::{IntakeState, Succession};
+
+use crate::network::{Net, NodeId, kind, ms, secs};
+
+fn start_after(net: &mut Net, intake: NodeId, succession: Succession) {
+    net.restart(intake);
+    net.with_intake(intake, |intake, _, _| intake.succeed(succession));
+    net.run_until(secs(5), |net| net.state(intake) == IntakeState::Accepting);
+}
+
+fn restart_cleanly(net: &mut Net, intake: NodeId) {
+    let succession = net.stop_intake(intake).expect("it has handed over");
+    start_after(net, intake, succession);
+}
+
+fn network() -> Net {
+    let mut net = Net::new(3);
+    net.add_city::<2>("north");
+    net.run(secs(10));
+    net
+}
+
+fn has_prompt_receipts(net: &mut Net) -> bool {
+    let purge = net.acknowledged_purge(0);
+    net.time_until(ms(600), |net| net.is_done(purge)).is_some()
+}
+
+#[test]
+fn a_rolling_restart_delays_no_receipt() {
+    let mut net = network();
+    for intake in [1, 2, 0, 1] {
+        restart_cleanly(&mut net, intake);
+        assert!(has_prompt_receipts(&mut net), "after intake {intake}");
+    }
+}
+
+#[test]
+fn a_succession_is_void_once_another_process_has_had_the_index() {
+    let mut net = network();
+    for intake in [1, 2] {
+        let succession = net.stop_intake(intake).unwrap();
+        start_after(&mut net, intake, succession.clone());
+        start_after(&mut net, intake, succession);
+    }
+    assert!(!has_prompt_receipts(&mut net));
+}
+
+#[test]
+fn successors_wait_for_an_edge_that_was_cut_off_with_its_intake() {
+    let mut net = Net::new(7);
+    let edge = net.add_edge("north");
+    net.drop_if(|packet| packet.kind() == kind::FORWARD);
+    (0..6).for_each(|intake| net.cut(edge, intake));
+    net.run(secs(10));
+    net.isolate(&[6, edge]);
+    (1..5).for_each(|intake| restart_cleanly(&mut net, intake));
+    let purge = net.acknowledged_purge(0);
+    net.run(ms(600));
+    assert!(net.is_serving(edge) && net.lacks(edge, purge), "the script has missed its aim");
+    net.run_until(secs(11), |net| net.is_done(purge));
+    assert!(!net.is_serving(edge));
+}
