@@ -295,6 +295,10 @@ class AgentRestarts(Site):
         config.write_text("\n".join(line for line in guarded.splitlines() if "larkspur" not in line))
         self.start_cache()
         await_servers(pending=1, unguarded=1)
+        listing = send(self.api, "GET", "/v1/purges?since=1h&limit=1", {"Authorization": f"Bearer {TOKEN}"})
+        self.assertEqual(
+            [(it["done"], it["done_at"]) for it in json.loads(listing.body)["purges"]], [(False, None)]
+        )
         self.assertIn(f"port {self.port}", self.details()["cache_fault"])
         self.assertIn(b"receipts_held: in agent,", send(7401, "GET", "/readyz", {}).body)
         # It serves on when its agent is silent, and when a new one knows nothing of it.

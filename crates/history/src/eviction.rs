@@ -2,13 +2,16 @@
 
 use anyhow::Result;
 use rusqlite::params;
+use rustc_hash::FxHashMap;
 
-use crate::row::{Gap, Range, owner};
+use crate::row::{Cursor, Gap, Range, owner};
 use crate::store::Store;
 
 const ROWS_PER_STEP: usize = 4096;
 /// Each is written to the write-ahead log first, so a step must need little room.
 const PAGES_PER_STEP: usize = 256;
+/// The times of being done may keep one part in this many.
+const DONE_SHARE: u64 = 4;
 
 /// What is still to be evicted: so many bytes of each owner's oldest rows.
 #[derive(Default)]
@@ -28,7 +31,15 @@ impl Store {
             params![before_ms, ROWS_PER_STEP],
         )?;
         self.0.execute("DELETE FROM gaps WHERE last_ms < ?", [before_ms])?;
-        self.0.execute("DELETE FROM cursors WHERE last_ms < ?", [before_ms])?;
+        // What a run has lost can be as late as the start of the next.
+        let cursors = self.cursors()?;
+        let expired = cursors.iter().map(|cursor| cursor.source).filter(|it| it.started_ms() < before_ms);
+        let latest: FxHashMap<_, _> = expired.map(|source| (source.stream(), source.run())).collect();
+        for Cursor { source, last_ms, .. } in cursors {
+            if last_ms < before_ms && latest.get(&source.stream()).is_some_and(|&latest| source < latest) {
+                self.0.execute("DELETE FROM cursors WHERE source = ?", [source.0])?;
+            }
+        }
         Ok(())
     }
 }
@@ -47,7 +58,11 @@ impl Eviction {
             sizes.retain(|(owner, bytes)| owner != owner::TAIL || *bytes > cap / 2);
             // In proportion, since pages hold more than the rows' bytes.
             let bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
-            self.0 = cuts(sizes, (bytes as f64 * 0.75 * cap as f64 / used as f64) as u64);
+            let room = (bytes as f64 * 0.75 * cap as f64 / used as f64) as u64;
+            // The times of being done are every publisher's, so they have a share of their own.
+            let done: Vec<_> = sizes.extract_if(.., |(owner, _)| owner == owner::DONE).collect();
+            let for_done = done.first().map_or(0, |(_, bytes)| (room / DONE_SHARE).min(*bytes));
+            self.0 = [cuts(sizes, room - for_done), cuts(done, for_done)].concat();
         }
         if !self.0.is_empty() {
             self.evict(store)?;

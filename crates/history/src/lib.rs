@@ -4,8 +4,12 @@
 //! keeps a copy by asking for those that it lacks. A [`Query`] goes to every intake, and their [`Findings`] are
 //! merged into an [`Outcome`]. This crate has no network: the intake carries those messages.
 
+mod audit;
+mod doubt;
 mod eviction;
+mod holdings;
 mod keys;
+mod ledger;
 mod merge;
 mod packer;
 mod recent;
@@ -18,8 +22,11 @@ mod search;
 mod store;
 mod writer;
 
+pub use doubt::Doubt;
+pub use holdings::Holdings;
 pub use keys::{BRIEF_KEY_BYTES, KeyKind, KeyList, Understood};
-pub use merge::{Doubt, Outcome};
+pub use ledger::Claim;
+pub use merge::Outcome;
 pub use record::{Api, Record, Request, Spot, wall_ms};
 pub use recorder::Recorder;
 pub use relation::{Match, Relation, Subject};

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use crate::holdings::Holdings;
 use crate::keys::BRIEF_KEY_BYTES;
+use crate::ledger::Claim;
 use crate::recent::Recent;
 use crate::record::{Request, Spot, wall_ms};
 use crate::row::{Cursor, Lane, Range, Rows, Source, Wanted};
@@ -24,6 +26,7 @@ use crate::writer::{self, BATCH_BYTES, MEMORY_BYTES, Options, Queue, Shared, is_
 pub struct Recorder {
     shared: Arc<Shared>,
     writer: Thread,
+    stand_in: Arc<Mutex<Option<u8>>>,
     recent: Arc<Mutex<Recent>>,
     network: Arc<AtomicU64>,
 }
@@ -31,7 +34,7 @@ pub struct Recorder {
 impl Recorder {
     pub fn start(options: Options) -> Result<Self> {
         let (shared, writer) = writer::start(options)?;
-        Ok(Self { shared, writer, recent: Arc::default(), network: Arc::default() })
+        Ok(Self { shared, writer, stand_in: Arc::default(), recent: Arc::default(), network: Arc::default() })
     }
 
     /// The network that purges are saved in. Call it before the first is.
@@ -66,6 +69,46 @@ impl Recorder {
         self.shared.done.lock().extend(own.map(|position| (wall_ms(), position.0)));
     }
 
+    /// Takes the intake's epoch, before it saves a purge in it.
+    pub fn note_claim(&self, claim: Claim) {
+        self.shared.note_claim(claim);
+    }
+
+    pub fn note_removal(&self, stream: u8, city: &str, last: Claim) {
+        self.shared.ledger.lock().note_removal(wall_ms(), stream, city, last);
+    }
+
+    pub fn knows_of_removal(&self, stream: u8) -> bool {
+        self.shared.ledger.lock().is_removed(stream)
+    }
+
+    /// Where the stream's intake was at that time.
+    pub fn city(&self, stream: u8, at_ms: u64) -> Option<String> {
+        self.shared.ledger.lock().city(stream, at_ms).map(Into::into)
+    }
+
+    /// It changes when the file is begun again.
+    pub fn run(&self) -> u64 {
+        self.shared.run.load(Relaxed)
+    }
+
+    pub fn name_stand_in(&self, intake: Option<u8>) {
+        *self.stand_in.lock() = intake;
+    }
+
+    /// It never waits for the disk.
+    pub fn holdings(&self) -> Holdings {
+        let mut cursors = self.shared.written.borrow().clone();
+        cursors.retain(|cursor| cursor.last_ms >= self.shared.expired_ms.load(Relaxed));
+        let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
+        Holdings { cursors, ledger, is_writable: !self.shared.is_failing.load(Relaxed), stand_in }
+    }
+
+    /// Takes note of the runs that another intake knows of.
+    pub fn learn(&self, holdings: &Holdings) {
+        self.shared.ledger.lock().learn(&holdings.ledger);
+    }
+
     /// The file's size, and how many writes have failed.
     pub fn usage(&self) -> (u64, u64) {
         (self.shared.disk_bytes.load(Relaxed), self.shared.failures.load(Relaxed))
@@ -77,7 +120,8 @@ impl Recorder {
         self.flush().await?;
         let (run, expired_ms) = (Source(self.shared.run.load(Relaxed)), self.shared.expired_ms.load(Relaxed));
         query.since_ms = query.since_ms.max(expired_ms);
-        self.read(move |store| store.search(&query, run, expired_ms)).await
+        let findings = self.read(move |store| store.search(&query, run, expired_ms)).await?;
+        Ok(Findings { ledger: self.shared.ledger.lock().clone(), ..findings })
     }
 
     /// One purge, with all its keys. It is the latest network's, if several have had one in that place.
@@ -108,9 +152,10 @@ impl Recorder {
 
     /// What to ask of another intake that holds the stream.
     pub async fn wanted(&self, stream: u8, lane: Lane) -> Result<Wanted> {
+        let run = self.run();
         let mut held = self.shared.written.subscribe().wait_for(|held| !held.is_empty()).await?.clone();
         held.retain(|cursor| (cursor.source.stream(), cursor.source.lane()) == (stream, lane));
-        Ok(Wanted { stream, lane, held })
+        Ok(Wanted { stream, lane, held, run })
     }
 
     /// Waits until there are some.
@@ -122,8 +167,8 @@ impl Recorder {
                 let cursors = written.wait_for(|cursors| cursors.iter().any(is_due)).await?;
                 cursors.iter().any(|cursor| self.is_own_end(cursor))
             };
-            let asked = Arc::clone(&wanted);
-            let rows = self.read(move |store| store.rows_for(&asked)).await?;
+            let (asked, expired_ms) = (Arc::clone(&wanted), self.shared.expired_ms.load(Relaxed));
+            let rows = self.read(move |store| store.rows_for(&asked, expired_ms)).await?;
             if !rows.is_empty() {
                 return Ok(rows);
             }
@@ -155,8 +200,8 @@ impl Recorder {
     }
 
     /// Keeps another intake's reply to [`Self::wanted`].
-    pub async fn keep(&self, rows: Rows) -> Result<()> {
-        self.write(|queue| queue.copied.push(rows)).await
+    pub async fn keep(&self, wanted: &Wanted, rows: Rows) -> Result<()> {
+        self.write(|queue| queue.copied.push((wanted.run, rows))).await
     }
 
     /// Writes the rest, and marks this run as whole.

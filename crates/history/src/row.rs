@@ -18,6 +18,8 @@ pub(crate) mod owner {
     pub const FILED: &str = "/filed";
     /// Says that the source has recorded all that its intake acknowledged.
     pub const END: &str = "/end";
+    /// Stands in a copy for a source's last row, which has expired or was evicted.
+    pub const GONE: &str = "/gone";
 
     pub fn has_records(owner: &str) -> bool {
         owner == TAIL || !owner.starts_with('/')
@@ -28,7 +30,7 @@ pub(crate) mod owner {
 pub(crate) const MAX_SPAN_MS: u64 = 120_000;
 
 /// The lanes are copied independently, so a flood does not delay the copying of other publishers' records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lane {
     Quiet,
     Bulk,
@@ -58,7 +60,11 @@ impl Source {
 
     /// The same for both lanes.
     pub fn run(self) -> Self {
-        Self(self.0 & !1)
+        self.in_lane(Lane::Quiet)
+    }
+
+    pub fn in_lane(self, lane: Lane) -> Self {
+        Self(self.0 & !1 | lane as u64)
     }
 }
 
@@ -97,11 +103,14 @@ pub(crate) struct Gap {
 }
 
 /// Asks for the rows of one lane of a stream that the asker lacks.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wanted {
     pub(crate) stream: u8,
     pub(crate) lane: Lane,
     pub(crate) held: Vec<Cursor>,
+    /// The asker's run. The reply does not fit a file that has been begun again since.
+    #[serde(skip)]
+    pub(crate) run: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -136,6 +145,12 @@ impl Range {
 
     pub fn overlaps(self, other: Self) -> bool {
         self.first <= other.last && other.first <= self.last
+    }
+
+    /// From the first to the last of the ranges that overlap this one.
+    pub fn span_of(self, ranges: impl Iterator<Item = Self>) -> Option<Self> {
+        let relevant = ranges.filter(|range| range.overlaps(self));
+        relevant.reduce(|all, range| all.including(range.first).including(range.last))
     }
 }
 

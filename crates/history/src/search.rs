@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use larkspur_protocol::PurgeId;
-use rusqlite::{OptionalExtension, params};
-use serde::{Deserialize, Serialize};
+use rusqlite::params;
+use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::ledger::Ledger;
 use crate::record::{Record, Spot};
 use crate::relation::{Match, Matcher, Relation, Subject};
 use crate::row::{Cursor, Gap, Items, MAX_SPAN_MS, Range, Source, owner};
-use crate::store::Store;
+use crate::store::{DATA, Store, checked_data};
 
 /// About a fifth of a second's work. A search that has read this much ends its page early.
 const SCAN_BYTES: usize = 48 << 20;
@@ -57,6 +58,13 @@ pub struct Findings {
     pub(crate) cursors: Vec<Cursor>,
     pub(crate) own_run: Source,
     pub(crate) expired_ms: u64,
+    #[serde(deserialize_with = "appended")]
+    pub(crate) ledger: Ledger,
+}
+
+/// The answers of releases up to 0.3.0 end before it.
+fn appended<'a, D: Deserializer<'a>>(input: D) -> Result<Ledger, D::Error> {
+    Ok(Ledger::deserialize(input).unwrap_or_default())
 }
 
 impl Query {
@@ -129,7 +137,7 @@ fn weight(found: &Found) -> usize {
 impl Store {
     pub fn search(&self, query: &Query, own_run: Source, expired_ms: u64) -> Result<Findings> {
         const IN_TIME: &str = "last_ms BETWEEN ?1 AND ?2 + ?3 AND first_ms <= ?2";
-        let rows_of = |condition| format!("SELECT last_ms, data FROM rows WHERE {IN_TIME} AND {condition}");
+        let rows_of = |condition| format!("SELECT {DATA}, last_ms FROM rows WHERE {IN_TIME} AND {condition}");
         let rows = match query.publisher {
             Some(_) => format!("{} UNION ALL {}", rows_of("owner = ?4"), rows_of("owner = ?5")),
             None => rows_of("(+owner = ?5 OR owner NOT LIKE '/%')"),
@@ -144,13 +152,13 @@ impl Store {
         let mut scanned = 0;
         while let Some(row) = rows.next()? {
             // Every record from here on is older than this.
-            let ceiling = Spot::first_at(row.get::<_, u64>(0)? + 1);
+            let ceiling = Spot::first_at(row.get::<_, u64>(2)? + 1);
             let has_moved_on = query.before.is_none_or(|before| ceiling < before);
             if Some(ceiling) <= page.floor || scanned > SCAN_BYTES && has_moved_on {
                 page.floor = page.floor.max(Some(ceiling));
                 break;
             }
-            let records = Items::of(row.get_ref(1)?.as_blob()?)?;
+            let records = Items::of(checked_data(row)?)?;
             scanned += if has_moved_on { records.bytes() + ROW_COST_BYTES } else { 0 };
             for record in records {
                 page.offer(record?);
@@ -165,19 +173,20 @@ impl Store {
             cursors: self.cursors()?,
             own_run,
             expired_ms,
+            ledger: Ledger::default(),
         })
     }
 
     pub fn find(&self, publisher: &str, id: PurgeId, key_bytes: usize) -> Result<Option<Found>> {
-        let mut statement = self.0.prepare_cached(
-            "SELECT data FROM rows INDEXED BY by_position
+        let mut statement = self.0.prepare_cached(&format!(
+            "SELECT {DATA} FROM rows INDEXED BY by_position
              WHERE owner = ?1 AND stream = ?2 AND last_position >= ?3 AND first_position <= ?3",
-        )?;
+        ))?;
         let mut latest: Option<Record> = None;
         for owner in [owner::TAIL, publisher] {
             let mut rows = statement.query(params![owner, id.stream, id.position.0])?;
             while let Some(row) = rows.next()? {
-                for record in Items::<Record>::of(row.get_ref(0)?.as_blob()?)? {
+                for record in Items::<Record>::of(checked_data(row)?)? {
                     let record = record?;
                     let is_later = latest.as_ref().is_none_or(|it| it.spot.network < record.spot.network);
                     if record.spot.id() == id && record.request.publisher == publisher && is_later {
@@ -193,16 +202,20 @@ impl Store {
 
     fn with_done_time(&self, found: Found) -> Result<Found> {
         let (id, at_ms) = (found.record.spot.id(), found.record.spot.at_ms);
-        let mut statement = self.0.prepare_cached(
-            "SELECT data FROM rows WHERE owner = ? AND stream = ? AND last_position >= ? AND +last_ms >= ?
-             ORDER BY last_position LIMIT 1",
-        )?;
         let since_ms = at_ms.saturating_sub(DONE_AHEAD_MS);
-        let data = statement.query_row(params![owner::DONE, id.stream, id.position.0, since_ms], |row| {
-            row.get::<_, Vec<u8>>(0)
-        });
-        let Some(data) = data.optional()? else { return Ok(found) };
-        let mark = Items::<(u64, u64)>::of(&data)?.flatten().find(|&(through, _)| through >= id.position.0);
+        // Once its own mark may have been evicted, the first that is left says nothing about it.
+        let mut evicted = self.0.prepare_cached("SELECT 1 FROM gaps WHERE owner = ? AND last_ms >= ?")?;
+        if evicted.exists(params![owner::DONE, since_ms])? {
+            return Ok(found);
+        }
+        let mut statement = self.0.prepare_cached(&format!(
+            "SELECT {DATA} FROM rows WHERE owner = ? AND stream = ? AND last_position >= ? AND +last_ms >= ?
+             ORDER BY last_position LIMIT 1",
+        ))?;
+        let mut rows = statement.query(params![owner::DONE, id.stream, id.position.0, since_ms])?;
+        let Some(row) = rows.next()? else { return Ok(found) };
+        let mut marks = Items::<(u64, u64)>::of(checked_data(row)?)?.flatten();
+        let mark = marks.find(|&(through, _)| through >= id.position.0);
         Ok(Found { done_ms: mark.map(|(_, done_ms)| done_ms.max(at_ms)), ..found })
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use rusqlite::{Connection, OpenFlags, params};
+use rusqlite::{Connection, OpenFlags, Params, params};
 
 use crate::row::{Cursor, Gap, Range, Row, Rows, Source, Wanted, owner};
 
@@ -28,6 +28,31 @@ const SCHEMA: &str = "
         source INTEGER PRIMARY KEY, number INTEGER NOT NULL, last_ms INTEGER NOT NULL, has_ended INTEGER NOT NULL);
     CREATE TABLE gaps (owner TEXT PRIMARY KEY, first_ms INTEGER NOT NULL, last_ms INTEGER NOT NULL);";
 
+/// Releases up to 0.3.0 neither have nor mind these.
+const ADDITIONS: &str = "
+    CREATE TABLE IF NOT EXISTS runs (
+        source INTEGER PRIMARY KEY, city TEXT NOT NULL, is_removal INTEGER NOT NULL,
+        first_epoch INTEGER, next_epoch INTEGER, opens_era INTEGER);
+    CREATE TABLE IF NOT EXISTS checksums (
+        source INTEGER, number INTEGER, crc INTEGER NOT NULL, PRIMARY KEY (source, number)) WITHOUT ROWID;
+    CREATE TRIGGER IF NOT EXISTS drop_checksum AFTER DELETE ON rows
+        BEGIN DELETE FROM checksums WHERE source = old.source AND number = old.number; END;";
+
+/// The columns that [`checked_data`] reads.
+pub(crate) const DATA: &str =
+    "data, (SELECT crc FROM checksums WHERE source = rows.source AND number = rows.number) AS crc";
+
+/// The data of a result that begins with [`DATA`]. Rows that earlier releases wrote have no checksum.
+pub(crate) fn checked_data<'a>(row: &'a rusqlite::Row) -> Result<&'a [u8]> {
+    let data = row.get_ref(0)?.as_blob()?;
+    ensure!(row.get::<_, Option<u32>>(1)?.is_none_or(|crc| crc == crc32fast::hash(data)), WrongChecksum);
+    Ok(data)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a row does not match its checksum")]
+pub(crate) struct WrongChecksum;
+
 pub(crate) struct Store(pub Connection);
 
 impl Store {
@@ -43,6 +68,7 @@ impl Store {
         if format == 0 {
             connection.execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT;"))?;
         }
+        connection.execute_batch(&format!("BEGIN; {ADDITIONS} COMMIT;"))?;
         Ok(Self(connection))
     }
 
@@ -79,8 +105,10 @@ impl Store {
     }
 
     fn add_row(&self, Row { source, number, owner, times_ms, positions, data }: &Row) -> Result<()> {
-        self.0.prepare_cached("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?.execute(
-            params![
+        let added = self
+            .0
+            .prepare_cached("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
+            .execute(params![
                 source.0,
                 number,
                 source.stream(),
@@ -91,8 +119,11 @@ impl Store {
                 positions.last,
                 data.len() + ROW_OVERHEAD_BYTES,
                 data
-            ],
-        )?;
+            ])?;
+        if added > 0 {
+            let mut statement = self.0.prepare_cached("INSERT OR REPLACE INTO checksums VALUES (?, ?, ?)")?;
+            statement.execute(params![source.0, number, crc32fast::hash(data)])?;
+        }
         if owner == owner::FILED {
             self.0.execute(
                 "DELETE FROM rows INDEXED BY by_owner WHERE owner = ? AND source = ? AND number < ?",
@@ -123,37 +154,60 @@ impl Store {
 
     /// Those that bear on one publisher, or on any.
     pub fn gaps(&self, publisher: Option<&str>) -> Result<Vec<Gap>> {
-        let mut statement = self.0.prepare(
-            "SELECT owner, first_ms, last_ms FROM gaps WHERE owner IN (?1, ?2) OR ?1 IS NULL AND owner NOT LIKE '/%'",
-        )?;
-        let gaps = statement.query_map(params![publisher, owner::TAIL], |row| {
+        self.gaps_where(
+            "owner IN (?1, ?2) OR ?1 IS NULL AND owner NOT LIKE '/%'",
+            params![publisher, owner::TAIL],
+        )
+    }
+
+    fn gaps_where(&self, condition: &str, values: impl Params) -> Result<Vec<Gap>> {
+        let mut statement =
+            self.0.prepare_cached(&format!("SELECT owner, first_ms, last_ms FROM gaps WHERE {condition}"))?;
+        let gaps = statement.query_map(values, |row| {
             let (owner, first, last) = row.try_into()?;
             Ok(Gap { owner, times_ms: Range { first, last } })
         })?;
         Ok(gaps.collect::<Result<_, _>>()?)
     }
 
-    pub fn rows_for(&self, wanted: &Wanted) -> Result<Rows> {
-        let mut statement = self.0.prepare_cached(
-            "SELECT number, owner, first_ms, last_ms, first_position, last_position, data FROM rows
+    pub fn rows_for(&self, wanted: &Wanted, expired_ms: u64) -> Result<Rows> {
+        let mut statement = self.0.prepare_cached(&format!(
+            "SELECT {DATA}, number, owner, first_ms, last_ms, first_position, last_position FROM rows
              WHERE source = ? AND number > ? ORDER BY number",
-        )?;
+        ))?;
         let (mut rows, mut bytes, mut skips) = (Vec::new(), 0, false);
         // The newest run first, since its rows are the ones that have only one copy.
         for cursor @ Cursor { source, .. } in self.cursors()?.into_iter().rev() {
             let Some(mut held) = wanted.after(&cursor) else { continue };
             let mut found = statement.query([source.0, held])?;
-            while bytes < COPY_BYTES
-                && let Some(row) = found.next()?
-            {
-                let (number, owner, first_ms, last_ms, first, last, data) = row.try_into()?;
-                let (times_ms, positions) = (Range { first: first_ms, last: last_ms }, Range { first, last });
-                let row = Row { source, number, owner, times_ms, positions, data };
-                skips |= std::mem::replace(&mut held, number) + 1 != number;
+            while bytes < COPY_BYTES && held < cursor.number {
+                let row = match found.next()? {
+                    Some(row) => Row {
+                        source,
+                        number: row.get(2)?,
+                        owner: row.get(3)?,
+                        times_ms: Range { first: row.get(4)?, last: row.get(5)? },
+                        positions: Range { first: row.get(6)?, last: row.get(7)? },
+                        data: checked_data(row)?.into(),
+                    },
+                    None if cursor.last_ms < expired_ms => break,
+                    None => {
+                        skips = true;
+                        in_place_of_last_row(cursor)
+                    }
+                };
+                skips |= std::mem::replace(&mut held, row.number) + 1 != row.number;
                 bytes += row.data.len() + size_of::<Row>();
                 rows.push(row);
             }
         }
-        Ok(Rows { rows, gaps: if skips { self.gaps(None)? } else { Vec::new() } })
+        // Records that never reached a row leave no number out.
+        Ok(Rows { rows, gaps: self.gaps_where("?1 OR owner = ?2", params![skips, owner::TAIL])? })
     }
+}
+
+/// It brings a copy's cursor level.
+fn in_place_of_last_row(Cursor { source, number, last_ms, has_ended }: Cursor) -> Row {
+    let owner = if has_ended { owner::END } else { owner::GONE }.into();
+    Row { source, number, owner, times_ms: Range::at(last_ms), positions: Range::default(), data: Vec::new() }
 }

@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -15,11 +15,12 @@ use rusqlite::ErrorCode;
 use tokio::sync::{oneshot, watch};
 
 use crate::eviction::Eviction;
+use crate::ledger::{Claim, Ledger};
 use crate::packer::Packer;
 use crate::record::wall_ms;
 use crate::records::Records;
-use crate::row::{Cursor, Gap, Lane, Range, Row, Rows, owner};
-use crate::store::{FILE_NAME, Store};
+use crate::row::{Cursor, Gap, Lane, Range, Row, Rows, Source, owner};
+use crate::store::{FILE_NAME, Store, WrongChecksum};
 
 /// The longest that a record waits to be written. The first after a pause does not wait.
 /// Each commit is copied too, and both cost far more than the records in them.
@@ -40,6 +41,7 @@ pub struct Options {
     pub folder: PathBuf,
     /// The intake's index.
     pub stream: u8,
+    pub city: String,
     /// Tells this run from any other.
     pub random: u64,
     pub retention: Duration,
@@ -52,6 +54,9 @@ pub(crate) struct Shared {
     /// The present run.
     pub run: AtomicU64,
     pub queue: Mutex<Queue>,
+    /// It is kept and passed on even if the file cannot be written.
+    pub ledger: Mutex<Ledger>,
+    pub claim: Mutex<Claim>,
     /// Times, each with how far the intake's own stream was done by then.
     pub done: Mutex<Vec<(u64, u64)>>,
     /// Idle connections to this run's file. Opening one costs more than most reads do.
@@ -63,6 +68,23 @@ pub(crate) struct Shared {
     pub expired_ms: AtomicU64,
     pub disk_bytes: AtomicU64,
     pub failures: AtomicU64,
+    pub is_failing: AtomicBool,
+}
+
+impl Shared {
+    pub fn note_claim(&self, claim: Claim) {
+        let mut latest = self.claim.lock();
+        if std::mem::replace(&mut *latest, claim) != claim {
+            self.ledger.lock().note_claim(Source(self.run.load(Relaxed)), claim);
+        }
+    }
+
+    fn begin(&self, run: Source) {
+        let (claim, mut ledger) = (self.claim.lock(), self.ledger.lock());
+        ledger.begin(run, &self.options.city);
+        ledger.note_claim(run, *claim);
+        self.run.store(run.0, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -70,7 +92,8 @@ pub(crate) struct Queue {
     pub records: Records,
     /// When records were lost.
     pub lost_ms: Option<Range>,
-    pub copied: Vec<Rows>,
+    /// Each with the run that asked for it.
+    pub copied: Vec<(u64, Rows)>,
     /// Each is told when all before it has been written, or is dropped if that failed.
     pub waiters: Vec<oneshot::Sender<()>>,
     /// Whether they wait for every record, and not only for their copied rows.
@@ -91,23 +114,25 @@ struct Writer {
     shared: Arc<Shared>,
     packer: Packer,
     store: Option<Store>,
+    saved_ledger: Ledger,
     eviction: Eviction,
     cap: u64,
     /// By both clocks.
     started: (Instant, u64),
     next_upkeep: Instant,
     is_evicting: bool,
-    is_failing: bool,
 }
 
 pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
     let packer = Packer::new(wall_ms(), options.random, options.stream);
     let (queue, done, readers, written, copied, expired_ms, disk_bytes, failures) = Default::default();
-    let run = packer.run().0.into();
+    let (run, ledger, claim, is_failing) = Default::default();
     let shared = Arc::new(Shared {
         options,
         run,
         queue,
+        ledger,
+        claim,
         done,
         readers,
         written,
@@ -115,17 +140,19 @@ pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, Thread)> {
         expired_ms,
         disk_bytes,
         failures,
+        is_failing,
     });
+    shared.begin(packer.run());
     let writer = Writer {
         shared: Arc::clone(&shared),
         packer,
         store: None,
+        saved_ledger: Ledger::default(),
         eviction: Eviction::default(),
         cap: shared.options.max_disk_bytes,
         started: (Instant::now(), wall_ms()),
         next_upkeep: Instant::now(),
         is_evicting: false,
-        is_failing: false,
     };
     let handle = thread::Builder::new().name("history".into()).spawn(move || writer.run())?;
     Ok((shared, handle.thread().clone()))
@@ -156,6 +183,8 @@ impl Writer {
                 true => self.packer.end(now_ms),
                 false => self.packer.take_rows(now_ms, UNFILED_BYTES.min(self.cap as usize / 8), is_urgent),
             };
+            let copied = copied.into_iter().filter(|(run, _)| *run == self.packer.run().0);
+            let copied = copied.map(|(_, rows)| rows).collect();
             if self.commit(rows, lost_ms, copied) {
                 waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
             }
@@ -180,7 +209,7 @@ impl Writer {
             self.shared.failures.fetch_add(1, Relaxed);
             self.recover(error);
         }
-        self.is_failing = outcome.is_err();
+        self.shared.is_failing.store(outcome.is_err(), Relaxed);
         outcome.is_ok()
     }
 
@@ -191,7 +220,10 @@ impl Writer {
             none => {
                 // URLs can hold secrets.
                 fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-                none.insert(Store::open(folder)?)
+                let store = Store::open(folder)?;
+                self.saved_ledger = store.ledger()?;
+                self.shared.ledger.lock().learn(&self.saved_ledger);
+                none.insert(store)
             }
         };
         let is_upkeep_due = Instant::now() >= self.next_upkeep;
@@ -205,6 +237,15 @@ impl Writer {
             self.cap = share.min(*max_disk_bytes).max(LEAST_CAP_BYTES);
             self.shared.disk_bytes.store(file, Relaxed);
             store.expire(self.shared.expired_ms.load(Relaxed))?;
+        }
+        let changed = {
+            let mut ledger = self.shared.ledger.lock();
+            ledger.expire(self.shared.expired_ms.load(Relaxed));
+            (*ledger != self.saved_ledger).then(|| ledger.clone())
+        };
+        if let Some(ledger) = changed {
+            store.save_ledger(&ledger)?;
+            self.saved_ledger = ledger;
         }
         let mut batches = batches.filter(|batch| !batch.is_empty() || !batch.gaps.is_empty()).peekable();
         if is_upkeep_due || self.is_evicting || batches.peek().is_some() {
@@ -225,7 +266,7 @@ impl Writer {
         {
             // Even deleting rows needs room, and the log comes first.
             self.begin_again("is on a full disk");
-        } else if !self.is_failing {
+        } else if !self.shared.is_failing.load(Relaxed) {
             let (folder, error) = (self.shared.options.folder.display(), format!("{error:#}"));
             tracing::error!(%folder, error, "cannot write the history of purges; purges go on");
         }
@@ -241,10 +282,11 @@ impl Writer {
             _ = fs::remove_file(folder.join(format!("{FILE_NAME}{suffix}")));
         }
         // Only the copy has what this run has written so far, so what follows must be a new run.
-        self.packer = Packer::new(wall_ms(), self.shared.options.random, self.shared.options.stream);
+        let now_ms = wall_ms().max(self.packer.run().started_ms() + 1);
+        self.packer = Packer::new(now_ms, self.shared.options.random, self.shared.options.stream);
         let mut readers = self.shared.readers.lock();
         readers.clear();
-        self.shared.run.store(self.packer.run().0, Relaxed);
+        self.shared.begin(self.packer.run());
     }
 }
 
@@ -254,5 +296,6 @@ fn code(error: &anyhow::Error) -> Option<ErrorCode> {
 
 pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
     matches!(code(error), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+        || error.is::<WrongChecksum>()
         || error.is::<lz4_flex::block::DecompressError>()
 }

@@ -34,6 +34,7 @@ impl Answerer {
     async fn answer(&self, question: &[u8]) -> Result<Vec<u8>> {
         Ok(match postcard::from_bytes(question)? {
             Question::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
+            Question::Holdings => to_stdvec(&self.recorder.holdings())?,
             Question::Census => to_stdvec(&self.census.counts())?,
             Question::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
             Question::Search(query) => {

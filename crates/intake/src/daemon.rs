@@ -26,6 +26,7 @@ use crate::census::keeper;
 use crate::disk::DiskFailure;
 use crate::health::disks;
 use crate::health::record::Health;
+use crate::history::messages::ROWS_TO_REFILL;
 use crate::history::{self, History};
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
@@ -163,7 +164,9 @@ impl Daemon {
         let intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
-        let details = Box::new(move || json!({"log": reader.stats(), "disk_failure": failure.get()}));
+        let details = Box::new(
+            move || json!({"log": reader.stats(), "disk_failure": failure.get(), ROWS_TO_REFILL: history.keeping.rows_to_refill()}),
+        );
         let results = protocol.clone();
         let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
@@ -258,6 +261,7 @@ fn start_recorder(settings: &Settings, stream: u8, node: &Node) -> Result<Record
     let options = larkspur_history::Options {
         folder: settings.data.join(HISTORY_FOLDER),
         stream,
+        city: node.protocol.city.name.clone(),
         random: node.protocol.incarnation,
         retention: Duration::from_secs(settings.history.retention_s.into()),
         max_disk_bytes: u64::from(settings.history.max_disk_mib) << 20,

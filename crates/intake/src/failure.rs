@@ -38,6 +38,8 @@ pub enum Failure {
     TooManyQuestions,
     #[error("{0}; try another intake")]
     Unavailable(#[from] Refusal),
+    #[error("an intake that may have that purge's record did not answer; try again")]
+    RecordOutOfReach,
     #[error("this intake is shutting down; try another")]
     ShuttingDown,
     #[error("this publisher's tokens changed while the request was in progress; send it again")]
@@ -71,7 +73,7 @@ impl Failure {
             Self::OverRate { .. } | Self::TooManyUploads | Self::TooManyQuestions => {
                 (StatusCode::TOO_MANY_REQUESTS, "rate_limited")
             }
-            Self::Unavailable(_) | Self::ShuttingDown | Self::PublisherChanged => {
+            Self::Unavailable(_) | Self::RecordOutOfReach | Self::ShuttingDown | Self::PublisherChanged => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }
         }
@@ -84,6 +86,7 @@ impl Failure {
             Self::TooManyUploads
             | Self::TooManyQuestions
             | Self::Unavailable(_)
+            | Self::RecordOutOfReach
             | Self::ShuttingDown
             | Self::PublisherChanged => Some(1),
             _ => None,

@@ -5,11 +5,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_history::Recorder;
+use larkspur_history::{Claim, Recorder};
 use larkspur_protocol::{
-    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
-    Receipt, Refusal, RosterChange, RosterRefusal, TableBatch, TableContent, TableHost, TableRefusal,
-    TableUpdate, Terms,
+    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Position, Positions,
+    PurgeId, Read, Receipt, Refusal, RosterChange, RosterRefusal, TableBatch, TableContent, TableHost,
+    TableRefusal, TableUpdate, Terms,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
@@ -105,6 +105,8 @@ pub struct IntakeMachine {
     health: Arc<Health>,
     succession: SuccessionFile,
     announced_done: Positions,
+    /// The same, when no unguarded cache last held the receipts back.
+    done_everywhere: Positions,
     next_own_bounds_check: Time,
     logged_state: Option<(IntakeState, Time)>,
     started: Time,
@@ -147,6 +149,7 @@ impl IntakeMachine {
             health,
             succession,
             announced_done: Positions::default(),
+            done_everywhere: Positions::default(),
             next_own_bounds_check: now,
             logged_state: None,
             started: now,
@@ -161,6 +164,15 @@ impl IntakeMachine {
 
     pub fn core(&self) -> &Intake {
         &self.intake
+    }
+
+    pub fn claim(&self) -> Claim {
+        Claim { epoch: self.intake.epoch(), floor: self.intake.era().floor_epoch() }
+    }
+
+    /// How far receipts have said `done` under the common bound.
+    pub fn done_everywhere(&self) -> &Positions {
+        &self.done_everywhere
     }
 
     /// Returns whether heads have turned to other intakes.
@@ -179,15 +191,24 @@ impl IntakeMachine {
         Some(Terms { version: table.version(), since: entry.since, bound: entry.publisher.staleness_bound() })
     }
 
+    /// An unguarded cache keeps every receipt from saying done, however old its purge.
+    fn are_receipts_held(&self, now: Time) -> bool {
+        let oldest = PurgeId { stream: 0, position: Position(0), frames: 1, index: 0 };
+        !self.intake.receipt(now, oldest, None).done
+    }
+
     fn free_waiters(&mut self, now: Time) {
         let has_risen = self.announced_done != *self.intake.done();
         if has_risen {
             self.announced_done.clone_from(self.intake.done());
-            self.recorder.note_done(&self.announced_done);
             self.waiters.common.raise(&self.announced_done);
         }
         if has_risen || now >= self.next_own_bounds_check {
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
+            if self.done_everywhere != self.announced_done && !self.are_receipts_held(now) {
+                self.done_everywhere.clone_from(&self.announced_done);
+                self.recorder.note_done(&self.done_everywhere);
+            }
             self.waiters.raise_own(|publisher| match self.terms(publisher) {
                 Some(terms) => self.intake.done_under(terms),
                 None => self.announced_done.clone(),
@@ -255,6 +276,7 @@ impl Machine for IntakeMachine {
         }
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
+        self.recorder.note_claim(self.claim());
         self.bulk.brief(|| self.intake.take_brief());
         self.free_waiters(now);
         self.allowance.follow(&self.intake);

@@ -33,6 +33,7 @@ pub enum Question {
         id: Spot,
     },
     HasDiskFailed,
+    Holdings,
 }
 
 #[derive(Clone)]

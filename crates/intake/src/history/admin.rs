@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use http::StatusCode;
 use larkspur_service::Verifier;
 
-use super::copies::History;
+use super::asking::History;
 use super::messages::{EXPLAIN_PATH, Explanation, HISTORY_PATH, Listing};
 use crate::failure::Failure;
 

@@ -1,5 +1,6 @@
 //! Says why an edge serves a copy, or does not. The edge's gate gives the verdict, and the history the reason.
 
+use jiff::Timestamp;
 use larkspur_service::inquiry::{CopyState, CopyView, Holding};
 
 use super::listing::timestamp;
@@ -27,7 +28,7 @@ pub fn diagnose(holding: Holding, history: &Listing, asked_ms: u64) -> Vec<Findi
             let cover = newest(history, |one| one.relation == Relation::Covers).map(|(purge, _)| purge);
             let (mut reason, near) = (
                 String::from(if was_fetched { GATE_ONLY } else { NOT_AS_SPELLED }),
-                near_miss(history, cover),
+                near_miss(history, cover.map(|cover| cover.at)),
             );
             if let Some(ago) = purged_ms_ago {
                 let at = timestamp(asked_ms.saturating_sub(ago));
@@ -60,7 +61,8 @@ fn of_copy(copy: CopyView, history: &Listing, asked_ms: u64) -> Finding {
     let cover = newest(history, covers);
     let by = cover.map(|(purge, one)| format!(" by {} ({})", purge.id, describe(one))).unwrap_or_default();
     let cover = cover.map(|(purge, _)| purge);
-    let (verdict, reason, purge) = match (copy.state, cover, near_miss(history, cover)) {
+    let near = near_miss(history, cover.map(|cover| cover.at).max(Some(fetched_at)));
+    let (verdict, reason, purge) = match (copy.state, cover, near) {
         (CopyState::Purged, ..) => {
             (Verdict::Purged, format!("the copy was purged{by}, and is never served again"), cover)
         }
@@ -81,7 +83,9 @@ fn of_copy(copy: CopyView, history: &Listing, asked_ms: u64) -> Finding {
             cover,
         ),
         (.., Some((purge, one))) => {
-            (Verdict::NotPurged, format!("it serves the copy. {}", missed(purge, one)), Some(purge))
+            let earlier = cover.map(|cover| format!(". Before that, {}", refetched(&by, cover, &copy)));
+            let reason = format!("it serves the copy. {}{}", missed(purge, one), earlier.unwrap_or_default());
+            (Verdict::NotPurged, reason, Some(purge))
         }
         (_, Some(purge), None) => (Verdict::FetchedAfterPurge, refetched(&by, purge, &copy), cover),
         (_, None, None) => {
@@ -117,13 +121,11 @@ fn newest(history: &Listing, is_wanted: impl Fn(&Match) -> bool) -> Option<(&Ent
     history.purges.iter().find_map(|purge| Some((purge, purge.matches.iter().find(|one| is_wanted(one))?)))
 }
 
-/// A purge of another tag is only a hint, so it counts last, and only when nothing has covered the page.
-fn near_miss<'a>(history: &'a Listing, cover: Option<&Entry>) -> Option<(&'a Entry, &'a Match)> {
+/// One from before the copy was last purged or fetched explains nothing. A purge of another tag is only a hint, so it counts last.
+fn near_miss(history: &Listing, after: Option<Timestamp>) -> Option<(&Entry, &Match)> {
+    let is_later = |(purge, _): &(&Entry, _)| Some(purge.at) > after;
     let by_url = newest(history, |one| !matches!(one.relation, Relation::Covers | Relation::OtherTag));
-    match cover {
-        Some(cover) => by_url.filter(|(purge, _)| purge.at > cover.at),
-        None => by_url.or_else(|| newest(history, |one| one.relation == Relation::OtherTag)),
-    }
+    by_url.filter(is_later).or(newest(history, |one| one.relation == Relation::OtherTag).filter(is_later))
 }
 
 fn missed(purge: &Entry, one: &Match) -> String {

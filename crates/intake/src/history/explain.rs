@@ -10,7 +10,7 @@ use larkspur_service::city_in_name;
 use larkspur_service::inquiry::{EdgeView, Holding, Inquiry, Page};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 
-use super::copies::History;
+use super::asking::History;
 use super::diagnosis::diagnose;
 use super::listing::parse_url;
 use super::messages::{EdgeReport, Explanation, Ticket};

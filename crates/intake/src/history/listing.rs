@@ -3,8 +3,9 @@
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use larkspur_history::{BRIEF_KEY_BYTES, Doubt, Found, Outcome, Query, Subject, wall_ms};
 use larkspur_keys::{Tag, Url};
+use larkspur_protocol::Roster;
 
-use super::copies::History;
+use super::asking::History;
 use super::messages::{Entry, Listing, MAX_PAGE, Search};
 use crate::failure::{Failure, quote};
 use crate::id::parse_id;
@@ -35,11 +36,11 @@ impl History {
         if let Some(text) = &search.id {
             return self.list_one(query.publisher, text).await;
         }
-        if let Some(text) = &search.url {
-            let url = parse_url(text)?;
-            let owner = self.owner_of(&url);
-            query.publisher = query.publisher.or(owner.clone());
-            query.subject = Some(Subject::page(&url, owner.is_some() && owner == query.publisher));
+        let url = search.url.as_deref().map(parse_url).transpose()?;
+        let owner = url.as_ref().and_then(|url| self.owner_of(url));
+        if let Some(url) = &url {
+            let is_owned = owner.is_some() && (query.publisher.is_none() || owner == query.publisher);
+            query.subject = Some(Subject::page(url, is_owned));
         }
         if let Some(text) = &search.tag {
             let refusal = |cause: &dyn ToString| unreadable("tag", text, cause);
@@ -48,7 +49,16 @@ impl History {
                 query.subject = Some(query.subject.unwrap_or_default().with_tag(&tag));
             }
         }
-        self.page(self.search(&query).await?).await
+        let mut outcome = self.search(&query).await?;
+        // Anyone may have had the host before, but only its owner's tags and purges of everything bear on the page.
+        if let (Some(owner), None) = (owner, query.publisher) {
+            outcome.found.retain_mut(|Found { record, matches, .. }| {
+                matches
+                    .retain(|one| record.request.publisher == owner || !["all", "tag"].contains(&&*one.kind));
+                !matches.is_empty()
+            });
+        }
+        self.page(outcome).await
     }
 
     pub(super) fn owner_of(&self, url: &Url) -> Option<String> {
@@ -64,24 +74,25 @@ impl History {
         let (publisher, id) = publisher.zip(parse_id(text)).ok_or(Failure::NO_SUCH_PURGE)?;
         // Only its record can show that an ID is from before a restore.
         let found =
-            self.find(&publisher, id).await.filter(|it| is_issued(it.record.spot.network, &publisher));
+            self.find(&publisher, id).await?.filter(|it| is_issued(it.record.spot.network, &publisher));
         if found.is_none() && !is_issued(network, &publisher) {
             return Err(Failure::NO_SUCH_PURGE);
         }
         let found = found.ok_or(Failure::NotFound(
-            "that purge was saved, but its record has expired, was dropped, or is at intakes that did not answer",
+            "that purge was saved, but its record has expired, was dropped or was lost",
         ))?;
         let kept_since_ms = found.record.spot.at_ms;
-        self.page(Outcome { found: vec![found], next: None, kept_since_ms, doubts: Vec::new() }).await
+        let abridged = Doubt::Abridged { first: kept_since_ms, last: kept_since_ms };
+        let doubts = Vec::from_iter(found.record.request.keys.is_abridged().then_some(abridged));
+        self.page(Outcome { found: vec![found], next: None, kept_since_ms, doubts }).await
     }
 
     pub(super) async fn page(&self, outcome: Outcome) -> Result<Listing, Failure> {
-        let done = self
+        let look = self
             .peers
             .protocol
-            .call(|machine, _| machine.core().done().clone())
-            .await
-            .ok_or(Failure::BUSY)?;
+            .call(|machine, _| (machine.done_everywhere().clone(), machine.core().roster().clone()));
+        let (done, roster) = look.await.ok_or(Failure::BUSY)?;
         let entry = |Found { record, matches, done_ms }| {
             let (id, network, request) = (record.spot.id(), record.spot.network, record.request);
             // Once anything is done, no lease is left of a former network.
@@ -94,7 +105,7 @@ impl History {
                 done_at: done_ms.map(timestamp),
                 token_id: request.token.map(hex::encode),
                 from: request.from,
-                intake: self.city(id.stream),
+                intake: self.city(&roster, id.stream, record.spot.at_ms),
                 api: request.api,
                 understood: request.keys.understood(request.soft, usize::MAX),
                 publisher: request.publisher,
@@ -107,30 +118,43 @@ impl History {
             next: next.map(hex::encode),
             kept_since: timestamp(outcome.kept_since_ms),
             complete: outcome.doubts.is_empty(),
-            warnings: outcome.doubts.into_iter().map(|doubt| self.word(doubt)).collect(),
+            warnings: outcome.doubts.into_iter().map(|doubt| self.word(&roster, doubt)).collect(),
         })
     }
 
-    fn city(&self, stream: u8) -> String {
-        self.cities.read().get(usize::from(stream)).cloned().unwrap_or_default()
+    fn city(&self, roster: &Roster, stream: u8, at_ms: u64) -> String {
+        let present = || roster.members.get(usize::from(stream)).map(|member| member.city.clone());
+        self.recorder.city(stream, at_ms).or_else(present).unwrap_or_default()
     }
 
-    fn word(&self, doubt: Doubt) -> String {
+    fn word(&self, roster: &Roster, doubt: Doubt) -> String {
+        let city_before = |stream, at_ms: u64| self.city(roster, stream, at_ms.saturating_sub(1));
         match doubt {
-            Doubt::Silent { stream, has_copy: true } => {
-                format!(
-                    "the intake in {} did not answer, so the latest purges that it took may be missing",
-                    self.city(stream)
-                )
-            }
+            Doubt::Silent { stream, has_copy: true } => format!(
+                "the intake in {} did not answer, so the latest purges that it took may be missing",
+                roster.members[usize::from(stream)].city
+            ),
             Doubt::Silent { stream, has_copy: false } => format!(
                 "the intake in {} did not answer, and no copy of its history is at hand, so all that it took is missing",
-                self.city(stream)
+                roster.members[usize::from(stream)].city
             ),
             Doubt::Crashed { stream, restarted } => format!(
                 "the intake in {} failed, and was back at {}; the last purges that it took before that may be missing",
-                self.city(stream),
+                city_before(stream, restarted),
                 timestamp(restarted)
+            ),
+            Doubt::Removed { stream, removed } => format!(
+                "the intake in {} was removed at {} without handing its history over; the last purges that it took may be missing",
+                city_before(stream, removed),
+                timestamp(removed)
+            ),
+            Doubt::Missing { stream, first, last } => format!(
+                "no intake has a record of what the one in {} took {}, since it was lost or never written",
+                city_before(stream, last),
+                match first {
+                    0 => format!("before {}", timestamp(last)),
+                    _ => format!("at times from {} to {}", timestamp(first), timestamp(last)),
+                }
             ),
             Doubt::Dropped { first, last } => format!(
                 "some purges from {} to {} were dropped from the history for lack of room",

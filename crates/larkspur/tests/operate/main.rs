@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod history;
 mod intakes;
 mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]

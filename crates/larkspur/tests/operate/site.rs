@@ -44,7 +44,9 @@ impl Site {
 
     pub fn ip(&self, machine: usize) -> String {
         let [.., high, low] = std::process::id().to_be_bytes();
-        format!("127.{}.{high}.{low}", 4 + self.subnet * 6 + machine)
+        // Past the end of the second byte, subnets go on under the ID of a process that is far from this one.
+        let (high, subnet) = (high ^ (self.subnet / 42 * 0x80) as u8, self.subnet % 42);
+        format!("127.{}.{high}.{low}", 4 + subnet * 6 + machine)
     }
 
     pub fn path(&self) -> &Path {

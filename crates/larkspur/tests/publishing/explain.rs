@@ -77,3 +77,25 @@ fn explain_tells_why_an_edge_serves_a_copy_and_changes_nothing() {
     let (status, text) = site.command(None, &["explain", url, "--edge", &name]);
     assert!(status == 1 && text.contains("warning: no edge named"), "{text}");
 }
+
+#[test]
+fn a_near_miss_explains_a_copy_only_if_it_came_after_the_fetch() {
+    let site = Site::start();
+    let edge = site.manifest.edges().last().unwrap();
+    let purge = |body| site.purge_at(0, 0, "wait=applied", body);
+    let finding = || {
+        let (_, answer) = site.ask(1, 0, "/v1/explain", &[("url", "p0.example/story"), ("edge", &edge.name)]);
+        answer["edges"][0]["findings"][0].clone()
+    };
+    let cover = purge(json!({"urls": ["p0.example/story"]}));
+    purge(json!({"urls": ["p0.example/story/"]}));
+    site.get(&edge.http, &page("/story").with("x-reply-surrogate-key", "story-7"));
+    assert_eq!(finding()["verdict"], "fetched_after_purge");
+
+    // An edge's age of a copy reaches the intake a trip late.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let mistyped = purge(json!({"tags": ["story_7"]}));
+    let finding = finding();
+    assert_eq!((&finding["verdict"], &finding["purge"]), (&json!("not_purged"), &json!(mistyped)));
+    assert!(finding["reason"].as_str().unwrap().contains(&cover), "{finding}");
+}

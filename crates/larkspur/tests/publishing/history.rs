@@ -216,3 +216,38 @@ fn a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges() {
     assert_eq!(ids(&explanation["history"]), [own]);
     assert!(site.command(None, &["history", "--json"]).1.contains(&former));
 }
+
+#[test]
+fn another_intake_stands_in_for_a_keeper_whose_link_is_cut() {
+    let site = Site::start();
+    let sides = Vec::from_iter(site.manifest.intakes().take(2).map(|intake| [&intake.name]));
+    site.testbed
+        .fault(&json!({"fault": "partition", "sides": sides, "for_ms": 600_000}).to_string())
+        .unwrap();
+    eventually(|| {
+        let (_, listing) = site.ask(0, 0, "/v1/purges", &[("since", "1h")]);
+        (listing["complete"] == false).then_some(()).ok_or(listing)
+    });
+    let id = site.purge_at(0, 0, "", json!({"tags": ["kept"]}));
+    // The keeper cannot ask the intake that took it.
+    eventually(|| {
+        let (_, listing) = site.ask(1, 0, "/v1/purges", &[("id", &id)]);
+        (ids(&listing) == [&*id]).then_some(()).ok_or(listing)
+    });
+}
+
+#[test]
+fn a_look_up_by_id_waits_for_intakes_that_are_far_away() {
+    let site = Site::start();
+    let urls = Vec::from_iter((0..100).map(|number| format!("p0.example/story/{number}")));
+    let id = site.purge_at(0, 0, "", json!({"urls": urls}));
+    let far = &site.manifest.intakes().nth(2).unwrap().name;
+    let delay = json!({"fault": "delay", "where": far, "ms": 400, "jitter_ms": 0, "for_ms": 600_000});
+    site.testbed.fault(&delay.to_string()).unwrap();
+    eventually(|| {
+        let began = Instant::now();
+        let (status, listing) = site.ask(2, 0, "/v1/purges", &[("id", &id)]);
+        assert_ne!(status, 404, "{listing}");
+        (status == 200 && began.elapsed() > Duration::from_millis(1_600)).then_some(()).ok_or(listing)
+    });
+}

@@ -4,6 +4,7 @@ use larkspur_types::Time;
 
 use super::Intake;
 use crate::datagram::Network;
+use crate::era::Era;
 use crate::roster::{Roster, RosterChange, RosterRefusal, Standing};
 
 impl Intake {
@@ -14,6 +15,15 @@ impl Intake {
     /// Its host should stop it, as it would for an upgrade, once this says that it is leaving.
     pub fn standing(&self) -> Standing {
         self.roster().standing_of(self.replication.index(), &self.node.cx.config().city.name)
+    }
+
+    /// The latest that this process has claimed, and which its purges' IDs carry. Zero before its first.
+    pub fn epoch(&self) -> u32 {
+        self.replication.quorum().epoch()
+    }
+
+    pub fn era(&self) -> Era {
+        self.replication.era()
     }
 
     /// Tries for five seconds to make the change. Nothing is promised, so ask again until the roster shows it.

@@ -106,6 +106,9 @@ impl Switchboard {
             Body::Long { text, length }
                 if self.is_wanted(now, from, text) && !self.fetching.contains(&text) =>
             {
+                if let Text::Answer(call) = text {
+                    self.asking.entry(call).and_modify(|asking| asking.heard = now);
+                }
                 self.fetching.push(text);
                 self.downloads.begin(now, text, from, RETRY_INTERVAL, length as usize);
             }

@@ -1,10 +1,11 @@
 use std::net::UdpSocket;
 use std::path::Path;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use larkspur_intake::Settings;
+use larkspur_intake::history::messages::ROWS_TO_REFILL;
 use larkspur_intake::publishers::LOSS_ADVICE;
 use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
 use larkspur_runtime::Report;
@@ -12,6 +13,7 @@ use larkspur_service::{Config, Status};
 
 use super::table;
 
+const SETTLING: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(6);
 const INTAKE_ADMIN: &str = "127.0.0.1:7401";
 const EDGE_ADMIN: &str = "127.0.0.1:7411";
@@ -59,7 +61,13 @@ fn default_admins(config_folders: &[&Path]) -> Vec<String> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let (admin, status) = ask_first(&args.admins()?)?;
+    let (mut admin, mut status) = ask_first(&args.admins()?)?;
+    // An intake that has just started needs a moment to learn what the others hold.
+    let deadline = Instant::now() + SETTLING;
+    while status.ready && refilling(&status).is_some() && Instant::now() < deadline {
+        std::thread::sleep(SETTLING / 30);
+        (admin, status) = ask_first(&[admin])?;
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
@@ -75,7 +83,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
         }
     }
-    Ok(if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if status.ready && refilling(&status).is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Such an intake takes purges, but some history has only one copy, so the next must not be replaced yet.
+fn refilling(status: &Status) -> Option<String> {
+    let left = match status.details.get(ROWS_TO_REFILL)?.as_u64() {
+        Some(0) => return None,
+        Some(rows) => format!("it has yet to copy {rows} rows of the history"),
+        None => "it is asking what history the others hold".into(),
+    };
+    Some(format!("history_refilling: {left}; replace no other intake until it has them"))
 }
 
 pub fn admin_url(address: &str) -> String {
@@ -145,7 +163,7 @@ fn print_node(status: &Status) {
             gained_ms.abs()
         );
     }
-    for finding in status.findings() {
+    for finding in status.findings().into_iter().chain(refilling(status)) {
         println!("{finding}");
     }
     if let Some(version) = status.publishers_lost_after {

@@ -1,5 +1,7 @@
 //! Real recorders on real files, joined by hand as two intakes join them.
 
+mod accounting;
+
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -16,7 +18,14 @@ const CENTURY: Duration = Duration::from_secs(100 * 366 * 86_400);
 
 fn options(folder: &Path, stream: u8) -> Options {
     let folder = folder.to_owned();
-    Options { folder, stream, random: fastrand::u64(..), retention: CENTURY, max_disk_bytes: 1 << 30 }
+    Options {
+        folder,
+        stream,
+        city: "lima".into(),
+        random: fastrand::u64(..),
+        retention: CENTURY,
+        max_disk_bytes: 1 << 30,
+    }
 }
 
 fn start(options: Options) -> Recorder {
@@ -71,10 +80,12 @@ async fn positions(intakes: &[&Recorder], mut query: Query) -> Vec<u64> {
 async fn copy(from: &Recorder, to: &Recorder, lanes: &[Lane]) {
     from.search(query(Some("nobody"))).await.unwrap();
     for &lane in lanes {
-        while let Ok(rows) =
-            timeout(Duration::from_secs(1), from.rows_for(to.wanted(0, lane).await.unwrap())).await
-        {
-            to.keep(rows.unwrap()).await.unwrap();
+        loop {
+            let wanted = to.wanted(0, lane).await.unwrap();
+            let Ok(rows) = timeout(Duration::from_secs(1), from.rows_for(wanted.clone())).await else {
+                break;
+            };
+            to.keep(&wanted, rows.unwrap()).await.unwrap();
         }
     }
 }

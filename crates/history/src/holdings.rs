@@ -1,0 +1,33 @@
+//! What an intake's history holds. Intakes compare theirs to learn who should copy what, and from whom.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Ledger;
+use crate::row::{Cursor, Lane};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// In order of source.
+    pub(crate) cursors: Vec<Cursor>,
+    pub(crate) ledger: Ledger,
+    /// Whether its last write succeeded.
+    pub is_writable: bool,
+    /// The intake that it asks to copy its own stream. That is the next voter, unless it is out of reach.
+    pub stand_in: Option<u8>,
+}
+
+impl Holdings {
+    /// How many rows of this lane it has that none of `others` has.
+    pub fn rows_beyond(&self, others: &[&Self], stream: u8, lane: Lane) -> u64 {
+        let of_lane =
+            self.cursors.iter().filter(|it| (it.source.stream(), it.source.lane()) == (stream, lane));
+        let beyond = |cursor: &Cursor| {
+            let held = others.iter().filter_map(|other| {
+                let place = other.cursors.binary_search_by_key(&cursor.source, |it| it.source).ok()?;
+                Some(other.cursors[place].number)
+            });
+            cursor.number.saturating_sub(held.max().unwrap_or(0))
+        };
+        of_lane.map(beyond).sum()
+    }
+}

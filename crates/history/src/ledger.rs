@@ -1,0 +1,164 @@
+//! Which runs each intake has had, and when it was removed. Every intake keeps all of it, so a run is known even if
+//! none of its rows is. Epochs show a run that nobody heard of, since each start claims the next.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use rusqlite::params;
+use serde::{Deserialize, Serialize};
+
+use crate::row::{Lane, Source};
+use crate::store::Store;
+
+/// By each run's quiet source. A removal is entered as a run that began then and took nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ledger(BTreeMap<Source, Entry>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub city: String,
+    pub is_removal: bool,
+    pub epochs: Option<Epochs>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Epochs {
+    pub first: u32,
+    /// The first that the following run can claim.
+    pub next: u32,
+    /// No epoch of its era comes before `first`.
+    pub opens_era: bool,
+}
+
+/// An intake's latest claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Claim {
+    pub epoch: u32,
+    /// The present era's epochs are the ones above this.
+    pub floor: u32,
+}
+
+impl Claim {
+    /// `None` if it has claimed none in this era.
+    fn epochs(self) -> Option<Epochs> {
+        let Self { epoch, floor } = self;
+        (epoch > floor).then(|| Epochs {
+            first: epoch,
+            next: epoch.saturating_add(1),
+            opens_era: epoch - 1 == floor,
+        })
+    }
+}
+
+impl Entry {
+    fn widen(&mut self, epochs: Option<Epochs>) {
+        self.epochs = self.epochs.into_iter().chain(epochs).reduce(|one, other| Epochs {
+            next: one.next.max(other.next),
+            ..if one.first <= other.first { one } else { other }
+        });
+    }
+}
+
+impl Ledger {
+    /// Oldest first.
+    pub fn of(&self, stream: u8) -> impl DoubleEndedIterator<Item = (Source, &Entry)> {
+        self.0.iter().map(|(&run, entry)| (run, entry)).filter(move |(run, _)| run.stream() == stream)
+    }
+
+    pub fn get(&self, run: Source) -> Option<&Entry> {
+        self.0.get(&run)
+    }
+
+    pub fn begin(&mut self, run: Source, city: &str) {
+        self.0.insert(run, Entry { city: city.into(), is_removal: false, epochs: None });
+    }
+
+    pub fn note_claim(&mut self, run: Source, claim: Claim) {
+        self.0.entry(run).and_modify(|entry| entry.widen(claim.epochs()));
+    }
+
+    pub fn note_removal(&mut self, now_ms: u64, stream: u8, city: &str, last: Claim) {
+        // The removed intake's clock may have been ahead.
+        let after_ms = self.of(stream).next_back().map_or(0, |(run, _)| run.started_ms() + 1);
+        let epochs = last.epochs().map(|it| Epochs { first: it.next, opens_era: false, ..it });
+        let entry = Entry { city: city.into(), is_removal: true, epochs };
+        self.0.insert(Source::new(now_ms.max(after_ms), 0, stream, Lane::Quiet), entry);
+        self.drop_needless_removals();
+    }
+
+    pub fn is_removed(&self, stream: u8) -> bool {
+        self.of(stream).next_back().is_some_and(|(_, entry)| entry.is_removal)
+    }
+
+    /// Where the stream's intake was at that time. An index can pass to another city.
+    pub fn city(&self, stream: u8, at_ms: u64) -> Option<&str> {
+        let before = self.of(stream).rfind(|(run, _)| run.started_ms() <= at_ms);
+        before.or(self.of(stream).next()).map(|(_, entry)| entry.city.as_str())
+    }
+
+    pub fn learn(&mut self, other: &Self) {
+        for (&run, entry) in &other.0 {
+            self.0.entry(run).or_insert_with(|| entry.clone()).widen(entry.epochs);
+        }
+        self.drop_needless_removals();
+    }
+
+    /// Each intake notes a removal for itself, and one that is slow may do so after the index is in use again.
+    fn drop_needless_removals(&mut self) {
+        let mut previous = BTreeMap::<u8, (bool, Option<u32>)>::new();
+        self.0.retain(|run, entry| {
+            let first = entry.epochs.map(|epochs| epochs.first);
+            let is_needless = entry.is_removal
+                && previous.get(&run.stream()).is_some_and(|&(was_removal, earlier)| match was_removal {
+                    true => first <= earlier,
+                    false => first.is_some() && first == earlier,
+                });
+            if !is_needless {
+                previous.insert(run.stream(), (entry.is_removal, first));
+            }
+            !is_needless
+        });
+    }
+
+    /// A run matters until the next one's start has expired.
+    pub fn expire(&mut self, before_ms: u64) {
+        let expired = self.0.keys().take_while(|run| run.started_ms() < before_ms);
+        let latest: BTreeMap<_, _> = expired.map(|&run| (run.stream(), run)).collect();
+        self.0.retain(|run, _| latest.get(&run.stream()).is_none_or(|latest| run >= latest));
+    }
+}
+
+impl Store {
+    pub fn ledger(&self) -> Result<Ledger> {
+        let mut statement = self
+            .0
+            .prepare("SELECT source, city, is_removal, first_epoch, next_epoch, opens_era FROM runs")?;
+        let entries = statement.query_map([], |row| {
+            let (run, city, is_removal, first, next, opens_era): (_, _, _, Option<_>, _, Option<_>) =
+                row.try_into()?;
+            let epochs = first.zip(next).zip(opens_era).map(|((first, next), opens_era)| Epochs {
+                first,
+                next,
+                opens_era,
+            });
+            Ok((Source(run), Entry { city, is_removal, epochs }))
+        })?;
+        Ok(Ledger(entries.collect::<Result<_, _>>()?))
+    }
+
+    pub fn save_ledger(&self, ledger: &Ledger) -> Result<()> {
+        let transaction = self.0.unchecked_transaction()?;
+        self.0.execute("DELETE FROM runs", [])?;
+        for (run, Entry { city, is_removal, epochs }) in &ledger.0 {
+            self.0.prepare_cached("INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?)")?.execute(params![
+                run.0,
+                city,
+                is_removal,
+                epochs.map(|it| it.first),
+                epochs.map(|it| it.next),
+                epochs.map(|it| it.opens_era),
+            ])?;
+        }
+        Ok(transaction.commit()?)
+    }
+}

@@ -1,0 +1,119 @@
+//! A page has no doubts only if every run is accounted for, and says nothing that its rows do not show.
+
+use larkspur_history::Claim;
+
+use super::*;
+
+const BOTH: [Lane; 2] = [Lane::Quiet, Lane::Bulk];
+
+fn claim(epoch: u32) -> Claim {
+    Claim { epoch, floor: 0 }
+}
+
+/// A run that has taken one purge, whose position is its epoch.
+async fn run(options: Options, epoch: u32) -> Recorder {
+    // A run is named by the millisecond of its start.
+    tokio::time::sleep(Duration::from_millis(5)).await;
+    let recorder = start(options);
+    recorder.note_claim(claim(epoch));
+    recorder.record([(id(epoch.into()), &noise("p0", 32))]);
+    recorder
+}
+
+#[tokio::test]
+async fn a_run_that_left_no_trace_is_shown_by_its_epoch() {
+    let folder = tempfile::tempdir().unwrap();
+    for epoch in [1, 2] {
+        let recorder = run(options(folder.path(), 0), epoch).await;
+        assert_eq!(search(&[&recorder], &query(None)).await.doubts, []);
+        recorder.end().await.unwrap();
+    }
+    let fourth = run(options(folder.path(), 0), 4).await;
+    let Outcome { found, doubts, .. } = search(&[&fourth], &query(None)).await;
+    let [Doubt::Missing { stream: 0, first, last }] = doubts[..] else { panic!("{doubts:?}") };
+    assert!(found[1].record.spot.at_ms <= first && last <= found[0].record.spot.at_ms);
+    assert_eq!(search(&[&fourth], &Query { since_ms: last + 1, ..query(None) }).await.doubts, []);
+}
+
+#[tokio::test]
+async fn a_stream_that_has_lost_every_copy_is_not_taken_for_a_new_one() {
+    let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let old = run(options(folders[0].path(), 0), 1).await;
+    let kept_since_ms = search(&[&old], &query(None)).await.kept_since_ms;
+    let added = run(options(folders[1].path(), 1), 1).await;
+    let outcome = search(&[&old, &added], &query(None)).await;
+    assert_eq!((outcome.doubts, outcome.kept_since_ms), (vec![], kept_since_ms));
+
+    let emptied = run(options(folders[2].path(), 1), 2).await;
+    let doubts = search(&[&old, &emptied], &query(None)).await.doubts;
+    assert!(matches!(doubts[..], [Doubt::Missing { stream: 1, first: 0, .. }]), "{doubts:?}");
+}
+
+#[tokio::test]
+async fn a_removal_ends_the_doubt_about_a_dead_intake_and_its_purges_keep_their_city() {
+    let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (dead, keeper) = (run(options(folders[0].path(), 0), 1).await, start(options(folders[1].path(), 1)));
+    copy(&dead, &keeper, &BOTH).await;
+    keeper.learn(&dead.holdings());
+    keeper.note_removal(0, "lima", claim(1));
+    let heir = run(Options { city: "oslo".into(), ..options(folders[2].path(), 0) }, 2).await;
+    keeper.learn(&heir.holdings());
+    // An intake whose roster is a moment old.
+    keeper.note_removal(0, "lima", claim(1));
+    assert!(!keeper.knows_of_removal(0));
+
+    let Outcome { found, doubts, .. } = search(&[&heir, &keeper], &query(None)).await;
+    let [Doubt::Removed { stream: 0, removed }] = doubts[..] else { panic!("{doubts:?}") };
+    assert_eq!(search(&[&heir, &keeper], &Query { since_ms: removed + 1, ..query(None) }).await.doubts, []);
+    let cities = found.iter().map(|found| keeper.city(0, found.record.spot.at_ms).unwrap());
+    assert_eq!(Vec::from_iter(cities), ["oslo", "lima"]);
+}
+
+#[tokio::test]
+async fn a_flipped_bit_is_neither_listed_nor_copied_and_is_mended_from_the_copy() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (owner, keeper) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
+    let story = request("p0", |keys| keys.push_tag(&Tag::parse("story-4711").unwrap()));
+    owner.record([(id(1), &story)]);
+    copy(&owner, &keeper, &BOTH).await;
+    let file = rusqlite::Connection::open(folders[0].path().join("history.sqlite")).unwrap();
+    let mut data: Vec<u8> =
+        file.query_row("SELECT data FROM rows WHERE owner = '/tail'", [], |row| row.get(0)).unwrap();
+    let place = data.windows(4).position(|bytes| bytes == b"4711").unwrap();
+    data[place] ^= 1;
+    file.execute("UPDATE rows SET data = ? WHERE owner = '/tail'", [data]).unwrap();
+
+    // A reply to a question from before the damage would leave the earlier rows out for good.
+    let early = owner.wanted(0, Lane::Quiet).await.unwrap();
+    let unspoilt = tempfile::tempdir().unwrap();
+    let from_the_start = start(options(unspoilt.path(), 2)).wanted(0, Lane::Quiet).await.unwrap();
+    let rows = keeper.rows_for(from_the_start.clone()).await.unwrap();
+    assert!(owner.rows_for(from_the_start).await.is_err());
+    owner.keep(&early, rows).await.unwrap();
+    assert!(owner.find("p0".into(), id(1)).await.unwrap().is_none());
+    copy(&keeper, &owner, &BOTH).await;
+    assert_eq!(owner.find("p0".into(), id(1)).await.unwrap().unwrap().record.request, story);
+}
+
+#[tokio::test]
+async fn a_purge_whose_time_of_being_done_was_evicted_does_not_get_a_later_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let recorder = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
+    recorder.record([(id(1), &noise("quiet", 32))]);
+    recorder.note_done(&[Position(1)]);
+    let done_ms = async || recorder.find("quiet".into(), id(1)).await.unwrap().unwrap().done_ms;
+    let truth = done_ms().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(5)).await;
+    let mut position = 1;
+    for _ in 0..1_000 {
+        for _ in 0..5_000 {
+            position += fastrand::u64(1..1 << 20);
+            recorder.note_done(&[Position(position)]);
+        }
+        match done_ms().await {
+            Some(done_ms) => assert_eq!(done_ms, truth),
+            None => return,
+        }
+    }
+    panic!("the times of being done outgrew the cap");
+}

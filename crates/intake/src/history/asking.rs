@@ -1,0 +1,135 @@
+//! Asks the intakes for their history. A search asks them all, and a look-up the likeliest first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use larkspur_history::{Doubt, Found, Outcome, Query, Recorder, Request, Spot};
+use larkspur_protocol::{PeerStatus, PurgeId, Standing};
+use larkspur_service::pool::Pool;
+use larkspur_service::{LivePublishers, Node};
+use serde::de::DeserializeOwned;
+
+use super::keeping::{Keeping, keepers};
+use super::turns::Turns;
+use crate::failure::Failure;
+use crate::id::IdKey;
+use crate::peers::{Peers, Question, SHORT_PATIENCE};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+const MAX_FINDS: usize = 128;
+
+pub struct History {
+    pub recorder: Recorder,
+    pub keeping: Arc<Keeping>,
+    pub turns: Turns,
+    pub(super) peers: Peers,
+    pub(super) publishers: LivePublishers,
+    pub(super) ids: IdKey,
+    finds: Pool<String>,
+}
+
+/// Whom a look-up asks.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    /// Briefly, and only those that are up, since a receipt waits for it.
+    Keepers,
+    Everyone,
+}
+
+impl History {
+    /// Begins to copy from the other intakes.
+    pub fn start(recorder: Recorder, node: &Node, peers: &Peers) -> Arc<Self> {
+        Arc::new(Self {
+            keeping: Keeping::start(recorder.clone(), peers.clone()),
+            recorder,
+            peers: peers.clone(),
+            publishers: node.publishers.clone(),
+            ids: IdKey::derive(&node.fingerprint_key),
+            turns: Turns::default(),
+            finds: Pool::new(MAX_FINDS),
+        })
+    }
+
+    pub(super) async fn search(&self, query: &Query) -> Result<Outcome, Failure> {
+        self.keeping.note_removals(&self.peers.roster().await?).await;
+        let (intakes, question) = (self.peers.statuses().await?, Question::Search(query.clone()));
+        let is_removed = |index: u8| intakes[usize::from(index)].standing == Standing::Removed;
+        // Once the ledger has its removal, the search has found what a removed intake's history lacks.
+        let is_audited = Vec::from_iter(
+            (0..intakes.len() as u8).filter(|&it| is_removed(it) && self.recorder.knows_of_removal(it)),
+        );
+        let ask = async |(index, intake): (u8, &PeerStatus)| {
+            if is_removed(index) { None } else { self.ask(index, intake, &question, PATIENCE).await }
+        };
+        let mut outcome = Outcome::merge(query, join_all((0..).zip(&intakes).map(ask)).await);
+        outcome
+            .doubts
+            .retain(|&doubt| !matches!(doubt, Doubt::Silent { stream, .. } if is_audited.contains(&stream)));
+        Ok(outcome)
+    }
+
+    pub(super) async fn find(&self, publisher: &str, id: PurgeId) -> Result<Option<Found>, Failure> {
+        let question = Question::Find { publisher: publisher.into(), id: Spot::new(0, id) };
+        self.seek(publisher, id, question, Reach::Everyone).await
+    }
+
+    /// The request, with as many keys as a reply lists.
+    pub async fn brief(&self, publisher: &str, id: PurgeId) -> Option<Request> {
+        let question = || Question::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
+        match self.recorder.recent(publisher, id) {
+            None => Box::pin(self.seek(publisher, id, question(), Reach::Keepers)).await.ok()?,
+            recent => recent,
+        }
+    }
+
+    /// From whichever intake answers first, of the likeliest that has it. `None` only if all that were asked lack it.
+    async fn seek<T: DeserializeOwned>(
+        &self,
+        publisher: &str,
+        id: PurgeId,
+        question: Question,
+        reach: Reach,
+    ) -> Result<Option<T>, Failure> {
+        let _place = self.finds.lease(publisher.into(), 1).ok_or(Failure::BUSY)?;
+        let (peers, intakes) = (&self.peers, self.peers.statuses().await?);
+        let keepers = keepers(&peers.roster().await?, id.stream);
+        let turn = |index| match keepers.contains(&index) {
+            _ if index == id.stream && index == peers.own => 0,
+            true => 1,
+            false => 2,
+        };
+        let (turns, patience) = if reach == Reach::Everyone { (3, PATIENCE) } else { (2, SHORT_PATIENCE) };
+        let is_asked = |index, intake: &PeerStatus| {
+            intake.standing != Standing::Removed && (reach == Reach::Everyone || peers.is_up(index, intake))
+        };
+        let mut has_heard_all = true;
+        for now in 0..turns {
+            let asked =
+                (0..).zip(&intakes).filter(|&(index, intake)| turn(index) == now && is_asked(index, intake));
+            let mut answers: FuturesUnordered<_> = asked
+                .map(|(index, intake)| self.ask::<Option<T>>(index, intake, &question, patience))
+                .collect();
+            while let Some(answer) = answers.next().await {
+                has_heard_all &= answer.is_some();
+                if let Some(found) = answer.flatten() {
+                    return Ok(Some(found));
+                }
+            }
+        }
+        has_heard_all.then_some(None).ok_or(Failure::RecordOutOfReach)
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        index: u8,
+        intake: &PeerStatus,
+        question: &Question,
+        patience: Duration,
+    ) -> Option<T> {
+        let patience = if self.peers.is_up(index, intake) { patience } else { SHORT_PATIENCE };
+        self.peers.ask(intake.address, question, patience).await
+    }
+}

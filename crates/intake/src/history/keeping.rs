@@ -1,0 +1,226 @@
+//! Keeps each stream's history on two intakes. Every second they compare what they hold, so that a keeper copies from
+//! whoever has more, and another stands in for a keeper that is out of reach.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use larkspur_history::{Claim, Holdings, Lane, Recorder};
+use larkspur_protocol::{Roster, Standing};
+use larkspur_service::CancellationToken;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::peers::{Peers, Question};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// After this, an intake asks afresh, since the other may have moved.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Longer than a restart takes, since a stand-in copies the whole stream.
+const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(10);
+const LANES: [Lane; 2] = [Lane::Quiet, Lane::Bulk];
+
+pub struct Keeping {
+    recorder: Recorder,
+    peers: Peers,
+    started: Instant,
+    view: Mutex<View>,
+}
+
+/// What this intake knows of the others.
+#[derive(Default)]
+struct View {
+    roster: Roster,
+    others: HashMap<u8, Other>,
+}
+
+struct Other {
+    holdings: Holdings,
+    heard: Instant,
+    /// When it last said that it can write.
+    worked: Instant,
+    /// What it held when this run of the history first heard it, until that has been copied.
+    backlog: (u64, Holdings),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Job {
+    Survey(u8),
+    Copy { stream: u8, lane: Lane, holder: u8 },
+}
+
+/// The stream's own intake, unless it is leaving, and then the voters after it. The list is a ring.
+fn candidates(roster: &Roster, stream: u8) -> impl Iterator<Item = u8> {
+    let ring = roster.with_indexes().cycle().skip(stream.into()).take(roster.members.len());
+    ring.filter(move |&(index, member)| {
+        member.standing == Standing::Voting || index == stream && member.standing == Standing::Joining
+    })
+    .map(|(index, _)| index)
+}
+
+pub fn keepers(roster: &Roster, stream: u8) -> Vec<u8> {
+    candidates(roster, stream).take(2).collect()
+}
+
+impl View {
+    fn holdings(&self, intake: u8) -> Option<&Holdings> {
+        let other = self.others.get(&intake).filter(|_| self.roster.has(intake))?;
+        (other.heard.elapsed() < OUT_OF_REACH_AFTER).then_some(&other.holdings)
+    }
+
+    /// A stream's keepers copy it from each other, which also brings back what a disk has lost. A leaver waits to be
+    /// asked. Anyone else is asked only for what the keepers lack.
+    fn jobs(&self, own: u8, held: &Holdings) -> HashSet<Job> {
+        let others = self.roster.with_indexes().filter(|&(index, _)| index != own && self.roster.has(index));
+        let mut jobs: HashSet<_> = others.clone().map(|(index, _)| Job::Survey(index)).collect();
+        for (stream, _) in self.roster.with_indexes() {
+            let keepers = keepers(&self.roster, stream);
+            if !keepers.contains(&own) && self.holdings(stream).is_none_or(|it| it.stand_in != Some(own)) {
+                continue;
+            }
+            let at_hand = Vec::from_iter(keepers.iter().filter_map(|&it| self.holdings(it)).chain([held]));
+            for (lane, (holder, member)) in
+                LANES.into_iter().flat_map(|lane| others.clone().map(move |it| (lane, it)))
+            {
+                let has_more =
+                    self.holdings(holder).is_some_and(|it| it.rows_beyond(&at_hand, stream, lane) > 0);
+                if keepers.contains(&holder) || member.standing == Standing::Leaving || has_more {
+                    jobs.insert(Job::Copy { stream, lane, holder });
+                }
+            }
+        }
+        jobs
+    }
+}
+
+impl Keeping {
+    pub fn start(recorder: Recorder, peers: Peers) -> Arc<Self> {
+        let stopped = peers.protocol.stopped();
+        let keeping = Arc::new(Self { recorder, peers, started: Instant::now(), view: Mutex::default() });
+        tokio::spawn(stopped.run_until_cancelled_owned(Arc::clone(&keeping).run()));
+        keeping
+    }
+
+    async fn run(self: Arc<Self>) {
+        let mut running = HashMap::new();
+        loop {
+            if let Ok(roster) = self.peers.roster().await {
+                self.note_removals(&roster).await;
+                let mut view = self.view.lock();
+                view.roster = roster;
+                self.recorder.name_stand_in(self.stand_in(&view));
+                let held = self.recorder.holdings();
+                self.refill(&mut view, &held);
+                let jobs = view.jobs(self.peers.own, &held);
+                running.retain(|job, _| jobs.contains(job));
+                for job in jobs {
+                    running.entry(job).or_insert_with(|| {
+                        let (token, keeping) = (CancellationToken::new(), Arc::clone(&self));
+                        let work = match job {
+                            Job::Survey(other) => keeping.survey(other).boxed(),
+                            Job::Copy { stream, lane, holder } => keeping.copy(stream, lane, holder).boxed(),
+                        };
+                        tokio::spawn(token.clone().run_until_cancelled_owned(work));
+                        token.drop_guard()
+                    });
+                }
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// A removal ends the time in which that intake can have taken purges. Until this one has recovered, its roster may be old.
+    pub async fn note_removals(&self, roster: &Roster) {
+        let is_news = |index| !roster.has(index) && !self.recorder.knows_of_removal(index);
+        if !roster.with_indexes().any(|(index, _)| is_news(index)) {
+            return;
+        }
+        let look =
+            self.peers.protocol.call(|machine, now| (machine.core().status(now).intakes, machine.claim()));
+        let Some((intakes, own)) = look.await else { return };
+        if intakes.get(usize::from(self.peers.own)).is_some_and(|own| own.recovered) {
+            for (index, intake) in (0..).zip(&intakes).filter(|(_, it)| it.standing == Standing::Removed) {
+                self.recorder.note_removal(index, &intake.city, Claim { epoch: intake.epoch, ..own });
+            }
+        }
+    }
+
+    /// The first voter after this intake that it can reach, and that can write.
+    fn stand_in(&self, view: &View) -> Option<u8> {
+        let worked = |index| view.others.get(&index).map_or(self.started, |other| other.worked);
+        let own = self.peers.own;
+        candidates(&view.roster, own)
+            .find(|&index| index != own && worked(index).elapsed() < OUT_OF_REACH_AFTER)
+    }
+
+    /// How many rows this intake has yet to copy of those that others held when it began. `None` until they have said.
+    pub fn rows_to_refill(&self) -> Option<u64> {
+        let mut view = self.view.lock();
+        let is_awaited =
+            |index| index != self.peers.own && view.roster.has(index) && !view.others.contains_key(&index);
+        let is_asking = self.started.elapsed() < OUT_OF_REACH_AFTER
+            && view.roster.with_indexes().any(|(index, _)| is_awaited(index));
+        (!is_asking && !view.roster.is_unknown()).then(|| self.refill(&mut view, &self.recorder.holdings()))
+    }
+
+    /// Forgets each backlog that has been copied, and counts the rows of the rest.
+    fn refill(&self, View { roster, others }: &mut View, held: &Holdings) -> u64 {
+        let kept = roster.with_indexes().map(|(stream, _)| stream);
+        let kept = kept.filter(|&stream| keepers(roster, stream).contains(&self.peers.own));
+        let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
+        for (_, other) in others.iter_mut().filter(|(index, _)| roster.has(**index)) {
+            let mut is_copied = true;
+            for (stream, lane, most) in &mut lanes {
+                // It may have lost some since, or they may have expired.
+                let [then, now] =
+                    [&other.backlog.1, &other.holdings].map(|it| it.rows_beyond(&[held], *stream, *lane));
+                is_copied &= then.min(now) == 0;
+                *most = then.min(now).max(*most);
+            }
+            if is_copied {
+                other.backlog.1 = Holdings::default();
+            }
+        }
+        lanes.iter().map(|(.., rows)| rows).sum()
+    }
+
+    async fn survey(self: Arc<Self>, index: u8) {
+        let step = async || {
+            let address = self.peers.address(index).await.ok()?;
+            let holdings: Holdings = self.peers.ask(address, &Question::Holdings, PATIENCE).await?;
+            self.recorder.learn(&holdings);
+            let (now, run, mut view) = (Instant::now(), self.recorder.run(), self.view.lock());
+            let known = view.others.remove(&index);
+            let worked = known.as_ref().map_or(self.started, |known| known.worked);
+            let backlog = known.map(|known| known.backlog).filter(|backlog| backlog.0 == run);
+            let other = Other {
+                heard: now,
+                worked: if holdings.is_writable { now } else { worked },
+                backlog: backlog.unwrap_or_else(|| (run, holdings.clone())),
+                holdings,
+            };
+            view.others.insert(index, other).map(drop)
+        };
+        loop {
+            tokio::join!(step(), sleep(INTERVAL));
+        }
+    }
+
+    async fn copy(self: Arc<Self>, stream: u8, lane: Lane, holder: u8) {
+        let step = async || {
+            let wanted = self.recorder.wanted(stream, lane).await?;
+            let question = postcard::to_stdvec(&Question::Rows(wanted.clone()))?;
+            let address = self.peers.address(holder).await?;
+            match self.peers.questions.ask_intake(address, &question, PATIENCE).await {
+                Some(answer) => self.recorder.keep(&wanted, postcard::from_bytes(&answer)?).await,
+                None => Ok(()),
+            }
+        };
+        loop {
+            if step().await.is_err() {
+                sleep(INTERVAL).await;
+            }
+        }
+    }
+}

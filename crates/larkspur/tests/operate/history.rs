@@ -1,0 +1,136 @@
+//! The history, as intakes die, leave and are replaced.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::common::{client, eventually};
+use crate::site::{NODES, Site};
+
+impl Site {
+    fn take(&self, machine: usize, token: &str, body: Value) -> String {
+        let url = format!("http://{}:7402/v1/purges", self.ip(machine));
+        let reply: Value = client().post(url).bearer_auth(token).json(&body).send().unwrap().json().unwrap();
+        reply["id"].as_str().unwrap_or_else(|| panic!("{reply}")).into()
+    }
+
+    fn look_up(&self, machine: usize, token: &str, id: &str) -> u16 {
+        let url = format!("http://{}:7402/v1/purges?id={id}", self.ip(machine));
+        client().get(url).bearer_auth(token).send().unwrap().status().as_u16()
+    }
+
+    /// The exit status of `larkspur history`, and all that it printed.
+    fn history(&self, arguments: &str) -> (Option<i32>, String) {
+        let output = self.run(&format!("history {arguments}"));
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    }
+
+    fn await_refill(&self, machine: usize) {
+        eventually("status exits 0", || {
+            self.run(&format!("status {}", self.admin(machine))).status.success()
+        });
+    }
+
+    fn wipe(&self, machine: usize) {
+        fs::remove_dir_all(self.path().join("data").join(NODES[machine])).unwrap();
+    }
+}
+
+#[test]
+fn removing_a_dead_intake_leaves_a_warning_about_its_time_only() {
+    let site = Site::init(75);
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    site.take(2, &token, json!({"tags": ["before"]}));
+    drop(daemons.remove(2));
+    site.ok("intakes remove chicago");
+    eventually("it is no longer listed", || !site.ok("intakes list").contains("chicago"));
+    let (status, text) = site.history("--since 1h");
+    assert!(status == Some(1) && text.contains("chicago was removed"), "{text}");
+    eventually("a later time is complete", || site.history("--since 1s").0 == Some(0));
+}
+
+#[test]
+fn a_run_that_could_not_open_its_history_is_owned_up_to_after_the_repair() {
+    let site = Site::init(76);
+    let token = site.add_publisher();
+    let file = site.path().join("data/intake-tokyo/history/history.sqlite");
+    fs::create_dir_all(&file).unwrap();
+    let mut daemons = site.start_all();
+    let id = site.take(1, &token, json!({"tags": ["unrecorded"]}));
+    assert_eq!(site.look_up(0, &token, &id), 503);
+    drop(daemons.remove(1));
+    fs::remove_dir(&file).unwrap();
+    daemons.push(site.start(NODES[1]));
+    site.await_refill(1);
+    let (status, text) = site.history("--tag unrecorded");
+    assert!(status == Some(1) && text.contains("what the one in tokyo took"), "{text}");
+    assert_eq!(site.look_up(0, &token, &id), 404);
+}
+
+#[test]
+fn an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not() {
+    let site = Site::init(77);
+    let token = site.add_publisher();
+    let _daemons = site.start_all();
+    let long = (0..10_000).map(|number| format!("news.example/{number}/{}", "x".repeat(150)));
+    let id = site.take(0, &token, json!({"urls": Vec::from_iter(long)}));
+    let (status, text) = site.history(&format!("--id {id}"));
+    assert!(status == Some(1) && text.contains("too long to keep whole"), "{status:?}");
+
+    let id = site.take(0, &token, json!({"urls": ["news.example/a"]}));
+    site.ok("publisher set news --host other.example");
+    site.ok("publisher add shop --host news.example --origin http://127.0.0.1:9 --wait");
+    let unrelated = site.take(0, &token, json!({"all": true}));
+    let (_, text) = site.history("--url news.example/a");
+    assert!(text.contains(&id) && !text.contains(&unrelated), "{text}");
+}
+
+#[test]
+fn intakes_that_are_replaced_as_soon_as_status_exits_0_lose_no_history() {
+    let site = Site::init(78);
+    let token = site.add_publisher();
+    let mut daemons = Vec::from_iter(site.start_all().into_iter().map(Some));
+    // Some seconds' worth of copying.
+    let tags =
+        || Vec::from_iter((0..2_500).map(|_| String::from_iter((0..64).map(|_| fastrand::lowercase()))));
+    let ids = Vec::from_iter((0..30).map(|_| site.take(0, &token, json!({"tags": tags()}))));
+    let is_listed = |text: &str| ids.iter().all(|id| text.contains(id));
+    assert!(is_listed(&site.history("--since 1h").1));
+    for machine in [1, 0, 1] {
+        daemons[machine] = None;
+        site.wipe(machine);
+        daemons[machine] = Some(site.start(NODES[machine]));
+        site.await_refill(machine);
+    }
+    let (_, text) = site.history("--since 1h");
+    assert!(is_listed(&text), "{text}");
+}
+
+#[test]
+fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
+    let site = Site::init(79);
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    let id = site.take(2, &token, json!({"tags": ["stranded"]}));
+    let copy = site.path().join("data/intake-london/history/history.sqlite-wal");
+    eventually("London has a copy", || {
+        String::from_utf8_lossy(&fs::read(&copy).unwrap()).contains("stranded")
+    });
+    drop(daemons.remove(2));
+    site.wipe(2);
+
+    let index = site.ok(&format!("intakes add oslo={}:7400 --no-wait", site.ip(4)));
+    let (new, old) = (site.ip(4), site.ip(1));
+    let config = format!(
+        "{index}\naddress = '{new}:7400'\ncity = 'oslo'\nadmin = '{new}:7401'\n\
+         [[intakes]]\ncity = 'tokyo'\naddress = '{old}:7400'\n[intake]\nlisten = '{new}:7402'\ndata = 'oslo'\n"
+    );
+    fs::write(site.path().join("intake-oslo.toml"), config).unwrap();
+    daemons.push(site.start("intake-oslo"));
+    site.ok(&format!("intakes add oslo={new}:7400"));
+    daemons.push(site.start(NODES[2]));
+    site.await_refill(2);
+    drop(daemons.remove(0));
+    assert_eq!(site.look_up(2, &token, &id), 200);
+}
