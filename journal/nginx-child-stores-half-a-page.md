@@ -6,7 +6,7 @@
 
 **Cause.** nginx asks in HTTP/1.0 by default. The shield then ends a body by closing, and closes just so when its own fetch fails. The lab's config said 1.1, and so hid it.
 
-**Fix.** The module asks a shield in HTTP/1.1 whatever the config says. And a shield gives no label to a reply that is neither chunked nor of a stated length. I first had the child refuse those, which left other kinds of child exposed.
+**Fix.** The module asks a shield in HTTP/1.1 whatever the config says. And a shield gives no label to a reply that is neither chunked nor of a stated length. I first had the child refuse those, which left other kinds of child exposed. That rule also took a WebSocket's 101 for such a body, until a model tester of the fix found it.
 
 That exposed a twin. An nginx shield compresses for HTTP/1.1, by default with no `Vary`, so its child gave gzip to readers who had not asked for it. A shield now compresses nothing for a child.
 

@@ -15,8 +15,10 @@
 
 Two twins came to light. A file behind `X-Accel-Redirect` was kept by the child under the URL that checks permission, and a shield's `expires 1y` became the child's lifetime.
 
+A model tester of this fix found two gaps. The child assumed that it sent the reader's own host and path, so a fixed `Host` still mixed pages. It now reads them from a draft of the request. And after a 304 it gave a lifetime from `proxy_cache_valid` in full, whatever the `Age`.
+
 nginx decides whether to store a reply only after it has sent the headers, so `ngx_larkspur_would_store` works that out beforehand. Asking the origin for an unshared page must not count among the shield's `max_fails`, or one such page would take the shield out for all.
 
-**Cost.** A key such as `$scheme$host$request_uri` no longer shares a copy with the shield's own readers. Children do not keep what a shield serves by `X-Accel-Redirect`.
+**Cost.** A child with a key of its own writes each request to a shield twice, and sends it once. A key such as `$scheme$host$request_uri` no longer shares a copy with the shield's own readers. Children do not keep what a shield serves by `X-Accel-Redirect`.
 
 **Test.** `Sharing` in `tests/caches/test_nginx_child.py`.

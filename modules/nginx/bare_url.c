@@ -1,10 +1,5 @@
 #include "bare_url.h"
 
-static size_t path_length(larkspur_text target) {
-    const char *mark = memchr(target.data, '?', target.length);
-    return mark ? (size_t)(mark - target.data) : target.length;
-}
-
 static bool holds_query(larkspur_text value, larkspur_text query) {
     const char *mark = query.length && value.length ? memchr(value.data, '?', value.length) : NULL;
     return mark && memmem(mark + 1, value.data + value.length - mark - 1, query.data, query.length);

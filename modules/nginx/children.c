@@ -73,7 +73,9 @@ static bool forbids_sharing(const ngx_table_elt_t *line) {
 
 /* nginx hides some of these, and a config may replace others for browsers. A child is to get them as from the origin. */
 static ngx_int_t restore_orders(ngx_http_request_t *r) {
-    static const char *const names[] = {"Cache-Control", "CDN-Cache-Control", "Surrogate-Control", "X-Accel-Expires", "Expires", "Vary"};
+    static const char *const names[] = {
+        "Cache-Control", "CDN-Cache-Control", "Surrogate-Control", "X-Accel-Expires", "Expires", "Vary",
+    };
     for (size_t index = 0; index < sizeof names / sizeof *names; index++) {
         ngx_list_t *origins = &r->upstream->headers_in.headers;
         ngx_list_part_t rest = r->headers_out.headers.part;

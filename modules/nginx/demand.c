@@ -1,26 +1,56 @@
 #include "demand.h"
 #include "headers.h"
-#include "names.h"
 #include "shields.h"
 
-/* Has the shield keep apart all that this cache does. */
-static ngx_int_t give_cache_key(ngx_http_request_t *r, const fetch_t *fetch) {
-    if (is_default_key(r->cache))
-        return NGX_OK;
-    const ngx_str_t *key = r->cache->keys.elts;
-    larkspur_text url = ngx_larkspur_current_target(r);
-    if (!url.data)
+/* NULL unless the request is in HTTP/1. Otherwise it points to the digit that ends the request line. */
+static u_char *minor_version(const ngx_http_upstream_t *u) {
+    static const char stem[] = " HTTP/1.";
+    const ngx_buf_t *head = u->request_bufs->buf;
+    u_char *version = u->uri.data + u->uri.len;
+    bool is_http1 = version > head->pos && version + sizeof stem < head->last && !ngx_memcmp(version, stem, sizeof stem - 1);
+    return is_http1 ? version + sizeof stem - 1 : NULL;
+}
+
+/* `start` is a line feed, a header's name, a colon and a space. */
+static larkspur_text value_sent(const ngx_buf_t *head, const char *start) {
+    size_t length = ngx_strlen(start);
+    u_char *line = ngx_strlcasestrn(head->pos, head->last, (u_char *)start, length - 1);
+    u_char *end = line ? ngx_strlchr(line + length, head->last, CR) : NULL;
+    return end ? text((ngx_str_t){end - line - length, line + length}) : (larkspur_text){0};
+}
+
+/* The config may send any URL, host and range. The demand is part of the request, so only a draft of that can tell. */
+ngx_int_t ngx_larkspur_draft_request(ngx_http_request_t *r, const reader_t *reader, sent_t *sent) {
+    ngx_http_upstream_t *u = r->upstream;
+    ngx_http_variable_value_t *real = r->variables, *copy = copy_variables(r);
+    ngx_chain_t *body = u->request_bufs;
+    if (!copy)
         return NGX_ERROR;
-    bool has_query = memmem(key->data, key->len, url.data, url.length);
-    const larkspur_text sent[] = {has_query ? url : text(r->uri), text(r->headers_in.server), ngx_larkspur_slice_range(r)};
+    r->variables = copy;
+    ngx_int_t outcome = reader->create_request(r);
+    if (outcome == NGX_OK && minor_version(u)) {
+        const ngx_buf_t *head = u->request_bufs->buf;
+        *sent = (sent_t){text(u->uri), value_sent(head, "\nhost: "), value_sent(head, "\nrange: ")};
+    }
+    r->variables = real;
+    u->request_bufs = body;
+    return outcome;
+}
+
+/* Has the shield keep apart all that this cache does. */
+static void give_cache_key(const ngx_http_cache_t *c, const fetch_t *fetch) {
+    const ngx_str_t *key = c->keys.elts;
+    larkspur_text url = fetch->sent.url;
+    if (url.length && !memmem(key->data, key->len, url.data, url.length))
+        url.length = path_length(url);
+    const larkspur_text sent[] = {url, fetch->sent.host, fetch->sent.range};
     larkspur_fetch_cache_key(fetch->call, text(*key), sent, sizeof sent / sizeof *sent);
-    return NGX_OK;
 }
 
 larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     fetch->asks_shield = true;
-    if (give_cache_key(r, fetch) != NGX_OK)
-        return (larkspur_text){"", 0};
+    if (!is_default_key(r->cache))
+        give_cache_key(r->cache, fetch);
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
     return larkspur_fetch_demand(gate_of(r), fetch->call);
@@ -42,11 +72,9 @@ void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch) {
     if (u->cache_status == NGX_HTTP_CACHE_EXPIRED && ngx_larkspur_can_reach_origin(r))
         put_off_stale_copy(r, fetch);
     /* Under HTTP/1.0 a body of unstated length ends with its connection, and so does one that broke off. */
-    static const char stem[] = " HTTP/1.";
-    const ngx_buf_t *head = u->request_bufs->buf;
-    u_char *version = u->uri.data + u->uri.len;
-    if (version > head->pos && version + sizeof stem < head->last && !ngx_memcmp(version, stem, sizeof stem - 1))
-        version[sizeof stem - 1] = '1';
+    u_char *minor = minor_version(u);
+    if (minor)
+        *minor = '1';
     /* So that it shows what the reply's headers allow, even if this request is not the one to store them. */
     u->cacheable = 1;
 }

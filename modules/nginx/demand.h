@@ -4,7 +4,10 @@
 
 #include "reader.h"
 
-/* For $larkspur_demand. It is empty if memory has run out, and then no reply fits. */
+/* Call it before the reader has a fetch, so that the draft makes no demand. */
+ngx_int_t ngx_larkspur_draft_request(ngx_http_request_t *r, const reader_t *reader, sent_t *sent);
+
+/* For $larkspur_demand. */
 larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch);
 
 /* Call it when the request has been written. */

@@ -75,7 +75,10 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     ngx_larkspur_unmute(r, reader);
     log_trouble(r);
     fetch_t *fetch = ngx_pcalloc(r->pool, sizeof *fetch);
-    if (!fetch || at_end(r->pool, end_fetch, reader) != NGX_OK)
+    const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
+    bool needs_draft = location->asks_shield && !is_default_key(r->cache);
+    if (!fetch || (needs_draft && ngx_larkspur_draft_request(r, reader, &fetch->sent) != NGX_OK) ||
+        at_end(r->pool, end_fetch, reader) != NGX_OK)
         return NGX_ERROR;
     reader->fetch = fetch;
     fetch->call = larkspur_fetch_begin(gate_of(r), &reader->request);
@@ -97,7 +100,8 @@ static bool is_intercepted(ngx_http_request_t *r) {
 
 /* It says nothing of the page. */
 static bool is_passing_failure(ngx_uint_t status) {
-    return status == NGX_HTTP_REQUEST_TIME_OUT || status == NGX_HTTP_TOO_MANY_REQUESTS || status >= NGX_HTTP_INTERNAL_SERVER_ERROR;
+    return status == NGX_HTTP_REQUEST_TIME_OUT || status == NGX_HTTP_TOO_MANY_REQUESTS ||
+           status >= NGX_HTTP_INTERNAL_SERVER_ERROR;
 }
 
 static bool forbids_storing(const ngx_http_upstream_t *u) {
@@ -108,15 +112,12 @@ static bool forbids_storing(const ngx_http_upstream_t *u) {
 #endif
 }
 
-/* On a copy of the variables, since nginx keeps a value once it has worked it out, and some are not known yet. */
 static bool is_exempt(ngx_http_request_t *r) {
     if (!r->upstream->conf->no_cache)
         return false;
-    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
-    ngx_http_variable_value_t *real = r->variables, *copy = ngx_palloc(r->pool, core->variables.nelts * sizeof *copy);
+    ngx_http_variable_value_t *real = r->variables, *copy = copy_variables(r);
     if (!copy)
         return true;
-    ngx_memcpy(copy, real, core->variables.nelts * sizeof *copy);
     r->variables = copy;
     ngx_int_t outcome = ngx_http_test_predicates(r, r->upstream->conf->no_cache);
     r->variables = real;
@@ -126,19 +127,17 @@ static bool is_exempt(ngx_http_request_t *r) {
 bool ngx_larkspur_would_store(ngx_http_request_t *r) {
     const ngx_http_upstream_t *u = r->upstream;
     ngx_uint_t status = u->headers_in.status_n;
-    bool has_lifetime = r->cache->valid_sec || status == NGX_HTTP_NOT_MODIFIED || ngx_http_file_cache_valid(u->conf->cache_valid, status);
+    bool has_lifetime = r->cache->valid_sec || status == NGX_HTTP_NOT_MODIFIED ||
+                        ngx_http_file_cache_valid(u->conf->cache_valid, status);
     return has_lifetime && !forbids_storing(u) && !is_exempt(r);
 }
 
 /* nginx ignores Age, so a page would live once at the shield and then again here. Expires is a date, and needs none. */
 static time_t age_at_shield(ngx_http_request_t *r, const fetch_t *fetch) {
-    ngx_table_elt_t *age = first_line(&r->upstream->headers_in.headers, "Age");
     ngx_table_elt_t *expires = r->upstream->headers_in.expires;
-    if (!fetch->asks_shield || !age || !r->cache->valid_sec ||
-        (expires && ngx_parse_http_time(expires->value.data, expires->value.len) == r->cache->valid_sec))
+    if (!r->cache->valid_sec || (expires && ngx_parse_http_time(expires->value.data, expires->value.len) == r->cache->valid_sec))
         return 0;
-    time_t seconds = ngx_atotm(age->value.data, age->value.len);
-    return ngx_min(ngx_max(seconds, 0), r->cache->valid_sec - 1);
+    return ngx_min(fetch->age, r->cache->valid_sec - 1);
 }
 
 /* nginx is about to forget these headers, and parse the stored ones. */
@@ -171,6 +170,8 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     if (fetch->asks_shield && !ngx_larkspur_accept_shields_reply(r, fetch))
         return NGX_HTTP_UPSTREAM_INVALID_HEADER;
     u->cacheable &= fetch->is_for_cache;
+    const ngx_table_elt_t *age = fetch->asks_shield ? first_line(&u->headers_in.headers, "Age") : NULL;
+    fetch->age = age ? ngx_max(ngx_atotm(age->value.data, age->value.len), 0) : 0;
     ngx_uint_t status = u->headers_in.status_n;
     if (status == NGX_HTTP_NOT_MODIFIED && u->cache_status == NGX_HTTP_CACHE_EXPIRED && u->conf->cache_revalidate)
         return take_renewal(r, reader);

@@ -65,6 +65,11 @@ static inline larkspur_text text(ngx_str_t string) {
     return (larkspur_text){(const char *)string.data, string.len};
 }
 
+static inline size_t path_length(larkspur_text target) {
+    const char *mark = memchr(target.data, '?', target.length);
+    return mark ? (size_t)(mark - target.data) : target.length;
+}
+
 static inline bool is_same_text(ngx_str_t one, ngx_str_t other) {
     return one.len == other.len && (!one.len || !ngx_memcmp(one.data, other.data, one.len));
 }
@@ -85,6 +90,14 @@ static inline const ngx_http_err_page_t *error_page_for(const ngx_http_core_loc_
         if (((ngx_http_err_page_t *)pages->elts)[place].status == status)
             return (ngx_http_err_page_t *)pages->elts + place;
     return NULL;
+}
+
+/* For working a value out ahead of its time, since nginx keeps each once it has it. NULL for want of memory. */
+static inline ngx_http_variable_value_t *copy_variables(ngx_http_request_t *r) {
+    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
+    size_t size = core->variables.nelts * sizeof *r->variables;
+    void *copy = ngx_palloc(r->pool, size);
+    return copy ? memcpy(copy, r->variables, size) : NULL;
 }
 
 /* Has `end` called with `data` when the request's pool goes. The last one added runs first. */

@@ -75,7 +75,8 @@ static bool is_as_sent(const ngx_http_request_t *r) {
            (r->args.len ? r->args.data == path_end + 1 && r->args.data + r->args.len == end : path_end == end);
 }
 
-larkspur_text ngx_larkspur_current_target(ngx_http_request_t *r) {
+/* The path and query as they stand now. It has no data if memory has run out. */
+static larkspur_text current_target(ngx_http_request_t *r) {
     if (is_as_sent(r))
         return text(r->unparsed_uri);
     size_t escapes = ngx_escape_uri(NULL, r->uri.data, r->uri.len, NGX_ESCAPE_URI);
@@ -107,7 +108,7 @@ ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r) {
     if (!trail || (r->upstream && r->upstream != trail->upstream && note_reply(trail, r->upstream) != NGX_OK))
         return NGX_HTTP_INTERNAL_SERVER_ERROR;
     if (r->uri.data != trail->uri && !is_as_sent(r) &&
-        add_url(&trail->urls, r->headers_in.server, ngx_larkspur_current_target(r)) != NGX_OK)
+        add_url(&trail->urls, r->headers_in.server, current_target(r)) != NGX_OK)
         return NGX_HTTP_INTERNAL_SERVER_ERROR;
     trail->uri = r->uri.data;
     return NGX_DECLINED;
@@ -133,7 +134,7 @@ static ngx_int_t add_operators_url(ngx_http_request_t *r, ngx_array_t *urls, ngx
         return NGX_ERROR;
     u_char *end = url.data + url.len, *slash = ngx_strlchr(url.data, end, '/');
     if (!slash)
-        return add_url(urls, url, ngx_larkspur_current_target(r));
+        return add_url(urls, url, current_target(r));
     return add_url(urls, (ngx_str_t){slash - url.data, url.data}, text((ngx_str_t){end - slash, slash}));
 }
 
@@ -145,7 +146,7 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
     if (ngx_array_init(&urls, r->pool, USUAL_URLS, sizeof(larkspur_url)) != NGX_OK ||
         add_url(&urls, r->headers_in.server, text(r->unparsed_uri)) != NGX_OK ||
         (trail && append(&urls, &trail->urls) != NGX_OK) ||
-        (!is_as_sent(r) && add_url(&urls, r->headers_in.server, ngx_larkspur_current_target(r)) != NGX_OK) ||
+        (!is_as_sent(r) && add_url(&urls, r->headers_in.server, current_target(r)) != NGX_OK) ||
         (location->url && add_operators_url(r, &urls, location->url) != NGX_OK))
         return NGX_ERROR;
     request->urls = urls.elts;

@@ -13,9 +13,6 @@ ngx_int_t ngx_larkspur_note_fetch(ngx_http_request_t *r, const larkspur_fetch *f
 /* Whether the request has been sent on by a reply, or by a fetch that failed. */
 bool ngx_larkspur_follows_fetch(ngx_http_request_t *r);
 
-/* The path and query as they stand now. It has no data if memory has run out. */
-larkspur_text ngx_larkspur_current_target(ngx_http_request_t *r);
-
 /* Fills in all but `arrived` and `child`. */
 ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *request);
 

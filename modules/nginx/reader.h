@@ -31,6 +31,11 @@ typedef struct {
     time_t valid_sec, updating_sec, error_sec;
 } lifetime_t;
 
+/* What any shield goes by. Each is empty if it is not known. */
+typedef struct {
+    larkspur_text url, host, range;
+} sent_t;
+
 typedef struct fetch {
     larkspur_fetch *call;
     /* From larkspur_now(). */
@@ -39,6 +44,7 @@ typedef struct fetch {
     larkspur_text stamp;
     /* The request has $larkspur_demand. */
     bool asks_shield;
+    sent_t sent;
     /* The config allows the expired copy if the origin fails, but not if only the shield does. */
     bool has_stale_copy;
     /* Whether nginx meant to store the reply, before it had seen it. */
@@ -51,6 +57,8 @@ typedef struct fetch {
     ngx_list_t *renewal;
     bool may_store_renewal;
     lifetime_t renewed_lifetime;
+    /* Of the reply, if it is a shield's. */
+    time_t age;
 } fetch_t;
 
 /* NULL unless the request's present upstream has a cache. */

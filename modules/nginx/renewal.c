@@ -130,14 +130,17 @@ static bool has_new_vary(ngx_http_request_t *r, const fetch_t *fetch) {
 }
 
 /* As the 304 gives it, or else the stored headers, or else the config. */
-static void extend_life(ngx_http_request_t *r, lifetime_t lifetime) {
+static void extend_life(ngx_http_request_t *r, const fetch_t *fetch) {
     ngx_http_cache_t *c = r->cache;
-    if (!lifetime.valid_sec)
-        lifetime = take_lifetime(c);
+    bool is_from_304 = fetch->renewed_lifetime.valid_sec;
+    lifetime_t lifetime = is_from_304 ? fetch->renewed_lifetime : take_lifetime(c);
     time_t configured = ngx_http_file_cache_valid(r->upstream->conf->cache_valid, r->upstream->headers_in.status_n);
     if (!lifetime.valid_sec && !configured)
         return;
     c->valid_sec = lifetime.valid_sec ? lifetime.valid_sec : ngx_time() + configured;
+    /* The 304's own has been shortened already. */
+    if (!is_from_304)
+        c->valid_sec -= ngx_min(fetch->age, c->valid_sec - 1);
     c->updating_sec = lifetime.updating_sec;
     c->error_sec = lifetime.error_sec;
     c->date = ngx_time();
@@ -155,7 +158,7 @@ ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
         if (!note.changes.data || has_new_vary(r, fetch) || !ngx_larkspur_rewrite_note(r, note))
             ngx_larkspur_delete_copy(r->cache);
         else
-            extend_life(r, fetch->renewed_lifetime);
+            extend_life(r, fetch);
     }
     return apply(r, changes);
 }

@@ -36,7 +36,8 @@ static bool is_one_shared_copy(ngx_http_request_t *r, const reader_t *reader) {
 static bool will_show_its_end(ngx_http_request_t *r) {
     const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
     ngx_uint_t status = r->headers_out.status;
-    bool has_body = r->method != NGX_HTTP_HEAD && status != NGX_HTTP_NO_CONTENT && status != NGX_HTTP_NOT_MODIFIED;
+    bool has_body = r->method != NGX_HTTP_HEAD && status >= NGX_HTTP_OK && status != NGX_HTTP_NO_CONTENT &&
+                    status != NGX_HTTP_NOT_MODIFIED;
     return !has_body || r->headers_out.content_length_n >= 0 || r->http_version > NGX_HTTP_VERSION_11 ||
            (r->http_version == NGX_HTTP_VERSION_11 && core->chunked_transfer_encoding);
 }

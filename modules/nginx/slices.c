@@ -12,7 +12,8 @@ static void *context_of(ngx_http_request_t *r) {
 
 larkspur_text ngx_larkspur_slice_range(ngx_http_request_t *r) {
     static ngx_str_t name = ngx_string("slice_range");
-    const ngx_http_variable_value_t *range = context_of(r) ? ngx_http_get_variable(r, &name, ngx_hash_key(name.data, name.len)) : NULL;
+    const ngx_http_variable_value_t *range =
+        context_of(r) ? ngx_http_get_variable(r, &name, ngx_hash_key(name.data, name.len)) : NULL;
     return range && !range->not_found ? (larkspur_text){(const char *)range->data, range->len} : (larkspur_text){0};
 }
 

@@ -22,7 +22,7 @@ SLICES = "slice 4; proxy_cache_key $host$uri$slice_range;"
 
 
 class Shop(Origin):
-    """It takes orders too, hangs up if a page says so, and breaks off the first reply for each path under /broken/."""
+    """It takes orders and upgrades too, hangs up if a page says so, and breaks off the first reply for each path under /broken/."""
 
     protocol_version = "HTTP/1.1"
 
@@ -37,6 +37,10 @@ class Shop(Origin):
             self.close_connection = True
         elif self.path.startswith("/broken/") and not PAGES[self.path].requests:
             self.break_off()
+        elif self.headers["Upgrade"]:
+            PAGES[self.path].requests.append(self.headers)
+            self.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n")
+            self.close_connection = True
         else:
             super().do_GET()
 
@@ -117,6 +121,12 @@ class Routes(ChildTest):
                 page.text = "alice's"
                 self.assertEqual(child.get(path, Session="alice").body, b"alice's")
                 self.assertEqual(shield.get(path).body, b"a guest's")
+
+    def test_an_upgrade_passes_through_the_shield_once(self) -> None:
+        lines = "proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection upgrade;"
+        child = self.child(self.shield(lines).port, edit=(HOST, HOST + lines))
+        self.assertEqual(child.get("/socket", Upgrade="websocket").status, 101)
+        self.assertEqual(len(PAGES["/socket"].requests), 1)
 
     def test_a_shield_that_is_named_by_a_variable_is_no_different(self) -> None:
         child = self.child(self.shield().port, "set $tier shields;", ("http://shields", "http://$tier"))
@@ -239,6 +249,25 @@ class Sharing(ChildTest):
                 for child in children:
                     self.assert_each_gets_their_own(child, f"/keyed/{name}")
                 self.assertEqual(len(PAGES[f"/keyed/{name}"].requests), 3)
+
+    def test_a_shield_keeps_apart_the_hosts_and_paths_that_its_child_sends_as_one(self) -> None:
+        shield, key = self.shield(), "proxy_cache_key $host$request_uri;"
+        child = self.child(shield.port, key, (HOST, "proxy_set_header Host p0.example;"))
+        for host in "p0.example", "de.p0.example":
+            PAGES["/one/host"].text = host
+            self.assertEqual(child.get("/one/host", host).body.decode(), host)
+        child = self.child(shield.port, key, ("http://shields", "http://shields/one/path?$host"))
+        for path in "/first", "/second":
+            PAGES["/one/path"].text = path
+            self.assertEqual(child.get(path).body.decode(), path)
+
+    def test_a_304_from_the_shield_gives_only_what_is_left_of_a_configured_lifetime(self) -> None:
+        both = "proxy_cache_valid 1m; proxy_cache_revalidate on;"
+        child = self.child(self.shield(both).port, both)
+        page = PAGES["/renewed"] = Page(headers={"Cache-Control": WITHHELD, "Age": "99"})
+        for _ in range(3):
+            child.get("/renewed")
+        self.assertEqual((child.get("/renewed").is_hit, len(page.requests)), (False, 1))
 
     def test_a_child_keeps_no_file_that_its_shield_was_sent_on_to(self) -> None:
         child = self.child(self.shield().port)
