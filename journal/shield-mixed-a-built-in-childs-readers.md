@@ -12,7 +12,8 @@ browsers have one.
 
 **A wrong turn.** A body that a 304 had confirmed for a child's own request was not called its own. A model tester of the fix
 found that a `no-cache` page then cost the origin a 304 and a whole page for each read.
-`tiers::a_body_that_the_origin_confirms_for_a_child_is_that_childs_own` shows that.
+`tiers::a_body_that_the_origin_confirms_for_a_child_is_that_childs_own` shows that. The same tester found that the
+child took a shared 403, and any shared reply whose label had no keys. It now judges those too.
 
 **Cost.** A Varnish or nginx shield fetches a page once for each class that reads it: by scheme, and for guests, readers with
 cookies and those with `Authorization`.

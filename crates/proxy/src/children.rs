@@ -6,7 +6,9 @@ use std::time::Duration;
 use http::header::{AGE, CACHE_STATUS, CONTENT_LENGTH};
 use http::{HeaderValue, StatusCode};
 use larkspur_gate::validators::Trust;
-use larkspur_tier::{self as tier, Demand, LABEL_HEADER, Label, POLL_INTERVAL, Provenance, Standing};
+use larkspur_tier::{
+    self as tier, Assembly, Demand, LABEL_HEADER, Label, POLL_INTERVAL, Provenance, Standing,
+};
 use larkspur_types::{Fingerprint, Time};
 use tokio::time::{sleep, timeout};
 
@@ -95,10 +97,10 @@ pub async fn label(child: &Demand, mut response: Response, now: Time) -> Respons
 }
 
 async fn label_of(child: &Demand, object: &Object, is_own: bool) -> Label {
+    let (keys, age) = (object.stamp.keys().collect(), child.age_of(object.at_origin));
     let may_have_trailer = !object.headers.contains_key(CONTENT_LENGTH);
     if may_have_trailer && !matches!(timeout(TRAILER_PATIENCE, object.whole()).await, Ok(Some(_))) {
-        return Label::Unknown;
+        return Label::Assembled(Assembly { owners: keys, is_own });
     }
-    let (keys, age) = (object.stamp.keys().collect(), child.age_of(object.at_origin));
     Label::Known(Provenance { keys, age, trust: object.trust, is_own })
 }

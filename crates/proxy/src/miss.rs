@@ -60,10 +60,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>) -> Response {
             }
         };
         if let Some(response) = response {
-            return match miss.place {
-                Some(place) => place.until_end_of(response),
-                None => response,
-            };
+            return response;
         }
     }
 }
@@ -155,7 +152,7 @@ impl Miss {
 
     /// Answers from the held copy. For a reader who has waited on the origin, that is no hit.
     fn unchecked(
-        &self,
+        &mut self,
         held: Option<&Arc<Object>>,
         allowed: fn(&Object, Time) -> bool,
         now: Time,
@@ -165,7 +162,8 @@ impl Miss {
         let held = held.filter(|held| allowed(held, now))?;
         if self.reason.is_some() {
             self.reader.may_have(&held.stamp).then_some(())?;
-            return Some(self.collapsed(self.reply_from(held, now, None)?, None));
+            let response = self.reply_from(held, now, None)?;
+            return Some(self.collapsed(response, None));
         }
         self.reply_from(held, now, Some(cache_status)).inspect(|_| _ = count.inc())
     }
@@ -181,14 +179,22 @@ impl Miss {
     }
 
     fn reply_from(
-        &self,
+        &mut self,
         object: &Arc<Object>,
         now: Time,
         cache_status: Option<&'static str>,
     ) -> Option<Response> {
         let Read { method, headers, child, .. } = &*self.read;
         let response = reply::from_object(object, method, headers, now, cache_status)?;
-        Some(children::of_copy(child.as_deref(), object, false, response))
+        let response = children::of_copy(child.as_deref(), object, false, response);
+        Some(self.wait_for_body(object, response))
+    }
+
+    fn wait_for_body(&mut self, object: &Object, response: Response) -> Response {
+        match self.place.take_if(|_| object.content().is_none()) {
+            Some(place) => place.keep_while_arriving(object, response),
+            None => response,
+        }
     }
 
     fn forward(&self, origin_status: Option<StatusCode>) -> Forward {
@@ -205,7 +211,8 @@ impl Miss {
             }
             Outcome::Shared { ref object, origin_status, stored, .. } => {
                 let forward = Forward { stored, ..self.forward(Some(origin_status)) };
-                own.filter(|_| self.accepts(object)).map(|response| forward.label(response))
+                own.filter(|_| self.accepts(object))
+                    .map(|response| forward.label(self.wait_for_body(object, response)))
             }
         }
     }
@@ -253,7 +260,7 @@ impl Miss {
         self.reader.offer(&object.stamp) == Delivery::Deliver && object.is_fit_for(self.read.child.as_deref())
     }
 
-    fn fallback(&self) -> Option<Response> {
+    fn fallback(&mut self) -> Option<Response> {
         let now = self.proxy.clock.now();
         let held =
             self.proxy.held(&self.read).filter(|held| held.serves_on_error(now) && self.may_open(held))?;
@@ -261,7 +268,7 @@ impl Miss {
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }
 
-    fn fail(&self, failure: Failure) -> Response {
+    fn fail(&mut self, failure: Failure) -> Response {
         let forward = self.forward(None);
         self.fallback().unwrap_or_else(|| forward.label(Refusal::of(failure, forward.reason).response()))
     }

@@ -20,7 +20,7 @@ use crate::rules::fields;
 
 pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Response {
     proxy.metrics.forwarded(Reason::Bypass).inc();
-    let Some(place) = proxy.waiting.admit(&read) else { return fail(Failure::Overloaded) };
+    let Some(_place) = proxy.waiting.admit(&read) else { return fail(Failure::Overloaded) };
     let mut headers = read.headers.clone();
     // The framing is stated anew, so the origin cannot read the body differently from the edge.
     match body.size_hint().exact() {
@@ -46,7 +46,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<Read>, body: Incoming) -> Respo
                 fields::take_hidden(&mut reply.headers);
             }
             let response = reply::assemble(reply.status, reply.headers, Body::Stream(reply.body));
-            Forward::new(Reason::Bypass, Some(reply.status)).label(place.until_end_of(response))
+            Forward::new(Reason::Bypass, Some(reply.status)).label(response)
         }
         Err(failure) => {
             proxy.metrics.fetch_failures.inc();

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::HOST;
-use http::{HeaderMap, HeaderValue, Method, StatusCode};
-use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, Label, Provenance};
+use http::{HeaderMap, HeaderValue, Method};
+use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER};
 use larkspur_types::Fingerprint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -102,10 +102,7 @@ impl Shield {
             return Err(PassedOver::Refused);
         };
         // A shield with laxer rules has stored it, so it may have been made for another reader.
-        if matches!(label, Label::Known(Provenance { is_own: false, .. }))
-            && reply.status != StatusCode::NOT_MODIFIED
-            && freshness::is_personal(&reply.headers, &read.headers)
-        {
+        if label.is_shared() && freshness::is_personal(reply.status, &reply.headers, &read.headers) {
             reply.discard();
             return Err(PassedOver::Refused);
         }

@@ -1,10 +1,16 @@
 //! Readers who wait for an origin. Their connections never give way, so each publisher has only a share of them.
 
+use std::pin::pin;
+use std::sync::Arc;
+
 use futures_util::StreamExt;
+use futures_util::future::select;
 use larkspur_service::pool::{Lease, Pool};
 use larkspur_types::Fingerprint;
+use tokio::sync::oneshot;
 
 use crate::body::Body;
+use crate::cache::Object;
 use crate::read::Read;
 use crate::reply::Response;
 use crate::shares::Shares;
@@ -36,10 +42,15 @@ impl Waiting {
 }
 
 impl Place {
-    /// A reader waits for as long as its body is still arriving.
-    pub fn until_end_of(self, response: Response) -> Response {
+    /// A reader who joins a body waits until that has arrived, or the reader has gone.
+    pub fn keep_while_arriving(self, object: &Object, response: Response) -> Response {
+        let (body, (reader, gone)) = (Arc::clone(&object.body), oneshot::channel::<()>());
+        tokio::spawn(async move {
+            select(pin!(body.wait()), gone).await;
+            drop(self);
+        });
         response.map(|body| match body {
-            Body::Stream(chunks) => Body::stream(chunks.inspect(move |_| _ = &self)),
+            Body::Stream(chunks) => Body::stream(chunks.inspect(move |_| _ = &reader)),
             whole => whole,
         })
     }

@@ -7,6 +7,7 @@ use http::{HeaderMap, HeaderName, StatusCode};
 use larkspur_gate::validators::Trust;
 
 use super::directives::Directives;
+use super::vary::Variant;
 use super::{conditional, credentials, fields};
 
 const MAX_HEURISTIC_S: u64 = 24 * 3600;
@@ -88,9 +89,17 @@ pub fn storable(
     })
 }
 
-/// Whether the reply may go only to the reader for whom it was made.
-pub fn is_personal(reply: &HeaderMap, request: &HeaderMap) -> bool {
-    Directives::of(reply).is_none_or(|said| is_personal_by(&said, reply, request))
+/// Whether a shield's reply from its copy may go only to the reader for whom it was made.
+pub fn is_personal(status: StatusCode, reply: &HeaderMap, request: &HeaderMap) -> bool {
+    match status {
+        // These say nothing of the copy, and send none of it.
+        StatusCode::NOT_MODIFIED | StatusCode::RANGE_NOT_SATISFIABLE => false,
+        _ => {
+            status != StatusCode::PARTIAL_CONTENT && !is_about_the_url(status)
+                || Variant::of(reply, request).is_none()
+                || Directives::of(reply).is_none_or(|said| is_personal_by(&said, reply, request))
+        }
+    }
 }
 
 fn is_personal_by(said: &Directives, reply: &HeaderMap, request: &HeaderMap) -> bool {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use larkspur_proxy::Settings;
 use larkspur_service::{TlsFiles, tls};
-use tokio::io::AsyncBufReadExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
-use crate::rig::{Asked, FRESH, Got, Rig, exchange, publishers, request, tag};
+use crate::rig::{Asked, FRESH, Got, Rig, exchange, publishers, request, tag, until};
 
 #[tokio::test]
 async fn bad_requests_and_purges_are_refused_without_asking_the_origin() {
@@ -91,6 +91,34 @@ async fn the_readers_of_a_hung_origin_take_only_their_publishers_share_of_connec
     asked.reply(200, FRESH, "page").await;
     let got = futures_util::future::try_join_all(readers).await.unwrap();
     assert_eq!(got.iter().filter(|got| got.status == 503).count(), 30);
+}
+
+#[tokio::test]
+async fn readers_wait_for_an_origin_only_until_their_body_has_arrived() {
+    let rig = Rig::with(Settings { memory_mib: 64, ..Settings::default() }).await;
+    let (length, first) = (3 << 20, rig.stream("/"));
+    let mut origin = rig.asked().await;
+    origin.start(200, &format!("{FRESH}\nContent-Length: {length}")).await;
+    let (_first, mut slow) = (first.await.unwrap(), Vec::new());
+    for _ in 0..169 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(1024).unwrap();
+        let mut reader = socket.connect(rig.edge).await.unwrap();
+        reader.write_all(b"GET / HTTP/1.1\r\nHost: p0.example\r\n\r\n").await.unwrap();
+        reader.readable().await.unwrap();
+        slow.push(reader);
+    }
+    rig.proxy.fit(usize::MAX);
+    assert_eq!(rig.read("", "/other", 200, "").await.0.status, 503);
+    origin.write(&"x".repeat(length)).await;
+    until(|| rig.metric("cache_bytes") > length as u64).await;
+    // More than the readers whose sockets took the whole body could have left room for.
+    let readers: Vec<_> = (0..20).map(|_| rig.get("/other")).collect();
+    rig.until_forwarded(22).await;
+    rig.asked().await.reply(200, FRESH, "page").await;
+    for reader in readers {
+        assert_eq!(reader.await.unwrap().status, 200);
+    }
 }
 
 #[tokio::test]

@@ -192,14 +192,18 @@ async fn the_age_that_a_child_is_told_is_never_less_than_the_copys() {
 
 #[tokio::test]
 async fn a_shields_copy_that_this_edge_would_not_share_goes_to_no_reader() {
-    for (request, headers) in
-        [("Authorization: b", FRESH), ("Cookie: b", DATED), ("", "CDN-Cache-Control: no-store")]
-    {
+    for (request, status, headers) in [
+        ("Authorization: b", 200, FRESH),
+        ("Cookie: b", 200, DATED),
+        ("", 200, "CDN-Cache-Control: no-store"),
+        ("", 200, "Vary: X-Forwarded-For"),
+        ("", 403, FRESH),
+    ] {
         let (rig, shield) = shielded().await;
         let mut reader = rig.send("GET", "/", request);
         let asked = asked_of(&shield).await;
         let label = label_for(&asked, Trust::Strong, &[]);
-        asked.reply(200, &format!("{headers}\n{label}"), "another's").await;
+        asked.reply(status, &format!("{headers}\n{label}"), "another's").await;
         tokio::select! {
             asked = rig.asked() => asked.reply(200, headers, "own").await,
             got = &mut reader => panic!("{request} got {:?}", got.unwrap().body),
@@ -304,4 +308,15 @@ async fn a_shield_that_has_stopped_listening_may_finish_its_bodies() {
     }
     asked.chunk("").await;
     assert_eq!(reader.await.unwrap().body, "xxx");
+}
+
+#[tokio::test]
+async fn a_child_that_joins_a_slow_body_is_told_that_it_is_shared() {
+    let (rig, demand) = (Rig::new().await, childs_demand());
+    let first = rig.stream("/");
+    let mut asked = rig.asked().await;
+    asked.start(200, &format!("{FRESH}\nTransfer-Encoding: chunked")).await;
+    let _first = first.await.unwrap();
+    let label = label_in(&demand, &rig.send("HEAD", "/", &demand).await.unwrap());
+    assert!(label.is_shared() && !matches!(label, Label::Known(_)), "{label:?}");
 }
