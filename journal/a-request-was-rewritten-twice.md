@@ -6,8 +6,8 @@
 
 **Cause.** The retry ran the operator's `vcl_backend_fetch` on the `bereq` that it had already changed.
 
-**Fix.** `bereq` is put back first. Skipping the subroutine would have broken VCL that looks at `bereq.retries`. `try_shield` also leaves alone any method but `GET`, so a `POST` that VCL caches is not sent twice.
+**Fix.** `bereq` is put back first. The first attempt left `bereq.retries` at 1, and a second tester showed that a rewrite under `bereq.retries == 0` was then lost. So that is put back too. `try_shield` also leaves alone any method but `GET`, so a `POST` that VCL caches is not sent twice.
 
-**Cost.** None.
+**Cost.** Passing a shield over no longer shows in `bereq.retries`.
 
 **Test.** `test_a_request_is_rewritten_once_when_the_shield_fails` in `tests/caches/test_varnish_tiers.py`.

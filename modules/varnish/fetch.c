@@ -110,8 +110,16 @@ static void withhold(struct busyobj *bo, hdr_t name) {
     http_Unset(bo->bereq, name);
 }
 
-/* The operator's vcl_backend_fetch is about to run again, and may not be written to run twice on one request. */
-static void undo_rewrites(struct busyobj *bo) {
+/* Varnish keeps this over a retry, and VCL cannot take it back. */
+static void make_cacheable(struct busyobj *bo) {
+    bo->uncacheable = 0;
+    bo->fetch_objcore->flags &= ~(OC_F_HFM | OC_F_HFP);
+}
+
+/* The operator's subroutines are about to run again, and must find all as if the shield had never been asked. */
+static void start_over(struct busyobj *bo) {
+    bo->retries = 0;
+    make_cacheable(bo);
     const char *transaction = header(bo->bereq, H_VARNISH);
     HTTP_Clone(bo->bereq, bo->bereq0);
     if (transaction)
@@ -138,7 +146,7 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
     if (!state->fetch && !bo->uncacheable)
         begin(ctx, config_of(priv)->gate, state);
     if (state->route == SHIELD_FAILED && bo->retries == 1)
-        undo_rewrites(bo);
+        start_over(bo);
     if (state->route == AT_SHIELD || state->route == SHIELD_FAILED) {
         state->route = SHIELD_PASSED_OVER;
         VRT_l_bereq_backend(ctx, state->origin);
@@ -296,8 +304,7 @@ static bool is_failure(unsigned status) {
 static enum vfp_status spare_copy(struct busyobj *bo, struct fetch *state) {
     state->has_spared_copy = true;
     bo->err_code = http_GetStatus(bo->beresp);
-    bo->uncacheable = 0;
-    bo->fetch_objcore->flags &= ~(OC_F_HFM | OC_F_HFP);
+    make_cacheable(bo);
     return VFP_Error(bo->vfc, "larkspur: keeping the unconfirmed object in spite of status %u", bo->err_code);
 }
 

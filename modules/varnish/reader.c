@@ -35,6 +35,8 @@ struct reader {
     int refusal;
     /* No restart has followed a lookup, so no other object has had a part in the reply. */
     bool is_first_lookup;
+    /* Every object that has had a part in it was fetched for this reader. */
+    bool has_own_objects;
 };
 
 static void unset_handover(struct http *request) {
@@ -177,6 +179,7 @@ VCL_VOID vmod_arrive(VRT_CTX) {
     if (!reader)
         return;
     reader->is_first_lookup = !ctx->req->restarts || (reader->is_first_lookup && !reader->gate);
+    reader->has_own_objects |= !ctx->req->restarts;
     /* A request that is piped after a restart would take these to the origin. */
     if (ctx->req->restarts)
         unset_handover(ctx->http_req);
@@ -234,7 +237,7 @@ VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
 }
 
 static void label(VRT_CTX, const larkspur_gate *gate, struct reader *reader, larkspur_text stamp) {
-    reader->request.has_fetched = !ctx->req->is_hit;
+    reader->request.has_fetched = reader->has_own_objects;
     /* With no label, the child asks the origin. */
     larkspur_text value = larkspur_child_label(gate, request_of(reader), stamp);
     if (value.length)
@@ -281,6 +284,7 @@ static void round_age_up(VRT_CTX, const struct objcore *object) {
 static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *reader, bool is_assembled) {
     struct req *req = ctx->req;
     struct objcore *object = req->objcore;
+    reader->has_own_objects &= !req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object));
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
     bool may_keep = is_stored && !is_assembled && reader->is_first_lookup;
     bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);

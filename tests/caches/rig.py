@@ -39,7 +39,7 @@ class Page:
     requests: list[Message] = field(default_factory=list)
     # A request that finds this waits for it, once its reply has been chosen.
     hold: threading.Event | None = None
-    # Its body is the request's X-Reader, and it is slow enough for readers to overlap.
+    # Its body is the request's X-Reader, whatever its date, and it is slow enough for readers to overlap.
     is_personal: bool = False
     # Its body has no stated length, and ends only then.
     unfinished_until: threading.Event | None = None
@@ -58,6 +58,8 @@ class Origin(BaseHTTPRequestHandler):
         if page.is_personal:
             body, headers["ETag"] = self.headers.get("X-Reader", "").encode(), WITHHELD
             time.sleep(0.1)
+            if self.headers["If-Modified-Since"]:
+                status, body = 304, b""
         if hold:
             hold.wait(PATIENCE_S)
         if status == 200 and self.headers["If-None-Match"] == headers["ETag"]:

@@ -7,6 +7,7 @@ import unittest
 from typing import ClassVar
 
 import sites
+from contract import LONG_AGO
 from rig import PAGES, Cluster, Page, free_port, read_together
 from sites import Site
 
@@ -90,8 +91,26 @@ class VarnishTiers(unittest.TestCase):
 
     def test_a_request_is_rewritten_once_when_the_shield_fails(self) -> None:
         PAGES["/site/page"].text = "found"
-        child = self.child(free_port(), before='set bereq.url = "/site" + bereq.url;')
-        self.assertEqual(child.get("/page").body, b"found")
+        rewrite = 'set bereq.url = "/site" + bereq.url;'
+        for lines in rewrite, f"if (bereq.retries == 0) {{ {rewrite} }}":
+            self.assertEqual(self.child(free_port(), before=lines).get("/page").body, b"found", lines)
+
+    def test_a_child_keeps_the_origins_page_if_its_shield_has_marked_it_for_browsers(self) -> None:
+        shield = self.varnish('sub vcl_deliver { set resp.http.Cache-Control = "no-store"; }')
+        shield.warm("/marked")
+        child = self.child(shield.port)
+        self.assertEqual([child.get("/marked").is_hit for _ in range(2)], [False, True])
+
+    def test_a_body_that_the_shield_has_renewed_by_date_is_not_the_readers_own(self) -> None:
+        PAGES["/dated"] = Page(is_personal=True, headers={"Last-Modified": LONG_AGO})
+        brief = (
+            "sub vcl_backend_response { set beresp.ttl = 1ms; set beresp.grace = 0s; set beresp.keep = 1h; }"
+        )
+        child = self.child(
+            self.varnish(brief).port, "sub vcl_backend_response { set beresp.uncacheable = true; }"
+        )
+        for reader in READERS[:2]:
+            self.assertEqual(child.get("/dated", X_Reader=reader).body.decode(), reader)
 
     def test_a_child_keeps_a_body_of_unstated_length_only_once_it_is_whole(self) -> None:
         child, rest = self.child(self.varnish().port), threading.Event()

@@ -37,7 +37,7 @@ pub struct CacheWatch {
 impl CacheWatch {
     /// Keeps [`Shared::cache`] current from now on.
     pub fn start(gate: &Arc<Shared>, file: PathBuf) -> io::Result<()> {
-        let places = files::read_text(&file).unwrap_or_default().lines().flat_map(Place::parse).collect();
+        let places = files::read_text(&file).unwrap_or_default().lines().filter_map(Place::parse).collect();
         let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None };
         watch.update();
         let run = move || {

@@ -1,7 +1,7 @@
 //! Where a socket listens.
 
 use std::fmt;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
@@ -11,23 +11,18 @@ pub enum Place {
 
 impl Place {
     /// Reads what `Display` wrote. Release 0.3.0 wrote a port alone, which stands for it on every address.
-    pub fn parse(line: &str) -> Vec<Self> {
-        let Some(tcp) = line.strip_prefix("port ") else { return vec![Self::Unix(line.into())] };
-        let (port, addresses) = match tcp.split_once(" of ") {
-            Some((port, address)) => (port, Vec::from_iter(address.parse())),
-            None => (tcp, vec![Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()]),
-        };
-        addresses
-            .into_iter()
-            .filter_map(|ip| Some(Self::Tcp(SocketAddr::new(ip, port.parse().ok()?))))
-            .collect()
+    pub fn parse(line: &str) -> Option<Self> {
+        let Some(tcp) = line.strip_prefix("port ") else { return Some(Self::Unix(line.into())) };
+        let (port, address) = tcp.split_once(" of ").unwrap_or((tcp, "::"));
+        Some(Self::Tcp(SocketAddr::new(address.parse().ok()?, port.parse().ok()?)))
     }
 
-    /// Whether a socket at one would take some of the other's readers.
+    /// Whether a socket at one may take some of the other's readers. The kernel does not list whether `[::]` takes IPv4 too.
     pub fn overlaps(&self, other: &Self) -> bool {
         let (Self::Tcp(one), Self::Tcp(two)) = (self, other) else { return self == other };
-        let is_anywhere = one.ip().is_unspecified() || two.ip().is_unspecified();
-        one == two || is_anywhere && one.port() == two.port() && one.is_ipv4() == two.is_ipv4()
+        let covers =
+            |wide: IpAddr, other: IpAddr| wide.is_unspecified() && (wide.is_ipv6() || other.is_ipv4());
+        one == two || one.port() == two.port() && (covers(one.ip(), two.ip()) || covers(two.ip(), one.ip()))
     }
 }
 
@@ -45,14 +40,14 @@ mod tests {
     use super::*;
 
     fn overlap(line: &str, address: &str) -> bool {
-        Place::parse(line).iter().any(|place| place.overlaps(&Place::Tcp(address.parse().unwrap())))
+        Place::parse(line).unwrap().overlaps(&Place::Tcp(address.parse().unwrap()))
     }
 
     #[test]
     fn a_port_on_another_address_is_another_place() {
         let line = Place::Tcp("127.0.0.1:80".parse().unwrap()).to_string();
-        let others = ["127.0.0.1:80", "0.0.0.0:80", "127.0.0.2:80", "[::]:80", "0.0.0.0:81"];
-        assert_eq!(others.map(|other| overlap(&line, other)), [true, true, false, false, false]);
+        let others = ["127.0.0.1:80", "0.0.0.0:80", "[::]:80", "127.0.0.2:80", "[::1]:80", "0.0.0.0:81"];
+        assert_eq!(others.map(|other| overlap(&line, other)), [true, true, true, false, false, false]);
     }
 
     #[test]

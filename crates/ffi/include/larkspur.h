@@ -114,6 +114,9 @@ larkspur_joint larkspur_check_joint(const larkspur_gate *gate, const larkspur_re
 /* Whether a reader's If-Modified-Since shows that it has this very copy, and not one that was rolled back. */
 bool larkspur_reader_has_date(larkspur_text since, larkspur_text last_modified, larkspur_text date);
 
+/* For `has_fetched`. False if a 304 to anything but a trusted ETag has renewed the copy: its body is an earlier reader's. */
+bool larkspur_is_fetchers_body(larkspur_text stamp);
+
 /* A Cache-Status member (RFC 9211) for a hit, and for a request that went to the origin after this finding. */
 const char *larkspur_hit_status(larkspur_finding finding);
 const char *larkspur_forward_status(larkspur_finding finding);

@@ -117,6 +117,11 @@ pub unsafe extern "C" fn larkspur_reader_has_date(since: Text, last_modified: Te
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_fetchers_body(stamp: Text) -> bool {
+    larkspur_shm::is_fetchers_body(unsafe { stamp.bytes() })
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_hit_status(finding: Finding) -> *const c_char {
     if finding.lacks_publisher { c"larkspur; detail=no-publisher; hit" } else { c"larkspur; hit" }.as_ptr()
 }

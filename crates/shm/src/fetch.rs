@@ -63,6 +63,11 @@ pub fn parse_date(text: &[u8]) -> Option<SystemTime> {
     httpdate::parse_http_date(str::from_utf8(text).ok()?).ok()
 }
 
+/// Whether a copy's body is what the origin would send the reader who fetched it last. A 304 to a date does not show that.
+pub fn is_fetchers_body(stamp: &[u8]) -> bool {
+    Stamp::parse(stamp).is_none_or(|stamp| !stamp.is_second_hand || stamp.trust == Trust::Strong)
+}
+
 impl ValidatorLines {
     fn add(&mut self, HeaderLine { name, value }: HeaderLine<'_>) {
         let kept = match &name.to_ascii_lowercase()[..] {
