@@ -11,7 +11,7 @@ pub use larkspur_intake::publishers::messages::{Action, FileState, Saved};
 use larkspur_intake::publishers::messages::{
     CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest, READ_PATH, Standing,
 };
-use larkspur_protocol::IntakeStatus;
+use larkspur_protocol::{CityStatus, IntakeStatus};
 use larkspur_publishers::PublishersFile;
 use larkspur_runtime::Report;
 use larkspur_service::{Secrets, Status, random_u64, sign};
@@ -24,8 +24,6 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
 /// How long it goes on trying intakes that run but have no majority.
 const RETRY_TIME: Duration = Duration::from_secs(10);
-/// Intakes that have all just started recover within this time.
-const START_TIME: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -89,6 +87,16 @@ impl Intakes {
 
     /// Waits until no node can serve a copy or take a token without `version`.
     pub fn await_version(&self, version: u64, patience: Duration) -> Outcome {
+        self.await_status(patience, |status| status.table_done >= version)
+    }
+
+    /// Also waits for each edge that is out of touch, which would go on asking a former origin.
+    pub fn await_reroute(&self, version: u64, patience: Duration) -> Outcome {
+        let has_it = |city: &CityStatus| city.live >= city.servers && city.table_version >= version;
+        self.await_status(patience, |status| status.table_done >= version && status.cities.iter().all(has_it))
+    }
+
+    fn await_status(&self, patience: Duration, is_everywhere: impl Fn(&IntakeStatus) -> bool) -> Outcome {
         let deadline = Instant::now() + patience;
         let (sender, reports) = mpsc::channel();
         self.for_each_endpoint(move |http, _, admin| {
@@ -99,7 +107,7 @@ impl Intakes {
         let mut status = None;
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
             status = reports.recv_timeout(left).ok().flatten().or(status);
-            if status.as_ref().is_some_and(|status: &IntakeStatus| status.table_done >= version) {
+            if status.as_ref().is_some_and(&is_everywhere) {
                 return Outcome { is_everywhere: true, status };
             }
         }
@@ -131,9 +139,6 @@ impl Intakes {
                         if let Some(reply) = self.post(&self.endpoints[index], path, &challenge, &body)? {
                             return Ok(Some(reply));
                         }
-                    }
-                    Probe::Answered(Challenge { standing: Standing::New, .. }) => {
-                        is_running |= began.elapsed() < START_TIME;
                     }
                     Probe::Answered(_) | Probe::Silent => is_running = true,
                     Probe::Absent => {}

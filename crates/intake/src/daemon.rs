@@ -34,7 +34,7 @@ use crate::metrics::Metrics;
 use crate::outcomes::Outcomes;
 use crate::peers::Peers;
 use crate::publishers::admin::Port;
-use crate::publishers::{Confirmation, Editor, Watcher};
+use crate::publishers::{Confirmation, Editor, Watcher, salvage_revocations};
 use crate::service::Service;
 use crate::succession::SuccessionFile;
 use crate::waiters::Waiters;
@@ -95,7 +95,6 @@ impl Daemon {
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = Node::start(config, seams)?;
         let (log, stored) = open_log(storage, settings, intake_config, &node)?;
-        let started_empty = table_storage.list()?.is_empty();
         let (store, stored_table) = open_table(table_storage, settings)?;
         owner::check_parts(&settings.data, &stored, &stored_table)?;
         let threads = workers::start(config.http_threads()?)?;
@@ -171,7 +170,7 @@ impl Daemon {
         let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
         let installer = Installer::start(node.publishers.clone(), |_, _| (), installed)?;
         let table = Table { publishers: node.publishers.clone(), installer, confirmation };
-        let admin = take_changes(config, intake_config, &node, service, started_empty);
+        let admin = take_changes(config, intake_config, &node, service);
         let routes = admin.routes.merge(keeper::routes(Arc::clone(&census), Arc::clone(&node.verifier)));
         let routes = routes.merge(roster::routes(config, protocol.clone(), Arc::clone(&node.verifier)));
         tokio::spawn(
@@ -236,7 +235,6 @@ fn take_changes(
     intake_config: IntakeConfig,
     node: &Node,
     service: &Service,
-    started_empty: bool,
 ) -> Admin {
     let editor = Arc::new(Editor {
         publishers: node.publishers.clone(),
@@ -250,8 +248,9 @@ fn take_changes(
     let watcher =
         Arc::new(Watcher::new(Arc::clone(&editor), intake_config.index, &config.publishers, baseline));
     tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(Arc::clone(&watcher).run()));
-    let port =
-        Port { editor, watcher: Arc::clone(&watcher), verifier: Arc::clone(&node.verifier), started_empty };
+    let salvage = salvage_revocations(Arc::clone(&editor), node.questions.clone());
+    tokio::spawn(node.shutdown.clone().run_until_cancelled_owned(salvage));
+    let port = Port { editor, watcher: Arc::clone(&watcher), verifier: Arc::clone(&node.verifier) };
     let routes =
         port.routes().merge(history::admin::routes(Arc::clone(&service.history), Arc::clone(&node.verifier)));
     Admin { routes, file_error: Box::new(move || watcher.error()), ..Admin::default() }

@@ -181,7 +181,23 @@ impl IntakeMachine {
     }
 
     pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId) -> Receipt {
-        self.intake.receipt(now, id, self.terms(publisher))
+        let mut receipt = self.intake.receipt(now, id, self.terms(publisher));
+        let misrouting = self.misrouting(publisher);
+        if !misrouting.is_empty() {
+            // A server with no lease asks the origin, which is no help if that is the former one.
+            (receipt.done, receipt.pending, receipt.barred) = (false, receipt.pending + receipt.barred, 0);
+            receipt.lagging.retain(|city| !misrouting.contains(city));
+            receipt.lagging.extend(misrouting);
+        }
+        receipt
+    }
+
+    /// The cities in which an edge may still ask a former origin for the publisher's pages.
+    pub fn misrouting(&self, publisher: &str) -> Vec<String> {
+        match self.table.publishers.current().rerouted_at(publisher) {
+            0 => Vec::new(),
+            version => self.census.lacking(version),
+        }
     }
 
     /// `None` for a publisher with no bound of its own.

@@ -78,14 +78,33 @@ struct StoredStep<'a> {
     records: Vec<Secret<'a>>,
 }
 
-/// The earliest version that is remembered, the steps, the files and the former publishers.
-type Recollection<Step, File> = (u64, Vec<Step>, Vec<File>, Arc<BTreeMap<String, u64>>);
+/// The earliest version that is remembered, the steps, the files, the former publishers and the rerouted ones.
+type Recollection<Step, File> = (u64, Vec<Step>, Vec<File>, [Arc<BTreeMap<String, u64>>; 2]);
 
 fn split(updates: &[Update]) -> (PublicUpdates<'_>, Vec<Secret<'_>>) {
     (
         updates.iter().map(|(id, publisher)| (&**id, publisher.as_deref().map(public))).collect(),
         updates.iter().filter_map(|(_, publisher)| publisher.as_deref().map(secret)).collect(),
     )
+}
+
+/// Revoked edges, and then revoked tokens, end the public part. An empty list at the end takes no bytes, which keeps
+/// the format that was stored before there were any.
+fn with_revocations(mut public: Vec<u8>, edges: &RevokedEdges, tokens: &[TokenHash]) -> Vec<u8> {
+    if !edges.is_empty() || !tokens.is_empty() {
+        public = postcard::to_extend(&edges.names(), public).expect("memory takes any value");
+    }
+    public.extend(tokens.iter().flat_map(|token| token.0));
+    public
+}
+
+fn revocations(mut rest: &[u8]) -> Result<(RevokedEdges, Vec<TokenHash>)> {
+    let (mut edges, mut names) = (RevokedEdges::default(), Vec::<&str>::new());
+    if !rest.is_empty() {
+        (names, rest) = postcard::take_from_bytes(rest).context("the revoked edges are damaged")?;
+    }
+    edges.extend(names);
+    Ok((edges, rest.as_chunks().0.iter().copied().map(TokenHash).collect()))
 }
 
 /// Puts the two parts of each publisher together. Publishers with the same origin share one copy of it.
@@ -128,7 +147,7 @@ impl Change {
         if self.file.is_some() || !self.former.is_empty() {
             secret.extend(MORE_FOLLOWS.into_iter().chain(write(&(&self.file, &self.former))));
         }
-        Encoded { public: self.revoked_edges.append_to(write(&public)), secret }
+        Encoded { public: with_revocations(write(&public), &self.revoked_edges, &self.revoked), secret }
     }
 
     pub(crate) fn decode(public: &[u8], secret: &[u8]) -> Result<Self> {
@@ -143,9 +162,10 @@ impl Change {
         let more = count.map(|count| read(&rest[size_of_val(&numbers[..=count])..])).transpose()?;
         let (file, former) = more.unwrap_or_default();
         let (updates, rest) = take(public)?;
-        let (updates, revoked_edges) =
-            (Joiner::default().updates(updates, records), RevokedEdges::decode(rest)?);
-        let revoked = revoked.into_iter().map(TokenHash).collect();
+        let (updates, (revoked_edges, public_revoked)) =
+            (Joiner::default().updates(updates, records), revocations(rest)?);
+        let revoked =
+            if secret.is_empty() { public_revoked } else { revoked.into_iter().map(TokenHash).collect() };
         Ok(Self {
             request,
             carried,
@@ -184,8 +204,11 @@ impl Publishers {
     }
 
     fn revoked_bytes(&self) -> usize {
-        let former: usize = self.former.keys().map(|id| id.len() + 2 * size_of::<u64>()).sum();
-        former + self.revoked.len() * size_of::<TokenHash>() + self.revoked_edges.append_to(Vec::new()).len()
+        let former: usize =
+            self.former.keys().chain(self.rerouted.keys()).map(|id| id.len() + 2 * size_of::<u64>()).sum();
+        let edges = with_revocations(Vec::new(), &self.revoked_edges, &[]).len();
+        // Each part has every revoked token.
+        former + edges + 2 * self.revoked.len() * size_of::<TokenHash>()
     }
 
     /// Moves on to `version` by an encoded change. On an edge `secret` is empty. If `public` is empty
@@ -216,7 +239,10 @@ impl Publishers {
         let entries = self.entries();
         let public_entries: Vec<_> = entries.iter().map(|entry| self.public_entry(entry)).collect();
         let secret = if self.is_public { Vec::new() } else { self.secret_snapshot(&entries) };
-        Encoded { public: self.revoked_edges.append_to(write(&public_entries)), secret }
+        Encoded {
+            public: with_revocations(write(&public_entries), &self.revoked_edges, &self.revoked_tokens()),
+            secret,
+        }
     }
 
     fn public_entry<'a>(&self, entry: &'a Entry) -> PublicEntry<'a> {
@@ -246,8 +272,12 @@ impl Publishers {
             is_edited,
             lost_after,
         };
-        let recollection: Recollection<_, _> =
-            (earliest, history.steps().collect(), history.files().collect(), Arc::clone(&self.former));
+        let recollection: Recollection<_, _> = (
+            earliest,
+            history.steps().collect(),
+            history.files().collect(),
+            [&self.former, &self.rerouted].map(Arc::clone),
+        );
         [write(&snapshot), write(&recollection)].concat()
     }
 
@@ -264,7 +294,9 @@ impl Publishers {
             (Joiner::default(), std::mem::take(&mut snapshot.records).into_iter());
         snapshot.revoked.iter().for_each(|&token| table.revoke(TokenHash(token)));
         let (entries, rest) = take::<Vec<_>>(public)?;
-        table.revoked_edges = RevokedEdges::decode(rest)?;
+        let (edges, tokens) = revocations(rest)?;
+        table.revoked_edges = edges;
+        tokens.into_iter().for_each(|token| table.revoke(token));
         for PublicEntry { id, record, generations, since, bound_since } in entries {
             let publisher = joiner.publisher(id, record, secrets.next());
             table.index(
@@ -273,16 +305,16 @@ impl Publishers {
             )?;
             table.added += 1;
         }
-        let (earliest, steps, files, former): Recollection<Step, TakenFile> = match recollection {
+        let (earliest, steps, files, by_id): Recollection<Step, TakenFile> = match recollection {
             [] => (
                 snapshot.earliest,
                 table.patched_steps(snapshot.steps, &mut joiner),
                 Vec::new(),
-                Arc::default(),
+                Default::default(),
             ),
             bytes => read(bytes)?,
         };
-        table.former = former;
+        [table.former, table.rerouted] = by_id;
         let history = &mut table.history;
         (history.earliest, history.table_id) = (earliest, snapshot.table_id);
         (history.is_edited, history.lost_after) = (snapshot.is_edited, snapshot.lost_after);

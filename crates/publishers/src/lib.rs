@@ -30,6 +30,7 @@ mod plan;
 mod publisher;
 mod recall;
 mod record;
+mod reroutes;
 mod revision;
 mod revoked_edges;
 mod shards;

@@ -77,6 +77,11 @@ impl Patch {
         publisher.www_alias = patch.www_alias;
     }
 
+    /// Among them is every host that the record it was made from lacks, with the origin that it had.
+    pub fn routes(&self) -> impl Iterator<Item = (&String, &Url)> {
+        self.hosts.middle.iter().map(|host| (host, &*self.origin))
+    }
+
     /// Among them is every token that the record it was made from lacks.
     pub fn tokens(&self) -> impl Iterator<Item = TokenHash> {
         self.tokens.middle.iter().copied().map(TokenHash)

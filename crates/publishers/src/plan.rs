@@ -15,7 +15,7 @@ impl Publishers {
     }
 
     /// If `candidates` are given, a token's ID is looked up among them alone.
-    pub(crate) fn plan_among(
+    pub fn plan_among(
         &self,
         request: u64,
         operations: &[Operation],

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use larkspur_credentials::EdgeId;
 
 const MAX_NAME_BYTES: usize = 160;
@@ -39,23 +39,6 @@ impl RevokedEdges {
         let mut rest = BTreeMap::clone(&self.0);
         rest.retain(|&edge, _| !other.contains(edge));
         Self(Arc::new(rest))
-    }
-
-    /// The list ends the public part of a change or a snapshot. An empty one takes no bytes, which keeps the format
-    /// that was stored before there were any.
-    pub(crate) fn append_to(&self, public: Vec<u8>) -> Vec<u8> {
-        match self.is_empty() {
-            true => public,
-            false => postcard::to_extend(&self.names(), public).expect("memory takes any value"),
-        }
-    }
-
-    pub(crate) fn decode(rest: &[u8]) -> Result<Self> {
-        let mut edges = Self::default();
-        if !rest.is_empty() {
-            edges.extend(postcard::from_bytes::<Vec<&str>>(rest).context("the revoked edges are damaged")?);
-        }
-        Ok(edges)
     }
 }
 

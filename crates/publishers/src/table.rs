@@ -22,7 +22,7 @@ pub struct Publishers {
     pub(crate) tokens: Shards<TokenEntry>,
     /// How many publishers have ever been added.
     pub(crate) added: u64,
-    /// Made from public parts alone, as on an edge. It then has no tokens, digest or history.
+    /// Made from public parts alone, as on an edge. It then has no working tokens, digest or history.
     pub(crate) is_public: bool,
     pub(crate) digest: u64,
     /// The most that its publishers take in a snapshot.
@@ -31,6 +31,8 @@ pub struct Publishers {
     pub(crate) revoked_edges: RevokedEdges,
     /// Each ID whose publisher was once removed, with the time at which another got it, or zero.
     pub(crate) former: Arc<BTreeMap<String, u64>>,
+    /// See [`Self::rerouted_at`].
+    pub(crate) rerouted: Arc<BTreeMap<String, u64>>,
     pub(crate) history: History,
     /// Built when first needed.
     pub(crate) sources: Arc<OnceLock<Sources>>,
@@ -193,6 +195,7 @@ impl Publishers {
         }
         let (undo, former_digest) =
             (next.patches_to(self, change.updates.iter().map(|(id, _)| id)), self.digest);
+        next.note_reroutes(self, change);
         let history = &mut next.history;
         if history.steps().next().is_none() {
             history.table_id = change.request;
@@ -305,6 +308,11 @@ impl Publishers {
         let mut tokens: Vec<_> = self.revoked.iter().copied().collect();
         tokens.sort_unstable();
         tokens
+    }
+
+    /// The revoked tokens that `old` lacks.
+    pub fn revoked_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = &'a TokenHash> {
+        self.revoked.unshared(&old.revoked).filter(|token| !old.is_revoked(token))
     }
 
     pub(crate) fn revoke(&mut self, token: TokenHash) {

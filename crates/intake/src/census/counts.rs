@@ -20,6 +20,9 @@ struct Entry {
     revision: u32,
     servers: u32,
     location: Option<(f32, f32)>,
+    /// The version of the table that all its servers had, when all were last heard together.
+    #[serde(default)]
+    table_version: u64,
 }
 
 /// By city.
@@ -44,6 +47,9 @@ impl Counts {
             let entry = self.0.entry(city.name.clone()).or_default();
             entry.location = city.location;
             entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { servers(city) } else { 0 });
+            if city.silent_ms < FRESH_MS && servers(city) >= entry.servers {
+                entry.table_version = entry.table_version.max(city.table_version);
+            }
         }
     }
 }
@@ -82,14 +88,22 @@ impl Census {
         let mut counts = self.counts.lock();
         for (name, entry) in theirs.0 {
             let own = counts.0.entry(name).or_default();
+            let table_version = own.table_version.max(entry.table_version);
             if (entry.revision, entry.servers) > (own.revision, own.servers) {
                 *own = entry;
             }
+            own.table_version = table_version;
         }
     }
 
     pub fn count(&self, reported: &[CityStatus]) {
         self.counts.lock().raise(reported, |city| city.together);
+    }
+
+    /// The cities with a server that may never have had this version of the table.
+    pub fn lacking(&self, version: u64) -> Vec<String> {
+        let lacks = |(_, entry): &(&String, &Entry)| entry.servers > 0 && entry.table_version < version;
+        self.counts.lock().0.iter().filter(lacks).map(|(name, _)| name.clone()).collect()
     }
 
     /// The cities as reported, with the servers and cities that should be there too.

@@ -17,6 +17,7 @@ use super::messages::{
     Action, CHALLENGE_PATH, CHANGE_PATH, Challenge, ChangeRequest, FileState, READ_PATH, Saved, Standing,
 };
 use super::{Editor, Watcher};
+use crate::machine::IntakeMachine;
 
 /// An intake that has not heard from a majority for this long leaves commands to the others.
 const SILENCE: Duration = Duration::from_millis(1500);
@@ -25,8 +26,6 @@ pub struct Port {
     pub editor: Arc<Editor>,
     pub watcher: Arc<Watcher>,
     pub verifier: Arc<Verifier>,
-    /// Its disk held no table at the start.
-    pub started_empty: bool,
 }
 
 type Failure = (StatusCode, String);
@@ -50,7 +49,6 @@ impl Port {
     async fn challenge(State(port): State<Arc<Self>>) -> Json<Challenge> {
         let standing = match port.editor.confirmation.as_of() {
             Some(as_of) if port.editor.clock.now() - as_of < SILENCE => Standing::Ready,
-            None if port.started_empty => Standing::New,
             _ => Standing::Unavailable,
         };
         Json(Challenge { challenge: port.verifier.challenge(), standing })
@@ -77,16 +75,30 @@ impl Port {
             if let Action::Apply(operations) = &action {
                 port.editor.offer(request, operations.clone()).await;
             }
+            let named = action.publishers_set();
             let table = port.editor.commit(request, move |table| plan(table, request, &action)).await?;
             if let Some(version) = table.version_made_by(request) {
                 tracing::info!(version, "saved a command's change to the publishers");
             }
+            // A command that is repeated changes nothing, and waits for the same edges.
+            let is_waiting = move |machine: &mut IntakeMachine, _| {
+                named.iter().any(|id| !machine.misrouting(id).is_empty())
+            };
+            let reroutes = table.version_made_by(request) == Some(table.last_rerouted_at())
+                || port.editor.protocol.call(is_waiting).await == Some(true);
             blocking(move || {
                 let file_updates = file.and_then(|file| file_updates(&table, &file, baseline.as_deref()));
                 let revoked_edges = table.revoked_edges().names().into_iter().map(String::from).collect();
                 let (version, table_id, preamble) =
                     (table.version(), table.id(), PublishersFile::preamble(&table));
-                Json(Saved { version, table_id, file_updates, revoked_edges, preamble: Some(preamble) })
+                Json(Saved {
+                    version,
+                    table_id,
+                    file_updates,
+                    revoked_edges,
+                    preamble: Some(preamble),
+                    reroutes,
+                })
             })
             .await
         });

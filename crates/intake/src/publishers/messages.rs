@@ -17,8 +17,7 @@ pub struct Challenge {
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     Ready,
-    /// It has never had a table, and waits for the other intakes.
-    New,
+    #[serde(alias = "new")]
     Unavailable,
 }
 
@@ -41,6 +40,20 @@ pub enum Action {
     },
 }
 
+impl Action {
+    /// Those whose hosts or origin it sets.
+    pub(crate) fn publishers_set(&self) -> Vec<String> {
+        let Self::Apply(operations) = self else { return Vec::new() };
+        let id = |operation: &Operation| match operation {
+            Operation::Set { id, fields } if fields.hosts.is_some() || fields.origin.is_some() => {
+                Some(id.clone())
+            }
+            _ => None,
+        };
+        operations.iter().filter_map(id).collect()
+    }
+}
+
 /// Describes the command's own copy of the publishers file.
 #[derive(Serialize, Deserialize)]
 pub struct FileState {
@@ -58,4 +71,7 @@ pub struct Saved {
     pub revoked_edges: Vec<String>,
     /// The lines of that version's file that are no publisher's.
     pub preamble: Option<String>,
+    /// It gives a host another origin, so it is not in force until the edges that are out of touch have it too.
+    #[serde(default)]
+    pub reroutes: bool,
 }

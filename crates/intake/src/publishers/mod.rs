@@ -7,6 +7,7 @@ pub(crate) mod admin;
 mod editor;
 mod last_file;
 pub mod messages;
+mod salvage;
 mod watcher;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,6 +18,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use editor::Editor;
+pub(crate) use salvage::salvage_revocations;
 pub(crate) use watcher::Watcher;
 
 pub const LOSS_ADVICE: &str = "the network may have had a newer table of publishers than the intakes now hold, so \

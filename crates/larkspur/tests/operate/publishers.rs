@@ -32,8 +32,7 @@ fn a_frozen_edge_drops_the_copies_of_a_host_that_moved_and_moved_back() {
     let machines = Machines::start(7);
     assert_eq!(machines.read("moving.example").as_deref(), Ok("0"));
     machines.signal(EDGE, Signal::STOP);
-    let (code, said) = stderr(&machines, 0, "publisher set a --host a.example");
-    assert!(code == Some(0) && said.contains("may go on asking the old origin"), "{said}");
+    machines.run(0, "publisher set a --host a.example");
     machines.run(0, "publisher set b --host b.example,moving.example");
     let new = machines.change_pages();
     machines.purge(0, &machines.tokens[1], "moving.example");
@@ -42,6 +41,56 @@ fn a_frozen_edge_drops_the_copies_of_a_host_that_moved_and_moved_back() {
     machines.signal(EDGE, Signal::CONT);
     machines.site.await_status(EDGE, |status| status["ready"] == true);
     assert_eq!(machines.read("moving.example"), Ok(new));
+}
+
+#[test]
+fn no_receipt_is_done_while_an_edge_may_ask_a_former_origin() {
+    let machines = Machines::start(60);
+    machines.purge(0, &machines.tokens[0], "a.example");
+    machines.signal(EDGE, Signal::STOP);
+    machines.run(0, "publisher set a --purges-per-s 1000");
+    machines.run(0, "publisher set a --origin http://127.0.0.1:9 --no-wait");
+    let (code, said) = stderr(&machines, 0, "publisher set a --origin http://127.0.0.1:9 --timeout-s 2");
+    assert!(code == Some(1) && said.contains("may go on asking the old origin"), "{said}");
+
+    let url = format!("http://{}:7402/v1/purges", machines.site.ip(0));
+    let ask = |request: reqwest::blocking::RequestBuilder| -> serde_json::Value {
+        request.bearer_auth(&machines.tokens[0]).send().unwrap().json().unwrap()
+    };
+    let id = ask(client().post(&url).body(r#"{"all": true}"#))["id"].as_str().unwrap().to_owned();
+    // Another publisher's later purge is done.
+    machines.purge(0, &machines.tokens[1], "b.example");
+    let receipt = || ask(client().get(format!("{url}/{id}")));
+    assert_eq!((&receipt()["done"], &receipt()["lagging"][0]), (&false.into(), &"lima".into()));
+    machines.signal(EDGE, Signal::CONT);
+    eventually("it is done once the edge has heard", || receipt()["done"] == true);
+    machines.run(0, "publisher set a --origin http://127.0.0.1:9");
+}
+
+#[test]
+fn a_command_beside_an_empty_intake_with_no_majority_changes_nothing() {
+    let mut machines = Machines::prepare(61);
+    machines.daemons[0] = Some(machines.site.start(&format!("{0}/{0}", NODES[0])));
+    machines.site.await_status(0, |_| true);
+    let before = machines.file(0);
+    assert!(machines.site.refused(&machines.on(0, "publisher set a --purges-per-s 5")).contains("majority"));
+    assert_eq!(machines.file(0), before);
+}
+
+#[test]
+#[should_panic(expected = "the revoked token works again")]
+fn known_issue_a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarted() {
+    let mut machines = Machines::start(62);
+    let backup = machines.file(0);
+    machines.run(0, &format!("token revoke {}", machines.tokens[0]));
+    machines.daemons.fill_with(|| None);
+    for name in &NODES[..3] {
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+    }
+    machines.put_file(0, &backup);
+    machines.restart(&[0, 1, 2, EDGE]);
+    machines.purge(0, &machines.tokens[1], "b.example");
+    assert_eq!(machines.site.purge(0, &machines.tokens[0]), 401, "the revoked token works again");
 }
 
 #[test]
@@ -163,6 +212,8 @@ fn intakes_that_lost_a_revocation_say_so_until_the_operator_has_checked() {
     machines.put_file(0, &old);
     machines.restart(&[0, 1, 2]);
     eventually("the loss is shown", || shows_loss(&machines) == [true; 2]);
+    eventually("the edge's word revokes it again", || machines.site.purge(1, &machines.tokens[0]) == 401);
+    assert_eq!(machines.site.purge(1, &machines.tokens[1]), 200);
 
     machines.run(0, &revoke);
     machines.restart(&[1]);

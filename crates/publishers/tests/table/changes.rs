@@ -43,6 +43,26 @@ fn a_host_that_falls_back_to_a_wildcard_never_gets_an_old_generation_back() {
 }
 
 #[test]
+fn a_publisher_is_rerouted_only_when_one_of_its_hosts_has_had_another_origin() {
+    let mut network = Network::with(&["a", "b", "c"]);
+    let origin = |id, url: &str| set(id, Fields { origin: url.parse().ok(), ..Fields::default() });
+    for (operation, versions) in [
+        (set_hosts("a", &["a.example", "x.shop.example", "y.example"]), [0, 0, 0]),
+        (origin("b", "http://new.example"), [0, 3, 0]),
+        (set_hosts("b", &["b.example", "unused.example"]), [0, 3, 0]),
+        (set_hosts("a", &["a.example"]), [0, 3, 0]),
+        (set_hosts("c", &["y.example"]), [0, 3, 0]),
+        (set_hosts("b", &["*.shop.example"]), [0, 7, 0]),
+        (set_hosts("a", &["z.shop.example"]), [8, 7, 0]),
+        (Operation::Remove { id: "a".into() }, [8, 9, 0]),
+    ] {
+        network.run(&[operation]).unwrap();
+        network.reload();
+        assert_eq!(["a", "b", "c"].map(|id| network.intake.rerouted_at(id)), versions);
+    }
+}
+
+#[test]
 fn terms_date_from_the_last_change_of_hosts_origin_or_bound() {
     let mut network = Network::with(&["a"]);
     for (operation, dates) in [
@@ -134,7 +154,10 @@ fn one_change_to_a_large_table_is_small_and_leaves_the_old_version_to_its_reader
     let mut network = Network::with(&ids.iter().map(String::as_str).collect::<Vec<_>>());
     let old = network.intake.clone();
     let change = old.plan(1, &[revoke("p77")]).unwrap();
-    assert!(change.encode().public.len() + change.encode().secret.len() < 100);
+    assert!(
+        change.encode().public.len() + change.encode().secret.len()
+            < 100 + size_of::<larkspur_publishers::TokenHash>()
+    );
     network.commit(&change);
     assert!(old.by_token(b"p77").is_some() && network.intake.by_token(b"p77").is_none());
     assert_eq!(network.intake.updates_since(&old), change.updates());
@@ -150,7 +173,7 @@ fn the_stored_format_is_fixed() {
     let mut table = Publishers::default();
     table.apply(3, &change.public, &change.secret).unwrap();
     assert_eq!(table.snapshot().public, [b"\x01\x01\x01a", &record[..], b"\x01\x03\x03\x00"].concat());
-    let stored = format!("010101{hash}000000000103070000000307010100010001030700010161000000");
+    let stored = format!("010101{hash}00000000010307000000030701010001000103070001016100000000");
     assert_eq!(hex::encode(table.snapshot().secret), stored);
     // As the releases up to 0.3.0 wrote it.
     let released = hex::decode(format!("010101{hash}000000000103070001016100000007010100")).unwrap();
@@ -186,6 +209,7 @@ proptest! {
             prop_assert_eq!(direct.intake.snapshot().public, restored.edge.snapshot().public);
             prop_assert!(direct.edge.snapshot().secret.is_empty());
             prop_assert!(direct.edge.iter().all(|publisher| publisher.tokens.is_empty()));
+            prop_assert_eq!(restored.edge.revoked_tokens(), direct.intake.revoked_tokens());
             past.push(direct.intake.clone());
         }
         for old in past {

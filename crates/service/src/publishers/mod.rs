@@ -2,20 +2,24 @@
 
 pub mod file;
 mod install;
+mod revocations;
 
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
-use larkspur_publishers::Publishers;
+use larkspur_publishers::{Publishers, TokenHash};
 use tokio::sync::watch;
 
 pub use install::{Installer, table_content};
+use revocations::Revocations;
+pub use revocations::RevokedTokens;
 
 /// The table in force. Take it anew for each request.
 #[derive(Clone, Default)]
 pub struct LivePublishers {
     table: Arc<ArcSwap<Publishers>>,
     replaced: watch::Sender<()>,
+    revocations: Arc<Revocations>,
 }
 
 impl LivePublishers {
@@ -29,8 +33,14 @@ impl LivePublishers {
     }
 
     pub fn replace(&self, table: Publishers) {
+        self.revocations.note(&self.table.load(), &table);
         self.table.store(Arc::new(table));
         self.replaced.send_replace(());
+    }
+
+    /// Those of every table that has been in force here.
+    pub fn revoked_tokens(&self, question: RevokedTokens) -> Vec<TokenHash> {
+        self.revocations.page(question)
     }
 
     /// Wakes after each version from the network, and once at first.

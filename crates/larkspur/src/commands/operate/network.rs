@@ -45,8 +45,8 @@ pub struct Network {
 pub struct Made {
     saved: Option<(Intakes, u64, Instant)>,
     revokes: bool,
-    /// It may give a host another origin or owner.
-    moves_hosts: bool,
+    /// It gives a host another origin.
+    reroutes: bool,
 }
 
 impl Network {
@@ -73,28 +73,21 @@ impl Network {
             operation,
             Operation::Remove { .. } | Operation::RevokeToken { .. } | Operation::RevokeEdges { .. }
         );
-        let moves_hosts = match &operation {
-            Operation::Set { fields, .. } => fields.hosts.is_some() || fields.origin.is_some(),
-            Operation::Add(_) | Operation::Remove { .. } => true,
-            Operation::AddToken { .. } | Operation::RevokeToken { .. } | Operation::RevokeEdges { .. } => {
-                false
-            }
-        };
         let Some(saved) = self.required(intakes.change(Action::Apply(vec![operation.clone()]), state)?)?
         else {
             publishers_file::write(
                 &self.file,
                 &file?.edited(operation, UNIX_EPOCH.elapsed()?.as_millis() as u64)?,
             )?;
-            return Ok(Made { saved: None, revokes, moves_hosts });
+            return Ok(Made { saved: None, revokes, reroutes: false });
         };
-        let version = saved.version;
+        let Saved { version, reroutes, .. } = saved;
         if self.file.exists()
             && let Err(error) = file.and_then(|file| self.refresh_file(&file, saved, &mut watch))
         {
             eprintln!("warning: the change is saved, but the file is left as it was: {error:#}");
         }
-        Ok(Made { saved: Some((intakes, version, began)), revokes, moves_hosts })
+        Ok(Made { saved: Some((intakes, version, began)), revokes, reroutes })
     }
 
     /// Whether [`Self::follow`] waits for the network.
@@ -112,10 +105,18 @@ impl Network {
             return ExitCode::SUCCESS;
         }
         let saved_at = Instant::now();
-        let outcome = intakes.await_version(version, Duration::from_secs(self.timeout_s.into()));
+        let wait = if made.reroutes { Intakes::await_reroute } else { Intakes::await_version };
+        let outcome = wait(&intakes, version, Duration::from_secs(self.timeout_s.into()));
         if !outcome.is_everywhere {
             let lagging = outcome.status.as_ref().map(|status| lagging(status, version)).unwrap_or_default();
             eprintln!("Saved as version {version}, but not yet known to be in force everywhere.{lagging}");
+            if made.reroutes {
+                eprintln!(
+                    "Edges that are out of touch may go on asking the old origin, so that publisher's purges are not \
+                     done until they return. Keep it current or shut it. If they are gone for good, run \
+                     `larkspur forget CITY`: `larkspur status` shows which."
+                );
+            }
             return ExitCode::FAILURE;
         }
         let seconds = began.elapsed().as_secs_f64();
@@ -129,12 +130,6 @@ impl Network {
         if may_lack_edges {
             eprintln!(
                 "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`."
-            );
-        }
-        if may_lack_edges && made.moves_hosts {
-            eprintln!(
-                "warning: if a host has changed origin or owner, they may go on asking the old origin until they \
-                 return. Keep it current or shut it, or send their readers elsewhere."
             );
         }
         ExitCode::SUCCESS
@@ -215,7 +210,7 @@ impl Network {
         if let Some((_, table)) = intakes.read()?.filter(|_| !watch.changed()) {
             publishers_file::write(&self.file, &table)?;
         }
-        Ok(Made { saved: Some((intakes, saved.version, began)), revokes: true, moves_hosts: true })
+        Ok(Made { saved: Some((intakes, saved.version, began)), revokes: true, reroutes: saved.reroutes })
     }
 
     fn lock(&self) -> Result<Option<std::fs::File>> {
