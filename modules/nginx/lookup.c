@@ -60,8 +60,6 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
     ngx_int_t outcome = call_with_own_parser(r, reader, reader->process_header);
     if (outcome != NGX_OK)
         return outcome;
-    if (r->cached && r == r->main && reader->request.child)
-        ngx_larkspur_visit(r)->has_used_copy = true;
     if (r->cached)
         return is_renewed ? ngx_larkspur_renew(r, reader) : ngx_larkspur_apply_changes(r, reader);
     outcome = ngx_larkspur_take_reply(r, reader);

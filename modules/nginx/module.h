@@ -41,8 +41,6 @@ typedef struct {
     /* If this nginx is the reader's shield. */
     larkspur_child *child;
     bool is_admitted, has_gathered;
-    /* The child's reply, or one that led to it, was fetched for an earlier reader. A 304 does not change that. */
-    bool has_used_copy;
     /* From larkspur_now(), before it was held back. */
     uint64_t arrived;
     ngx_event_t admission_timer;

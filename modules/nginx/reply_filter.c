@@ -32,6 +32,12 @@ static bool is_one_shared_copy(ngx_http_request_t *r, const reader_t *reader) {
     return r->cached || (reader->fetch && r->upstream->buffering && ngx_larkspur_would_store(r));
 }
 
+/* Whether the origin would answer the child with something else. SSI takes up many pages that it leaves as they are. */
+static bool is_composed(ngx_http_request_t *r) {
+    return r->err_status || ngx_larkspur_follows_fetch(r) ||
+           (r->preserve_body && (!ngx_larkspur_has_only_ssi(r) || ngx_larkspur_body_may_hold(r->cache, "<!--#")));
+}
+
 /* Otherwise the body ends with its connection, and so does one that breaks off. */
 static bool will_show_its_end(ngx_http_request_t *r) {
     const ngx_http_core_loc_conf_t *core = ngx_http_get_module_loc_conf(r, ngx_http_core_module);
@@ -47,7 +53,8 @@ static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
     if (!will_show_its_end(r))
         return NGX_OK;
     reader_t *reader = reader_of(r);
-    bool has_fetched = !ngx_larkspur_visit(r)->has_used_copy;
+    /* After a 304 the body is still an earlier reader's. */
+    bool has_fetched = !reader || !r->cached || is_composed(r);
     if (!is_one_shared_copy(r, reader)) {
         larkspur_request request = {.child = child, .has_fetched = has_fetched};
         if (ngx_larkspur_name_request(r, &request) != NGX_OK)

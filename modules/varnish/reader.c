@@ -35,8 +35,6 @@ struct reader {
     int refusal;
     /* No restart has followed a lookup, so no other object has had a part in the reply. */
     bool is_first_lookup;
-    /* Every object that has had a part in it was fetched for this reader. */
-    bool has_own_objects;
 };
 
 static void unset_handover(struct http *request) {
@@ -179,7 +177,6 @@ VCL_VOID vmod_arrive(VRT_CTX) {
     if (!reader)
         return;
     reader->is_first_lookup = !ctx->req->restarts || (reader->is_first_lookup && !reader->gate);
-    reader->has_own_objects |= !ctx->req->restarts;
     /* A request that is piped after a restart would take these to the origin. */
     if (ctx->req->restarts)
         unset_handover(ctx->http_req);
@@ -236,8 +233,8 @@ VCL_BOOL vmod_prepare_fetch(VRT_CTX) {
     return fits;
 }
 
-static void label(VRT_CTX, const larkspur_gate *gate, struct reader *reader, larkspur_text stamp) {
-    reader->request.has_fetched = reader->has_own_objects;
+static void label(VRT_CTX, const larkspur_gate *gate, struct reader *reader, larkspur_text stamp, bool is_own) {
+    reader->request.has_fetched = is_own;
     /* With no label, the child asks the origin. */
     larkspur_text value = larkspur_child_label(gate, request_of(reader), stamp);
     if (value.length)
@@ -247,7 +244,7 @@ static void label(VRT_CTX, const larkspur_gate *gate, struct reader *reader, lar
 VCL_VOID vmod_synth(VRT_CTX, struct vmod_priv *priv) {
     struct reader *reader = reader_of(ctx, VCL_MET_SYNTH, "synth");
     if (reader && reader->request.child)
-        label(ctx, config_of(priv)->gate, reader, text(NULL));
+        label(ctx, config_of(priv)->gate, reader, text(NULL), true);
 }
 
 VCL_BOOL vmod_is_final(VRT_CTX, struct vmod_priv *priv) {
@@ -284,9 +281,10 @@ static void round_age_up(VRT_CTX, const struct objcore *object) {
 static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *reader, bool is_assembled) {
     struct req *req = ctx->req;
     struct objcore *object = req->objcore;
-    reader->has_own_objects &= !req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object));
+    bool is_composed = is_assembled || !reader->is_first_lookup;
+    bool is_own = is_composed || (!req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object)));
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
-    bool may_keep = is_stored && !is_assembled && reader->is_first_lookup;
+    bool may_keep = is_stored && !is_composed;
     bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);
     if (!header(req->resp, H_Content_Length) || is_unzipped) {
         bool has_ended = may_keep ? awaits_end(req->wrk, object) : !is_arriving(req->wrk, object);
@@ -296,7 +294,7 @@ static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *read
     }
     if (may_keep && req->is_hit && !reader->finding.is_newer)
         round_age_up(ctx, object);
-    label(ctx, gate, reader, may_keep ? stamp_of(req->wrk, object) : text(NULL));
+    label(ctx, gate, reader, may_keep ? stamp_of(req->wrk, object) : text(NULL), is_own);
 }
 
 /* Varnish answers 304 after vcl_deliver, by rules under which a reader could keep a version that was purged. */

@@ -47,7 +47,10 @@ typedef struct {
     larkspur_child *child;
     /* The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy. */
     bool is_last_url_canonical;
-    /* For a label: the reply is that of this request's own fetch, and not a hit or another reader's fetch. */
+    /*
+     * For a label: the reply is that of this request's own fetch, and not a hit or another reader's fetch. Set it too
+     * for a reply that this cache has composed, since the origin would give the child only a part of that.
+     */
     bool has_fetched;
 } larkspur_request;
 
