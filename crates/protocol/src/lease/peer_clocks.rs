@@ -43,6 +43,8 @@ struct Peer {
     samples: VecDeque<Sample>,
     /// Its clock in the newest sample.
     reading: Time,
+    /// The sample since which it has gained the most on the local clock.
+    anchor: Sample,
     compared_from: Exchange,
     disagreement: Option<(Time, i64)>,
 }
@@ -51,12 +53,14 @@ impl Peer {
     fn new(incarnation: u64, address: SocketAddr, first: Exchange, mut samples: VecDeque<Sample>) -> Self {
         // No clock was watched in between, so that time counts for nothing.
         let shown = samples.back().map_or(Duration::ZERO, |last| last.shown);
-        samples.push_back(Sample { asked: first.asked, shown, heard: first.heard });
+        let anchor = Sample { asked: first.asked, shown, heard: first.heard };
+        samples.push_back(anchor);
         Self {
             incarnation,
             address,
             samples,
             reading: first.reading,
+            anchor,
             compared_from: first,
             disagreement: None,
         }
@@ -82,8 +86,14 @@ impl Peer {
         if asked - newest.asked < PEER_CLOCK_RESOLUTION || reading <= self.reading {
             return;
         }
-        let shown = newest.shown + (reading - self.reading);
+        // No stretch counts for more than the local clock allows. Otherwise two clocks could race in turn, and each
+        // would show the whole wait.
+        let most = self.anchor.shown + (heard - self.anchor.asked);
+        let shown = (newest.shown + (reading - self.reading)).min(most).max(newest.shown);
         self.samples.push_back(Sample { asked, shown, heard });
+        if shown < self.anchor.shown + (asked - self.anchor.asked) {
+            self.anchor = self.newest();
+        }
         self.reading = reading;
         let is_old = |old: &Sample| (asked - old.asked).min(shown - old.shown) > STALENESS_BOUND;
         while self.samples.len() > MAX_SAMPLES || self.samples.get(1).is_some_and(is_old) {
@@ -201,7 +211,7 @@ mod tests {
         assert_eq!(exchange(100, 100).0.horizon(at(120_040), WAIT), at(110_900));
         // 10.9 true seconds after the start, as in the first case.
         assert_eq!(exchange(1000, 100).0.horizon(at(300_400), WAIT), at(209_000));
-        assert_eq!(exchange(100, 1000).0.horizon(at(120_040), WAIT), at(111_040));
+        assert_eq!(exchange(100, 1000).0.horizon(at(120_040), WAIT), at(110_900));
         assert_eq!(PeerClocks::default().horizon(at(120_040), WAIT), Time::ZERO);
     }
 

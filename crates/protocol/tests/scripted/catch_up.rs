@@ -278,3 +278,23 @@ fn a_gap_of_many_epochs_takes_only_a_few_round_trips() {
     net.run_until(secs(8), |net| net.is_serving(edge));
     assert_eq!(net[edge].host.last_resorts(), []);
 }
+
+/// The purges take a fifth of the link, and the backlog would take six seconds of it.
+#[test]
+#[should_panic(expected = "the push leaves no room to catch up")]
+fn known_issue_an_edge_on_a_link_of_one_megabit_does_not_catch_up_beside_the_push() {
+    let (mut net, edges) = far_cities(1, Tuning::default());
+    let purge_for = |net: &mut Net, seconds: usize| {
+        for step in 0..seconds * 1000 / 3 {
+            net.submit(step % 3, 10);
+            net.run(ms(3));
+        }
+    };
+    net.checks_promises = false;
+    net.isolate(&edges);
+    purge_for(&mut net, 20);
+    net.heal();
+    net.throttle(edges[0], 1.0);
+    purge_for(&mut net, 30);
+    assert!(net.is_serving(edges[0]), "the push leaves no room to catch up");
+}

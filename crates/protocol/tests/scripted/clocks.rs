@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_types::{STALENESS_BOUND, lease_term};
 
-use crate::network::{Net, NodeId, Told, address, kind, ms, secs};
+use crate::network::{Fate, Net, NodeId, Told, address, kind, ms, secs};
 
 /// The most that Linux lets a time daemon slew, each way, and then rates that only a fault gives.
 const SLEWED: [f64; 2] = [0.9, 1.1];
@@ -398,4 +398,58 @@ fn a_frame_above_a_dead_intakes_hole_keeps_its_first_dates_however_often_it_come
     }));
     assert!(dates.len() > 1, "the script has missed its aim");
     assert!(dates.iter().all(|&date| date == dates[0]), "{dates:?}");
+}
+
+#[test]
+fn two_clocks_that_race_in_turn_cannot_end_the_wait_for_a_cut_off_edge() {
+    let (mut net, [_, member], _) = network();
+    net.isolate(&[member]);
+    let purge = net.acknowledged_purge(0);
+    for culprit in [0, 1] {
+        net[culprit].set_clock_rate(5.0);
+        net.run(secs(2));
+        net[culprit].set_clock_rate(1.0);
+    }
+    net.run_until(secs(11), |net| net.is_done(purge));
+    assert!(!net.is_serving(member));
+}
+
+#[test]
+fn readings_that_were_delayed_just_before_a_split_do_not_misdate_the_gap() {
+    let (mut net, _, south) = network();
+    net.filter(move |packet| if packet.to == south { Fate::Delay(ms(4700)) } else { Fate::Deliver });
+    net.run(secs(2));
+    net.isolate(&[south]);
+    net.run(secs(20));
+    assert_dated_despite_the_split(&mut net, south, 0, secs(20));
+}
+
+/// The edge cannot tell this from a frame that was a second on its way, which must spare the later bodies.
+#[test]
+#[should_panic(expected = "a hard purge only has older bodies checked")]
+fn known_issue_a_fast_clock_that_no_grant_corrects_softens_a_prompt_purge() {
+    let (mut net, _, south) = network();
+    net.drop_if(move |packet| packet.to == south && packet.kind() == kind::LEASE_GRANTS);
+    net[south].set_clock_rate(1.08);
+    net.run(secs(17));
+    let purge = net.acknowledged_purge(0);
+    net.run_until(secs(1), |net| !net.lacks(south, purge));
+    assert!(lateness(&net, south) < ms(100), "a hard purge only has older bodies checked");
+}
+
+/// Only a clock could show that the copy is the later, and no clock may decide that one is served unchecked.
+#[test]
+#[should_panic(expected = "a copy from after the purge is checked")]
+fn known_issue_a_copy_that_was_fetched_in_a_split_after_its_purge_is_checked_at_the_heal() {
+    let (mut net, _, south) = network();
+    net.isolate(&[south]);
+    let purge = net.acknowledged_purge(0);
+    net.run(secs(3));
+    let fetched = net[south].now();
+    net.run(secs(1));
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(south, purge));
+    let is_spared =
+        |(_, told): &(_, Told)| !matches!(told, Told::Apply { dates, .. } if dates.heard_by > fetched);
+    assert!(net[south].host.told.iter().all(is_spared), "a copy from after the purge is checked");
 }

@@ -6,6 +6,7 @@ mod catch_up;
 mod chaos;
 mod clocks;
 mod edges;
+mod known_issues;
 mod liars;
 mod recovery;
 mod returns;

@@ -1,0 +1,42 @@
+//! Misses of the promises of time that are known. Each test fails once its case passes.
+
+use crate::trial::{Run, Trial};
+
+#[track_caller]
+fn assert_fast(run: Run) {
+    assert_eq!(run.report.checks["fast"].violations, 0, "some servers miss the promise of speed");
+}
+
+/// Reports, gossip and leases alone fill it. It is the commonest cause of a miss in `chaos`.
+#[test]
+#[should_panic(expected = "some servers miss the promise of speed")]
+fn known_issue_a_city_with_an_intake_is_slow_on_two_megabits_however_few_the_purges() {
+    let trial = Trial::lasting(4).args(|args| args.settle = Some(0.0));
+    assert_fast(trial.fault("bandwidth", 1.0..4.0, "where = 'frankfurt', mbit_s = 2").run());
+}
+
+#[test]
+#[should_panic(expected = "some servers miss the promise of speed")]
+fn known_issue_a_burst_is_slow_over_city_links_that_could_carry_it_several_times() {
+    let trial = Trial::lasting(3).args(|args| (args.servers, args.settle) = (Some(120), Some(0.0)));
+    let trial = trial.and_load("purges_per_s = 40000, from = 'chicago', batch = 20").lossy(0.0..3.0);
+    assert_fast(trial.fault("bandwidth", 1.0..3.0, "where = 'eu', mbit_s = 16").run());
+}
+
+#[test]
+#[should_panic(expected = "some servers miss the promise of speed")]
+fn known_issue_sound_servers_are_slow_until_starved_ones_have_lost_their_roles() {
+    let trial = Trial::lasting(3).args(|args| (args.servers, args.settle) = (Some(120), Some(0.0)));
+    let starved = "where = 'all', role = 'edge', percent = 30, group = 2, one_in = 3, cores = 0.05";
+    assert_fast(trial.burst(40_000).lossy(0.0..3.0).fault("stalls", 0.0..3.0, starved).run());
+}
+
+/// An intake goes on taking purges that it cannot save, and must copy them all before it acknowledges the next.
+#[test]
+#[should_panic(expected = "some purges are not acknowledged in time")]
+fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
+    let trial = Trial::lasting(22).args(|args| (args.servers, args.settle) = (Some(6), Some(0.0)));
+    let trial = trial.and_load("purges_per_s = 3000, batch = 3");
+    let run = trial.fault("loss", 1.0..18.0, "where = 'all', percent = 90, burst_ms = 200").run();
+    assert_eq!(run.report.checks["accepts"].violations, 0, "some purges are not acknowledged in time");
+}
