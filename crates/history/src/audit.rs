@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::doubt::Doubt;
 use crate::ledger::Ledger;
-use crate::row::{Cursor, Lane, Range, Source};
+use crate::row::{Cursor, Lane, MAX_SPAN_MS, Range, Source};
 
 pub(crate) struct Audit<'a> {
     /// The furthest that any intake has come in each source.
@@ -52,6 +52,8 @@ impl Audit<'_> {
             let Some(next) = runs.get(place + 1).copied().or(present) else { continue };
             let open = lanes.iter().filter(|lane| !lane.is_some_and(|cursor| cursor.has_ended));
             let Some(lost_ms) = open.map(last_ms).min() else { continue };
+            // A copy that stops short can have passed over tails, and not yet have the rows that they were filed in.
+            let lost_ms = lost_ms.saturating_sub(MAX_SPAN_MS).max(started_ms);
             let (lost, at) = (Range::at(lost_ms).including(next.started_ms()), next.started_ms());
             if lanes == [None; 2] {
                 missing.push(lost);

@@ -19,6 +19,8 @@ pub(crate) struct Entry {
     pub city: String,
     pub is_removal: bool,
     pub epochs: Option<Epochs>,
+    /// The latest removal that this run has outlived, by being added again before it heard of it.
+    outlived_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,7 +72,7 @@ impl Ledger {
     }
 
     pub fn begin(&mut self, run: Source, city: &str) {
-        self.0.insert(run, Entry { city: city.into(), is_removal: false, epochs: None });
+        self.0.insert(run, Entry { city: city.into(), is_removal: false, epochs: None, outlived_ms: 0 });
     }
 
     pub fn note_claim(&mut self, run: Source, claim: Claim) {
@@ -79,11 +81,20 @@ impl Ledger {
 
     pub fn note_removal(&mut self, now_ms: u64, stream: u8, city: &str, last: Claim) {
         // The removed intake's clock may have been ahead.
-        let after_ms = self.of(stream).next_back().map_or(0, |(run, _)| run.started_ms() + 1);
+        let after_ms =
+            self.of(stream).next_back().map_or(0, |(run, entry)| run.started_ms().max(entry.outlived_ms) + 1);
         let epochs = last.epochs().map(|it| Epochs { first: it.next, opens_era: false, ..it });
-        let entry = Entry { city: city.into(), is_removal: true, epochs };
+        let entry = Entry { city: city.into(), is_removal: true, epochs, outlived_ms: 0 };
         self.0.insert(Source::new(now_ms.max(after_ms), 0, stream, Lane::Quiet), entry);
         self.drop_needless_removals();
+    }
+
+    pub fn outlive_removal(&mut self, run: Source) {
+        let removal = self.of(run.stream()).rfind(|&(at, entry)| at > run && entry.is_removal);
+        if let Some(at_ms) = removal.map(|(at, _)| at.started_ms()) {
+            self.0.entry(run).and_modify(|entry| entry.outlived_ms = at_ms);
+            self.drop_needless_removals();
+        }
     }
 
     pub fn is_removed(&self, stream: u8) -> bool {
@@ -98,23 +109,28 @@ impl Ledger {
 
     pub fn learn(&mut self, other: &Self) {
         for (&run, entry) in &other.0 {
-            self.0.entry(run).or_insert_with(|| entry.clone()).widen(entry.epochs);
+            let known = self.0.entry(run).or_insert_with(|| entry.clone());
+            known.widen(entry.epochs);
+            known.outlived_ms = known.outlived_ms.max(entry.outlived_ms);
         }
         self.drop_needless_removals();
     }
 
     /// Each intake notes a removal for itself, and one that is slow may do so after the index is in use again.
     fn drop_needless_removals(&mut self) {
-        let mut previous = BTreeMap::<u8, (bool, Option<u32>)>::new();
-        self.0.retain(|run, entry| {
-            let first = entry.epochs.map(|epochs| epochs.first);
+        let first = |entry: &Entry| entry.epochs.map(|epochs| epochs.first);
+        let mut previous = BTreeMap::<u8, Entry>::new();
+        self.0.retain(|at, entry| {
             let is_needless = entry.is_removal
-                && previous.get(&run.stream()).is_some_and(|&(was_removal, earlier)| match was_removal {
-                    true => first <= earlier,
-                    false => first.is_some() && first == earlier,
+                && previous.get(&at.stream()).is_some_and(|earlier| match earlier.is_removal {
+                    true => first(entry) <= first(earlier),
+                    false => {
+                        at.started_ms() <= earlier.outlived_ms
+                            || first(entry).is_some() && first(entry) == first(earlier)
+                    }
                 });
             if !is_needless {
-                previous.insert(run.stream(), (entry.is_removal, first));
+                previous.insert(at.stream(), entry.clone());
             }
             !is_needless
         });
@@ -130,18 +146,25 @@ impl Ledger {
 
 impl Store {
     pub fn ledger(&self) -> Result<Ledger> {
-        let mut statement = self
-            .0
-            .prepare("SELECT source, city, is_removal, first_epoch, next_epoch, opens_era FROM runs")?;
+        let mut statement = self.0.prepare(
+            "SELECT source, city, is_removal, first_epoch, next_epoch, opens_era, outlived_ms FROM runs",
+        )?;
         let entries = statement.query_map([], |row| {
-            let (run, city, is_removal, first, next, opens_era): (_, _, _, Option<_>, _, Option<_>) =
-                row.try_into()?;
+            let (run, city, is_removal, first, next, opens_era, outlived_ms): (
+                _,
+                _,
+                _,
+                Option<_>,
+                _,
+                Option<_>,
+                _,
+            ) = row.try_into()?;
             let epochs = first.zip(next).zip(opens_era).map(|((first, next), opens_era)| Epochs {
                 first,
                 next,
                 opens_era,
             });
-            Ok((Source(run), Entry { city, is_removal, epochs }))
+            Ok((Source(run), Entry { city, is_removal, epochs, outlived_ms }))
         })?;
         Ok(Ledger(entries.collect::<Result<_, _>>()?))
     }
@@ -149,14 +172,15 @@ impl Store {
     pub fn save_ledger(&self, ledger: &Ledger) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
         self.0.execute("DELETE FROM runs", [])?;
-        for (run, Entry { city, is_removal, epochs }) in &ledger.0 {
-            self.0.prepare_cached("INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?)")?.execute(params![
+        for (run, Entry { city, is_removal, epochs, outlived_ms }) in &ledger.0 {
+            self.0.prepare_cached("INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(params![
                 run.0,
                 city,
                 is_removal,
                 epochs.map(|it| it.first),
                 epochs.map(|it| it.next),
                 epochs.map(|it| it.opens_era),
+                outlived_ms,
             ])?;
         }
         Ok(transaction.commit()?)

@@ -78,6 +78,11 @@ impl Recorder {
         self.shared.ledger.lock().note_removal(wall_ms(), stream, city, last);
     }
 
+    /// Call it while the roster lists this intake. If that is out of date, the others note the removal again.
+    pub fn outlive_removal(&self) {
+        self.shared.ledger.lock().outlive_removal(Source(self.run()));
+    }
+
     pub fn knows_of_removal(&self, stream: u8) -> bool {
         self.shared.ledger.lock().is_removed(stream)
     }

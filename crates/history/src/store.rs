@@ -32,7 +32,7 @@ const SCHEMA: &str = "
 const ADDITIONS: &str = "
     CREATE TABLE IF NOT EXISTS runs (
         source INTEGER PRIMARY KEY, city TEXT NOT NULL, is_removal INTEGER NOT NULL,
-        first_epoch INTEGER, next_epoch INTEGER, opens_era INTEGER);
+        first_epoch INTEGER, next_epoch INTEGER, opens_era INTEGER, outlived_ms INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS checksums (
         source INTEGER, number INTEGER, crc INTEGER NOT NULL, PRIMARY KEY (source, number)) WITHOUT ROWID;
     CREATE TRIGGER IF NOT EXISTS drop_checksum AFTER DELETE ON rows

@@ -117,3 +117,36 @@ async fn a_purge_whose_time_of_being_done_was_evicted_does_not_get_a_later_one()
     }
     panic!("the times of being done outgrew the cap");
 }
+
+#[tokio::test]
+async fn a_run_that_outlives_its_removal_is_doubted_until_its_next() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (owner, keeper) = (run(options(folders[0].path(), 0), 1).await, start(options(folders[1].path(), 1)));
+    copy(&owner, &keeper, &BOTH).await;
+    keeper.learn(&owner.holdings());
+    keeper.note_removal(0, "lima", claim(1));
+    owner.learn(&keeper.holdings());
+    owner.outlive_removal();
+    keeper.learn(&owner.holdings());
+    assert!(!keeper.knows_of_removal(0));
+
+    tokio::time::sleep(Duration::from_millis(5)).await;
+    let query = Query { since_ms: larkspur_history::wall_ms(), ..query(None) };
+    keeper.note_removal(0, "lima", claim(1));
+    let doubts = Outcome::merge(&query, vec![None, keeper.search(query.clone()).await.ok()]).doubts;
+    assert!(matches!(doubts[..], [Doubt::Silent { .. }, Doubt::Removed { .. }]), "{doubts:?}");
+}
+
+/// A lone intake of that release took one purge, and stopped.
+#[tokio::test]
+async fn a_file_of_0_3_0_opens_whole_and_leaves_no_doubt() {
+    let folder = tempfile::tempdir().unwrap();
+    let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1/0.3.0.sqlite");
+    fs::copy(golden, folder.path().join("history.sqlite")).unwrap();
+    let recorder = start(options(folder.path(), 0));
+    recorder.note_claim(claim(2));
+    let Outcome { found, doubts, .. } = search(&[&recorder], &query(Some("news"))).await;
+    assert_eq!((found.len(), found[0].done_ms.is_some(), doubts), (1, true, vec![]));
+    let Understood { urls, tags, .. } = found[0].record.request.keys.understood(false, 1000);
+    assert_eq!([urls, tags], [["https://news.example/story"], ["sale"]]);
+}

@@ -40,8 +40,8 @@ struct Other {
     heard: Instant,
     /// When it last said that it can write.
     worked: Instant,
-    /// What it held when this run of the history first heard it, until that has been copied.
-    backlog: (u64, Holdings),
+    /// What it held when it was first heard with this run of the history and this roster, until that has been copied.
+    backlog: ([u64; 2], Holdings),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -106,6 +106,9 @@ impl Keeping {
         let mut running = HashMap::new();
         loop {
             if let Ok(roster) = self.peers.roster().await {
+                if roster.has(self.peers.own) {
+                    self.recorder.outlive_removal();
+                }
                 self.note_removals(&roster).await;
                 let mut view = self.view.lock();
                 view.roster = roster;
@@ -154,7 +157,7 @@ impl Keeping {
             .find(|&index| index != own && worked(index).elapsed() < OUT_OF_REACH_AFTER)
     }
 
-    /// How many rows this intake has yet to copy of those that others held when it began. `None` until they have said.
+    /// How many rows this intake has yet to copy of those that others held when it began, or when the roster last changed. `None` until they have said.
     pub fn rows_to_refill(&self) -> Option<u64> {
         let mut view = self.view.lock();
         let is_awaited =
@@ -190,14 +193,15 @@ impl Keeping {
             let address = self.peers.address(index).await.ok()?;
             let holdings: Holdings = self.peers.ask(address, &Question::Holdings, PATIENCE).await?;
             self.recorder.learn(&holdings);
-            let (now, run, mut view) = (Instant::now(), self.recorder.run(), self.view.lock());
+            let (now, mut view) = (Instant::now(), self.view.lock());
+            let duty = [self.recorder.run(), view.roster.version];
             let known = view.others.remove(&index);
             let worked = known.as_ref().map_or(self.started, |known| known.worked);
-            let backlog = known.map(|known| known.backlog).filter(|backlog| backlog.0 == run);
+            let backlog = known.map(|known| known.backlog).filter(|backlog| backlog.0 == duty);
             let other = Other {
                 heard: now,
                 worked: if holdings.is_writable { now } else { worked },
-                backlog: backlog.unwrap_or_else(|| (run, holdings.clone())),
+                backlog: backlog.unwrap_or_else(|| (duty, holdings.clone())),
                 holdings,
             };
             view.others.insert(index, other).map(drop)
