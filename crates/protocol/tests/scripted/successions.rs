@@ -42,6 +42,9 @@ fn a_succession_is_void_once_another_process_has_had_the_index() {
     for intake in [1, 2] {
         let succession = net.stop_intake(intake).unwrap();
         start_after(&mut net, intake, succession.clone());
+        net.run(ms(100));
+        // A crash would hold up receipts by itself.
+        net.stop_intake(intake).unwrap();
         start_after(&mut net, intake, succession);
     }
     assert!(!has_prompt_receipts(&mut net));
