@@ -71,7 +71,8 @@ class Network:
         self.hosts = [f"127.{os.getpid() % 200 + 20}.0.{index + 1}" for index in range(options.intakes)]
         self.tokens = [secrets.token_hex(32) for _ in range(PUBLISHERS)]
         # For its secrets, which differ between releases.
-        subprocess.check_output([options.larkspur, "init", "--dir", folder, "--intake", "oslo=127.0.0.1"])
+        places = ["--intake=oslo=127.0.0.1", "--intake=lima=127.0.0.2"]
+        subprocess.check_output([options.larkspur, "init", "--dir", folder, *places])
         with open(folder / "publishers.jsonl", "w") as file:
             for number, token in enumerate(self.tokens):
                 entry = {"id": f"p{number}", "hosts": [f"p{number}.example"], "origin": "http://127.0.0.1:9"}
@@ -80,9 +81,10 @@ class Network:
     def start(self, index: int, limits: str) -> subprocess.Popen[bytes]:
         host, config = self.hosts[index], self.folder / f"{index}.toml"
         intakes = ", ".join(f'{{city = "{other}", address = "{other}:6400"}}' for other in self.hosts)
+        trial = "one_disk_trial = true\n" if len(self.hosts) == 1 else ""
         config.write_text(
             f'address = "{host}:6400"\ncity = "{host}"\nadmin = "{host}:6401"\nintakes = [{intakes}]\n'
-            f'[intake]\nlisten = "{host}:6402"\ndata = "data-{index}"\n[intake.limits]\n{limits}\n'
+            f'[intake]\n{trial}listen = "{host}:6402"\ndata = "data-{index}"\n[intake.limits]\n{limits}\n'
         )
         command = pinned(
             OTHER_CORES if index else MEASURED_CORES,

@@ -97,7 +97,7 @@ class Site(unittest.TestCase):
             "secrets.toml": f'fingerprint_key = "{os.urandom(32).hex()}"\nintake_key = "{os.urandom(32).hex()}"',
             "publishers.jsonl": "\n".join(map(json.dumps, publishers)),
             "intake.toml": f'{network}address = "127.0.0.1:{intake}"\nadmin = "127.0.0.1:7401"\n'
-            f'[intake]\nlisten = "127.0.0.1:{self.api}"\nretention_s = {self.retention_s}',
+            f'[intake]\none_disk_trial = true\nlisten = "127.0.0.1:{self.api}"\nretention_s = {self.retention_s}',
             "agent.toml": f'{network}secrets = "agent.secrets.toml"\n'
             f'address = "127.0.0.1:7410"\nadmin = "127.0.0.1:{self.admin}"\n'
             '[agent]\ngate = "run/gate"\nindex_mib = 1\ncheckpoint = "checkpoint"',

@@ -28,7 +28,7 @@ write_configs() {
   shared='city = "here"
 intakes = [{ city = "here", address = "127.0.0.1:7500" }]'
   printf '%s\naddress = "127.0.0.1:7500"\nadmin = "127.0.0.1:7501"\n%s\n' "$shared" \
-    $'[intake]\nlisten = "127.0.0.1:7402"' >"$folder/intake.toml"
+    $'[intake]\none_disk_trial = true\nlisten = "127.0.0.1:7402"' >"$folder/intake.toml"
   printf '%s\naddress = "127.0.0.1:7400"\nadmin = "127.0.0.1:7401"\n%s\n' "$shared" \
     $'secrets = "edge.secrets.toml"\n[edge]\nlisten = "127.0.0.1:8080"' >"$folder/edge.toml"
 }

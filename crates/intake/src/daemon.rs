@@ -53,6 +53,7 @@ const BASELINE_FILE: &str = "last-file";
 
 /// Runs an intake until SIGINT or SIGTERM.
 pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<()> {
+    roster::check_company(config)?;
     let folder = Folder::lock(&config.role.data)?;
     owner::claim(&config.role.data, &NodeKeys::of(config)?.fingerprint_key.0)?;
     let table_path = config.role.data.join(TABLE_FOLDER);
@@ -186,7 +187,14 @@ impl Daemon {
                 intake,
                 disk,
                 table,
-                Services { recorder: recorder.clone(), bulk: node.bulk.clone(), census, health, succession },
+                Services {
+                    one_disk_trial: settings.one_disk_trial,
+                    recorder: recorder.clone(),
+                    bulk: node.bulk.clone(),
+                    census,
+                    health,
+                    succession,
+                },
                 waiters,
                 Arc::clone(&admission.allowance),
                 node.clock.now(),
@@ -219,11 +227,13 @@ impl Daemon {
         while self.protocol.call(IntakeMachine::hand_over).await == Some(false) {
             tokio::time::sleep(HAND_OVER_POLL).await;
         }
+        let is_alone = self.protocol.call(|machine, now| machine.must_stop_alone(now)).await == Some(true);
         roster::hand_over_history(&self.protocol, &self.recorder).await;
         self.protocol.stop().await;
         try_join_all(self.delivering).await?;
         // It has logged any failure.
         _ = self.recorder.end().await;
+        anyhow::ensure!(!is_alone, roster::ALONE);
         tracing::info!("stopped");
         Ok(())
     }

@@ -39,7 +39,7 @@ pub use daemon::{Daemon, run};
 pub use id::parse_id;
 pub use meaning::{Kind, without_comment};
 pub use order::count_readings;
-pub use roster::ROSTER_PATH;
+pub use roster::{ROSTER_PATH, check_company};
 pub use settings::{HistorySettings, Limits, MAX_BODY_BYTES, Settings};
 
 /// With the lab on, replies say when the request's first byte was read, in nanoseconds on the node's clock.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use larkspur_history::{Claim, Recorder};
 use larkspur_protocol::{
     Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Position, Positions,
-    PurgeId, Read, Receipt, Refusal, RosterChange, RosterRefusal, TableBatch, TableContent, TableHost,
-    TableRefusal, TableUpdate, Terms,
+    PurgeId, Read, Receipt, Refusal, RosterChange, RosterRefusal, Standing, TableBatch, TableContent,
+    TableHost, TableRefusal, TableUpdate, Terms,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
@@ -87,6 +87,8 @@ pub struct Services {
     pub bulk: Bulk,
     pub census: Arc<Census>,
     pub health: Arc<Health>,
+    /// As in [`crate::Settings`].
+    pub one_disk_trial: bool,
     pub succession: SuccessionFile,
 }
 
@@ -104,6 +106,7 @@ pub struct IntakeMachine {
     census: Arc<Census>,
     health: Arc<Health>,
     succession: SuccessionFile,
+    one_disk_trial: bool,
     announced_done: Positions,
     /// The same, when no unguarded cache last held the receipts back.
     done_everywhere: Positions,
@@ -126,7 +129,7 @@ impl IntakeMachine {
         mut intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, bulk, census, health, succession }: Services,
+        Services { recorder, bulk, census, health, succession, one_disk_trial }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -148,6 +151,7 @@ impl IntakeMachine {
             census,
             health,
             succession,
+            one_disk_trial,
             announced_done: Positions::default(),
             done_everywhere: Positions::default(),
             next_own_bounds_check: now,
@@ -173,6 +177,17 @@ impl IntakeMachine {
     /// How far receipts have said `done` under the common bound.
     pub fn done_everywhere(&self) -> &Positions {
         &self.done_everywhere
+    }
+
+    fn lacks_second_disk(&self) -> bool {
+        !self.one_disk_trial && self.intake.roster().voters().count() == 1
+    }
+
+    /// Whether it is the network's only voter, unasked. Until it has recovered, it may yet hear of others.
+    pub fn must_stop_alone(&self, now: Time) -> bool {
+        self.lacks_second_disk()
+            && self.intake.standing() == Standing::Voting
+            && self.intake.status(now).state == IntakeState::Accepting
     }
 
     /// Returns whether heads have turned to other intakes.
@@ -258,6 +273,12 @@ impl Machine for IntakeMachine {
 
     fn handle_command(&mut self, now: Time, command: Command, outbox: &mut Outbox) {
         match command {
+            Command::Submit { ticket, .. } if self.lacks_second_disk() => {
+                ticket.settle(Err(Refusal::NoMajority))
+            }
+            Command::Propose { outcome, .. } if self.lacks_second_disk() => {
+                _ = outcome.send(Err(TableRefusal::Unavailable))
+            }
             Command::Submit { purges, ticket } => {
                 self.last_ticket += 1;
                 let number = self.last_ticket;

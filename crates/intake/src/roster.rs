@@ -1,4 +1,4 @@
-//! Lets an operator change who the intakes are, and stops one that has been removed.
+//! Lets an operator change who the intakes are, and stops one that has been removed or is left alone.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use http::StatusCode;
 use larkspur_history::Recorder;
-use larkspur_protocol::{IntakeState, PeerStatus, RosterChange, Standing};
+use larkspur_protocol::{IntakeState, PeerStatus, Roster, RosterChange, Standing};
 use larkspur_runtime::Protocol;
 use larkspur_service::{CancellationToken, Config, Verifier, check_city};
 use larkspur_types::Time;
@@ -25,6 +25,15 @@ pub const ROSTER_PATH: &str = "/intakes";
 /// roster to hear that it has been added again.
 const NOTICE: Duration = Duration::from_secs(1);
 
+pub const ALONE: &str = "this is the network's only intake, so a purge would be saved on one disk in one city. \
+    For a trial, or until `larkspur intakes add` has added another, put `one_disk_trial = true` under [intake]";
+
+/// Refuses a config that would start a network of one intake, unless it asks for that.
+pub fn check_company(config: &Config<Settings>) -> anyhow::Result<()> {
+    anyhow::ensure!(config.role.one_disk_trial || !founds_alone(config), ALONE);
+    Ok(())
+}
+
 /// For the admin port.
 pub fn routes(
     config: &Config<Settings>,
@@ -32,6 +41,7 @@ pub fn routes(
     verifier: Arc<Verifier>,
 ) -> Router {
     let lone_config: Option<PathBuf> = config.path.clone().filter(|_| founds_alone(config));
+    let is_trial = config.role.one_disk_trial;
     let change = async move |signed: Request| {
         let change: Option<RosterChange> = verifier.signed_json(signed).await?;
         if let (Some(RosterChange::Add { .. }), Some(path)) = (&change, lone_config.clone()) {
@@ -40,7 +50,7 @@ pub fn routes(
                 .unwrap_or_else(|error| Err(error.into()));
             checked.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))?;
         }
-        let call = protocol.call(move |machine, now| answer(machine, now, change));
+        let call = protocol.call(move |machine, now| answer(machine, now, change, is_trial));
         let not_ready =
             || (StatusCode::SERVICE_UNAVAILABLE, "this intake is not accepting purges".to_owned());
         let intakes = call.await.flatten().ok_or_else(not_ready)?;
@@ -54,6 +64,7 @@ fn answer(
     machine: &mut IntakeMachine,
     now: Time,
     change: Option<RosterChange>,
+    is_trial: bool,
 ) -> Option<anyhow::Result<Vec<PeerStatus>>> {
     let status = machine.core().status(now);
     let Some(change) = change else {
@@ -61,9 +72,20 @@ fn answer(
     };
     (status.state == IntakeState::Accepting).then(|| {
         check(&change, status.present().all(|intake| intake.address.is_ipv4()))?;
+        anyhow::ensure!(
+            is_trial || !leaves_one(&change, machine.core().roster()),
+            "that would leave one intake, and a purge must be saved in two cities. Add another first, or for a \
+             trial restart both with `one_disk_trial = true` under [intake]"
+        );
         machine.change_roster(now, change)?;
         Ok(status.intakes)
     })
+}
+
+fn leaves_one(change: &RosterChange, roster: &Roster) -> bool {
+    let RosterChange::Remove { city } = change else { return false };
+    let voters = roster.voters();
+    voters.count() == 2 && roster.find(city).is_some_and(|(index, _)| voters.contains(index))
 }
 
 fn founds_alone(config: &Config<Settings>) -> bool {
@@ -95,6 +117,9 @@ fn check(change: &RosterChange, is_ipv4: bool) -> anyhow::Result<()> {
 pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: CancellationToken) {
     let (mut was_listed, mut was_out) = (false, false);
     loop {
+        if protocol.call(|machine, now| machine.must_stop_alone(now)).await == Some(true) {
+            return shutdown.cancel();
+        }
         let standing = protocol.call(|machine, _| machine.core().standing()).await;
         let is_out = matches!(standing, Some(Standing::Leaving | Standing::Removed));
         if was_listed && was_out && is_out {

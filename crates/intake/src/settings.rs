@@ -29,6 +29,9 @@ pub struct Settings {
     pub retention_s: u32,
     /// Past this, the log drops its oldest frames early.
     pub max_disk_mib: u32,
+    /// Lets it be the network's only intake, whose replies then rest on one disk in one city.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub one_disk_trial: bool,
     pub tls: Option<TlsFiles>,
     #[serde(skip_serializing_if = "Limits::is_default")]
     pub limits: Limits,
@@ -82,6 +85,7 @@ impl Settings {
             data: data.into(),
             retention_s: Options::DEFAULT_RETENTION.as_secs() as u32,
             max_disk_mib: (Options::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
+            one_disk_trial: false,
             tls: None,
             limits: Limits::default(),
             history: HistorySettings::default(),

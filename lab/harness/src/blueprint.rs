@@ -227,6 +227,7 @@ impl Blueprint {
         let settings = larkspur_intake::Settings::new(listen, data);
         larkspur_intake::Settings {
             retention_s: self.retention_s.unwrap_or(settings.retention_s),
+            one_disk_trial: self.lineup.founders.len() == 1,
             ..settings
         }
     }

@@ -49,6 +49,7 @@ impl Fixture {
         let folder = tempfile::tempdir().unwrap();
         let settings =
             Settings { listen: (Ipv4Addr::LOCALHOST, 0).into(), data: folder.path().into(), ..settings };
+        let settings = Settings { one_disk_trial: intakes == 1, ..settings };
         let mut config = Config::new((ip, 6400).into(), "city-0", entries.collect(), settings);
         (config.admin, config.threads) = ((ip, 6401).into(), Some(2));
         (config.secrets, config.publishers) =

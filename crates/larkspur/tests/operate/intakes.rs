@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::common::eventually;
+use crate::common::{client, eventually};
 use crate::site::Site;
 
 #[test]
@@ -24,7 +24,7 @@ fn an_intake_that_leaves_hands_over_history_of_which_it_has_the_only_copy() {
 #[test]
 fn an_intake_that_began_alone_starts_no_second_network_on_an_empty_disk() {
     let site = Site::empty(25);
-    site.ok(&format!("init --dir . --intake london={}", site.ip(0)));
+    site.ok(&format!("init --dir . --one-disk-trial --intake london={}", site.ip(0)));
     let config = fs::read_to_string(site.path().join("intake-london.toml")).unwrap();
     let london = site.start("intake-london");
     site.await_status(0, |status| status["ready"] == true);
@@ -52,4 +52,39 @@ fn an_intake_that_began_alone_starts_no_second_network_on_an_empty_disk() {
     assert_eq!(site.purge(0, &token), 503);
     let _oslo = site.start("intake-oslo");
     eventually("London takes purges again", || site.purge(0, &token) == 200);
+}
+
+#[test]
+fn no_reply_rests_on_one_disk_unless_that_was_asked_for() {
+    let site = Site::empty(63);
+    let init = format!("init --dir . --intake london={}", site.ip(0));
+    assert!(site.refused(&init).contains("--one-disk-trial"));
+    site.ok(&format!("{init} --intake tokyo={}", site.ip(1)));
+    let start = || {
+        let daemons = ["intake-london", "intake-tokyo"].map(|name| site.start(name));
+        (0..2).for_each(|machine| site.await_status(machine, |status| status["ready"] == true));
+        daemons
+    };
+    let daemons = start();
+    let token = site.add_publisher();
+    assert!(site.refused("intakes remove tokyo").contains("would leave one intake"));
+    drop(daemons);
+
+    let trial = "[intake]\none_disk_trial = true";
+    ["intake-london.toml", "intake-tokyo.toml"].iter().for_each(|name| site.edit(name, "[intake]", trial));
+    let daemons = start();
+    site.ok("intakes remove tokyo");
+    let purge = client().post(format!("http://{}:7402/v1/purges", site.ip(0))).bearer_auth(token);
+    assert_eq!(purge.body(r#"{"all": true}"#).send().unwrap().status(), 200);
+    drop(daemons);
+
+    // Its config still lists two, as after a removal by an earlier release.
+    site.edit("intake-london.toml", trial, "[intake]");
+    assert!(site.refused("intake --config intake-london.toml").contains("only intake"));
+    site.edit(
+        "intake-london.toml",
+        &format!("[[intakes]]\ncity = \"tokyo\"\naddress = \"{}:7400\"", site.ip(1)),
+        "",
+    );
+    assert!(site.refused("check --config intake-london.toml").contains("only intake"));
 }

@@ -31,7 +31,7 @@ fn init_keeps_secrets_private_and_never_overwrites() {
     assert!(site.refused(&site.init_command()).contains("not empty"));
     assert_eq!(fs::read(&secrets).unwrap(), before);
 
-    site.ok("init --dir mixed --intake oslo=192.0.2.1 --edge lima=192.0.2.2 --agent lima=192.0.2.3");
+    site.ok("init --dir mixed --one-disk-trial --intake oslo=192.0.2.1 --edge lima=192.0.2.2 --agent lima=192.0.2.3");
     let checked = site.ok("check --config mixed/agent-lima-2.toml");
     assert!(checked.starts_with("ok: agent in lima") && checked.ends_with("enrolled as lima-2"), "{checked}");
 
@@ -197,7 +197,7 @@ fn intakes_are_found_by_name_or_else_through_other_nodes() {
 #[test]
 fn a_tls_edges_address_is_only_where_the_guide_says_to_change_it() {
     let site = Site::init(22);
-    site.ok("init --dir tls --tls --intake oslo=192.0.2.1 --edge lima=192.0.2.11");
+    site.ok("init --dir tls --tls --one-disk-trial --intake oslo=192.0.2.1 --edge lima=192.0.2.11");
     let config = fs::read_to_string(site.path().join("tls/edge-lima-1.toml")).unwrap();
     let keys =
         config.lines().filter(|line| line.contains("192.0.2.11")).filter_map(|line| line.split(' ').next());

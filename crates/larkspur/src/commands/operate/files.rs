@@ -9,6 +9,7 @@ pub fn check(path: &Path) -> Result<()> {
     let table: toml::Table =
         files::read_text(path)?.parse().with_context(|| format!("in {}", path.display()))?;
     if table.contains_key(larkspur_intake::Settings::SECTION) {
+        larkspur_intake::check_company(&crate::config::load(path)?)?;
         check_role(path, |settings: &larkspur_intake::Settings| settings.tls.as_ref())
     } else if table.contains_key(larkspur_agent::Settings::SECTION) {
         check_role(path, |_: &larkspur_agent::Settings| None)

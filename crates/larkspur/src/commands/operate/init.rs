@@ -35,6 +35,9 @@ pub struct Args {
     /// Without it, intakes take tokens on loopback only
     #[arg(long)]
     tls: bool,
+    /// Allow a single intake, for a trial. Its replies then rest on one disk in one city
+    #[arg(long)]
+    one_disk_trial: bool,
 }
 
 #[derive(Clone)]
@@ -118,10 +121,15 @@ impl Args {
             key: "key.pem".into(),
             hosts: None,
         });
+        ensure!(
+            self.intakes.len() > 1 || self.one_disk_trial,
+            "a purge must be saved in two cities, so give more than one --intake, or for a trial --one-disk-trial"
+        );
         let mut configs = Vec::new();
         for place in &self.intakes {
             let name = format!("intake-{}", place.city);
             let mut role = larkspur_intake::Settings { tls: tls.clone(), ..Default::default() };
+            role.one_disk_trial = self.one_disk_trial;
             role.names.extend(place.name.clone());
             role.listen =
                 if self.tls { (place.ip, role.listen.port()).into() } else { place.private(role.listen) };
