@@ -135,6 +135,9 @@ impl Agent {
         self.node.chunk_host = Some(Box::new(late));
         let effects = Effects { gate, holder, installer, observer };
         let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
+        if let Some(claim) = self.node.remembered_table {
+            core.recall_table(claim);
+        }
         if let Some((network, roster)) = self.node.remembered_roster.clone() {
             core.recall_roster(self.node.clock.now(), network, roster);
         }

@@ -168,6 +168,9 @@ impl Log {
             Phase::Poisoned => return Err(Error::Poisoned),
         }
         self.pay_owed()?;
+        if batch.marks.as_ref().unwrap_or(&self.state.marks).is_cut_off {
+            self.opened = (now, self.state.uptime);
+        }
         let uptime = self.opened.1.saturating_add(now - self.opened.0).max(self.state.uptime);
         let began_segment = self.with_room(|log| log.roll_if_due(uptime))?;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use common::*;
 use larkspur_log::{Error, File, Folder, Log, MemoryDisk, Options, Storage, TableStore};
-use larkspur_protocol::{Batch, Fence, Frame, MAX_INTAKES, MAX_STORED_FRAME_PURGES, Position};
+use larkspur_protocol::{Batch, Fence, Frame, MAX_INTAKES, MAX_STORED_FRAME_PURGES, Marks, Position};
 
 fn small_frames(positions: impl IntoIterator<Item = u64>) -> Batch {
     let small = |position| Frame { payload: [7; 8].into(), ..frame(0, position) };
@@ -161,4 +161,16 @@ fn a_table_file_with_no_intact_start_is_not_written_to_again() {
     replace(&disk, "v1-0000000001.table", b"rubbish");
     TableStore::open(disk.clone()).unwrap();
     assert_eq!(disk.list().unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_log_does_not_age_while_its_intake_is_cut_off() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, small());
+    let mut commit = |hour: u64, is_cut_off| {
+        let marks = Some(Marks { is_cut_off, ..Marks::empty(INTAKES) });
+        log.commit(at(3600 * hour), &Batch { marks, ..batch(0, [hour + 1]) }).unwrap()[0].0
+    };
+    assert_eq!((0..5).map(|hour| commit(hour, true)).max(), Some(0));
+    assert!((5..10).map(|hour| commit(hour, false)).max() > Some(0));
 }

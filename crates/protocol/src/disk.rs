@@ -54,6 +54,10 @@ pub struct Marks {
     /// Absent until the intake has recovered under its config's, or has been shown another.
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
+    /// The intake is in no working majority, so its log must not age: a frame that expired before a majority had it
+    /// would cost every edge its cache. It is not stored.
+    #[serde(skip)]
+    pub is_cut_off: bool,
 }
 
 impl Marks {
@@ -65,6 +69,7 @@ impl Marks {
             era: EraMarks::default(),
             mileages: Mileages::default(),
             roster: None,
+            is_cut_off: false,
         }
     }
 

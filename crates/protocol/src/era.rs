@@ -51,6 +51,10 @@ impl Era {
         ((self.word >> 32) as u32).min(LAST_NUMBER)
     }
 
+    pub fn is_drawn(self) -> bool {
+        self.word as u32 != 0
+    }
+
     pub fn is_last(self) -> bool {
         self.number() == LAST_NUMBER
     }

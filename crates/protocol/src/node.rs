@@ -329,6 +329,8 @@ impl Node {
             None if !is_prompt && self.streams.get(frame.stream).awaits_clock(now, frame) => return false,
             None => Check::Links,
             Some(_) if via == Via::Chunk => Check::Done,
+            // Just after the intake key was replaced, the frames that it has yet to copy have tags under the old one.
+            Some(keys) if !self.lease.is_valid(now) && !frame.is_authentic(keys.shared()) => return false,
             Some(keys) => Check::Tag(keys.shared()),
         };
         let Some(mut arrival) = self.streams.accept(now, frame, via, check) else {
@@ -450,6 +452,7 @@ impl Node {
         NodeStatus {
             role: if role == Role::Leaf && subscribers > 0 { Role::Relay } else { role },
             network: self.network(),
+            table_claim: None,
             symptoms: Vec::new(),
             confirmation_age_ms: self.lease.age(now).map(|age| age.as_millis() as u64),
             catching_up: self.catch_up.backlog().target().is_some(),

@@ -10,6 +10,7 @@ use crate::network_id::NetworkId;
 use crate::roster::{Roster, SignedRoster, Standing};
 use crate::symptom::Symptom;
 use crate::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
+use crate::wire::FormerTable;
 
 /// Totals since the process started. They serialise as a flat map, so exporters need not list them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -81,6 +82,9 @@ pub struct NodeStatus {
     /// The same, for the node's next start. It has none while it goes by its config.
     #[serde(skip)]
     pub signed_roster: Option<SignedRoster>,
+    /// The newest version of the table that an edge can prove, for its next start.
+    #[serde(skip)]
+    pub table_claim: Option<FormerTable>,
     pub subscribers: usize,
     /// Memory held for history, catch-up and the encoded table.
     pub state_bytes: usize,

@@ -1,20 +1,21 @@
 //! What a node keeps across restarts of how to reach the network: the roster of intakes, the packet key, and
 //! on an edge some nodes to join through.
 //!
-//! Nothing that is safe depends on it, since an intake has the roster in its log too. There is no file until there is
+//! An edge also keeps the proof of its table's version. No promise depends on it, since an intake has the roster in
+//! its log too. There is no file until there is
 //! something to keep.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use larkspur_protocol::{NetworkId, NodeStatus, SignedRoster};
+use larkspur_protocol::{FormerTable, NetworkId, NodeStatus, SignedRoster, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Key, NodeKeys, RoleSettings, files};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Contents {
-    /// A file that was written under other secrets is ignored.
+    /// A file that was written under other secrets gives only addresses.
     #[serde(rename = "network")]
     secrets: String,
     /// Whose the roster is.
@@ -23,6 +24,9 @@ struct Contents {
     roster: Option<SignedRoster>,
     #[serde(default)]
     peers: Vec<SocketAddr>,
+    /// So that a restarted edge still shows intakes that they have lost a change.
+    #[serde(default)]
+    table: Option<FormerTable>,
     packet_key: Key,
     /// Of a table that the packet key follows from.
     version: u64,
@@ -47,14 +51,22 @@ impl Memory {
     fn new(path: Option<PathBuf>, secrets: String, packet_key: Key) -> Self {
         let stored =
             path.as_ref().and_then(|path| serde_json::from_slice::<Contents>(&files::read(path).ok()?).ok());
+        // After the intake key is replaced nothing else holds, but the intakes are where they were.
+        let members =
+            stored.iter().flat_map(|stored| &stored.roster).flat_map(|signed| &signed.roster.members);
+        let peers = members.filter(|it| it.standing != Standing::Removed).map(|it| it.address).collect();
         let stored = stored.filter(|stored| stored.secrets == secrets);
         let blank =
-            Contents { secrets, network_id: 0, roster: None, peers: Vec::new(), packet_key, version: 0 };
+            Contents { secrets, network_id: 0, roster: None, peers, table: None, packet_key, version: 0 };
         Self { path, is_needed: stored.is_some(), is_failing: false, contents: stored.unwrap_or(blank) }
     }
 
     pub fn network(&self) -> NetworkId {
         NetworkId(self.contents.network_id)
+    }
+
+    pub fn table(&self) -> Option<FormerTable> {
+        self.contents.table
     }
 
     pub fn roster(&self) -> Option<&SignedRoster> {
@@ -79,6 +91,7 @@ impl Memory {
         if let Some(signed) = node.signed_roster.as_ref().filter(is_of_use) {
             (contents.network_id, contents.roster) = (node.network.0, Some(signed.clone()));
         }
+        contents.table = node.table_claim.or(contents.table);
         // Neighbours change places often, and a few that are out of date do no harm.
         if 4 * peers.iter().filter(|peer| !contents.peers.contains(peer)).count() > peers.len() {
             contents.peers = peers.to_vec();
@@ -113,6 +126,19 @@ impl Memory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_file_from_before_the_intake_key_was_replaced_still_says_where_the_intakes_are() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let open = |secrets: &str| Memory::new(Some(file.path().into()), secrets.into(), Key::generate());
+        let address = ([192, 0, 2, 9], 7400).into();
+        let roster = larkspur_protocol::Roster::founding([("oslo".into(), address)]);
+        let signed = postcard::to_stdvec(&(roster, larkspur_credentials::Signature([0; 64]))).unwrap();
+        let mut old = open("old");
+        old.keep(Contents { roster: postcard::from_bytes(&signed).ok(), ..old.contents.clone() }).await;
+        let new = open("new");
+        assert_eq!((new.roster(), new.peers()), (None, &[address][..]));
+    }
 
     #[tokio::test]
     async fn a_failed_write_is_tried_again() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use larkspur_path::Paths;
-use larkspur_protocol::{ChunkWorker, City, NetworkId, Roster, SignedRoster};
+use larkspur_protocol::{ChunkWorker, City, FormerTable, NetworkId, Roster, SignedRoster};
 use larkspur_runtime::{
     BulkThread, Clock, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring, boot_time,
 };
@@ -50,6 +50,7 @@ pub struct Node {
     pub protocol: larkspur_protocol::Config,
     /// The newest that an earlier process knew, for an edge.
     pub remembered_roster: Option<(NetworkId, SignedRoster)>,
+    pub remembered_table: Option<FormerTable>,
     pub fingerprint_key: [u8; 32],
     /// Empty until the role's [`crate::Installer`] puts the network's table in force.
     pub publishers: LivePublishers,
@@ -84,8 +85,10 @@ impl Node {
         let verifier = Arc::new(Verifier::new(secrets.credentials.intake()));
 
         let memory = Memory::open(config, &secrets);
+        let remembered_table = memory.table();
         let remembered_roster = memory.roster().map(|roster| (memory.network(), roster.clone()));
-        let protocol = protocol_config(config, &secrets, seams.machine.map_or_else(this_machine, Ok)?);
+        let mut protocol = protocol_config(config, &secrets, seams.machine.map_or_else(this_machine, Ok)?);
+        protocol.seeds.extend(memory.peers());
         let keys = watch::Sender::new(KeysInForce::new(secrets.clone(), memory.packet_key()));
         let (unsealed, inbox) = mpsc::channel(REKEYING_INBOX_DATAGRAMS);
         let wiring = Wiring {
@@ -138,6 +141,7 @@ impl Node {
             clock: wiring.seams.clock.clone(),
             protocol,
             remembered_roster,
+            remembered_table,
             fingerprint_key: secrets.fingerprint_key.0,
             publishers,
             verifier,

@@ -344,8 +344,9 @@ impl Process {
             return None;
         }
         let answers = || self.peers.iter().filter_map(|peer| peer.met);
+        let is_everyone = answers().count() + 1 == bounds.seats;
         let is_backer = |seat: usize| {
-            let is_trusted = !self.is_doubted(seat) && !self.is_doubted(self.seat);
+            let is_trusted = is_everyone || !self.is_doubted(seat) && !self.is_doubted(self.seat);
             self.peers[seat].met.is_some() && (is_trusted || !bounds.has(Rule::MovedIntakes))
         };
         let backers: [_; MAX_SEATS] =

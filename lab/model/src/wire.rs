@@ -36,6 +36,12 @@ pub struct Report {
     pub progress: Progress,
     pub settled: Progress,
     pub circle: Option<u64>,
+    pub rider: Rider,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Rider {
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]

@@ -43,6 +43,8 @@ pub(crate) struct CatchUp {
     gone: Positions,
     /// The worker leaves the frames up to here for the node to apply.
     pub reserved: Positions,
+    /// While set, the worker orders nothing. An intake has no room for more frames than its disk takes.
+    pub is_paused: bool,
     briefs: VecDeque<Brief>,
     /// When the last round began, and what the push has sent since.
     round_began: Time,
@@ -71,6 +73,7 @@ impl CatchUp {
             discarded,
             gone: Positions::zero(config.intakes.len()),
             reserved: Positions::default(),
+            is_paused: false,
             briefs: VecDeque::new(),
             round_began: Time::ZERO,
             pushed_bytes: 0,
@@ -267,7 +270,7 @@ impl CatchUp {
         let view = View {
             era: cx.outbox.era,
             streams: streams.iter().map(show).collect(),
-            target: target.cloned(),
+            target: target.filter(|_| !self.is_paused).cloned(),
             around: around(cx.config()),
             is_wary,
             key: cx.intake_keys().map(|keys| keys.shared().clone()),

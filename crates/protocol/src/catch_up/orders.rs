@@ -103,7 +103,7 @@ impl Orders {
     }
 
     /// Returns whether to [`Self::renew`] the orders in this one.
-    pub fn begin_round(&mut self, pieces_come: usize) -> bool {
+    pub fn begin_round(&mut self, pieces_come: usize, sources: &Sources) -> bool {
         // On a slow link the first chunks take long. Those that others fetch are then no faster than its own.
         if pieces_come > self.most_pieces {
             (self.most_pieces, self.idle_rounds) = (pieces_come, 0);
@@ -111,7 +111,7 @@ impl Orders {
         self.rounds += 1;
         self.idle_rounds += 1;
         if ORDER_INTERVAL * self.idle_rounds > WORD_TRUSTED_FOR {
-            self.stop_waiting();
+            self.stop_waiting(sources);
         }
         self.all.len() <= FEW_CHUNKS || self.reminds()
     }
@@ -141,11 +141,15 @@ impl Orders {
         }
     }
 
-    /// A source can answer for ever that it awaits a chunk, and never get it.
-    fn stop_waiting(&mut self) {
+    /// A source can answer for ever that it awaits a chunk, and never get it. Sites that relay for each other all
+    /// do, so the way up to the logs has another turn after each.
+    fn stop_waiting(&mut self, sources: &Sources) {
         (self.idle_rounds, self.is_stuck) = (0, true);
         for order in self.all.values_mut() {
             if let Stage::Placed(source) | Stage::Awaited(source) = order.stage {
+                if !sources.is_upstream(source) {
+                    order.passed.retain(|&(passed, _)| !sources.is_upstream(passed));
+                }
                 order.passed.push((source, order.insists));
             }
         }

@@ -105,6 +105,10 @@ impl Sources {
         self.around.intakes.contains(&address) || self.logs.iter().any(|log| log.address == address)
     }
 
+    pub fn is_upstream(&self, address: SocketAddr) -> bool {
+        self.around.upstreams.contains(&address)
+    }
+
     pub fn knows_logs(&self) -> bool {
         !self.logs.is_empty()
     }

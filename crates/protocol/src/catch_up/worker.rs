@@ -316,7 +316,7 @@ impl ChunkWorker {
 
     fn begin_round(&mut self, now: Time, network: &mut impl Network) {
         self.lacking = self.view.lacking().take(32 * MOST_ORDERS).count() as u32;
-        if self.orders.begin_round(self.downloads.pieces_come(|_| true)) {
+        if self.orders.begin_round(self.downloads.pieces_come(|_| true), &self.sources) {
             self.waiters.expire(now);
             self.shelf.expire(now);
             self.renew_orders();

@@ -311,6 +311,7 @@ impl Edge {
     pub fn status(&self, now: Time) -> NodeStatus {
         NodeStatus {
             symptoms: self.symptoms(),
+            table_claim: self.table_claim(),
             upstreams: self.city.upstreams(now),
             acquaintances: self.city.acquaintances(),
             ..self.node.status(now, self.city.role(), self.city.head(), self.city.parents())

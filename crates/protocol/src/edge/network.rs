@@ -65,8 +65,10 @@ impl Edge {
     ) {
         let Some(roster) = self.node.check_roster(network, &introduction.roster) else { return };
         let (mut config, has_left) = (self.node.cx.config().clone(), self.holds_anything());
-        // A config's own addresses are as good as those of a first roster.
-        if has_left || config.roster.version > 0 {
+        // One that has only its config keeps its place in its city, unless that lists more intakes than there are.
+        let has_only_config = !has_left && config.roster.version == 0;
+        let stays = has_only_config && roster.members.len() >= self.node.streams.count();
+        if !has_only_config {
             config.forget_roster();
         }
         config.follow(roster.clone());
@@ -76,17 +78,16 @@ impl Edge {
         if introduction.is_confirmed {
             self.past.latest = network;
         }
-        let table = self.node.table.voucher().map(|voucher| (self.node.table.offered(), voucher));
-        if let Some((version, voucher)) = table.filter(|&(version, _)| version > 1) {
-            self.past.table = Some(FormerTable { version, voucher });
-        }
+        self.past.table = self.table_claim();
         self.past.has_foreign_table |= self.node.table.installed() > 0;
         let has_started = !matches!(self.start, Start::Unheard { .. } | Start::Resuming { .. });
         if has_started {
             host.withdraw_confirmation();
             self.take_last_resort(now, Skip::NewNetwork, host);
         }
-        self.begin_again(now, config, has_started);
+        if !stays {
+            self.begin_again(now, config, has_started);
+        }
         self.node.enter_network(now, network, false);
         self.node.learn_roster(&introduction.roster);
         self.follow_roster(now);
@@ -108,6 +109,18 @@ impl Edge {
         if !has_started && !self.start.is_resuming() {
             self.start = former.start;
         }
+    }
+
+    /// Takes the claim from an earlier process's status.
+    pub fn recall_table(&mut self, claim: FormerTable) {
+        self.past.table = Some(claim);
+    }
+
+    /// A first version is made again from the intakes' file, so its loss is none.
+    pub(super) fn table_claim(&self) -> Option<FormerTable> {
+        let table = &self.node.table;
+        let held = table.voucher().map(|voucher| FormerTable { version: table.offered(), voucher });
+        held.into_iter().chain(self.past.table).filter(|it| it.version > 1).max_by_key(|it| it.version)
     }
 
     pub(super) fn tell_of_former_table(&mut self, now: Time, network: &mut impl Network) {

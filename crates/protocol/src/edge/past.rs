@@ -8,7 +8,7 @@ use crate::wire::FormerTable;
 pub(super) struct Past {
     /// The latest that it has seen at work.
     pub latest: NetworkId,
-    /// It tells the intakes until their table has passed this, so that they can report lost changes.
+    /// It tells the intakes until their table has come as far, so that they wait for lost changes or report them.
     pub table: Option<FormerTable>,
     pub next_telling: Time,
     /// The host still has another network's table, under which it may be fetching from other origins.

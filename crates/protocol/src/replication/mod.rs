@@ -88,7 +88,8 @@ pub(crate) struct Replication {
     /// Whether a request may wait for a majority. Until an intake has first been ready it refuses at once,
     /// since another will be quicker, unless it is the only one.
     holds_requests: bool,
-    is_disk_full: bool,
+    /// The highest version of the table that any edge has claimed.
+    edges_version: u64,
     announced_state: Option<IntakeState>,
 }
 
@@ -140,7 +141,7 @@ impl Replication {
             majority_heard: None,
             silence_excused_until: Time::ZERO,
             holds_requests: config.present_intakes().count() == 1,
-            is_disk_full: false,
+            edges_version: 0,
             announced_state: None,
         }
     }
@@ -217,7 +218,7 @@ impl Replication {
         let is_open = self.framer.as_ref().is_some_and(|framer| framer.is_open(self.saved));
         match self.quorum.phase() {
             _ if self.is_outlived => IntakeState::Outlived,
-            _ if self.is_disk_full => IntakeState::DiskFailed,
+            _ if self.quorum.is_stuck => IntakeState::DiskFailed,
             _ if self.is_unlisted => IntakeState::Unlisted,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
             Phase::Recovered => IntakeState::NoMajority,
@@ -291,6 +292,9 @@ impl Replication {
             let has_failed = self.state() == IntakeState::DiskFailed;
             framer.close(if has_failed { Refusal::DiskFailed } else { Refusal::Recovering }, host);
         }
+        if phase == Phase::Recovering {
+            self.quorum.set_unopened(self.is_era_unopened());
+        }
         let may_open = phase == Phase::Recovering && self.guard.allows_opening(now, &self.quorum);
         let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
         if recovery.is_some() {
@@ -300,6 +304,14 @@ impl Replication {
         }
         debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
         recovery.map(|recovery| (self.quorum.epoch(), recovery))
+    }
+
+    /// Old disks of former voters can found an era of their own. If the present voters recovered in it, an edge that
+    /// had emptied its cache there would be confirmed without their purges. So they found the next.
+    fn is_era_unopened(&self) -> bool {
+        let reports = (0..self.quorum.fences().len() as u8).filter_map(|index| self.quorum.latest(index));
+        let mut mileages = reports.map(|(report, _)| report.mileage).chain([self.mileages.of(self.index)]);
+        self.era().is_drawn() && mileages.all(|mileage| mileage.epoch() <= self.era().floor_epoch())
     }
 
     /// Seals the open frame if it is time, and returns when it next will be.
@@ -335,6 +347,7 @@ impl Replication {
             era: self.quorum.era_marks(),
             mileages: self.mileages,
             roster: self.roster.clone(),
+            is_cut_off: !(self.has_majority && self.is_recovered()),
         };
         let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);
         let batch = self.writer.next_batch(now, marks, is_urgent)?;
@@ -350,7 +363,7 @@ impl Replication {
     }
 
     pub fn handle_synced(&mut self, now: Time, discarded: &Positions) {
-        self.is_disk_full = false;
+        self.quorum.is_stuck = false;
         let (marks, synced) = self.writer.handle_synced(discarded);
         debug_assert!(synced.covers(self.quorum.synced()), "a vote was taken back");
         debug_assert!(
@@ -375,7 +388,7 @@ impl Replication {
     }
 
     pub fn handle_disk_full(&mut self) {
-        self.is_disk_full = true;
+        self.quorum.is_stuck = true;
     }
 
     pub fn handle_disk_failure(&mut self) {
@@ -400,9 +413,10 @@ impl Replication {
     /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.
     /// `edges_version` is the highest version of the table that any edge has claimed.
     pub fn tick(&mut self, now: Time, streams: &mut Streams, edges_version: u64, rng: &mut fastrand::Rng) {
+        self.edges_version = edges_version;
         avoid_forgotten_epoch(streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
         // An intake with a full disk could not open its era, and the others would wait for it.
-        if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) && !self.is_disk_full {
+        if self.era_timer.is_due(now, self.index, &self.quorum, edges_version) && !self.quorum.is_stuck {
             self.quorum.draw_era(rng.u32(1..));
         }
         if !self.is_unlisted && !self.is_outside() {
@@ -416,6 +430,7 @@ impl Replication {
 
     /// Has catch-up read what the log lacks, and gives up what no log has.
     pub fn backfill(&mut self, now: Time, streams: &Streams, catch_up: &mut CatchUp, events: &mut Events) {
+        catch_up.is_paused = self.is_full();
         self.backfill.steer(now, &self.quorum, streams, catch_up, events);
         self.backfill.give_up_discarded(now, &self.quorum, catch_up);
         self.backfill.mend_damage(now, &self.quorum, catch_up, &mut self.writer);

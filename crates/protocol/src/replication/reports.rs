@@ -16,12 +16,14 @@ use crate::roster::Member;
 use crate::status::PeerStatus;
 use crate::streams::Streams;
 use crate::timing::{INTAKE_OVERDUE_AFTER, INTAKE_UNHEARD_AFTER};
-use crate::wire::{Body, Report};
+use crate::wire::{Body, Report, Rider};
 
 impl Replication {
     /// Returns whether the report is the newest word of the process that holds its index.
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
-        if !self.is_meant_for_it(report, config) {
+        // A later roster may give the sender's index the very address that would put its home in doubt.
+        let awaits_roster = !report.recovered && report.rider.roster > config.roster.version;
+        if awaits_roster || !self.is_meant_for_it(report, config) {
             return false;
         }
         let sender =
@@ -88,7 +90,9 @@ impl Replication {
                 continue;
             }
             let theirs = self.quorum.latest(index).map(|(report, _)| report);
-            let (echo, standing) = self.quorum.answer_for(index);
+            let (echo, mut standing) = self.quorum.answer_for(index);
+            // The intake that would draw an era may hear no edge itself.
+            standing.is_outdated |= self.edges_version > self.quorum.synced_version();
             let report = Body::Report(Box::new(Report {
                 index: self.index,
                 receiver: index,
@@ -115,6 +119,7 @@ impl Replication {
                 progress: progress.clone(),
                 settled: settled.clone(),
                 circle,
+                rider: Rider { roster: cx.roster().version, is_stuck: self.quorum.is_stuck },
             }));
             if self.is_overdue(now, index, overlay) {
                 self.reporter.notice_overdue(now, index);

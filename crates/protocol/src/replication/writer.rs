@@ -16,6 +16,10 @@ const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
 /// acknowledgement takes anyway.
 const COMMITS_IN_A_ROUND_TRIP: u32 = 6;
 
+fn weight(frame: &Frame) -> usize {
+    frame.payload.len() + size_of::<Frame>()
+}
+
 /// Gathers frames and marks into one group commit at a time, and knows what is synced.
 pub(super) struct Writer {
     unwritten: Vec<Frame>,
@@ -61,7 +65,7 @@ impl Writer {
     }
 
     pub fn add(&mut self, frame: Frame) {
-        self.unwritten_bytes += frame.payload.len() + size_of::<Frame>();
+        self.unwritten_bytes += weight(&frame);
         self.unwritten.push(frame);
     }
 
@@ -91,10 +95,18 @@ impl Writer {
         if marks.is_none() && self.unwritten.is_empty() {
             return None;
         }
-        self.writing = Some(self.unwritten.iter().map(|frame| (frame.stream, frame.span())).collect());
-        self.unwritten_bytes = 0;
+        // Chunks that were on their way when it filled up are taken too, and the log limits a batch.
+        let mut bytes = 0;
+        let fitting = self.unwritten.iter().take_while(|frame| {
+            bytes += weight(frame);
+            bytes <= 2 * MAX_UNWRITTEN_BYTES
+        });
+        let rest = self.unwritten.split_off(fitting.count());
+        let frames = std::mem::replace(&mut self.unwritten, rest);
+        self.writing = Some(frames.iter().map(|frame| (frame.stream, frame.span())).collect());
+        self.unwritten_bytes = self.unwritten.iter().map(weight).sum();
         self.next_commit = if self.spacing < BEAT { now } else { nearest_beat(now + self.spacing) };
-        Some(Batch { frames: std::mem::take(&mut self.unwritten), marks })
+        Some(Batch { frames, marks })
     }
 
     /// Returns the marks and prefixes that are now on disk.

@@ -150,6 +150,7 @@ fn view() -> Placement {
 fn report(recovered: bool, is_held: bool) -> Body {
     let accepted = Some(Proposal { ballot: Ballot { round: 8, ..BALLOT }, revision: NEXT_REVISION });
     Body::Report(Box::new(Report {
+        rider: Default::default(),
         index: 1,
         receiver: 0,
         epoch: 4,
@@ -428,6 +429,9 @@ fn fields_that_a_later_release_appends_leave_every_message_as_it_was() {
     for (name, body, tail) in messages() {
         for appended in [encoded(7u8), encoded((u64::MAX, vec![NONCE; 20]))] {
             let plain = Outbox::new(address(1)).encode_as(false, &body, &tail).to_vec();
+            let own =
+                if matches!(body, Body::Report(_)) { encoded(super::Rider::default()) } else { Vec::new() };
+            let appended = [own, appended].concat();
             assert_eq!(understood(&message(&body, &appended, &tail)), Ok(plain), "{name}");
         }
     }
@@ -467,4 +471,12 @@ fn an_era_names_its_network_only_if_that_has_an_identity() {
     assert_eq!(encoded(plain), [0x85, 0x80, 0x80, 0x80, 0x10]);
     assert_eq!(encoded(named), [&[1, 7, 9, 0, 0, 0, 0, 0, 0], &encoded(plain)[..]].concat());
     assert_eq!(postcard::from_bytes(&encoded((plain, named))), Ok((plain, named)));
+}
+
+#[test]
+fn a_report_has_its_rider_appended() {
+    let Body::Report(mut report) = report(true, false) else { panic!() };
+    report.rider = super::Rider { roster: 5, is_stuck: true };
+    let bytes = message(Body::Report(report), &[5, 1], &[]);
+    assert_eq!(understood(&bytes), Ok(bytes));
 }

@@ -39,7 +39,7 @@ pub(super) struct Envelope<'a, Body> {
     pub from: SocketAddr,
     pub era: Era,
     pub body: Body,
-    /// This release appends nothing, which costs one byte.
+    /// Most kinds have none, which costs one byte.
     pub appended: &'a [u8],
     pub tail: &'a [u8],
 }

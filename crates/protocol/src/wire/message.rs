@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::ask_batch::AskBatch;
 use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Reading};
 use super::city::Join;
-use super::envelope::{Envelope, Undecodable};
+use super::envelope::{Envelope, Undecodable, append};
 use super::exchange::{Answer, Ask, Nonce};
 use super::lease::{Consignment, GrantBatch, Handout};
 use super::network::{Blank, FormerTable, Introduction};
@@ -146,6 +146,17 @@ pub(crate) struct Report {
     pub settled: Progress,
     /// Names the sender and the processes that it has answered, unless it may have forgotten some.
     pub circle: Option<u64>,
+    /// Appended. Release 0.3.0 leaves it out.
+    #[serde(skip)]
+    pub rider: Rider,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rider {
+    /// The version of the sender's roster.
+    pub roster: u64,
+    /// Whether its disk takes no writes, so that it will cast no new vote.
+    pub is_stuck: bool,
 }
 
 /// What decides who may open an epoch in the sender's era.
@@ -168,8 +179,11 @@ pub(crate) struct Message<'a> {
 impl<'a> Message<'a> {
     /// Takes only what is well formed for a network with this many intakes. Returns the sender's era too.
     pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<(Self, Era), Undecodable> {
-        let Envelope { from, era, body, tail, appended: _ } =
+        let Envelope { from, era, mut body, tail, appended } =
             Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
+        if let Body::Report(report) = &mut body {
+            report.rider = postcard::from_bytes(appended).unwrap_or_default();
+        }
         if body.fits(intakes) {
             Ok((Self { from, body, tail }, era))
         } else if (1..=MAX_INTAKES).any(|intakes| body.fits(intakes)) {
@@ -188,6 +202,17 @@ impl Body {
             Outgoing::Fetch(fetch) => (Self::TableFetch(Box::new(fetch.clone())), &[]),
             Outgoing::Piece(piece, bytes) => (Self::TablePiece(piece), bytes),
         }
+    }
+
+    /// The fields that its kind has gained since it was released.
+    pub(super) fn appended(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        if let Self::Report(report) = self
+            && report.rider != Rider::default()
+        {
+            append(&report.rider, &mut bytes);
+        }
+        bytes
     }
 
     /// Whether it ends in a proof that an intake sent it. No edge takes such a message.

@@ -37,8 +37,9 @@ pub(crate) use lease::{
     About, Confirmation, Consignment, Grant, GrantBatch, Handout, LeaseAsk, Probe, SignedAsk, SignedGrant,
     Trail, Wants, in_datagrams,
 };
-pub(crate) use message::{Body, EraStanding, Message, Pull, Report};
-pub(crate) use network::{Blank, FormerTable, Introduction};
+pub(crate) use message::{Body, EraStanding, Message, Pull, Report, Rider};
+pub use network::FormerTable;
+pub(crate) use network::{Blank, Introduction};
 pub(crate) use outbox::Outbox;
 pub(crate) use parity::Parity;
 pub(crate) use plan::{Advice, Distance, LINKS_IN_A_MESSAGE, Links, MAX_SITES, Site};

@@ -29,9 +29,9 @@ pub(crate) struct Blank {
     pub latest: NetworkId,
 }
 
-/// From an edge: the version of the table that it had in an earlier network, with the proof of that.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct FormerTable {
-    pub version: u64,
-    pub voucher: larkspur_credentials::Mac,
+/// From an edge: the version of the table that it had in an earlier network or process, with the proof of that.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerTable {
+    pub(crate) version: u64,
+    pub(crate) voucher: larkspur_credentials::Mac,
 }

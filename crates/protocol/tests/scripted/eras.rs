@@ -340,3 +340,87 @@ fn an_intake_with_a_full_disk_leaves_the_era_to_the_others() {
     net.with_intake(0, |intake, _, _| intake.handle_disk_full());
     await_service(&mut net, &[1, 2, 3], edge);
 }
+
+#[test]
+fn a_survivor_that_missed_a_second_era_goes_on_with_two_empty_replacements() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    for (missing, present) in [(1, [0, 2]), (2, [0, 1])] {
+        net.crash(missing);
+        net.restart(0);
+        await_service(&mut net, &present, edge);
+        if missing == 1 {
+            net.restart(missing);
+            net.settle();
+        }
+    }
+    for intake in 0..2 {
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+    }
+    net.restart(2);
+    await_service(&mut net, &[0, 1, 2], edge);
+}
+
+#[test]
+fn two_intakes_do_not_draw_at_once_whenever_the_first_starts() {
+    for late in (1000..1300).step_by(50) {
+        let mut net = Net::new(5);
+        for one in 0..5 {
+            (0..one).for_each(|other| net.set_delay(one, other, ms(60)));
+            net.crash(one);
+        }
+        net.run(ms(200));
+        (1..4).for_each(|intake| net.restart(intake));
+        net.run(ms(late));
+        net.restart(0);
+        net.run_until(secs(25), |net| all_accept(net, 0..4));
+    }
+}
+
+/// Intakes 0 and 1 alone save a change. Both die, and 0 comes back beside 2 on a copy from before it.
+fn lose_change_to_a_copy(net: &mut Net, meanwhile: impl FnOnce(&mut Net)) {
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    net.crash(2);
+    net.run(secs(2));
+    let copy = net[0].host.disk.clone();
+    net.acknowledged_change(1, b"b");
+    net.run(secs(1));
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    meanwhile(net);
+    net[0].host.disk = copy;
+    [0, 2].into_iter().for_each(|intake| net.restart(intake));
+}
+
+#[test]
+fn an_edge_that_has_had_a_lost_change_holds_up_an_era_through_any_intake_and_after_a_restart() {
+    for is_restarted in [false, true] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        lose_change_to_a_copy(&mut net, |net| {
+            net.cut(0, edge);
+            if is_restarted {
+                let claim = net.status(edge).table_claim.unwrap();
+                net.restart(edge);
+                net[edge].edge_mut().unwrap().recall_table(claim);
+            }
+        });
+        net.run_while(secs(45), |net| net.state(0) == IntakeState::AwaitingPeers);
+        net.heal();
+        net.restart(1);
+        net.run_until(secs(5), |net| net.all_have(2));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a copied disk has undone a change")]
+fn known_issue_a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach() {
+    let mut net = Net::new(3);
+    net.checks_promises = false;
+    lose_change_to_a_copy(&mut net, |_| ());
+    if net.time_until(secs(25), |net| net.takes_tokens(0)).is_some() {
+        assert_eq!(net.table(0).public, b"ab", "a copied disk has undone a change");
+    }
+}

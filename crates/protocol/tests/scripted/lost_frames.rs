@@ -90,3 +90,20 @@ fn nothing_is_given_up_while_logs_are_still_mending_each_other() {
     assert!(!has_given_up(&net, 0));
     assert!(took > secs(3), "the script has missed its aim: {took:?}");
 }
+
+#[test]
+fn an_intake_takes_no_more_frames_than_its_disk_can_wait_for() {
+    let mut net = Net::new(3);
+    net.checks_promises = false;
+    net[2].host.disk.is_held = true;
+    // 48 MB of purges.
+    for _ in 0..600 {
+        net.submit(0, 10_000);
+        net.run(ms(10));
+    }
+    net.run(secs(3));
+    let received = net.status(2).counters.purges_received;
+    assert!(received < 5_000_000, "it holds {received} purges in memory");
+    net[2].host.disk.is_held = false;
+    net.run_until(secs(10), |net| net.status(2).counters.purges_received == 6_000_000);
+}

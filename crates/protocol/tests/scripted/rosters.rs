@@ -424,3 +424,79 @@ fn an_edge_that_remembers_other_intakes_follows_a_restored_network_and_stops_non
     net.settle();
     assert!([0, 1, 2, edge].into_iter().all(|node| roster(&net, node).members.len() == 3));
 }
+
+#[test]
+fn an_intake_with_a_full_disk_is_neither_up_for_a_removal_nor_part_of_a_majority() {
+    let mut net = network(3);
+    net[2].host.disk.is_held = true;
+    net.run(secs(1));
+    net.with_intake(2, |intake, _, _| intake.handle_disk_full());
+    net.run(ms(100));
+    assert_eq!(ask(&mut net, 0, removal("intake-1")), Err(RosterRefusal::TooFewUp));
+    net.crash(1);
+    net.run_until(secs(2), |net| net.state(0) == IntakeState::NoMajority);
+    net[2].host.disk.is_held = false;
+    net.settle();
+}
+
+#[test]
+fn an_intake_that_missed_a_recorded_replacement_founds_an_era_with_it() {
+    let mut net = network(5);
+    [0, 4].into_iter().for_each(|intake| net.crash(intake));
+    let successor = net.add_intake(0);
+    net.run_until(secs(10), |net| roster(net, 1).members[0].address == address(successor));
+    net.run(secs(1));
+    for (one, other) in [(successor, 1), (successor, 4), (1, 4)] {
+        net.set_delay(one, other, ms(60));
+    }
+    [2, 3].into_iter().for_each(|intake| net.crash(intake));
+    net.restart(successor);
+    net.run(secs(3));
+    net.restart(4);
+    net.run_until(secs(25), |net| net.state(4) == IntakeState::Accepting);
+}
+
+/// Intakes 1 and 2 are moved. Their old machines then start from earlier copies, cut off with the edge that is returned.
+fn revive_former_voters(net: &mut Net) -> NodeId {
+    net.run(secs(1));
+    let copies = [1, 2].map(|intake| net[intake].host.disk.clone());
+    add(net, 0, "oslo");
+    add(net, 0, "madrid");
+    for old in ["intake-1", "intake-2"] {
+        change(net, 0, removal(old), old, Standing::Leaving);
+    }
+    (1..3).for_each(|old| net.crash(old));
+    net.run_until(secs(5), |net| standing(net, 0, "intake-2") == Some(Standing::Removed));
+    net.checks_promises = false;
+    // Until nothing is left on the wire.
+    net.isolate(&[1, 2]);
+    net.run(ms(100));
+    for (old, copy) in (1..).zip(copies) {
+        net[old].host.disk = copy;
+        net.restart(old);
+    }
+    let edge = net.add_edge("south");
+    net.heal();
+    net.isolate(&[1, 2, edge]);
+    net.run(secs(25));
+    edge
+}
+
+#[test]
+fn an_era_of_former_voters_does_not_stand_in_for_the_present_voters_purges() {
+    let mut net = network(3);
+    let edge = revive_former_voters(&mut net);
+    let purge = net.acknowledged_purge(0);
+    net.heal();
+    net.run(secs(10));
+    net.run_until(secs(20), |net| net.state(0) == IntakeState::Accepting && net.is_serving(edge));
+    assert!(!net.lacks(edge, purge));
+}
+
+#[test]
+#[should_panic(expected = "former voters have formed a second network")]
+fn known_issue_copies_of_former_voters_form_a_second_network_while_they_are_cut_off() {
+    let mut net = network(3);
+    revive_former_voters(&mut net);
+    assert!(net.state(1) != IntakeState::Accepting, "former voters have formed a second network");
+}

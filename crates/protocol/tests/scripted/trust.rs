@@ -157,3 +157,20 @@ fn an_edge_cannot_draw_an_intakes_traffic_by_claiming_its_place() {
     });
     assert!(!sent.iter().any(|packet| (packet.to, packet.kind()) == (thief, kind::LEASE_ASKS)));
 }
+
+#[test]
+fn frames_from_before_the_intake_key_was_replaced_raise_no_alarm() {
+    let mut net = Net::new(3);
+    net.run_with_purges(ms(100), 0, ms(10));
+    net.isolate(&[2]);
+    let old = net.record(|net| _ = net.run_with_purges(ms(100), 0, ms(10)));
+    net.heal();
+    for intake in 0..3 {
+        let keys = larkspur_protocol::IntakeKeys::new(&[8; 32]);
+        net[intake].config.credentials = larkspur_protocol::Credentials::Intake(keys);
+        net.restart(intake);
+    }
+    old.iter().filter(|packet| packet.carries_frames()).for_each(|packet| net.inject(2, &packet.bytes));
+    net.settle();
+    assert_eq!([0, 1, 2].map(|intake| net.status(intake).counters.false_frames), [0; 3]);
+}

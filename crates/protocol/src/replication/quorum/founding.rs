@@ -14,6 +14,8 @@ pub(super) struct Founding {
     synced_homes: [Home; MAX_INTAKES],
     /// Whether its disk is empty, or known to be an old copy.
     pub is_outdated: bool,
+    /// Whether no voter is known to have recovered in an era that somebody drew. It may be other voters' era.
+    pub is_unopened: bool,
     /// Whether this process drew the era's name, and has yet to open it.
     has_drawn: bool,
     /// The claims whose answers it counted when it did.
@@ -22,7 +24,14 @@ pub(super) struct Founding {
 
 impl Founding {
     pub fn new(marks: EraMarks) -> Self {
-        Self { marks, synced_homes: marks.homes, is_outdated: false, has_drawn: false, founders: [None; _] }
+        Self {
+            marks,
+            synced_homes: marks.homes,
+            is_outdated: false,
+            is_unopened: false,
+            has_drawn: false,
+            founders: [None; _],
+        }
     }
 
     pub fn marks(&self) -> EraMarks {

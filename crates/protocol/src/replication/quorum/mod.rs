@@ -74,6 +74,8 @@ pub(crate) struct Quorum {
     voters: Voters,
     incarnation: u64,
     trust_disks: bool,
+    /// Whether its own disk takes no writes.
+    pub is_stuck: bool,
     phase: Phase,
     epoch: u32,
     fences: PerIntake<Fence>,
@@ -99,6 +101,7 @@ impl Quorum {
             voters,
             incarnation,
             trust_disks,
+            is_stuck: false,
             phase: Phase::Superseded,
             epoch: 0,
             peers: fences.iter().map(|_| Peer::default()).collect(),
@@ -185,10 +188,16 @@ impl Quorum {
         self.voters.are_most(peers.chain([self.index()]))
     }
 
-    /// The recovered intakes that are in touch, this one included.
+    fn working_peers(&self, now: Time) -> impl Iterator<Item = u8> {
+        self.in_touch(now)
+            .filter(|report| report.recovered && !report.rider.is_stuck)
+            .map(|report| report.index)
+    }
+
+    /// The recovered intakes that are in touch and can save, this one included.
     pub fn working(&self, now: Time) -> impl Iterator<Item = u8> {
-        let peers = self.in_touch(now).filter(|report| report.recovered).map(|report| report.index);
-        peers.chain((self.phase == Phase::Recovered).then_some(self.index()))
+        self.working_peers(now)
+            .chain((self.phase == Phase::Recovered && !self.is_stuck).then_some(self.index()))
     }
 
     fn claim(&self) -> Fence {
@@ -238,19 +247,29 @@ impl Quorum {
 
     /// Whether a majority has answered `since` then that can found an era, and has no other way to recover.
     pub fn needs_era(&self, now: Time, since: Time) -> bool {
-        let answering = || {
-            let is_answer =
-                |report: &&Report| self.is_vote(report) && report.fences[self.own] == self.claim();
-            self.in_touch(now).filter(is_answer)
-        };
+        let answering = || self.answering(now);
         let backers = answering().filter(|report| {
-            self.may_found_with(report.index.into()) && report.echo.is_some_and(|echo| echo.sent >= since)
+            (self.hears_everyone(now) || self.may_found_with(report.index.into()))
+                && report.echo.is_some_and(|echo| echo.sent >= since)
         });
         self.phase == Phase::Recovering
             && !self.founding.has_drawn()
             && self.voters.contains(self.index())
             && self.makes_majority(backers.map(|report| report.index))
             && !self.suffices(answering().map(|report| (report.recovered, report.standing)))
+    }
+
+    fn answering(&self, now: Time) -> impl Iterator<Item = &Report> + Clone {
+        self.in_touch(now).filter(|report| self.is_vote(report) && report.fences[self.own] == self.claim())
+    }
+
+    /// Then no missing intake can hold a change, so they may found an era whatever their disks are.
+    pub fn hears_everyone(&self, now: Time) -> bool {
+        self.answering(now).count() + 1 == self.voters.count()
+    }
+
+    pub fn set_unopened(&mut self, is_unopened: bool) {
+        self.founding.is_unopened = is_unopened;
     }
 
     fn is_vote(&self, report: &Report) -> bool {
@@ -413,8 +432,9 @@ impl Quorum {
         let recovered = answers.clone().filter(|&(recovered, _)| recovered).count();
         let loyal = answers.clone().filter(|(_, standing)| !standing.has_strayed).count();
         let own = self.voters.among([self.index()]);
+        let is_loyal = !self.founding.marks().has_strayed && !self.founding.is_unopened;
         recovered >= self.voters.majority()
-            || loyal + own * usize::from(!self.founding.marks().has_strayed) == self.voters.count().max(1)
+            || loyal + own * usize::from(is_loyal) == self.voters.count().max(1)
             || self.trust_disks && answers.count() + own >= self.voters.majority()
     }
 
@@ -441,7 +461,8 @@ impl Quorum {
             return None;
         }
         let met = || (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)));
-        let backers = met().filter(|&(index, _)| self.may_found_with(index));
+        let is_everyone = met().count() + 1 == self.voters.count();
+        let backers = met().filter(|&(index, _)| is_everyone || self.may_found_with(index));
         let backers: PerIntake<usize> = backers.map(|(index, _)| index).collect();
         let is_founder = met().any(|(_, answer)| answer.standing.is_receiver_founder);
         let recovery =
@@ -482,6 +503,6 @@ impl Quorum {
     }
 
     pub fn has_majority(&self, now: Time) -> bool {
-        self.makes_majority(self.in_touch(now).filter(|report| report.recovered).map(|report| report.index))
+        self.makes_majority(self.working_peers(now))
     }
 }
