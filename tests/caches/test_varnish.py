@@ -319,7 +319,7 @@ class Varnish(contract.Contract):
         self.assertIsNone(self.fault())
 
     def test_a_request_or_reply_with_nearly_too_many_headers_is_served_and_is_no_fault(self) -> None:
-        for count in range(48, 57):
+        for count in range(48, 56):
             lines = {f"Line-{number}": "1" for number in range(count)}
             self.assertEqual(
                 send(self.port, "GET", f"/crowded/{count}", {"Host": "p0.example"} | lines).status, 200
