@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::failure::Failure;
 use crate::machine::IntakeMachine;
 
-/// For an intake that is thought to be down, and for a receipt, which must not wait long for its history.
+/// For an intake that is thought to be down.
 pub const SHORT_PATIENCE: Duration = Duration::from_millis(700);
 
 /// In postcard. A later release may add variants, which an earlier one answers with nothing.

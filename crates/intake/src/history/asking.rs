@@ -31,14 +31,6 @@ pub struct History {
     finds: Pool<String>,
 }
 
-/// Whom a look-up asks.
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
-    /// Briefly, and only those that are up, since a receipt waits for it.
-    Keepers,
-    Everyone,
-}
-
 impl History {
     /// Begins to copy from the other intakes.
     pub fn start(recorder: Recorder, node: &Node, peers: &Peers) -> Arc<Self> {
@@ -62,7 +54,7 @@ impl History {
             (0..intakes.len() as u8).filter(|&it| is_removed(it) && self.recorder.knows_of_removal(it)),
         );
         let ask = async |(index, intake): (u8, &PeerStatus)| {
-            if is_removed(index) { None } else { self.ask(index, intake, &question, PATIENCE).await }
+            if is_removed(index) { None } else { self.ask(index, intake, &question).await }
         };
         let mut outcome = Outcome::merge(query, join_all((0..).zip(&intakes).map(ask)).await);
         outcome
@@ -73,14 +65,14 @@ impl History {
 
     pub(super) async fn find(&self, publisher: &str, id: PurgeId) -> Result<Option<Found>, Failure> {
         let question = Question::Find { publisher: publisher.into(), id: Spot::new(0, id) };
-        self.seek(publisher, id, question, Reach::Everyone).await
+        self.seek(publisher, id, question).await
     }
 
     /// The request, with as many keys as a reply lists.
     pub async fn brief(&self, publisher: &str, id: PurgeId) -> Option<Request> {
         let question = || Question::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
         match self.recorder.recent(publisher, id) {
-            None => Box::pin(self.seek(publisher, id, question(), Reach::Keepers)).await.ok()?,
+            None => Box::pin(self.seek(publisher, id, question())).await.ok()?,
             recent => recent,
         }
     }
@@ -91,7 +83,6 @@ impl History {
         publisher: &str,
         id: PurgeId,
         question: Question,
-        reach: Reach,
     ) -> Result<Option<T>, Failure> {
         let _place = self.finds.lease(publisher.into(), 1).ok_or(Failure::BUSY)?;
         let (peers, intakes) = (&self.peers, self.peers.statuses().await?);
@@ -101,17 +92,13 @@ impl History {
             true => 1,
             false => 2,
         };
-        let (turns, patience) = if reach == Reach::Everyone { (3, PATIENCE) } else { (2, SHORT_PATIENCE) };
-        let is_asked = |index, intake: &PeerStatus| {
-            intake.standing != Standing::Removed && (reach == Reach::Everyone || peers.is_up(index, intake))
-        };
         let mut has_heard_all = true;
-        for now in 0..turns {
-            let asked =
-                (0..).zip(&intakes).filter(|&(index, intake)| turn(index) == now && is_asked(index, intake));
-            let mut answers: FuturesUnordered<_> = asked
-                .map(|(index, intake)| self.ask::<Option<T>>(index, intake, &question, patience))
-                .collect();
+        for now in 0..3 {
+            let asked = (0..)
+                .zip(&intakes)
+                .filter(|&(index, intake)| turn(index) == now && intake.standing != Standing::Removed);
+            let mut answers: FuturesUnordered<_> =
+                asked.map(|(index, intake)| self.ask::<Option<T>>(index, intake, &question)).collect();
             while let Some(answer) = answers.next().await {
                 has_heard_all &= answer.is_some();
                 if let Some(found) = answer.flatten() {
@@ -127,9 +114,8 @@ impl History {
         index: u8,
         intake: &PeerStatus,
         question: &Question,
-        patience: Duration,
     ) -> Option<T> {
-        let patience = if self.peers.is_up(index, intake) { patience } else { SHORT_PATIENCE };
+        let patience = if self.peers.is_up(index, intake) { PATIENCE } else { SHORT_PATIENCE };
         self.peers.ask(intake.address, question, patience).await
     }
 }

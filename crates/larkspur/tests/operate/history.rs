@@ -121,14 +121,9 @@ fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
     site.wipe(2);
 
     let index = site.ok(&format!("intakes add oslo={}:7400 --no-wait", site.ip(4)));
-    let (new, old) = (site.ip(4), site.ip(1));
-    let config = format!(
-        "{index}\naddress = '{new}:7400'\ncity = 'oslo'\nadmin = '{new}:7401'\n\
-         [[intakes]]\ncity = 'tokyo'\naddress = '{old}:7400'\n[intake]\nlisten = '{new}:7402'\ndata = 'oslo'\n"
-    );
-    fs::write(site.path().join("intake-oslo.toml"), config).unwrap();
+    site.write_oslos_config(&index);
     daemons.push(site.start("intake-oslo"));
-    site.ok(&format!("intakes add oslo={new}:7400"));
+    site.ok(&format!("intakes add oslo={}:7400", site.ip(4)));
     daemons.push(site.start(NODES[2]));
     site.await_refill(2);
     drop(daemons.remove(0));

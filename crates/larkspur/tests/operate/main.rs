@@ -111,12 +111,7 @@ fn an_intake_is_added_by_hand_and_one_that_is_removed_stops() {
     let index = site.ok(&format!("intakes add {oslo} --no-wait"));
     assert!(site.ok("intakes list").contains("joining"));
     assert_eq!(site.run(&format!("intakes add {oslo} --timeout-s 1")).status.code(), Some(1));
-    let (new, old) = (site.ip(4), site.ip(1));
-    let config = format!(
-        "{index}\naddress = '{new}:7400'\ncity = 'oslo'\nadmin = '{new}:7401'\n\
-         [[intakes]]\ncity = 'tokyo'\naddress = '{old}:7400'\n[intake]\nlisten = '{new}:7402'\ndata = 'oslo'\n"
-    );
-    fs::write(site.path().join("intake-oslo.toml"), config).unwrap();
+    site.write_oslos_config(&index);
     daemons.push(site.start("intake-oslo"));
 
     site.ok(&format!("intakes move london {oslo}"));

@@ -119,6 +119,16 @@ impl Site {
         request.send().unwrap().status().as_u16()
     }
 
+    /// For an intake on machine 4 that knows only of Tokyo. `index` is the line that `intakes add` printed.
+    pub fn write_oslos_config(&self, index: &str) {
+        let (new, old) = (self.ip(4), self.ip(1));
+        let config = format!(
+            "{index}\naddress = '{new}:7400'\ncity = 'oslo'\nadmin = '{new}:7401'\n\
+             [[intakes]]\ncity = 'tokyo'\naddress = '{old}:7400'\n[intake]\nlisten = '{new}:7402'\ndata = 'oslo'\n"
+        );
+        fs::write(self.path().join("intake-oslo.toml"), config).unwrap();
+    }
+
     pub fn edit(&self, name: &str, from: &str, to: &str) {
         let path = self.path().join(name);
         fs::write(&path, fs::read_to_string(&path).unwrap().replace(from, to)).unwrap();

@@ -250,4 +250,6 @@ fn a_look_up_by_id_waits_for_intakes_that_are_far_away() {
         assert_ne!(status, 404, "{listing}");
         (status == 200 && began.elapsed() > Duration::from_millis(1_600)).then_some(()).ok_or(listing)
     });
+    let (_, receipt) = site.ask(2, 0, &format!("/v1/purges/{id}"), &[]);
+    assert!(receipt["understood"]["urls"].is_array(), "{receipt}");
 }
