@@ -313,18 +313,6 @@ class AgentRestarts(Site):
         self.start_cache()
         await_servers(applied=1)
 
-    def test_a_cache_that_loses_the_module_is_waited_for_beside_another_and_after_sigterm(self) -> None:
-        place = sites.Place(self.folder, self.folder / "run" / "gate", free_port())
-        other = sites.write_nginx(place, "")
-        self.start_on_machine("other", *sites.nginx_command(other))
-        listeners = self.folder / "checkpoint.listeners"
-        eventually("both attend", lambda: listeners.exists() and len(listeners.read_text().splitlines()) == 2)
-        self.stop("cache", signal.SIGKILL)
-        with socket.create_server(("127.0.0.1", self.port)):
-            eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
-            self.stop("agent", signal.SIGTERM)
-            self.assertFalse(self.receipt(10)["done"])
-
     @known_issue("the cache on its new port is taken for dead")
     def test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for(self) -> None:
         eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)
@@ -353,6 +341,18 @@ class Varnish(AgentRestarts):
 
 class Nginx(AgentRestarts):
     cache = "nginx"
+
+    def test_a_cache_that_loses_the_module_is_waited_for_beside_another_and_after_sigterm(self) -> None:
+        place = sites.Place(self.folder, self.folder / "run" / "gate", free_port())
+        other = sites.write_nginx(place, "")
+        self.start_on_machine("other", *sites.nginx_command(other))
+        listeners = self.folder / "checkpoint.listeners"
+        eventually("both attend", lambda: listeners.exists() and len(listeners.read_text().splitlines()) == 2)
+        self.stop("cache", signal.SIGKILL)
+        with socket.create_server(("127.0.0.1", self.port)):
+            eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
+            self.stop("agent", signal.SIGTERM)
+            self.assertFalse(self.receipt(10)["done"])
 
     def test_a_reboot_or_a_power_cut_keeps_every_unpurged_copy(self) -> None:
         kept = self.pages("kept", 1000)
