@@ -44,7 +44,9 @@ impl Counts {
 
     fn raise(&mut self, reported: &[CityStatus], servers: fn(&CityStatus) -> u32) {
         for city in reported {
-            let entry = self.0.entry(city.name.clone()).or_default();
+            // However briefly a new city was heard, it has a server.
+            let first = Entry { servers: city.live.min(1), ..Entry::default() };
+            let entry = self.0.entry(city.name.clone()).or_insert(first);
             entry.location = city.location;
             entry.servers = entry.servers.max(if city.silent_ms < FRESH_MS { servers(city) } else { 0 });
             if city.silent_ms < FRESH_MS && servers(city) >= entry.servers {
@@ -198,6 +200,20 @@ mod tests {
         let census = Census::open(folder.path().join("census"));
         census.count(&[CityStatus { together: 1, ..city("lima", 2, 0) }]);
         assert_eq!(Vec::from_iter(census.counts().servers()), [("lima".into(), 1)]);
+    }
+
+    #[test]
+    fn a_city_lacks_a_version_until_all_its_servers_have_had_it_or_it_is_forgotten() {
+        let folder = tempfile::tempdir().unwrap();
+        let census = Census::open(folder.path().join("census"));
+        let at = |table_version, city| CityStatus { table_version, ..city };
+        let brief = CityStatus { together: 0, ..at(1, city("lima", 1, 0)) };
+        census.count(&[brief.clone(), at(1, city("oslo", 2, 0))]);
+        census.count(&[at(2, city("oslo", 1, 0))]);
+        assert_eq!(census.lacking(2), ["lima", "oslo"]);
+        census.forget("lima").unwrap();
+        census.count(&[brief, at(2, city("oslo", 2, 0))]);
+        assert_eq!(census.lacking(2), [""; 0]);
     }
 
     #[test]
