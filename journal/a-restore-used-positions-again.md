@@ -20,7 +20,7 @@ folders that are all old copies keep their identity, and nothing else notices th
 Networks that began earlier keep their bytes until they are restored. A new edge waits for an introduction, which comes with the answer to its first message.
 Edges never go back, so intakes that were started on empty folders by mistake cannot simply return to their old logs.
 
-**Tests.** `networks.rs` in the protocol's scripted tests, and `a_shield_meets_no_demand_from_another_network`.
+**Tests.** `networks.rs` in the protocol's scripted tests, `a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout` on real processes, and `a_shield_meets_no_demand_from_another_network`.
 
 Moving the first packets by a few milliseconds showed two older faults in scripted tests that had passed by their phase. One is in
 [a late ask undid a goodbye](a-late-ask-undid-a-goodbye.md). In the other, a restarted intake took its stream's clock from whichever peer spoke last, even one that raced.

@@ -186,3 +186,26 @@ fn an_intake_that_is_replaced_begins_no_network() {
     net.settle();
     assert_eq!((network_of(&net, 0), net[edge].host.last_resorts()), (network, Vec::new()));
 }
+
+#[test]
+fn intakes_that_are_all_put_back_from_copies_pass_over_the_epochs_that_edges_have_seen() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.run(secs(1));
+    let copies = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
+    for _ in 0..3 {
+        (0..3).for_each(|intake| net.restart(intake));
+        net.settle();
+        (0..3).for_each(|intake| _ = net.run_with_purges(ms(100), intake, ms(10)));
+    }
+    net.checks_promises = false;
+    for (intake, copy) in copies.into_iter().enumerate() {
+        net[intake].host.disk = copy;
+        net.restart(intake);
+    }
+    net.run(secs(2));
+    for intake in 0..3 {
+        let purge = net.acknowledged_purge(intake);
+        net.run_until(secs(1), |net| !net.lacks(edge, purge));
+    }
+}

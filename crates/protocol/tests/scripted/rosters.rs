@@ -6,7 +6,7 @@ use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Skip, 
 use larkspur_types::{STALENESS_BOUND, lease_wait};
 
 use crate::clocks::assert_dated_despite_the_split;
-use crate::network::{Disk, Net, NodeId, address, ms, secs};
+use crate::network::{Disk, Net, NodeId, address, kind, ms, secs};
 
 /// The protocol makes no table's first version by itself.
 fn network(intakes: usize) -> Net {
@@ -452,6 +452,9 @@ fn an_intake_that_missed_a_recorded_replacement_founds_an_era_with_it() {
     [2, 3].into_iter().for_each(|intake| net.crash(intake));
     net.restart(successor);
     net.run(secs(3));
+    // It hears the successor before it has the roster that names it.
+    let until = net.now() + ms(500);
+    net.drop_if(move |packet| packet.to == 4 && packet.kind() != kind::REPORT && packet.sent < until);
     net.restart(4);
     net.run_until(secs(25), |net| net.state(4) == IntakeState::Accepting);
 }
