@@ -115,3 +115,24 @@ fn proposers_that_reach_each_other_only_through_a_third_do_not_duel() {
     let trial = Trial::lasting(11).fault("partition", 1.0..11.0, "sides = [['eu'], ['na']]");
     rival_changes_are_in_force_in_time(trial, |number| 2.0 + f64::from(number) / 8.0);
 }
+
+#[test]
+#[should_panic(expected = "a change took over a second")]
+fn known_issue_rival_changes_at_far_intakes_are_in_force_within_a_second_under_loss_and_a_partial_split() {
+    let cities = ["sydney", "johannesburg", "sao-paulo", "frankfurt", "washington"];
+    for seed in 0..5 {
+        let trial = Trial::lasting(12)
+            .args(|args| (args.servers, args.intakes) = (Some(20), cities.map(String::from).into()));
+        let mut trial = trial.args(|args| args.seed = seed).bounds_s(&[10; 64]).lossy(1.0..12.0).fault(
+            "partition",
+            1.0..12.0,
+            "sides = [['eu'], ['na']]",
+        );
+        for (publisher, city) in (0..64).zip(cities.iter().cycle()) {
+            let fields = format!("publisher = {publisher}, seconds = 5, from = '{city}'");
+            trial = trial.change("set_bound", 2.0 + f64::from(publisher) / 8.0, &fields);
+        }
+        let slowest_ms = trial.run().is_safe().report.latency.change_in_force_ms.p99_9.0;
+        assert!(slowest_ms < 1000.0, "a change took over a second: {slowest_ms} ms");
+    }
+}
