@@ -193,6 +193,15 @@ impl Publishers {
 
     fn edit(&self, request: u64, file: &PublishersFile, ancestor: &Ancestor) -> Result<Outcome> {
         let (mark, wanted, pulled) = (file.mark(), &file.publishers, file.version_in(self));
+        // A new publisher with an old ID must inherit nothing that the former one was given elsewhere.
+        for (id, _) in self.former_lacked(wanted).filter(|&(_, &began_ms)| began_ms > 0) {
+            let is_as_in = |file: &Self| differences(self.by_id(id), file.by_id(id)).is_empty();
+            ensure!(
+                self.by_id(id).is_none() || is_as_in(&ancestor.publishers) || is_as_in(wanted),
+                "it gives the ID {id} to a new publisher, which conflicts with a change to the former one that was \
+                 made elsewhere"
+            );
+        }
         // Another intake may have taken up a later copy, of which this file has some edits, or all, or none.
         let latest = self.copies_since(&mark, ancestor.version).next();
         let (before, after) =

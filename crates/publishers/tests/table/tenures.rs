@@ -2,8 +2,8 @@
 
 use larkspur_publishers::{Operation, Publisher, PublishersFile};
 
-use crate::watcher::{Watcher, by_hand, by_offline_command, remove, start};
-use crate::{Network, publisher};
+use crate::watcher::{Watcher, assert_refused, by_hand, by_offline_command, remove, start};
+use crate::{Network, add_token, publisher};
 
 fn add_again(id: &str) -> Operation {
     Operation::Add(Publisher { tokens: Vec::new(), ..publisher(id) })
@@ -41,4 +41,14 @@ fn a_line_that_is_put_back_with_its_token_is_the_same_publisher() {
     watcher.sees(&mut network, &by_hand(&file, &[remove("a")])).unwrap();
     network.commit(&network.intake.plan_replacement(1, &file.publishers).unwrap());
     assert_eq!(network.intake.tenure_began_ms("a"), 0);
+}
+
+#[test]
+fn a_new_publisher_inherits_no_token_that_the_former_one_got_elsewhere() {
+    let (mut network, mut watcher, file) = start(&["a", "b"]);
+    network.run(&[add_token("a", "former")]).unwrap();
+    let file = by_offline_command(&by_offline_command(&file, remove("a")), add_again("a"));
+    assert_refused(watcher.sees(&mut network, &file), "to a new publisher");
+    network.commit(&network.intake.plan_replacement(1, &file.publishers).unwrap());
+    assert!(network.run(&[add_token("a", "former")]).unwrap_err().contains("revoked"));
 }
