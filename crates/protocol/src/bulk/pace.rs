@@ -158,7 +158,8 @@ impl Pace {
         if !overflows && streak.behind_growth < streak.answers {
             return self.set(now, self.bytes_per_s * STEP);
         }
-        self.set(now, (come / STEP).max(self.floor_bytes_per_s.min(self.bytes_per_s)));
+        // The window keeps a queue from growing deep, so half a step is enough to drain it.
+        self.set(now, (come / STEP.sqrt()).max(self.floor_bytes_per_s.min(self.bytes_per_s)));
         // While a queue drains the pace falls below what the link can carry.
         self.safe_bytes_per_s =
             if overflows { come } else { (self.safe_bytes_per_s / STEP).clamp(come, 2.0 * come) };
