@@ -126,11 +126,8 @@ fn an_edges_keys_are_all_replaced_while_it_serves_although_it_must_ask_through_a
     for (machine, socket) in silent.iter().enumerate() {
         site.edit(config, &format!("{}:7400", site.ip(machine)), &socket.local_addr().unwrap().to_string());
     }
-    site.edit(
-        config,
-        "city = \"lima\"",
-        &format!("seeds = [\"{}:7410\"]\ncity = \"lima\"", site.ip(SECOND_EDGE)),
-    );
+    let seeds = format!("seeds = [\"{}:7410\"]\n", site.ip(SECOND_EDGE));
+    site.edit(config, "city = \"lima\"", &format!("{seeds}city = \"lima\""));
     machines.restart(&[EDGE]);
 
     let (site, old_keys) = (&machines.site, machines.site.status(EDGE)["packet_keys"].take());
@@ -144,4 +141,8 @@ fn an_edges_keys_are_all_replaced_while_it_serves_although_it_must_ask_through_a
     let keys = site.status(EDGE)["packet_keys"].take();
     assert!(keys != old_keys && keys == site.status(0)["packet_keys"]);
     machines.purge(0, &machines.tokens[0], "a.example");
+
+    // Its config now names nobody who answers, so it joins through those that it remembers.
+    site.edit(config, &seeds, "");
+    machines.restart(&[EDGE]);
 }
