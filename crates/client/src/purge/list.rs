@@ -144,6 +144,8 @@ mod tests {
             "from\turl\nb.example/1\ta.example/x\nb.example/2\ta.example/y\n",
             "title,url\n\"#MeToo, five years on\",a.example/x\nsep=arate,a.example/y\n",
             "#,url\n# 1,a.example/x\n#N/A,a.example/y\n",
+            "url,note\na.example/x,\"Wrong price, see\nhttps://b.example/1\"\na.example/y,\n",
+            "url,image\na.example/x,\n#a.example/z,a.example/z.jpg\na.example/y,\n",
             "#1,a.example/x\n#2,a.example/y\n",
             "url,type\na.example/x,text/html\n#a.example/z,text/html\na.example/y,text/html\n",
             "# why, and when\n1, a.example/x ,text/html\n2,a.example/y,text/html\n",
@@ -154,7 +156,9 @@ mod tests {
         assert_eq!(sheet_keys("a.example/x,y", Kind::Url).unwrap(), ["a.example/x,y", "a.example/x"]);
         assert_eq!(sheet_keys("tag\nb\n", Kind::Tag).unwrap(), ["tag", "b"]);
         assert_eq!(sheet_keys("Count,Tags\n1,\"a,b\"\n", Kind::Tag).unwrap(), ["a,b"]);
-        assert_eq!(sheet_keys("n,tag\n# 1,a\n", Kind::Tag).unwrap(), ["a"]);
+        for text in ["n,tag\n# 1,a\n", "# why, and when\ntag,note\na,\"b, c\nd\"\n"] {
+            assert_eq!(sheet_keys(text, Kind::Tag).unwrap(), ["a"], "{text:?}");
+        }
         assert_eq!(sheet_keys("Host\na.example\n", Kind::Host).unwrap(), ["a.example"]);
     }
 

@@ -96,26 +96,39 @@ fn rows(text: &str, delimiter: u8, kind: Kind) -> Result<Vec<StringRecord>> {
     if rows.first().is_some_and(|row| row[0].starts_with("sep=")) {
         rows.remove(0);
     }
+    let is_marked = |row: &StringRecord| !row[0].is_empty() && is_skipped(&row[0], kind);
+    let named_column = |row: &StringRecord| row.iter().position(|cell| is_name(cell, kind));
+    let first = rows.iter().position(|row| !is_marked(row) || named_column(row).is_some());
+    let width = first.map(|first| rows[first].len());
+    let column = first.and_then(|first| named_column(&rows[first]));
+    if let Some(headings) = first.filter(|_| column.is_some()) {
+        rows.drain(..headings);
+    }
     // A title or a number may begin with `#` too, so such a row is a comment only if it has no key beside that.
-    let width = rows.iter().find(|row| !is_skipped(&row[0], kind)).map(StringRecord::len);
     rows.retain(|row| {
         let fits = width.is_none_or(|width| width == row.len());
-        let may_be_key = |cell: &str| {
-            is_address(cell, kind)
-                || fits && (kind == Kind::Tag || cell.starts_with('/') || is_name(cell, kind))
+        let may_be_key = |(at, cell): (usize, &str)| {
+            let is_possible = kind == Kind::Tag || cell.starts_with('/') || is_name(cell, kind);
+            column.is_none_or(|column| column == at) && (is_address(cell, kind) || fits && is_possible)
         };
-        row[0].is_empty() || !is_skipped(&row[0], kind) || row.iter().skip(1).any(may_be_key)
+        !is_marked(row) || row.iter().enumerate().skip(1).any(may_be_key)
     });
     Ok(rows)
 }
 
-/// Programs that never quote can leave a quote open. The cell then has a row's worth of delimiters, and a key.
+/// Programs that never quote can leave a quote open. The cell then has the rest of its own row or all of a later
+/// one, and a key.
 fn has_swallowed_rows(row: &StringRecord, delimiter: u8, kind: Kind) -> bool {
     let delimiter = char::from(delimiter);
-    row.iter().filter(|cell| cell.contains(['\n', '\r'])).any(|cell| {
-        let mut parts = cell.split([delimiter, '\n', '\r']).map(|part| part.trim().trim_matches('"'));
-        cell.split(delimiter).count() >= row.len()
-            && parts.any(|part| kind == Kind::Tag && row.len() > 1 || is_address(part, kind))
+    let cells = |line: &str| line.split(delimiter).count();
+    let is_key =
+        |part: &str| kind == Kind::Tag && row.len() > 1 || is_address(part.trim().trim_matches('"'), kind);
+    row.iter().enumerate().any(|(column, cell)| {
+        let Some((own, later)) = cell.split_once(['\n', '\r']) else { return false };
+        let has_own_rest =
+            column + 1 < row.len() && column + cells(own) >= row.len() && cells(cell) >= row.len();
+        let has_later_row = later.split(['\n', '\r']).any(|line| cells(line) >= row.len());
+        (has_own_rest || has_later_row) && cell.split([delimiter, '\n', '\r']).any(is_key)
     })
 }
 
