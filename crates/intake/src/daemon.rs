@@ -55,7 +55,7 @@ const BASELINE_FILE: &str = "last-file";
 pub fn run(config: &Config<Settings>, seams: Seams, trust_disks: bool) -> Result<()> {
     roster::check_company(config)?;
     let folder = Folder::lock(&config.role.data)?;
-    owner::claim(&config.role.data, &NodeKeys::of(config)?.fingerprint_key.0)?;
+    owner::check(&config.role.data, &NodeKeys::of(config)?.fingerprint_key.0)?;
     let table_path = config.role.data.join(TABLE_FOLDER);
     let table_folder = Folder::lock(&table_path)?;
     // It holds the hashes of tokens.
@@ -163,6 +163,9 @@ impl Daemon {
         let disk = Disk::start(log, store, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
         let intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
+        let claim =
+            owner::claim_once_recovered(protocol.clone(), settings.data.clone(), node.fingerprint_key);
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
         let details = Box::new(
             move || json!({"log": reader.stats(), "disk_failure": failure.get(), ROWS_TO_REFILL: history.keeping.rows_to_refill()}),

@@ -149,6 +149,10 @@ impl Node {
             self.introduce(now, message.from, &message.body, network);
             return Some(Decoded::Foreign(era, message));
         }
+        // An intake that is outside speaks in the network of its table, or in the one with no identity.
+        if matches!(message.body, Body::Introduction(_)) {
+            self.introduce(now, message.from, &message.body, network);
+        }
         if message.body.is_between_intakes() {
             self.meet_era(era);
         }

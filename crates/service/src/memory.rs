@@ -87,7 +87,9 @@ impl Memory {
 
     pub async fn update(&mut self, node: &NodeStatus, peers: &[SocketAddr], packet_key: Key, version: u64) {
         let mut contents = self.contents.clone();
-        let is_of_use = |signed: &&SignedRoster| signed.roster.version > 0 || contents.roster.is_some();
+        let is_of_use = |signed: &&SignedRoster| {
+            (signed.roster.version > 0 || node.network.is_named()) && node.network.0 >= contents.network_id
+        };
         if let Some(signed) = node.signed_roster.as_ref().filter(is_of_use) {
             (contents.network_id, contents.roster) = (node.network.0, Some(signed.clone()));
         }

@@ -165,7 +165,9 @@ impl Edge {
         host: &mut impl EdgeHost,
     ) {
         let (grant, cx) = (signed.grant, &mut self.node.cx);
-        if !cx.has_sent(now, grant.answers) || confirmation.era != cx.outbox.era {
+        // A new process speaks in the network with no identity, which it may once have left.
+        let has_left = confirmation.era.network() < self.past.latest;
+        if has_left || !cx.has_sent(now, grant.answers) || confirmation.era != cx.outbox.era {
             return;
         }
         if !cx.edge_keys().is_some_and(|keys| signed.is_authentic(&confirmation, &keys.key)) {

@@ -74,9 +74,12 @@ impl Edge {
             courier: Courier::new(),
             started: None,
             emptied_in: bookmark.as_ref().map_or_else(Era::default, |bookmark| bookmark.era),
+            past: Past {
+                latest: bookmark.as_ref().map(|it| it.era.network()).unwrap_or_default(),
+                ..Past::default()
+            },
             landmark: Landmark::of(bookmark.as_ref()),
             trial,
-            past: Past::default(),
             pool: None,
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),

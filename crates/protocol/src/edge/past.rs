@@ -6,7 +6,7 @@ use crate::wire::FormerTable;
 /// What an edge knows of the networks that it has been in.
 #[derive(Default)]
 pub(super) struct Past {
-    /// The latest that it has seen at work.
+    /// The latest that it has seen at work, or that an earlier process was in.
     pub latest: NetworkId,
     /// It tells the intakes until their table has come as far, so that they wait for lost changes or report them.
     pub table: Option<FormerTable>,

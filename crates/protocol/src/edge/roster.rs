@@ -17,6 +17,7 @@ impl Edge {
         } else if let Some(roster) = self.node.check_roster(network, &proof) {
             let mut config = self.node.cx.config().clone();
             config.follow(roster.clone());
+            self.past.latest = self.past.latest.max(network);
             self.begin_again(now, config, false);
         }
     }

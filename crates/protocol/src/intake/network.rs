@@ -43,36 +43,51 @@ impl Intake {
                 let index = ask.profile.as_ref().and_then(Profile::intake);
                 index.into_iter().for_each(|index| self.replication.hear_of(now, index, from));
             }
-            Body::Introduction(introduction) => self.hear_introduction(theirs, introduction),
+            Body::Introduction(introduction) => self.hear_introduction(now, theirs, introduction),
             // Release 0.3.0 makes no introductions.
-            Body::Roster(shown) if !theirs.is_named() => self.find_roster(theirs, shown, true),
+            Body::Roster(shown) => {
+                let is_listed = shown.0.as_ref().is_some_and(|it| it.roster.addresses().contains(&from));
+                self.find_roster(theirs, shown, is_listed);
+            }
             _ => {}
         }
         self.follow_roster(now, network);
         None
     }
 
-    fn hear_introduction(&mut self, theirs: NetworkId, introduction: &Introduction) {
+    fn hear_introduction(&mut self, now: Time, theirs: NetworkId, introduction: &Introduction) {
         let Introduction { ref roster, is_confirmed, is_intake, .. } = *introduction;
-        self.find_roster(theirs, roster, is_confirmed || is_intake);
+        let lists_removed = roster
+            .0
+            .as_ref()
+            .is_some_and(|signed| self.roster().with_indexes().any(|(index, _)| !signed.roster.has(index)));
+        self.find_roster(theirs, roster, is_intake || is_confirmed && lists_removed);
+        // The intakes that were added may still be at work. The leases of a network that is lost soon run out.
+        if is_confirmed && self.is_later_roster(roster) && self.node.check_roster(theirs, roster).is_some() {
+            self.replication.put_off_birth(now);
+        }
         let is_of_use = self.replication.is_later(theirs) && (is_confirmed || self.replication.is_outside());
         if is_of_use && self.node.check_roster(theirs, roster).is_some() {
             self.replication.hear_of_later(theirs, is_confirmed, self.is_blank());
         }
     }
 
-    /// An intake that is outside must know who the others are. One whose config lists them all is corrected only by a
-    /// network that `is_alive`, so that what edges remember of a lost one cannot spoil a restore.
-    fn find_roster(&mut self, theirs: NetworkId, shown: &RosterProof, is_alive: bool) {
+    fn is_later_roster(&self, shown: &RosterProof) -> bool {
         let own = self.roster();
-        let is_better = shown.0.as_ref().is_some_and(|signed| {
-            let follows = signed.roster.voters().origin == own.voters().origin
-                && signed.roster.version > own.version
-                && (is_alive || own.version > 0);
-            (own.is_unknown() || follows) && signed.roster.members.len() >= own.members.len()
-        });
+        self.replication.is_outside()
+            && shown.0.as_ref().is_some_and(|signed| {
+                signed.roster.voters().origin == own.voters().origin && signed.roster.version > own.version
+            })
+    }
+
+    /// An intake that is outside must know who the others are. One whose config lists them all is corrected only by
+    /// a word that `is_current`, so that what edges remember of a lost network cannot spoil a restore.
+    fn find_roster(&mut self, theirs: NetworkId, shown: &RosterProof, is_current: bool) {
+        let own = self.roster();
+        let is_better = self.replication.is_outside() && own.is_unknown()
+            || self.is_later_roster(shown) && (is_current || own.version > 0);
         if is_better
-            && self.replication.is_outside()
+            && shown.0.as_ref().is_some_and(|signed| signed.roster.members.len() >= own.members.len())
             && let Some(roster) = self.node.check_roster(theirs, shown)
         {
             self.node.borrow_roster(roster);

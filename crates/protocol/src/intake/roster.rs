@@ -34,7 +34,14 @@ impl Intake {
     /// Takes up a roster that its table has chosen, and signs the one that it has once that is more than a config.
     pub(super) fn vouch_for_roster(&mut self, now: Time, network: &mut impl Network) {
         if self.replication.is_outside() {
-            return;
+            // A table that has outlived its log still knows the intakes.
+            let (own, chosen) = (self.roster(), self.node.table.roster().cloned());
+            if let Some(chosen) =
+                chosen.filter(|it| it.version > own.version && it.members.len() >= own.members.len())
+            {
+                self.node.borrow_roster(&chosen);
+            }
+            return self.follow_roster(now, network);
         }
         if let Some(chosen) =
             self.node.table.roster().filter(|it| it.version > self.roster().version).cloned()

@@ -26,6 +26,7 @@ pub(super) struct Birth {
     pub stage: Stage,
     own: IntakeConfig,
     started: Time,
+    pub not_before: Time,
     /// The network of the table that it started with, unless that was empty.
     table: Option<NetworkId>,
     latest: NetworkId,
@@ -35,7 +36,15 @@ pub(super) struct Birth {
 impl Birth {
     pub fn new(now: Time, own: IntakeConfig, is_blank: bool, table: Option<NetworkId>) -> Self {
         let stage = if is_blank { Stage::Outside } else { Stage::Inside };
-        Self { stage, own, started: now, table, latest: table.unwrap_or_default(), peers: [None; _] }
+        Self {
+            stage,
+            own,
+            started: now,
+            not_before: now + BIRTH_WAIT,
+            table,
+            latest: table.unwrap_or_default(),
+            peers: [None; _],
+        }
     }
 
     pub fn blank_for(&self, receiver: u8, voters: Voters) -> Blank {
@@ -79,7 +88,7 @@ impl Birth {
         let needed = if self.own.trust_disks { voters.majority() } else { voters.count() };
         let waited: Duration = now - self.started;
         let is_due = self.stage == Stage::Outside
-            && waited >= BIRTH_WAIT
+            && now >= self.not_before
             && voters.contains(self.own.index)
             && peers().all(|blank| blank.index > self.own.index)
             && peers().count() + 1 >= needed;

@@ -11,6 +11,7 @@ use crate::config::Config;
 use crate::network_id::NetworkId;
 use crate::position::Position;
 use crate::streams::Streams;
+use crate::timing::INTAKE_DOWN_AFTER;
 use crate::wire::{Blank, Report};
 
 impl Replication {
@@ -44,6 +45,10 @@ impl Replication {
     /// The identity of a new network, if this intake should begin one now.
     pub fn draw_network(&self, now: Time, rng: &mut fastrand::Rng) -> Option<NetworkId> {
         self.birth.draw(now, self.quorum.voters(), rng).filter(|_| !self.is_unlisted)
+    }
+
+    pub fn put_off_birth(&mut self, now: Time) {
+        self.birth.not_before = now + INTAKE_DOWN_AFTER;
     }
 
     pub fn hear_blank(&mut self, now: Time, from: SocketAddr, blank: Blank) {

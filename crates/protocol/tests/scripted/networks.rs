@@ -209,3 +209,14 @@ fn intakes_that_are_all_put_back_from_copies_pass_over_the_epochs_that_edges_hav
         net.run_until(secs(1), |net| !net.lacks(edge, purge));
     }
 }
+
+#[test]
+fn a_resumed_edge_does_not_go_back_to_an_earlier_network() {
+    let mut later = Net::new(3);
+    restore(&mut later);
+    let [edge] = later.add_city("north");
+    let mut net = Net::new(3);
+    net.add_city::<1>("north");
+    net.resume(edge, later[edge].edge().unwrap().bookmark());
+    net.run_while(secs(20), |net| !net.is_serving(edge));
+}

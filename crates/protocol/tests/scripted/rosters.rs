@@ -503,3 +503,46 @@ fn known_issue_copies_of_former_voters_form_a_second_network_while_they_are_cut_
     revive_former_voters(&mut net);
     assert!(net.state(1) != IntakeState::Accepting, "former voters have formed a second network");
 }
+
+#[test]
+fn a_restore_to_the_first_intakes_does_not_wait_for_one_that_only_the_edges_remember() {
+    let mut net = network(3);
+    let [edge] = net.add_city("north");
+    let added = add(&mut net, 0, "oslo");
+    net.run(secs(1));
+    [0, 1, 2, added].into_iter().for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.forget_network();
+    for intake in 0..3 {
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+    }
+    net.run_until(secs(12), |net| net.state(0) == IntakeState::Accepting);
+    net.run_until(secs(3), |net| net.is_serving(edge));
+}
+
+#[test]
+fn intakes_that_have_an_index_and_have_lost_their_logs_find_the_roster() {
+    for has_grown in [true, false] {
+        let mut net = network(3);
+        let mut intakes = vec![0, 1, 2];
+        match has_grown {
+            true => intakes.push(add(&mut net, 0, "oslo")),
+            false => _ = net.add_city::<1>("north"),
+        }
+        net.run(secs(1));
+        intakes.iter().for_each(|&intake| net.crash(intake));
+        net.run(ms(100));
+        net.forget_network();
+        for (index, &intake) in (0..).zip(&intakes) {
+            let machine = &mut net[intake];
+            machine.config.roster = Roster::unknown(index);
+            machine.config.intakes = machine.config.roster.addresses();
+            let table = std::mem::take(&mut machine.host.disk.table);
+            machine.host.disk = Disk::empty(usize::from(index) + 1);
+            machine.host.disk.table = table;
+            net.restart(intake);
+        }
+        net.settle();
+    }
+}
