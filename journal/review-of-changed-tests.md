@@ -143,3 +143,38 @@ The same method, also model-written. This time the strict forms were run.
 | The floor of the pace, the sources of a feeder's host, the bench's placement | Each changed with its rule. What feeders send in a catch-up is now bounded more tightly. |
 | Empty messages in the test of trains | Justified: every message has a first byte. |
 | The outside checker's `upgrade-keeps-purges` and `no-over-purge` | Each was wrong once, and its own author changed it. See [the last runs](independent-check.md#the-last-runs). |
+
+## From 0.3.0 on
+
+Also model-written, from the diff since 8ad45fd and its authors' lists. Nothing was built or run. No seed changed, and no limit of either checker.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| bcbd38e: `has_fresh_keys` in the simulator and the lab | **Looser for time.** A deployed network's first receipts now wait 9 s, which is over a publisher's own bound. The lab skips that wait, so no check of `receipt-time` sees it. It excuses no early `done`, and a script in `networks.rs` covers the wait. |
+| `test_a_purge_ends_a_download_unless_…` | **Two cases gained, one workload lost.** Its first slice used to be a hit. No test now purges in the middle of such a download. |
+| `a_file_cut_short_drops_nobody_until_…` | **Slightly looser.** It no longer asserts that the message counts the removals, and no other test does. That nobody is dropped is still asserted. |
+| 5c82ff0, from before 0.3.0: five tries for a receipt's `understood` | **Looser.** It cannot hide a lost record or a receipt that is not `done`. But it hid a look-up that gave up too soon, which 93f8b44 has since mended. One try should do again. |
+
+### Changed with the rule
+
+| Tests | Verdict |
+|---|---|
+| 267a362, from before 0.3.0: `had_by` in `no-over-purge` | **Accepted.** It excuses only a refetch of a moved host, for the time that the edge's own clock lost, and has a case on each side. `thin_links` moved to a lane that changes the table, which is stricter. |
+| `forget_network` in `purges_reach_an_edge_that_remembers_…` | **Accepted.** A new network may repeat positions, so the checks of IDs and versions begin again. Its limits stand, the edge still owes every purge, and `id.rs` shows that public IDs differ. |
+| The frozen edge and the host that moved back | **Accepted.** It lost the warning for a host that is only taken out, and keeps its last read. A change of origin now holds receipts, which a new test asserts. |
+| `last_file.rs`'s two tests, and `is_fresh_from` | **Accepted.** They went with their mechanisms. A test of processes crashes an intake just after an edit. |
+| The table's stored form, and 32 bytes more for a revocation | **Accepted.** The change now carries the hash. The released bytes are still read and compared. |
+| nginx's file from 0.2.0 | **Accepted.** The old test asserted the bug. The new one demands the new page with no purge. |
+| A body that breaks off at the shield, new since 0.3.0 | **Accepted.** The first read may be whole or fail, and never be a part. |
+| A frame of an unknown epoch, a quiet stream's last frame, the pattern `/a_(b)/.*`, two refusals' wording | **As strict.** Each still expects one exact result. |
+| The model's `is_everyone` and `recovered` | **As strict.** They follow the product's rules, and no property or bound changed. |
+
+### As strict, or stricter
+
+| Kind | Changes |
+|---|---|
+| Stricter | The horizon under a racing peer, signatures that cover the path, IDs that name the network, more members' headers, a renewed authority, the largest roster and era, a frozen cache, a restart with no seed, and nginx's purge location as the manual has it |
+| Setup only | `one_disk_trial`, the network in packets, disks and forgeries, new arguments, moved helpers, ports and subnets, the lab's revoked tokens, and an upgrade from 0.3.0 that keeps its keys. Copies that commands edit go through the product's own call. |
+| A wrong first form | The new test of crowded headers sends 55 lines and not 56, which Varnish 8 fails alone. Its author saw it still fail on 0.3.0. |
