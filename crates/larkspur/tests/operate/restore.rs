@@ -30,7 +30,7 @@ fn start_intakes(machines: &mut Machines) {
 
 #[test]
 fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
-    let mut machines = lose_every_intake(90);
+    let mut machines = lose_every_intake(53);
     start_intakes(&mut machines);
     machines.site.await_status(0, |status| status["ready"] == true);
     let page = machines.change_pages();
@@ -42,7 +42,7 @@ fn a_restored_networks_first_purge_reaches_an_edge_that_has_run_throughout() {
 #[test]
 #[should_panic(expected = "intakes with an index have not learned the roster from the edge")]
 fn known_issue_restored_intakes_that_keep_their_index_wait_if_an_edge_was_ever_revoked() {
-    let mut machines = lose_every_intake(91);
+    let mut machines = lose_every_intake(54);
     for (index, name) in NODES[..EDGE].iter().enumerate() {
         let path = machines.site.path().join(format!("{name}/{name}.toml"));
         fs::write(&path, format!("index = {index}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
