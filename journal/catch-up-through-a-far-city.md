@@ -13,6 +13,8 @@ to fetch for another, and a node that relays waits for no reader.
 The test showed a second fault. After a minute's split both sides had forgotten each other, apart from the intakes and former parents, so a way back through any other city was never found.
 A site now forgets nobody while it lacks routes to most intakes.
 
+**What remains.** A reader that has passed over its way up asks any other site to relay, and that can still make a circle for a while. The last three runs of the tester's case took 5, 16 and 31 s, and lost no cache.
+
 **Cost.** None seen.
 
 **Test.** `a_region_that_is_back_only_through_a_far_city_reads_up_the_routes`, in `crates/protocol/tests/scripted`.

@@ -14,6 +14,7 @@ Taking a position without a link on a peer's word was considered. A lying edge c
 
 **Cost.** Such an edge reads up to two seconds more of each stream, and checks the copies that those purges match. The log's format is unchanged.
 
-**What remains.** A link that an earlier release has already deleted does not come back, and an intake that was added later never had it. Such a stream has a link again at its next frame, which a removed intake's never gets.
+**What remains.** A head that has itself started in the split can name no frame, so a member that starts after it still loses its copies: `known_issue_an_edge_whose_head_started_in_the_same_split_loses_its_copies`.
+A link that an earlier release has already deleted does not come back, and an intake that was added later never had it. Such a stream has a link again at its next frame, which a removed intake's never gets.
 
 **Tests.** `an_edge_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning`, in `crates/protocol/tests/scripted`, and `a_quiet_streams_last_frame_outlives_the_retention`, in `crates/log/tests`.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_protocol::{Position, Skip};
 
-use crate::network::{Net, NodeId, Packet, Told, kind, ms, secs};
+use crate::network::{Net, NodeId, Packet, Told, address, kind, ms, secs};
 
 fn last_emptied(net: &Net, edge: NodeId) -> Option<Duration> {
     net[edge].host.told.iter().rfind(|(_, told)| matches!(told, Told::InvalidateAll(_))).map(|&(at, _)| at)
@@ -199,4 +199,25 @@ fn an_edge_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning() 
         net.restart(edges[2]);
         assert_keeps_copies_through_the_heal(&mut net, edges[2]);
     }
+}
+
+/// Only the head's answer counts as a first word, and one that has itself started in the split has proven no frame.
+#[test]
+#[should_panic(expected = "the cache is emptied at the heal")]
+fn known_issue_an_edge_whose_head_started_in_the_same_split_loses_its_copies() {
+    let mut net = Net::new(3);
+    let edges: [_; 3] = net.add_city("north");
+    let [first, second, last] = edges;
+    net.run_with_purges(secs(1), 0, ms(10));
+    net.isolate(&edges);
+    for (edge, seed) in [(second, first), (first, second), (last, second)] {
+        net[edge].config.seeds = vec![address(seed)];
+        net.restart(edge);
+        net.run(secs(4));
+    }
+    let emptied = last_emptied(&net, last);
+    assert!(net.status(last).head.is_some(), "the script has missed its aim");
+    net.heal();
+    net.run_until(secs(5), |net| net.is_serving(last));
+    assert_eq!(last_emptied(&net, last), emptied, "the cache is emptied at the heal");
 }
