@@ -21,3 +21,6 @@ cookies and those with `Authorization`.
 **Test.** In `crates/proxy`: `tiers::a_child_tells_its_shield_which_readers_it_keeps_apart`,
 `tiers::a_shields_copy_that_this_edge_would_not_share_goes_to_no_reader` and
 `tiers::a_shield_keeps_apart_what_a_childs_own_key_does`.
+
+A page with `no-cache` and only a `Last-Modified` still costs the origin a 304 and a whole page for each read of a Varnish or nginx
+child. A date does not show that the body is this reader's, so that cost stays.
