@@ -36,7 +36,8 @@ impl Seat {
         }
     }
 
-    pub fn leave(&self) {
-        *self.taken() = None;
+    /// Returns whether it was taken.
+    pub fn leave(&self) -> bool {
+        self.taken().take().is_some()
     }
 }
