@@ -33,6 +33,10 @@ pub struct Keeping {
 struct View {
     roster: Roster,
     others: HashMap<u8, Other>,
+    /// Those that the protocol hears. It takes a detour round a cut link, and the history's questions do not.
+    up: HashSet<u8>,
+    /// Those that answer a survey with nothing, as an earlier release does. Waiting for them would stall an upgrade.
+    earlier: HashSet<u8>,
 }
 
 struct Other {
@@ -105,13 +109,15 @@ impl Keeping {
     async fn run(self: Arc<Self>) {
         let mut running = HashMap::new();
         loop {
-            if let Ok(roster) = self.peers.roster().await {
+            if let (Ok(roster), Ok(intakes)) = (self.peers.roster().await, self.peers.statuses().await) {
                 if roster.has(self.peers.own) {
                     self.recorder.outlive_removal();
                 }
                 self.note_removals(&roster).await;
                 let mut view = self.view.lock();
                 view.roster = roster;
+                let up = (0..).zip(&intakes).filter(|(_, it)| it.is_heard() || it.is_up());
+                view.up = up.map(|(index, _)| index).collect();
                 self.recorder.name_stand_in(self.stand_in(&view));
                 let held = self.recorder.holdings();
                 self.refill(&mut view, &held);
@@ -160,15 +166,18 @@ impl Keeping {
     /// How many rows this intake has yet to copy of those that others held when it began, or when the roster last changed. `None` until they have said.
     pub fn rows_to_refill(&self) -> Option<u64> {
         let mut view = self.view.lock();
-        let is_awaited =
+        let is_unknown =
             |index| index != self.peers.own && view.roster.has(index) && !view.others.contains_key(&index);
-        let is_asking = self.started.elapsed() < OUT_OF_REACH_AFTER
-            && view.roster.with_indexes().any(|(index, _)| is_awaited(index));
+        let is_awaited = |index| {
+            self.started.elapsed() < OUT_OF_REACH_AFTER
+                || view.up.contains(&index) && !view.earlier.contains(&index)
+        };
+        let is_asking = view.roster.with_indexes().any(|(index, _)| is_unknown(index) && is_awaited(index));
         (!is_asking && !view.roster.is_unknown()).then(|| self.refill(&mut view, &self.recorder.holdings()))
     }
 
     /// Forgets each backlog that has been copied, and counts the rows of the rest.
-    fn refill(&self, View { roster, others }: &mut View, held: &Holdings) -> u64 {
+    fn refill(&self, View { roster, others, .. }: &mut View, held: &Holdings) -> u64 {
         let kept = roster.with_indexes().map(|(stream, _)| stream);
         let kept = kept.filter(|&stream| keepers(roster, stream).contains(&self.peers.own));
         let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
@@ -191,7 +200,12 @@ impl Keeping {
     async fn survey(self: Arc<Self>, index: u8) {
         let step = async || {
             let address = self.peers.address(index).await.ok()?;
-            let holdings: Holdings = self.peers.ask(address, &Question::Holdings, PATIENCE).await?;
+            let question = postcard::to_stdvec(&Question::Holdings).ok()?;
+            let answer = self.peers.questions.ask_intake(address, &question, PATIENCE).await?;
+            let Ok(holdings) = postcard::from_bytes::<Holdings>(&answer) else {
+                self.view.lock().earlier.insert(index);
+                return None;
+            };
             self.recorder.learn(&holdings);
             let (now, mut view) = (Instant::now(), self.view.lock());
             let duty = [self.recorder.run(), view.roster.version];

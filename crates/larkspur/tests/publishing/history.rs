@@ -237,6 +237,31 @@ fn another_intake_stands_in_for_a_keeper_whose_link_is_cut() {
 }
 
 #[test]
+fn an_empty_intake_is_refilling_for_as_long_as_the_link_to_its_keeper_is_cut() {
+    let site = Site::start();
+    let intakes = Vec::from_iter(site.manifest.intakes());
+    let status = || Command::new(LARKSPUR).args(["status", &intakes[0].admin]).output().unwrap();
+    let await_refill =
+        || eventually(|| status().status.success().then_some(()).ok_or(json!("it is not refilled")));
+    await_refill();
+    let sides = [[&intakes[0].name], [&intakes[1].name]];
+    let cut = Instant::now();
+    site.testbed.fault(&json!({"fault": "partition", "sides": sides, "for_ms": 30_000}).to_string()).unwrap();
+    site.break_intake("wipe", 0, 1_000);
+    eventually(|| (!status().status.success()).then_some(()).ok_or(json!("the wipe has not begun")));
+    // Well past the time for which it waits for an intake that is down.
+    while cut.elapsed() < Duration::from_secs(22) {
+        let has_succeeded = status().status.success();
+        assert!(
+            !has_succeeded || cut.elapsed().as_secs() >= 30,
+            "status exits 0 before the keeper has answered"
+        );
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    await_refill();
+}
+
+#[test]
 fn a_look_up_by_id_waits_for_intakes_that_are_far_away() {
     let site = Site::start();
     let urls = Vec::from_iter((0..100).map(|number| format!("p0.example/story/{number}")));
