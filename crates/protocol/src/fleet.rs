@@ -61,6 +61,8 @@ pub(crate) struct Fleet {
     cities: BTreeMap<String, City>,
     homes: FxHashMap<EdgeId, String>,
     hearing: Hearing,
+    /// When this process first had a majority, through which it hears of every server.
+    in_touch_since: Option<Time>,
     /// The most servers that this process has known of at once, in each city of the census.
     most_known: BTreeMap<String, u32>,
     /// The census of the cities in which it has never known so many. A restart forgets those that are silent.
@@ -99,6 +101,16 @@ impl Fleet {
 
     pub fn tick(&mut self, now: Time, has_majority: bool) {
         self.hearing.tick(now, has_majority);
+        self.in_touch_since = self.in_touch_since.or(has_majority.then_some(now));
+    }
+
+    /// Whether this process has listened for long enough to know of the unguarded caches that its predecessor knew.
+    /// The census may be new or too low, so a full count only shortens the wait.
+    pub fn has_met_servers(&self, now: Time) -> bool {
+        let is_full = || self.incomplete.iter().all(|(city, &expected)| self.known_in(city) >= expected);
+        self.in_touch_since.is_some_and(|since| {
+            now - since >= SERVER_SILENT_AFTER || now - since >= 2 * ABOUT_INTERVAL && is_full()
+        })
     }
 
     /// Whether a message that is read now may have waited out a stall of this intake.

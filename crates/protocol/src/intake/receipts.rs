@@ -41,7 +41,10 @@ impl Intake {
 
     pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {
         let done = terms.map_or_else(|| self.done().clone(), |terms| self.done_under(terms));
-        self.fleet.receipt(now, id, id.is_within(&done), &self.receipts)
+        // A new network has no earlier process, whose knowledge of unguarded caches could be lost.
+        let is_first = self.has_fresh_keys && self.replication.quorum().epoch() == 1;
+        let knows_servers = is_first || self.fleet.has_met_servers(now);
+        self.fleet.receipt(now, id, knows_servers && id.is_within(&done), &self.receipts)
     }
 
     /// Progress passes through three counts on its way to a receipt, so it does not wait for ticks.

@@ -130,3 +130,23 @@ fn a_restarted_intake_counts_the_servers_of_the_census_that_it_has_not_heard() {
     net.run(secs(10));
     assert_eq!(receipt(&mut net, 0, id), Receipt { done: true, pending: 0, barred: 2, ..waiting });
 }
+
+#[test]
+#[should_panic(expected = "a dead edge counts as applied")]
+fn known_issue_a_woken_feeder_makes_dead_edges_count_as_applied() {
+    let mut net = Net::new(3);
+    let city = net.add_city::<6>("north");
+    net.run(secs(2));
+    let (feeders, others): (Vec<_>, Vec<_>) = city.into_iter().partition(|&edge| net.is_head(edge));
+    feeders.iter().for_each(|&edge| net[edge].is_paused = true);
+    net.run(ms(400));
+    others.iter().for_each(|&edge| net.crash(edge));
+    let id = purge(&mut net, 0);
+    net.run(secs(11));
+    assert_eq!(receipt(&mut net, 0, id).applied, 0);
+    feeders.iter().for_each(|&edge| net[edge].is_paused = false);
+    for _ in 0..300 {
+        net.run(ms(10));
+        assert!(receipt(&mut net, 0, id).applied as usize <= feeders.len(), "a dead edge counts as applied");
+    }
+}

@@ -1,5 +1,7 @@
 //! When a receipt may say `done`. The network fails any script in which it says so too early.
 
+use std::time::Duration;
+
 use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeState, Symptom};
 use larkspur_types::STALENESS_BOUND;
 
@@ -280,15 +282,20 @@ fn an_intake_that_is_stopped_holds_up_receipts_only_for_a_head_that_it_could_not
     }
 }
 
-/// Whether a receipt is done after the agent of an unguarded cache has died, and then `event`.
-fn forgets_unguarded_cache(event: impl FnOnce(&mut Net)) -> bool {
-    let mut net = Net::new(3);
+fn add_unguarded_cache(net: &mut Net) -> NodeId {
     let [edge, _neighbour] = net.add_city("north");
     let keys = intake_keys().enrol(EdgeId::named("bare"));
     net[edge].config.credentials = Credentials::Edge(EdgeKeys { name: "bare".into(), ..keys });
     net.restart(edge);
     net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
+    edge
+}
+
+/// Whether a receipt is done after the agent of an unguarded cache has died, and then `event`.
+fn forgets_unguarded_cache(event: impl FnOnce(&mut Net)) -> bool {
+    let mut net = Net::new(3);
+    let edge = add_unguarded_cache(&mut net);
     net.crash(edge);
     event(&mut net);
     let purge = net.acknowledged_purge(0);
@@ -310,4 +317,55 @@ fn known_issue_an_intake_forgets_a_silent_unguarded_cache_when_it_restarts() {
         net.run(secs(15));
     });
     assert!(!forgets, "a restarted intake has forgotten the unguarded cache");
+}
+
+/// Restarts intake 0 cleanly, and keeps every word of an unguarded cache from it for `unheard`.
+fn assert_restart_keeps_the_hold(census: &[(String, u32)], unheard: Duration) {
+    let mut net = Net::new(3);
+    let edge = add_unguarded_cache(&mut net);
+    net.run(secs(10));
+    let purge = net.acknowledged_purge(1);
+    let purge = net.outcome(purge).unwrap().unwrap();
+    net.run(secs(1));
+    let succession = net.stop_intake(0).unwrap();
+    net[edge].is_paused = true;
+    net.restart(0);
+    net.with_intake(0, |intake, _, _| {
+        intake.succeed(succession);
+        intake.expect_servers(census.to_vec());
+    });
+    let is_held = |net: &Net| !net[0].intake().unwrap().receipt(net[0].now(), purge, None).done;
+    net.run_while(unheard, is_held);
+    assert!(purge.is_within(net[0].intake().unwrap().done()), "the script has missed its aim");
+    net[edge].is_paused = false;
+    net.run_while(secs(5), is_held);
+}
+
+#[test]
+fn a_restarted_intake_says_no_done_before_it_can_have_heard_of_an_unguarded_cache() {
+    assert_restart_keeps_the_hold(&[], ms(400));
+}
+
+#[test]
+fn a_restarted_intake_listens_longer_for_a_server_of_the_census() {
+    assert_restart_keeps_the_hold(&[("north".into(), 2)], secs(2));
+}
+
+#[test]
+fn a_restarted_intake_listens_only_briefly() {
+    for (servers, limit) in [(2, ms(900)), (3, ms(3100))] {
+        let mut net = Net::new(3);
+        net.add_city::<2>("north");
+        net.run(secs(10));
+        let succession = net.stop_intake(0).unwrap();
+        net.restart(0);
+        net.with_intake(0, |intake, _, _| {
+            intake.succeed(succession);
+            intake.expect_servers([("north".into(), servers)]);
+        });
+        net.settle();
+        let purge = net.acknowledged_purge(0);
+        let purge = net.outcome(purge).unwrap().unwrap();
+        net.run_until(limit, |net| net[0].intake().unwrap().receipt(net[0].now(), purge, None).done);
+    }
 }
