@@ -146,7 +146,7 @@ The same method, also model-written. This time the strict forms were run.
 
 ## From 0.3.0 on
 
-Also model-written, from the diff since 8ad45fd and its authors' lists. Nothing was built or run. No seed changed, and no limit of either checker.
+Also model-written, from the diff of 8ad45fd to 1be685b and its authors' lists. Nothing was built or run. No seed changed, and no limit of either checker.
 
 ### Looser
 
@@ -169,6 +169,7 @@ Also model-written, from the diff since 8ad45fd and its authors' lists. Nothing 
 | nginx's file from 0.2.0 | **Accepted.** The old test asserted the bug. The new one demands the new page with no purge. |
 | A body that breaks off at the shield, new since 0.3.0 | **Accepted.** The first read may be whole or fail, and never be a part. |
 | A frame of an unknown epoch, a quiet stream's last frame, the pattern `/a_(b)/.*`, two refusals' wording | **As strict.** Each still expects one exact result. |
+| `fields_that_a_later_release_appends_…` | **As strict.** Unknown fields now follow a report's own two. The released bytes are unchanged. |
 | The model's `is_everyone` and `recovered` | **As strict.** They follow the product's rules, and no property or bound changed. |
 
 ### As strict, or stricter
