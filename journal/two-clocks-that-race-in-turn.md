@@ -8,6 +8,8 @@
 
 **Fix.** No stretch of a peer's clock counts for more than the local clock allows for the same stretch. So two clocks must race at the same moment, to within a round trip, which is also all that the checker excuses.
 
+The model checker's copy of the rule was not changed with it, and their runs in lockstep showed that. The copy now has the rule too.
+
 **Cost.** Nothing with sound clocks. A wait is longer if the two clocks are slow in turn.
 
 **Test.** `two_clocks_that_race_in_turn_cannot_end_the_wait_for_a_cut_off_edge`, in `crates/protocol/tests/scripted`.

@@ -71,6 +71,10 @@ struct Sample {
     reading: i16,
     asked: Tick,
     heard: Tick,
+    /// The reading, less whatever the peer's clock has gained on the local one.
+    shown: i16,
+    /// The least by which `shown` has led `asked`. Only a peer's newest sample has it.
+    least_lead: i16,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -105,7 +109,7 @@ impl Miniature {
     fn horizon(&self, now: Tick) -> Tick {
         let wait = if self.has(Rule::FullWait) { TERM } else { 1 };
         let is_witnessed = |old: &&Sample| {
-            self.samples_of(old.peer).next_back().is_some_and(|new| new.reading - old.reading >= wait.into())
+            self.samples_of(old.peer).next_back().is_some_and(|new| new.shown - old.shown >= wait.into())
         };
         let witnessed = match self.has(Rule::Witness) {
             true => self.samples.iter().filter(is_witnessed).map(|old| old.asked).max().unwrap_or(0),
@@ -148,17 +152,27 @@ impl Leasing for Miniature {
         let last = earlier.clone().max_by_key(|sample| (sample.heard, sample.peer));
         let is_new = self.samples_of(peer).next().is_none();
         if let Some(last) = last.filter(|_| is_new) {
-            let inherit =
-                |old: Sample| Sample { peer, reading: reading - (last.reading - old.reading), ..old };
+            let inherit = |old: Sample| {
+                let shown = reading - (last.shown - old.shown);
+                Sample { peer, reading: shown, shown, least_lead: 0, ..old }
+            };
             let inherited = Vec::from_iter(earlier.filter(|old| old.peer == last.peer).map(inherit));
             self.samples.extend(inherited);
         }
         if !is_new && self.samples_of(peer).any(|known| asked <= known.asked || reading <= known.reading) {
             return;
         }
-        self.samples.push(Sample { peer, reading, asked, heard });
+        let (mut shown, mut least_lead) = (reading, i16::MAX);
+        if let Some(newest) = self.samples.iter_mut().rfind(|sample| sample.peer == peer && !is_new) {
+            least_lead = std::mem::take(&mut newest.least_lead);
+            shown = (newest.shown + reading - newest.reading)
+                .min(least_lead + i16::from(heard))
+                .max(newest.shown);
+        }
+        least_lead = least_lead.min(shown - i16::from(asked));
+        self.samples.push(Sample { peer, reading, asked, heard, shown, least_lead });
         self.samples.sort_unstable();
-        let is_old = |old: &&Sample| old.asked + TERM < asked && old.reading + i16::from(TERM) < reading;
+        let is_old = |old: &&Sample| old.asked + TERM < asked && old.shown + i16::from(TERM) < shown;
         let newest_old = self.samples_of(peer).rfind(is_old).copied();
         if let Some(kept) = newest_old {
             self.samples.retain(|sample| sample.peer != peer || *sample >= kept);
