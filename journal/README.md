@@ -189,6 +189,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A Varnish or nginx shield mixed readers whom its built-in child keeps apart](shield-mixed-a-built-in-childs-readers.md)
 - [A Varnish shield passed half a page on as whole](a-varnish-shield-passed-half-a-page-as-whole.md)
 - [A Varnish shield's label lacked the tags from before a restart](a-label-lacked-tags-from-before-a-restart.md)
+- [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
 - [A `PURGE` at nginx waited a minute for a frozen intake](nginx-purge-hangs-on-a-frozen-intake.md)
 - [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
@@ -221,6 +222,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
+- [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
 - [A restarted intake's receipts left out cut-off servers](restarted-intake-omits-silent-servers.md)
 - [A restore forgot every revocation](restore-forgets-revocations.md)
 - [A restore used positions again](a-restore-used-positions-again.md)
@@ -309,6 +311,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
 - [`larkspur status` exited 0 for a dead intake](status-falls-through-to-an-edge.md)
+- [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)
 - [`std.rollback` undid Varnish's guard](a-rollback-undid-the-guard.md)
 - [`vcl.use` of a label held every receipt](an-active-label-held-every-receipt.md)
 - [nginx dropped a `PURGE`'s header with an underscore](nginx-drops-a-purges-header.md)

@@ -179,3 +179,5 @@ Also model-written, from the diff of 8ad45fd to 1be685b and its authors' lists. 
 | Stricter | The horizon under a racing peer, signatures that cover the path, IDs that name the network, more members' headers, a renewed authority, the largest roster and era, a frozen cache, a restart with no seed, and nginx's purge location as the manual has it |
 | Setup only | `one_disk_trial`, the network in packets, disks and forgeries, new arguments, moved helpers, ports and subnets, the lab's revoked tokens, and an upgrade from 0.3.0 that keeps its keys. Copies that commands edit go through the product's own call. |
 | A wrong first form | The new test of crowded headers sends 55 lines and not 56, which Varnish 8 fails alone. Its author saw it still fail on 0.3.0. |
+
+Since then the download's cases with a cached first slice are back, and the upgrade check tries each receipt once.

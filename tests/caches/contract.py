@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import ClassVar
 from urllib.parse import urlsplit
 
+from known_issue import known_issue
 from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, free_port, is_listening, running, send
 
 LONG_AGO = "Mon, 01 Jan 2024 00:00:00 GMT"
@@ -65,6 +66,11 @@ class Contract(unittest.TestCase):
     def change(self, path: str, publisher: str = "p0", **options: bool) -> None:
         PAGES[path].version += 1
         self.cluster.purge(publisher, urls=[f"{publisher}.example{path}"], **options)
+
+    @known_issue("the reader got the tags")
+    def test_a_reader_gets_no_tag_header(self) -> None:
+        PAGES["/tagged"] = Page(headers={"Cache-Tag": "red"})
+        self.assertIsNone(self.get("/tagged").headers.get("Cache-Tag"), "the reader got the tags")
 
     def test_each_kind_of_purge_removes_what_it_matches_and_no_more(self) -> None:
         page = PAGES["/kinds/a/page"] = Page(headers={"Cache-Tag": "red, Green"})

@@ -179,21 +179,27 @@ class Keys(ConfigTest):
             "no-validator": ("", {"ETag": WITHHELD}),
             "fixed-date": ("", {"ETag": '"1-a"', "Last-Modified": "Thu, 01 Jan 1970 00:00:01 GMT"}),
             "first-not-stored": ("proxy_cache_min_uses 3;", {"ETag": WITHHELD}),
+            "first-cached": ("", {"ETag": WITHHELD}),
             "same": ("", {"ETag": '"same"'}),
+            "same-first-cached": ("", {"ETag": '"same"'}),
         }
         for name, (setting, headers) in cases.items():
             site, first, second = self.nginx(setting + SLICED), threading.Event(), threading.Event()
             page = PAGES[path := f"/midway/{name}"] = Page(text="0123456789", headers=headers, hold=first)
             with self.subTest(name), ThreadPoolExecutor() as pool:
+                if name.endswith("first-cached"):
+                    first.set()
+                    site.get(path, Range="bytes=0-3")
+                    page.hold = second
                 download = pool.submit(site.get, path)
                 eventually("the first slice is asked for", page.requests.__len__)
                 page.hold = second
                 first.set()
                 eventually("the second slice is asked for", lambda it: len(it.requests) == 2, page)
-                page.text = page.text if name == "same" else "abcdefghij"
+                page.text = page.text if name.startswith("same") else "abcdefghij"
                 self.change(path)
                 second.set()
-                if name == "same":
+                if name.startswith("same"):
                     self.assertEqual(download.result().body.decode(), page.text)
                 else:
                     self.assertRaisesRegex(Exception, "IncompleteRead|closed connection", download.result)

@@ -17,7 +17,6 @@ from record import Fault, Recall
 from table_load import TABLE_SIZE
 from wire import Reply
 
-HISTORY_TRIES = 5
 INTAKES = ["washington", "chicago", "london", "frankfurt", "tokyo"]
 EDGES = ["london", "london", "paris", "paris", "paris", "sydney"]
 
@@ -153,12 +152,7 @@ async def recall(
     }
 
     async def receipt(intake: str, host: str, id: str) -> Reply:
-        """It leaves `understood` out if the history takes over a second, which a busy machine can cause."""
-        for _ in range(HISTORY_TRIES):
-            reply = await clients.ask_intake(intake, host, f"/{id}?wait=applied&timeout_s=25")
-            if not had_history or reply.status != 200 or b'"understood"' in reply.body:
-                break
-        return reply
+        return await clients.ask_intake(intake, host, f"/{id}?wait=applied&timeout_s=25")
 
     async def ask(intake: str) -> None:
         metrics = (await clients.admin[intake].ask("/metrics")).body.decode()

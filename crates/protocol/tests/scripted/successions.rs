@@ -37,6 +37,28 @@ fn a_rolling_restart_delays_no_receipt() {
 }
 
 #[test]
+#[should_panic(expected = "the graceful stop has delayed a receipt")]
+fn known_issue_a_graceful_stop_soon_after_a_crash_delays_no_receipt() {
+    for stops in [false, true] {
+        let mut net = network();
+        for intake in [1, 2] {
+            net.restart(intake);
+            net.run(secs(1));
+        }
+        net.run(secs(5));
+        for intake in [1, 2].into_iter().filter(|_| stops) {
+            let succession = net.stop_intake(intake);
+            net.restart(intake);
+            net.with_intake(intake, |intake, _, _| succession.into_iter().for_each(|it| intake.succeed(it)));
+            net.run(secs(1));
+        }
+        net.run(secs(4));
+        let cause = if stops { "the graceful stop" } else { "the crash" };
+        assert!(has_prompt_receipts(&mut net), "{cause} has delayed a receipt");
+    }
+}
+
+#[test]
 fn a_succession_is_void_once_another_process_has_had_the_index() {
     let mut net = network();
     for intake in [1, 2] {
