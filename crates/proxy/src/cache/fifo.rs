@@ -194,6 +194,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a page that was read twice went first")]
+    fn known_issue_a_cut_in_capacity_takes_the_pages_that_were_read_once_first() {
+        let cache = Fifo::new(1000);
+        (0..160).for_each(|page| _ = read(&cache, page / 2, 10));
+        (100..200).for_each(|page| _ = read(&cache, page, 10));
+        let has_hot_pages = || (0..80).all(|page| cache.peek(&key(page)).is_some());
+        assert!(has_hot_pages());
+        cache.set_capacity(820);
+        assert!(has_hot_pages(), "a page that was read twice went first");
+    }
+
+    #[test]
     fn the_count_follows_every_change_and_an_entry_over_the_capacity_evicts_no_hot_one() {
         let cache = Fifo::new(1000);
         (0..40).for_each(|page| _ = read(&cache, page / 2, 10));
