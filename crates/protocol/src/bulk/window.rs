@@ -2,14 +2,19 @@
 //!
 //! The pace keeps queues short on a link that drops what it cannot carry. But it has a floor, and a link with a deep
 //! buffer drops nothing until its queue is seconds long. Every answer then comes too late, and is asked for again. The
-//! window bounds what a reader can put into any queue: it starts small, and halves whenever one has grown deep.
+//! window bounds what a reader can put into any queue: it starts small, and stops growing at a deep one.
+//!
+//! A delay that others cause passes by itself, and a smaller window would only slow the reader. So the window halves
+//! only when the delay stands, or is so long that sources would soon seem silent.
 
 use std::time::Duration;
 
 use larkspur_types::Time;
 
 use super::messages::PIECES_IN_A_FETCH;
-use crate::timing::{DEEP_QUEUEING, ORDER_INTERVAL, ROUND_TRIPS_KEPT_FOR};
+use crate::timing::{
+    DEEP_QUEUEING, HARMFUL_QUEUEING, ORDER_INTERVAL, QUEUE_STANDS_AFTER, ROUND_TRIPS_KEPT_FOR,
+};
 
 /// A piece that comes shows the loss of those before it.
 const LEAST_PIECES: usize = 4;
@@ -20,11 +25,12 @@ const LEAST_STREAK: usize = 3;
 
 pub(super) struct Window {
     pieces: f32,
-    /// What it had when it last met a deep queue, and when that was.
+    /// What it had when it last halved, and when that was.
     too_many: f32,
     halved: Time,
     /// When the answers began to come from a deep queue, and how many have.
     streak: Option<(Time, usize)>,
+    has_met_queue: bool,
     /// The part of the delay that stayed when it asked for next to nothing. The path has grown by that.
     path_growth: Duration,
 }
@@ -45,6 +51,7 @@ impl Window {
             too_many: 0.0,
             halved: Time::ZERO,
             streak: None,
+            has_met_queue: false,
             path_growth: Duration::ZERO,
         }
     }
@@ -54,7 +61,7 @@ impl Window {
     }
 
     pub fn has_met_queue(&self) -> bool {
-        self.too_many > 0.0
+        self.has_met_queue
     }
 
     /// A request is no longer than this, so that several are always under way.
@@ -84,15 +91,22 @@ impl Window {
     fn meet_queue(&mut self, now: Time, on_order: usize, Sample { asked, delay, .. }: Sample) {
         let (began, answers) = self.streak.get_or_insert((now, 0));
         *answers += 1;
+        let began = *began;
         // Earlier requests say nothing of the present window.
-        if *answers < LEAST_STREAK || now - *began < DEEP_QUEUEING / 2 || asked < self.halved {
+        if *answers < LEAST_STREAK || now - began < DEEP_QUEUEING / 2 || asked < self.halved {
             return;
         }
+        self.has_met_queue = true;
         if self.pieces() > LEAST_PIECES {
+            // Each halving needs a stand of its own, or a slow swing would take more than the window regains.
+            let stands = now - self.halved.max(began) >= QUEUE_STANDS_AFTER;
+            if !stands && delay - self.path_growth <= HARMFUL_QUEUEING {
+                return;
+            }
             self.too_many = self.pieces.min(on_order as f32);
             (self.pieces, self.halved) = ((self.too_many / 2.0).max(LEAST_PIECES as f32), now);
         } else if asked - self.halved > ROUND_TRIPS_KEPT_FOR {
-            (self.path_growth, self.too_many) = (delay, 0.0);
+            (self.path_growth, self.too_many, self.has_met_queue) = (delay, 0.0, false);
         }
     }
 }

@@ -23,9 +23,14 @@ pub(crate) const SOURCE_SILENT_AFTER: Duration = ms(500);
 pub const BULK_BURST: Duration = ms(2);
 /// Queueing beyond this slows a reader.
 pub(crate) const TARGET_QUEUEING: Duration = ms(8);
-/// Queueing beyond this is a link's and no busy host's, and halves what a reader has on order.
+/// Queueing beyond this is a link's and no busy host's, and a reader puts no more on order.
 pub(crate) const DEEP_QUEUEING: Duration = ms(80);
+/// A deep queue that lasts this long halves what a reader has on order.
+pub(crate) const QUEUE_STANDS_AFTER: Duration = secs(1);
+/// Queueing beyond this halves it at once, since twice as much nearly makes a source seem silent.
+pub(crate) const HARMFUL_QUEUEING: Duration = ms(240);
 
 fits!(ORDER_INTERVAL.saturating_mul(8) => SOURCE_SILENT_AFTER);
 fits!(BULK_BURST => TARGET_QUEUEING);
-fits!(DEEP_QUEUEING.saturating_mul(4) => SOURCE_SILENT_AFTER);
+fits!(DEEP_QUEUEING.saturating_mul(2) => HARMFUL_QUEUEING);
+fits!(HARMFUL_QUEUEING.saturating_mul(2) => SOURCE_SILENT_AFTER);

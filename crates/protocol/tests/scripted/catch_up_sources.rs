@@ -225,3 +225,36 @@ fn edges_that_share_a_link_with_a_deep_queue_do_not_fill_it() {
         finish(&mut net, &edges, secs(20));
     }
 }
+
+/// How long a far city takes over 11 MB, on a link with no limit that adds this delay towards it.
+fn time_with_delay(delay: impl Fn(Duration) -> Duration + 'static) -> Duration {
+    let mut net = Net::new(3);
+    let edges = net.add_city::<2>("far");
+    edges.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, ms(40))));
+    net.run(secs(3));
+    net.checks_promises = false;
+    net.isolate(&edges);
+    for _ in 0..10_000 {
+        net.submit(0, 140);
+        net.run(ms(2));
+    }
+    net.run(secs(10));
+    net.heal();
+    net.filter(move |packet| match (packet.from, packet.to) {
+        (0..3, 3..) => Fate::Delay(delay(packet.sent)),
+        _ => Fate::Deliver,
+    });
+    let began = net.now();
+    finish(&mut net, &edges, secs(60));
+    net.now() - began
+}
+
+#[test]
+fn a_delay_that_swings_by_itself_does_not_make_catch_up_crawl() {
+    let times = [ms(700), secs(1), ms(2300), secs(4), secs(9)].map(|period| {
+        time_with_delay(move |sent| {
+            ms(100).mul_f64(1.0 + (sent.div_duration_f64(period) * std::f64::consts::TAU).sin())
+        })
+    });
+    assert!(times.iter().all(|&time| time < secs(15)), "{times:?}");
+}
