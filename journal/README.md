@@ -258,6 +258,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
 - [Catch-up collapsed behind a deep queue](catch-up-behind-a-deep-queue.md)
+- [Catch-up crawled where a link's delay varies](catch-up-when-delay-varies.md)
 - [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
 - [Changes to a large publisher swelled the table until it could not be copied](history-swells-the-table.md)
 - [Cloudflare's API refused a prefix with `%23`](an-escaped-hash-in-a-prefix.md)
