@@ -8,6 +8,8 @@
 
 **Fix.** After a restart that follows a lookup, the label says unknown. Adding up the keys would not do, since the first reply may also be private, or live for less time.
 
+**A wrong turn.** At first `vcl_hash` counted as a lookup, but Varnish runs it for a restart from `vcl_recv` too. Children then kept nothing from such a shield, which `tests/caches/generate.py --first 615331071 --cases 1` showed.
+
 **Cost.** Children do not keep such pages.
 
 **Test.** `test_the_tags_of_a_reply_that_the_shield_follows_purge_the_child` in `tests/caches/test_varnish_tiers.py`.

@@ -35,6 +35,8 @@ struct reader {
     int refusal;
     /* No restart has followed a lookup, so no other object has had a part in the reply. */
     bool is_first_lookup;
+    /* Varnish runs vcl_hash even for a restart from vcl_recv, so only a lookup or a delivery shows this. */
+    bool has_met_object;
 };
 
 static void unset_handover(struct http *request) {
@@ -139,6 +141,7 @@ enum { EACH_OBJECT, AFTER_OBJECTS, AFTER_LOOKUP };
 static const struct vcf_return *filter(struct req *req, struct objcore **object, struct objcore **stale,
                                        int step) {
     struct reader *reader = req->vcf->priv;
+    reader->has_met_object = true;
     if (reader->t_req) {
         req->t_req = reader->t_req;
         reader->t_req = 0;
@@ -176,7 +179,7 @@ VCL_VOID vmod_arrive(VRT_CTX) {
     struct reader *reader = reader_of(ctx, VCL_MET_RECV, "arrive");
     if (!reader)
         return;
-    reader->is_first_lookup = !ctx->req->restarts || (reader->is_first_lookup && !reader->gate);
+    reader->is_first_lookup = !ctx->req->restarts || (reader->is_first_lookup && !reader->has_met_object);
     /* A request that is piped after a restart would take these to the origin. */
     if (ctx->req->restarts)
         unset_handover(ctx->http_req);
@@ -349,6 +352,7 @@ VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
         VRT_fail(ctx, "larkspur: this hit was not checked: include larkspur.vcl above your own vcl_hash");
         return;
     }
+    reader->has_met_object = true;
     hide_stamp(ctx->http_resp);
     bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);
     limit_conditions(req, is_assembled);
