@@ -117,6 +117,28 @@ class Purges(TierTest):
         self.cluster.await_receipt(purge)
         self.assertEqual(self.bodies(routes), {route.name: b"2" for route in routes})
 
+    def test_a_child_that_restarts_does_not_go_back_to_a_shield_that_lacks_its_purge(self) -> None:
+        routes = self.routes("restarted")
+        self.bodies(routes)
+        self.cut_off(SHIELDS, seconds=3)
+        self.change(routes)
+        purge = self.cluster.purge(wait=False, prefixes=["p0.example/restarted"])
+        for route in routes:
+            eventually("the child has the purge", is_refilled, route)
+        # The new processes hear only the shields, which are still confirmed.
+        self.cut_off(SHIELDS, CHILDREN, seconds=7)
+        self.cluster.apply({"fault": "kill", "where": CHILDREN, "role": "edge", "count": 3, "for_ms": 300})
+        ends, old = time.monotonic() + 6, set()
+        while time.monotonic() < ends:
+            for route in routes:
+                with contextlib.suppress(ConnectionError):
+                    if read(route.child, route.path).body == b"1":
+                        old.add(route.name)
+        self.cluster.await_receipt(purge)
+        for port in self.ports(CHILDREN).values():
+            eventually("the child is back", is_hit, port)
+        self.assertEqual(old, set())
+
     def test_a_purge_that_comes_late_removes_what_the_child_took_from_its_shield_meanwhile(self) -> None:
         routes = self.routes("late")
         self.cut_off(SHIELDS, CHILDREN, seconds=5)

@@ -37,7 +37,7 @@ pub trait Holder: Send + Sync {
     }
 
     /// Call it after each poll of the edge, before its worker is briefed.
-    fn follow(&self, edge: &Edge, shown: &mut Editions) {
+    fn follow(&self, now: Time, edge: &Edge, shown: &mut Editions) {
         let frame = |Tip { position, link }| Run { position: position.0, link: link.0, length: 0 };
         self.update(&mut |holdings| {
             let Some(streams) = edge.held() else { return holdings.unsettle() };
@@ -48,7 +48,8 @@ pub trait Holder: Send + Sync {
                 let runs = held.runs().into_iter().map(run);
                 holdings.hold(Source::Stream(stream), held.proven().0, held.chain().map(frame), runs);
             }
-            holdings.settle();
+            // A demand that lacked a purge of an earlier process could bring back what that had removed.
+            if edge.has_been_confirmed(now) { holdings.settle() } else { holdings.unsettle() }
         });
     }
 }

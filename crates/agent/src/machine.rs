@@ -48,6 +48,7 @@ pub enum Done {
 impl Effects {
     /// Where the last agent stopped, if the copies have outlived it.
     pub fn take_over(&self) -> Option<Bookmark> {
+        self.holder.update(&mut Holdings::unsettle);
         let bookmark = self.gate.bookmark()?;
         if let Some(observer) = &self.observer {
             (0..)
@@ -86,7 +87,7 @@ impl Machine for EdgeMachine {
             self.core.handle_note(now, note, &mut Host(&self.effects, outbox));
         }
         let due = self.core.poll(now, &mut Host(&self.effects, outbox));
-        self.effects.holder.follow(&self.core, &mut self.shown);
+        self.effects.holder.follow(now, &self.core, &mut self.shown);
         self.core.bookmark().inspect(|bookmark| self.effects.gate.set_bookmark(bookmark));
         self.bulk.brief(|| self.core.take_brief());
         due

@@ -68,7 +68,7 @@ impl Run {
 #[derive(Default)]
 #[repr(C, align(64))]
 pub struct Holdings {
-    /// Zero while the server is skipping positions that it has yet to name.
+    /// Zero while the server cannot name all that it has applied or skipped.
     is_settled: AtomicU64,
     /// When the latest fetch through a shield began.
     date_floor: AtomicU64,

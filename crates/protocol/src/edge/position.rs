@@ -160,6 +160,11 @@ impl Edge {
         self.knows_holdings().then(|| self.node.streams.iter().map(holding))
     }
 
+    /// Until then [`Self::held`] may lack purges that an earlier process applied.
+    pub fn has_been_confirmed(&self, now: Time) -> bool {
+        self.node.lease.age(now).is_some()
+    }
+
     fn knows_holdings(&self) -> bool {
         let is_behind_cache =
             self.trial.as_ref().is_some_and(|trial| trial.is_behind_cache(&self.node.streams));
