@@ -8,9 +8,10 @@ excess was evicted again at every look.
 **Fix.** When the process is over its limit, each HTTP thread releases its own free pages before copies are cut. In one run of the
 same load, no hot page missed.
 
-**What remains.** Under a scan of pages up to 12 MB, 7 of 2,048 hot pages went in one run, and none in the two before. A cut in
-capacity leaves the short queue its tenth, which `known_issue_a_cut_in_capacity_takes_the_pages_that_were_read_once_first` shows.
+Under a scan of pages up to 12 MB, 7 of 2,048 hot pages still went in one run of three. After a cut in capacity the short queue kept
+its tenth, at the hot pages' cost. The main queue now makes that room only once a page has joined it.
 
 **Cost.** Near the limit, each HTTP thread does that as often as every 5 ms. The CPU was not measured.
 
-**Test.** `memory::tests::pages_that_one_thread_allocated_and_another_freed_are_released` in `crates/proxy`.
+**Test.** `memory::tests::pages_that_one_thread_allocated_and_another_freed_are_released` and
+`a_cut_in_capacity_takes_the_pages_that_were_read_once_first` in `crates/proxy`.

@@ -43,6 +43,9 @@ struct Order {
     capacity: usize,
     queues: [Queue; 2],
     last_number: u64,
+    /// An entry has joined the main queue since an unread one last left the short queue. Only then does the main
+    /// queue make room for the short one, or a scan would take that room after each cut in capacity.
+    is_main_growing: bool,
     /// The hashes of keys that left the short queue unread, oldest first.
     ghost_order: VecDeque<u64>,
     ghosts: HashSet<u64, RandomState>,
@@ -74,12 +77,14 @@ impl Order {
     }
 
     fn next_to_leave(&self) -> Option<Place> {
-        let is_long = self.queues[NEW].bytes > self.capacity / 10;
-        let queue = if is_long || self.queues[MAIN].keys.is_empty() { NEW } else { MAIN };
+        let share = if self.is_main_growing { self.capacity / 10 } else { 0 };
+        let queue =
+            if self.queues[NEW].bytes > share || self.queues[MAIN].keys.is_empty() { NEW } else { MAIN };
         self.queues[queue].keys.first_key_value().map(|(&number, _)| Place { queue, number })
     }
 
     fn remember(&mut self, hash: u64) {
+        self.is_main_growing = false;
         self.ghosts.insert(hash);
         self.ghost_order.push_back(hash);
         let most = self.queues[NEW].keys.len() + self.queues[MAIN].keys.len() + 1;
@@ -121,7 +126,10 @@ impl<V> Fifo<V> {
         };
         let (reads, queue) = match old {
             Some((_, reads, place)) => (reads, place.queue),
-            None if order.ghosts.remove(&self.entries.hasher().hash_one(key)) => (0, MAIN),
+            None if order.ghosts.remove(&self.entries.hasher().hash_one(key)) => {
+                order.is_main_growing = true;
+                (0, MAIN)
+            }
             None => (0, NEW),
         };
         let place = order.push(queue, Arc::clone(key), bytes);
@@ -152,6 +160,7 @@ impl<V> Fifo<V> {
             let mut entry = self.entries.get_mut(&key).expect("each place has its entry");
             if let reads @ 1.. = *entry.reads.get_mut() {
                 *entry.reads.get_mut() = reads - 1;
+                order.is_main_growing |= place.queue == NEW;
                 entry.place = order.push(MAIN, key, bytes);
                 continue;
             }
@@ -194,15 +203,20 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a page that was read twice went first")]
-    fn known_issue_a_cut_in_capacity_takes_the_pages_that_were_read_once_first() {
+    fn a_cut_in_capacity_takes_the_pages_that_were_read_once_first() {
         let cache = Fifo::new(1000);
         (0..160).for_each(|page| _ = read(&cache, page / 2, 10));
         (100..200).for_each(|page| _ = read(&cache, page, 10));
         let has_hot_pages = || (0..80).all(|page| cache.peek(&key(page)).is_some());
         assert!(has_hot_pages());
         cache.set_capacity(820);
+        (200..300).for_each(|page| _ = read(&cache, page, 10));
         assert!(has_hot_pages(), "a page that was read twice went first");
+
+        // The next page that comes back gives new ones their room again.
+        read(&cache, 290, 10);
+        (300..308).for_each(|page| _ = read(&cache, page, 10));
+        assert!((300..308).all(|page| read(&cache, page, 10)));
     }
 
     #[test]
