@@ -113,7 +113,7 @@ def no_going_back(history: History) -> Finding:
     for read in history.answered:
         if "purged" not in read.cache_status:
             continue
-        witnesses[read.edge, read.url].append((read, read.version))
+        witnesses[read.edge, read.url].append((read, version_witnessed(history, read)))
         if purge := only_explanation(history, read):
             for url in history.matched[purge.number] - {read.url}:
                 witnesses[read.edge, url].append((read, history.version_at(url, purge.sent)))
@@ -126,6 +126,26 @@ def no_going_back(history: History) -> Finding:
             if witness:
                 finding.judge(read.version >= version, f"version {version} was due after", witness, read)
     return finding
+
+
+def version_witnessed(history: History, read: Read) -> int:
+    """The oldest version that an edge may still get, once it has called its copy purged.
+
+    A child may have had this read from the origin, with a change that no purge has told it of. Its shield then owes it
+    only the version of the earliest purge that can have removed the copy.
+    """
+    held = last_stored(history, read)
+    body_fetch = held and history.fetches.get(held.body_fetch)
+    if not history.shields_of[read.edge] or not held or not body_fetch:
+        return read.version
+    fetched = min(held.start, body_fetch.asked)
+    purges = (each for each in history.purges_of[read.url] if each.sent <= read.end)
+    earliest = next((each for each in purges if fetched <= issued_by(history, each, read)), None)
+    return min(read.version, history.version_at(read.url, earliest.sent)) if earliest else read.version
+
+
+def last_stored(history: History, read: Read) -> Read | None:
+    return next((it for it in history.reads_before(read) if it.hit or "stored" in it.cache_status), None)
 
 
 def only_explanation(history: History, read: Read) -> Purge | None:
@@ -143,9 +163,7 @@ def no_over_purge(history: History) -> Finding:
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
             continue
-        held = next(
-            (each for each in history.reads_before(read) if each.hit or "stored" in each.cache_status), None
-        )
+        held = last_stored(history, read)
         fetch = held and history.fetches.get(held.fetch)
         if not held or not fetch or history.restarted(read.edge, fetch.asked, read.end):
             continue

@@ -390,6 +390,16 @@ class CheckerTest(unittest.TestCase):
                     story.with_fault("partition", 40, 60, sides=[["a"], ["b"]])
                 self.assertEqual(len(safety.unsure_never_serves(story.history()).violations), violations)
 
+    def test_a_child_may_lose_only_a_change_that_no_purge_has_told_it_of(self) -> None:
+        for is_child, version, violations in [(True, 2, 0), (True, 1, 1), (False, 2, 1)]:
+            with self.subTest(is_child=is_child, version=version):
+                story = Story().with_shield() if is_child else Story()
+                story.events.append(Change(ONE, 3, 10.9))
+                story.doctor("after receipt", body=f"{ONE} 3")
+                story.read("refilled", "far", ONE, 12, "fwd=stale; detail=unconfirmed; stored")
+                story.doctor("refilled", body=f"{ONE} {version}")
+                self.assertEqual(len(safety.no_going_back(story.history()).violations), violations)
+
     def test_behind_a_shield_only_a_purge_that_a_split_kept_away_counts_from_its_arrival(self) -> None:
         for split, violations in [((9, 14), 0), ((5, 9), 1)]:
             with self.subTest(split=split):
