@@ -60,7 +60,7 @@ impl Proxy {
             },
         };
         let peer = Peer::new(address, is_tls, &self.trusted_proxies, child.as_ref(), &request.headers);
-        let response = match self.route(&request, body.is_end_stream(), peer) {
+        let response = match self.route(&request, &body, peer) {
             Ok(Route::Answered(response)) => response,
             Ok(Route::Miss(read)) => Box::pin(miss::answer(Arc::clone(&self), read)).await,
             Ok(Route::Pass(read)) => Box::pin(pass::answer(Arc::clone(&self), read, body)).await,
@@ -79,8 +79,8 @@ impl Proxy {
         refusal.response()
     }
 
-    fn route(&self, request: &Parts, is_empty: bool, peer: Peer<'_>) -> Result<Route, Refusal> {
-        let Parts { method, headers, .. } = request;
+    fn route(&self, request: &Parts, body: &Incoming, peer: Peer<'_>) -> Result<Route, Refusal> {
+        let (Parts { method, headers, .. }, is_empty) = (request, body.is_end_stream());
         let is_read = method == Method::GET || method == Method::HEAD;
         let is_purge = !is_read && larkspur_keys::is_purge_method(method.as_str().as_bytes());
         if is_purge && self.purge_intakes.is_empty() {
@@ -128,6 +128,7 @@ impl Proxy {
         }
         self.per_publisher.add(&site.publisher.id, [1, 0]);
         let mut read = Read::new(request, aim, site, peer, &self.fingerprinter)?;
+        read.held_bytes += larkspur_service::http::unread_bytes(request.version, body);
         if is_purge {
             // No child relays a purge, and a replayed demand must not earn an address in `purge_from`.
             read.headers = relay::headers(

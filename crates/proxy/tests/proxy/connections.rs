@@ -1,6 +1,7 @@
 //! Readers' connections: half-closes, their memory, and what only HTTP/2 can send.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
@@ -160,6 +161,26 @@ async fn an_upload_that_is_reset_or_breaks_its_length_never_looks_whole_to_the_o
         let _ = asked.stream.read_to_string(&mut rest).await;
         assert!(!rest.ends_with("0\r\n\r\n") && (length != Some("3") || rest.len() < 3), "{rest:?}");
     }
+}
+
+#[tokio::test]
+async fn an_upload_that_its_origin_does_not_read_holds_up_no_other_on_the_connection() {
+    let rig = Rig::new().await;
+    let mut sender = plain_http2(&rig).await;
+    let mut upload = |bytes: Vec<u8>| {
+        let request = Request::post("http://p0.example/").header("content-length", bytes.len());
+        let (reply, mut body) = sender.send_request(request.body(()).unwrap(), false).unwrap();
+        body.send_data(bytes.into(), true).unwrap();
+        reply
+    };
+    let (_stalled, _unread) = (upload(vec![0; 64 << 20]), rig.asked().await);
+    // The sockets on its way fill up.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let _reply = upload(b"form".into());
+    let mut form = [0; 4];
+    let arrives = async { rig.asked().await.stream.read_exact(&mut form).await.unwrap() };
+    tokio::time::timeout(Duration::from_secs(20), arrives).await.expect("the small upload is held up");
+    assert_eq!(&form, b"form");
 }
 
 #[tokio::test]

@@ -33,6 +33,8 @@ const HTTP2_BYTES: usize = 24 << 10;
 const NARROW_READ_BYTES: usize = (8 << 10) - 1;
 /// Beyond this, a head needs the memory of a wide connection.
 const NARROW_HEAD_BYTES: usize = 16 << 10;
+/// The first size of hyper's buffer for the heads of replies.
+const NARROW_REPLY_HEAD_BYTES: usize = 8 << 10;
 
 /// What a request keeps of a server's memory, if it has a connection to itself.
 pub fn held_bytes(version: Version, is_tls: bool) -> usize {
@@ -63,6 +65,8 @@ pub(super) struct State {
     pub is_leaving: bool,
     is_http2: bool,
     is_wide: bool,
+    /// The part of `charged_bytes` that is for the longest head of a reply.
+    reply_head_bytes: usize,
     charged_bytes: usize,
 }
 
@@ -97,12 +101,28 @@ impl Activity {
         }
     }
 
-    /// Pays for the longest head, or HTTP/2's window, with their copies. The buffer never shrinks again.
+    /// Pays for the longest head, with its copies. The buffer never shrinks again.
     fn widen(&self, state: &mut State, need: Need) -> bool {
         let bytes = 3 * self.limits.max_head_bytes;
         state.is_wide = self.capacity.charge(bytes, need);
         state.charged_bytes += if state.is_wide { bytes } else { 0 };
         state.is_wide
+    }
+
+    /// Pays for a reply's head, since the buffer that it is written to never shrinks either.
+    pub fn fit_reply_head(&self, bytes: usize, need: Need) -> bool {
+        if bytes <= NARROW_REPLY_HEAD_BYTES {
+            return true;
+        }
+        let mut state = self.state.lock();
+        // The buffer grows by doubling.
+        let more = (2 * bytes).saturating_sub(state.reply_head_bytes);
+        let fits = more == 0 || self.capacity.charge(more, need);
+        if fits {
+            state.reply_head_bytes += more;
+            state.charged_bytes += more;
+        }
+        fits
     }
 
     /// Polls `alarm` only when it is due, and not at every turn of the connection, which finds its memory cold.

@@ -9,7 +9,8 @@ use std::task::{Context, Poll};
 use bytes::{Buf, Bytes};
 use futures_util::task::AtomicWaker;
 use hyper::body::{Body, Frame, SizeHint};
-use hyper::{Request, Version};
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::{HeaderMap, Request, Version};
 
 use super::activity::Activity;
 use super::capacity::Need;
@@ -21,6 +22,15 @@ const HEADER_BYTES: usize = 96;
 /// hyper would queue many more for a slow reader, and each may be a buffer of its own.
 const MAX_UNSENT_CHUNKS: usize = 2;
 
+/// How much of its body an HTTP/2 request may send before any is read.
+pub(super) const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+
+/// What a request's body keeps of a server's memory while nobody reads it.
+pub fn unread_bytes(version: Version, body: &impl Body) -> usize {
+    let window = if version == Version::HTTP_2 { STREAM_WINDOW_BYTES.into() } else { 0 };
+    body.size_hint().upper().map_or(window, |bytes| bytes.min(window)) as usize
+}
+
 pub(super) struct Exchange {
     activity: Arc<Activity>,
     charged_bytes: usize,
@@ -31,7 +41,7 @@ pub(super) struct Exchange {
 
 impl Exchange {
     /// `None` if there is no memory for another stream.
-    pub fn begin<B>(activity: &Arc<Activity>, request: &Request<B>) -> Option<Arc<Self>> {
+    pub fn begin(activity: &Arc<Activity>, request: &Request<impl Body>) -> Option<Arc<Self>> {
         let mut charged_bytes = 0;
         if request.version() == Version::HTTP_2 {
             let headers = request
@@ -40,6 +50,7 @@ impl Exchange {
                 .map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
             let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
             charged_bytes = STREAM_BYTES + 3 * (target + headers.sum::<usize>());
+            charged_bytes += unread_bytes(request.version(), request.body());
             if !activity.capacity.charge(charged_bytes, Need::Required) {
                 return None;
             }
@@ -59,6 +70,19 @@ impl Exchange {
     pub fn answered(&self) {
         self.set_working(false);
         self.activity.state.lock().head_bytes = 0;
+    }
+
+    /// False if there is no memory to send these. When it is short, their connection ends with the reply.
+    pub fn fit(&self, version: Version, headers: &mut HeaderMap) -> bool {
+        let bytes =
+            headers.iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len()).sum();
+        if self.activity.fit_reply_head(bytes, Need::Optional) {
+            return true;
+        }
+        if version != Version::HTTP_2 {
+            headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        self.activity.fit_reply_head(bytes, Need::Required)
     }
 
     fn set_working(&self, is_working: bool) {

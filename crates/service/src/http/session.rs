@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 
 use super::activity::Activity;
-use super::exchange::{Exchange, Paced};
+use super::exchange::{Exchange, Paced, STREAM_WINDOW_BYTES};
 use super::stream::Ending;
 
 const MAX_STREAMS: u32 = 100;
@@ -51,12 +51,16 @@ impl Session {
         let service = service_fn(|request: Request<Incoming>| {
             // hyper leaves out the body on HTTP/1 alone.
             let omits_body = is_http2 && request.method() == Method::HEAD;
+            let version = request.version();
             let Some(exchange) = Exchange::begin(&self.activity, &request) else {
                 return Either::Left(ready(Ok::<_, Infallible>(no_memory())));
             };
             // An async block would hold the handler's future twice, and copy it once more.
             Either::Right(handler(request).map(move |mut reply| {
                 exchange.answered();
+                if !exchange.fit(version, reply.headers_mut()) {
+                    return Ok(no_memory());
+                }
                 if omits_body && let Some(length @ 1..) = reply.body().size_hint().exact() {
                     reply.headers_mut().insert(CONTENT_LENGTH, length.into());
                 }
@@ -68,8 +72,9 @@ impl Session {
             let connection = http2::Builder::new(TokioExecutor::new())
                 .max_concurrent_streams(MAX_STREAMS)
                 .max_header_list_size(max_head_bytes as u32)
-                .initial_connection_window_size(2 * max_head_bytes as u32)
-                .initial_stream_window_size(2 * max_head_bytes as u32)
+                // With less, uploads that nobody reads would hold up every other on the connection.
+                .initial_connection_window_size(MAX_STREAMS * STREAM_WINDOW_BYTES)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES)
                 .serve_connection(io, service);
             // Boxed, so that an HTTP/1 connection does not carry the room for it.
             Box::pin(self.drive(connection, |connection| connection.graceful_shutdown())).await

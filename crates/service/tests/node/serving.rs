@@ -41,7 +41,8 @@ fn serve_within(tls: Option<tls::TlsAcceptor>, limits: Limits, capacity: Arc<Cap
                     hold.send(release.clone()).unwrap();
                     release.cancelled().await;
                 }
-                Response::new("hello".to_owned())
+                let padding = if request.uri().path() == "/long-head" { 100 << 10 } else { 0 };
+                Response::builder().header("link", "a".repeat(padding)).body("hello".to_owned()).unwrap()
             }
         }));
     Server { address, shutdown, held, task }
@@ -101,6 +102,18 @@ async fn a_client_that_never_finishes_its_head_gives_up_its_place() {
     let (slow, waiting) = (ask(&server, "GET / HT").await, ask(&server, GET).await);
     assert!(waiting.await.unwrap().ends_with("hello") && began.elapsed() >= head_timeout);
     assert!(!slow.await.unwrap().contains("hello"));
+}
+
+#[tokio::test]
+async fn a_connection_keeps_the_memory_of_a_long_reply_head_only_while_there_is_plenty() {
+    for (memory, words) in [(4 << 20, "200 OK"), (512 << 10, "connection: close"), (128 << 10, "503 Service")]
+    {
+        let server = serve_within(None, Limits::default(), Capacity::new(1000, memory));
+        let replies =
+            ask(&server, "GET /long-head HTTP/1.1\r\n\r\nGET / HTTP/1.0\r\n\r\n").await.await.unwrap();
+        assert!(replies.contains(words), "with {memory} bytes");
+        assert_eq!(replies.matches(" 200 OK").count(), if memory > 1 << 20 { 2 } else { 1 });
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,13 @@
+# One stalled upload held up every other on its HTTP/2 connection
+
+**Found** by a model tester of clients. Behind a load balancer that shares one connection, a small `POST` to one publisher waited
+while another's origin did not read a large one.
+
+**Cause.** The connection's window was no larger than one stream's, so unread data of one stream closed it.
+
+**Fix.** The connection's window covers all 100 streams. Each stream pays for what it can leave unread, from the server's memory
+and from its publisher's share of waiting readers.
+
+**Cost.** An upload counts for up to 256 KiB more, so a small edge refuses uploads sooner.
+
+**Test.** `an_upload_that_its_origin_does_not_read_holds_up_no_other_on_the_connection` in `crates/proxy`.
