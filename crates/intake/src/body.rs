@@ -9,7 +9,7 @@ use crate::failure::Failure;
 use crate::settings::MAX_BODY_BYTES;
 
 /// A body up to this size needs no reservation, since the number of connections already bounds them.
-const SMALL_BYTES: usize = 8 << 10;
+pub const SMALL_BYTES: usize = 8 << 10;
 const SKIP_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A request's body, which is read only once the request has earned it.

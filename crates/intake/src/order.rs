@@ -121,6 +121,11 @@ impl<'a> Order<'a> {
         self.size() + if publisher.www_alias { on_a_host.count() } else { 0 }
     }
 
+    /// A pattern of hosts can make it far more than the request had.
+    pub fn text_bytes(&self) -> usize {
+        self.keys.iter().map(|(_, key)| key.len()).sum()
+    }
+
     /// As much of [`Self::purges`] as a client can check, with no cluster key and no list of hosts.
     pub fn check_form(&self) -> Result<(), Failure> {
         self.keys.iter().try_for_each(|(kind, key)| Parsed::new(*kind, key).map(drop))
@@ -133,7 +138,7 @@ impl<'a> Order<'a> {
         publishers: &Publishers,
         keys: PublisherKeys,
     ) -> Result<Purges, Failure> {
-        let mut text = KeyList::with_capacity(self.keys.iter().map(|(_, key)| key.len() + 2).sum());
+        let mut text = KeyList::with_capacity(self.text_bytes() + 2 * self.size());
         let mut purges = Vec::with_capacity(self.size());
         // A batch nearly always has one host.
         let mut owned = None;

@@ -31,7 +31,7 @@ use crate::outcomes::Outcomes;
 use crate::publishers::{Confirmation, wait_until};
 use crate::waiters::Waiters;
 
-/// Reading a body is work even if it names few keys, or none. Each run of this many bytes counts as a purge.
+/// A body, or the keys made from it, take work and memory even if they are few. So many bytes count as a purge.
 const BODY_BYTES_PER_PURGE: usize = 512;
 /// How long a request waits at an intake that has lost its majority, or has only just become ready.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
@@ -201,9 +201,9 @@ impl Service {
     ) -> Result<Admitted, Failure> {
         let (bytes, _memory) = body.read(|bytes| self.admission.reserve_body(publisher, bytes)).await?;
         let order = translate(&bytes);
-        let cost =
-            order.as_ref().map_or(1, |order| order.cost(publisher)).max(bytes.len() / BODY_BYTES_PER_PURGE);
-        let verdict = self.admission.charge(publisher, cost)?;
+        let (cost, text) = order.as_ref().map_or((1, 0), |order| (order.cost(publisher), order.text_bytes()));
+        let verdict =
+            self.admission.charge(publisher, cost.max(bytes.len().max(text) / BODY_BYTES_PER_PURGE))?;
         let keys = self.fingerprinter.publisher(&publisher.id);
         let (mut order, table) = (order?, self.publishers.current());
         let purges = order.purges(publisher, &table, keys).await?;

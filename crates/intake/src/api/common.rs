@@ -22,11 +22,19 @@ const UNDERSTOOD_HEADER: &str = "larkspur-understood";
 pub const BEARER_HEADER: &str = "Authorization: Bearer TOKEN";
 
 pub fn json_reply(status: StatusCode, body: &impl Serialize) -> Reply {
+    json_bytes_reply(status, to_json(body).into())
+}
+
+pub fn to_json(body: &impl Serialize) -> Vec<u8> {
     // Room for the reply to a purge of a few keys.
     let mut bytes = Vec::with_capacity(320);
     serde_json::to_writer(&mut bytes, body).expect("replies have only strings as keys");
     bytes.push(b'\n');
-    let mut reply = Response::new(Full::from(bytes));
+    bytes
+}
+
+pub fn json_bytes_reply(status: StatusCode, json: Bytes) -> Reply {
+    let mut reply = Response::new(Full::new(json));
     *reply.status_mut() = status;
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     reply

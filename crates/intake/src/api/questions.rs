@@ -1,14 +1,19 @@
 //! The native API's questions: `GET /v1/purges` and `GET /v1/explain`.
 
+use bytes::Bytes;
 use http::StatusCode;
 use jiff::Timestamp;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::common::{BEARER_HEADER, Reply, bearer_token, json_reply, require_own_id};
+use super::common::{BEARER_HEADER, Reply, bearer_token, json_bytes_reply, require_own_id, to_json};
+use crate::body::SMALL_BYTES;
+use crate::caller::Caller;
 use crate::failure::Failure;
 use crate::head::Head;
 use crate::history::messages::Search;
 use crate::service::Service;
+use crate::settings::MAX_BODY_BYTES;
 
 const MAX_MESSAGE_CHARS: usize = 300;
 
@@ -28,14 +33,31 @@ pub async fn list(service: &Service, head: &Head, query: &[u8]) -> Result<Reply,
         listing.next = None;
     }
     listing.kept_since = listing.kept_since.max(began);
-    Ok(json_reply(StatusCode::OK, &listing))
+    reply(service, &caller, &listing)
 }
 
 pub async fn explain(service: &Service, head: &Head, query: &[u8]) -> Result<Reply, Failure> {
     let caller = service.authenticate(head, bearer_token(head), BEARER_HEADER)?;
     let ticket = parameters(query)?;
     let _turn = service.admit_search(&caller).await?;
-    Ok(json_reply(StatusCode::OK, &service.history.explain(ticket, Some(&caller.id)).await?))
+    reply(service, &caller, &service.history.explain(ticket, Some(&caller.id)).await?)
+}
+
+/// A large reply takes of its publisher's memory for bodies, until it has been sent.
+fn reply(service: &Service, caller: &Caller, body: &impl Serialize) -> Result<Reply, Failure> {
+    struct Leased<L>(Box<[u8]>, L);
+
+    impl<L> AsRef<[u8]> for Leased<L> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+
+    let json = to_json(body).into_boxed_slice();
+    // The least share is that of the largest request.
+    let reserve = || service.admission.reserve_body(caller, json.len().min(MAX_BODY_BYTES));
+    let lease = (json.len() > SMALL_BYTES).then(reserve).transpose()?;
+    Ok(json_bytes_reply(StatusCode::OK, Bytes::from_owner(Leased(json, lease))))
 }
 
 fn parameters<T: DeserializeOwned>(query: &[u8]) -> Result<T, Failure> {

@@ -185,6 +185,19 @@ impl<S: AsyncWrite + Unpin, C: Unpin> AsyncWrite for Tap<S, C> {
         Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
 
+    /// Without it hyper would copy each reply into a buffer that never shrinks.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        parts: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_flush(cx)
     }
@@ -197,6 +210,14 @@ impl<S: AsyncWrite + Unpin, C: Unpin> AsyncWrite for Tap<S, C> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_replys_head_and_body_go_out_together_without_a_copy() {
+        let mut tap = Tap::new(Vec::new(), (), Arc::new(Mutex::new(Scanner::new(Time::ZERO))));
+        let parts = [b"head", b"body"].map(|part| io::IoSlice::new(part));
+        tokio::io::AsyncWriteExt::write_vectored(&mut tap, &parts).await.map(drop).unwrap();
+        assert!(tap.is_write_vectored() && tap.stream == b"headbody");
+    }
 
     #[test]
     fn a_request_arrives_with_its_first_byte() {

@@ -17,6 +17,18 @@ fn a_flood_is_refused_while_others_pass_undelayed() {
 }
 
 #[test]
+fn keys_that_come_in_no_body_count_by_their_length_too() {
+    let intake = Fixture::start();
+    let (start, bearer) = (format!("PURGE /{}", "a".repeat(16_000)), intake.bearer(2));
+    let hosts = format!(
+        "X-Host: ^({})$",
+        Vec::from_iter((1..=64).map(|port| format!("p2.example:{port}"))).join("|")
+    );
+    intake.call(&start, &[&bearer, &hosts, "Host: p2.example"], "").expect(200, "");
+    intake.purge(2, json!({"all": true})).expect(429, "100 purges a second");
+}
+
+#[test]
 fn a_client_that_obeys_retry_after_gets_through() {
     let intake = Fixture::with_limits(Limits { longest_delay_ms: 0, ..Limits::default() });
     let batch = || intake.purge(2, json!({"tags": tags(300)}));

@@ -5,9 +5,11 @@ use futures_util::future::join_all;
 use h2::client::SendRequest;
 use http::Request;
 use http::request::Builder;
+use larkspur_intake::Limits;
+use serde_json::json;
 use tokio::net::TcpStream;
 
-use crate::fixture::{Fixture, hard};
+use crate::fixture::{Fixture, eventually, hard, tags};
 
 async fn connect(intake: &Fixture) -> SendRequest<Bytes> {
     let socket = TcpStream::connect(intake.address).await.unwrap();
@@ -67,4 +69,25 @@ fn a_request_that_is_reset_before_its_end_purges_nothing() {
         assert_eq!(status(&sender, post(&intake), "{".into()).await, 400);
     });
     intake.assert_nothing_was_purged();
+}
+
+#[test]
+fn replies_that_nobody_reads_use_up_only_their_own_publishers_memory() {
+    let intake = Fixture::with_limits(Limits { body_memory_mib: 8, ..Limits::default() });
+    let urls = Vec::from_iter((0..2_000).map(|page| format!("https://p0.example/{page:0400}")));
+    let path = format!("/v1/purges?id={}", intake.purge(0, json!({"urls": urls})).expect(200, "id").id());
+    let search = |publisher| intake.call(format!("GET {path}"), &[&intake.bearer(publisher)], "");
+    eventually("the history has it", || search(0).text.len() > 500_000);
+    let unread = intake.runtime.block_on(async {
+        let (mut sender, mut unread) = (connect(&intake).await, Vec::new());
+        for _ in 0..10 {
+            let request = post(&intake).method("GET").uri(format!("http://intake{path}"));
+            unread.push(sender.send_request(request.body(()).unwrap(), true).unwrap().0.await.unwrap());
+        }
+        unread
+    });
+    assert_eq!([0, 9].map(|at| unread[at].status().as_u16()), [200, 429]);
+    intake.purge(1, json!({"tags": tags(5_000)})).expect(200, "id");
+    drop(unread);
+    eventually("the memory is free again", || search(0).status == 200);
 }
