@@ -25,11 +25,16 @@ impl Proxy {
         let mut copies = Vec::new();
         for (is_https, is_authorised) in [(true, false), (false, false), (true, true), (false, true)] {
             let key = store_key(authority.as_bytes(), is_https, is_authorised, site, target);
-            for object in self.store.peek(&key).iter().flat_map(|resource| resource.objects()) {
-                let mut variant = vec![if is_https { "https" } else { "http" }.to_owned()];
-                variant.extend(is_authorised.then(|| "authorization".into()));
-                variant.extend(object.variant.names().map(ToString::to_string));
-                copies.push(view(object, variant, self.clock.now()));
+            let own = self.store.peek(&key).map(|resource| (resource, false));
+            let childrens = self.store.peek_partitions(&key).into_iter().map(|resource| (resource, true));
+            for (resource, is_childs) in own.into_iter().chain(childrens) {
+                for object in resource.objects() {
+                    let mut variant = vec![if is_https { "https" } else { "http" }.to_owned()];
+                    variant.extend(is_authorised.then(|| "authorization".into()));
+                    variant.extend(is_childs.then(|| "child's key".into()));
+                    variant.extend(object.variant.names().map(ToString::to_string));
+                    copies.push(view(object, variant, self.clock.now()));
+                }
             }
         }
         Holding::Copies(copies)

@@ -7,6 +7,8 @@ pub struct Partition(pub(crate) u64);
 impl Partition {
     /// The key holds nothing else, so the shield's own readers can share the copy.
     pub const NONE: Self = Self(0);
+    /// How its text begins. No URL has a space.
+    pub const MARK: &str = " larkspur-child=";
     /// It shares a word of the demand with the count of sources.
     pub(crate) const SHIFT: u32 = 8;
     const IS_DIGEST: u64 = 1 << (u64::BITS - Self::SHIFT - 1);
@@ -30,6 +32,12 @@ impl Partition {
 
     /// What the shield adds to its key, which is nothing for [`Self::NONE`].
     pub fn to_text(self) -> String {
-        if self == Self::NONE { String::new() } else { format!(" larkspur-child={:x}", self.0) }
+        if self == Self::NONE { String::new() } else { format!("{}{:x}", Self::MARK, self.0) }
+    }
+
+    /// Whether a shield's key ends with the text of one.
+    pub fn ends(key: &[u8]) -> bool {
+        let digits = key.iter().rev().take_while(|byte| byte.is_ascii_hexdigit()).count();
+        key[..key.len() - digits].ends_with(Self::MARK.as_bytes())
     }
 }

@@ -3,7 +3,8 @@
 //! A new entry waits in a short queue, and joins the main one only if it is read there or comes back soon
 //! after. So a scan passes through the short queue, and leaves the main one alone.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +22,8 @@ pub struct Fifo<V> {
     entries: DashMap<Key, Entry<V>, RandomState>,
     /// Writers hold it throughout. Readers never take it.
     order: Mutex<Order>,
+    /// Which keys [`Self::listed_under`] finds. Keeping all in order would slow every fill.
+    is_listed: fn(&[u8]) -> bool,
 }
 
 struct Entry<V> {
@@ -49,6 +52,7 @@ struct Order {
     /// The hashes of keys that left the short queue unread, oldest first.
     ghost_order: VecDeque<u64>,
     ghosts: HashSet<u64, RandomState>,
+    listed: BTreeSet<Key>,
 }
 
 #[derive(Default)]
@@ -95,8 +99,18 @@ impl Order {
 }
 
 impl<V> Fifo<V> {
-    pub fn new(capacity: usize) -> Self {
-        Self { entries: DashMap::default(), order: Mutex::new(Order { capacity, ..Order::default() }) }
+    pub fn new(capacity: usize, is_listed: fn(&[u8]) -> bool) -> Self {
+        Self {
+            entries: DashMap::default(),
+            order: Mutex::new(Order { capacity, ..Order::default() }),
+            is_listed,
+        }
+    }
+
+    pub fn listed_under(&self, prefix: &[u8], most: usize) -> Vec<Key> {
+        let order = self.order.lock();
+        let later = order.listed.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        later.take_while(|key| key.starts_with(prefix)).take(most).cloned().collect()
     }
 
     /// Counts as a read.
@@ -116,14 +130,20 @@ impl<V> Fifo<V> {
 
     /// Replaces a value in one step, with one of so many bytes or with none. It does not count as a read.
     pub fn update(&self, key: &Key, change: impl FnOnce(Option<&V>) -> Option<(V, usize)>) {
-        let mut order = self.order.lock();
+        let (is_listed, mut order) = ((self.is_listed)(key), self.order.lock());
         let old =
             self.entries.get(key).map(|old| (Arc::clone(&old.value), old.reads.load(Relaxed), old.place));
         let key = &old.as_ref().map_or_else(|| Arc::clone(key), |&(.., place)| order.take(place).0);
         let Some((value, bytes)) = change(old.as_ref().map(|(value, ..)| &**value)) else {
             self.entries.remove(key);
+            if is_listed {
+                order.listed.remove(key);
+            }
             return;
         };
+        if is_listed {
+            order.listed.insert(Arc::clone(key));
+        }
         let (reads, queue) = match old {
             Some((_, reads, place)) => (reads, place.queue),
             None if order.ghosts.remove(&self.entries.hasher().hash_one(key)) => {
@@ -168,6 +188,9 @@ impl<V> Fifo<V> {
             if place.queue == NEW {
                 order.remember(self.entries.hasher().hash_one(&key));
             }
+            if (self.is_listed)(&key) {
+                order.listed.remove(&key);
+            }
             evicted.push(self.entries.remove(&key));
         }
         // Freeing them takes longer than choosing them, and needs no lock.
@@ -194,7 +217,7 @@ mod tests {
 
     #[test]
     fn a_new_hot_set_displaces_an_old_one() {
-        let cache = Fifo::new(1000);
+        let cache = Fifo::new(1000, |_| true);
         for set in [0..80, 100..180] {
             let hits: Vec<_> =
                 (0..8).map(|_| set.clone().filter(|&page| read(&cache, page, 10)).count()).collect();
@@ -204,7 +227,7 @@ mod tests {
 
     #[test]
     fn a_cut_in_capacity_takes_the_pages_that_were_read_once_first() {
-        let cache = Fifo::new(1000);
+        let cache = Fifo::new(1000, |_| true);
         (0..160).for_each(|page| _ = read(&cache, page / 2, 10));
         (100..200).for_each(|page| _ = read(&cache, page, 10));
         let has_hot_pages = || (0..80).all(|page| cache.peek(&key(page)).is_some());
@@ -221,7 +244,7 @@ mod tests {
 
     #[test]
     fn the_count_follows_every_change_and_an_entry_over_the_capacity_evicts_no_hot_one() {
-        let cache = Fifo::new(1000);
+        let cache = Fifo::new(1000, |_| true);
         (0..40).for_each(|page| _ = read(&cache, page / 2, 10));
         cache.update(&key(0), |_| Some(((), 110)));
         cache.update(&key(1), |_| None);
@@ -229,6 +252,6 @@ mod tests {
         read(&cache, 99, 2000);
         assert_eq!((cache.len(), cache.bytes()), (19, 290));
         cache.set_capacity(0);
-        assert_eq!((cache.len(), cache.bytes()), (0, 0));
+        assert_eq!((cache.len(), cache.bytes(), cache.listed_under(b"", 1)), (0, 0, vec![]));
     }
 }

@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use http::HeaderMap;
 use larkspur_gate::Stamp;
+use larkspur_tier::Partition;
 use larkspur_types::Time;
 use smallvec::SmallVec;
 
@@ -68,7 +69,7 @@ pub struct Store {
 
 impl Store {
     pub fn new(bytes: usize, max_resource_bytes: usize) -> Self {
-        Self { cache: Fifo::new(bytes), max_resource_bytes }
+        Self { cache: Fifo::new(bytes, Partition::ends), max_resource_bytes }
     }
 
     pub fn set_capacity(&self, bytes: usize) {
@@ -82,6 +83,12 @@ impl Store {
     /// Has no effect on what is evicted.
     pub fn peek(&self, key: &[u8]) -> Option<Arc<Resource>> {
         self.cache.peek(key)
+    }
+
+    /// What is held under this key for children whose own keys have more. It has no effect on eviction either.
+    pub fn peek_partitions(&self, key: &[u8]) -> Vec<Arc<Resource>> {
+        let keys = self.cache.listed_under(&[key, Partition::MARK.as_bytes()].concat(), MAX_VARIANTS);
+        keys.iter().filter_map(|key| self.cache.peek(key)).collect()
     }
 
     /// Replaces the variants that `request` selects. It returns false and changes nothing if a later fetch

@@ -7,6 +7,7 @@ use http_body_util::BodyExt;
 use larkspur_gate::validators::Trust;
 use larkspur_proxy::Settings;
 use larkspur_runtime::boot_time;
+use larkspur_service::inquiry::{Holding, Page};
 use larkspur_tier::{Demand, Holdings, Label, Member, Partition, Provenance, Spellings, TierKeys};
 use larkspur_types::Fingerprint;
 use tokio::net::{TcpListener, TcpStream};
@@ -122,6 +123,19 @@ async fn a_copy_that_lacks_a_childs_spelling_must_be_newer_than_the_last_purge_o
         assert_eq!(rig.send("GET", "/", &demand).await.unwrap().body, "old");
     }
     assert_eq!(rig.miss_as(&spelled("www.test/?b", short), "/", FRESH, "new").await.body, "new");
+}
+
+#[tokio::test]
+async fn explain_shows_the_copies_that_a_shield_keeps_apart_for_its_children() {
+    let rig = Rig::new().await;
+    for (digest, target) in [(1 << 20, "/a"), (2 << 20, "/a"), (1 << 20, "/ab")] {
+        let demand =
+            demand_for(Spellings { partition: Partition::by_digest(digest), ..Spellings::default() });
+        rig.miss_as(&demand, target, FRESH, "page").await;
+    }
+    let page = Page { publisher: "p0".into(), authority: "p0.example".into(), target: "/a".into() };
+    let Holding::Copies(copies) = rig.proxy.look(&page) else { panic!("the host is unknown") };
+    assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.variant.join(", "))), ["http, child's key"; 2]);
 }
 
 #[tokio::test]
