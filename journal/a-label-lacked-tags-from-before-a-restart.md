@@ -12,4 +12,4 @@
 
 **Cost.** Children do not keep such pages.
 
-**Test.** `test_the_tags_of_a_reply_that_the_shield_follows_purge_the_child` in `tests/caches/test_varnish_tiers.py`.
+**Test.** `test_the_tags_of_a_reply_that_the_shield_follows_purge_the_child` and `test_a_child_keeps_the_pages_of_a_shield_that_restarts_before_any_lookup` in `tests/caches/test_varnish_tiers.py`.

@@ -8,10 +8,8 @@
 
 **Fix.** A label without keys says so too, in the word that it had left zero. Release 0.3.0 reads it as before.
 
-My first version said so of every reply that came from a copy. The same tester then found children serving raw ESI templates: the shield had marked a public page `no-store` for browsers, so they asked the origin, which has only the template. A reply that the shield has composed therefore counts as the reader's own. nginx looks for SSI markup in the copy, to tell those from pages that SSI leaves alone.
-
-**Still open.** A personal template with includes and no caching headers reaches other readers if the shield stores it. The shield would have to fetch it anew for each child's reader, which would also end the caching of every template whose lifetime is set in VCL. That was not built.
+My first version said so of every reply that came from a copy. The same tester then found children serving raw ESI templates: the shield had marked a public page `no-store` for browsers, so they asked the origin, which has only the template. A reply that the shield had composed was therefore called the reader's own, which [left a leak](children-shared-a-page-that-their-shield-composed.md). nginx looks for SSI markup in the copy, to tell those from pages that SSI leaves alone.
 
 **Cost.** With `ssi on`, an nginx shield searches a copy once more for each child.
 
-**Tests.** `test_a_child_shares_nothing_that_only_its_shield_would_store` and `test_a_child_never_takes_a_template_for_the_page_that_its_shield_assembles`. The test after that one is expected to fail.
+**Tests.** `test_a_child_shares_nothing_that_only_its_shield_would_store` and `test_a_child_never_takes_a_template_for_the_page_that_its_shield_assembles`.

@@ -71,23 +71,28 @@ static bool forbids_sharing(const ngx_table_elt_t *line) {
     return false;
 }
 
+static ngx_int_t restore_order(ngx_http_request_t *r, const char *name) {
+    ngx_list_t *origins = &r->upstream->headers_in.headers;
+    ngx_list_part_t rest = r->headers_out.headers.part;
+    /* Where the config is stricter than the origin, that holds too. */
+    for (ngx_table_elt_t *line; (line = next_line(&rest, name));)
+        if (has_line(origins, name, line->value) || !(forbids_sharing(line) || has_name(line, "Vary")))
+            line->hash = 0;
+    rest = origins->part;
+    for (ngx_table_elt_t *line; (line = next_line(&rest, name));)
+        if (!add_reply_line(r, name, text(line->value)))
+            return NGX_ERROR;
+    return NGX_OK;
+}
+
 /* nginx hides some of these, and a config may replace others for browsers. A child is to get them as from the origin. */
 static ngx_int_t restore_orders(ngx_http_request_t *r) {
     static const char *const names[] = {
         "Cache-Control", "CDN-Cache-Control", "Surrogate-Control", "X-Accel-Expires", "Expires", "Vary",
     };
-    for (size_t index = 0; index < sizeof names / sizeof *names; index++) {
-        ngx_list_t *origins = &r->upstream->headers_in.headers;
-        ngx_list_part_t rest = r->headers_out.headers.part;
-        /* Where the config is stricter than the origin, that holds too. */
-        for (ngx_table_elt_t *line; (line = next_line(&rest, names[index]));)
-            if (has_line(origins, names[index], line->value) || !(forbids_sharing(line) || has_name(line, "Vary")))
-                line->hash = 0;
-        rest = origins->part;
-        for (ngx_table_elt_t *line; (line = next_line(&rest, names[index]));)
-            if (!add_reply_line(r, names[index], text(line->value)))
-                return NGX_ERROR;
-    }
+    for (size_t index = 0; index < sizeof names / sizeof *names; index++)
+        if (restore_order(r, names[index]) != NGX_OK)
+            return NGX_ERROR;
     return NGX_OK;
 }
 
@@ -119,5 +124,8 @@ ngx_int_t ngx_larkspur_label(ngx_http_request_t *r, const larkspur_request *requ
 #endif
     if (!add_reply_line(r, "Larkspur-Label", larkspur_child_label(gate_of(r), request, stamp)))
         return NGX_ERROR;
+    /* The others would reach browsers, who must not keep a whole page as long as its template. */
+    if (request->is_composed)
+        return restore_order(r, "X-Accel-Expires");
     return !stamp.length || (restore_orders(r) == NGX_OK && tell_age(r) == NGX_OK) ? NGX_OK : NGX_ERROR;
 }

@@ -79,6 +79,36 @@ void ngx_larkspur_finish_demand(ngx_http_request_t *r, fetch_t *fetch) {
     u->cacheable = 1;
 }
 
+static ngx_int_t replace_demand(ngx_http_request_t *r, const fetch_t *fetch) {
+    ngx_buf_t *head = r->upstream->request_bufs->buf;
+    head->pos = head->start;
+    larkspur_text old = value_sent(head, "\nlarkspur-demand: "), new = larkspur_fetch_demand(gate_of(r), fetch->call);
+    u_char *start = old.length ? ngx_pnalloc(r->pool, head->last - head->pos - old.length + new.length) : NULL;
+    if (!start)
+        return NGX_ERROR;
+    const u_char *rest = (const u_char *)old.data + old.length;
+    u_char *end = ngx_cpymem(start, head->pos, (const u_char *)old.data - head->pos);
+    end = ngx_cpymem(end, new.data, new.length);
+    head->last = head->end = ngx_cpymem(end, rest, head->last - rest);
+    head->pos = head->start = start;
+    return NGX_OK;
+}
+
+/* Has nginx repeat the request as it would for its next server, but with all servers to choose from. */
+static ngx_int_t ask_again(ngx_http_request_t *r, const fetch_t *fetch) {
+    ngx_http_upstream_t *u = r->upstream;
+    if (replace_demand(r, fetch) != NGX_OK || copy_settings(r) != NGX_OK)
+        return NGX_ERROR;
+    u->conf->next_upstream |= NGX_HTTP_UPSTREAM_FT_INVALID_HEADER;
+    u->peer.start_time = ngx_current_msec;
+    u->peer.tries = 1;
+    /* An address from a variable has no upstream block. */
+    if (!u->upstream)
+        return NGX_OK;
+    u->peer.data = NULL;
+    return u->upstream->peer.init(r, u->upstream);
+}
+
 bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fetch) {
     ngx_http_upstream_t *u = r->upstream;
     if (!larkspur_fetch_label(fetch->call, value_of(first_line(&u->headers_in.headers, "Larkspur-Label")))) {
@@ -95,6 +125,7 @@ bool ngx_larkspur_accept_shields_reply(ngx_http_request_t *r, const fetch_t *fet
     u->keepalive = 0;
     u->peer.free(&u->peer, u->peer.data, NGX_PEER_NEXT);
     u->peer.sockaddr = NULL;
-    u->peer.tries = 0;
+    if (!may_be_anothers || !larkspur_fetch_ask_again(fetch->call) || ask_again(r, fetch) != NGX_OK)
+        u->peer.tries = 0;
     return false;
 }

@@ -22,11 +22,9 @@ static void log_trouble(ngx_http_request_t *r) {
 static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     ngx_http_cache_t *c = r->cache;
-    ngx_http_upstream_conf_t *conf = ngx_palloc(r->pool, sizeof *conf);
-    if (!conf)
+    if (copy_settings(r) != NGX_OK)
         return NGX_ERROR;
-    *conf = *u->conf;
-    u->conf = conf;
+    ngx_http_upstream_conf_t *conf = u->conf;
     larkspur_finding earlier = reader->finding;
     ngx_larkspur_judge(r, reader);
     larkspur_fetch_replaces(reader->fetch->call, reader->note.stamp);

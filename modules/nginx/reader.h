@@ -74,6 +74,16 @@ static inline lifetime_t take_lifetime(ngx_http_cache_t *c) {
     return lifetime;
 }
 
+/* Gives the request a copy of its upstream's settings, which it may change. */
+static inline ngx_int_t copy_settings(ngx_http_request_t *r) {
+    ngx_http_upstream_conf_t *conf = ngx_palloc(r->pool, sizeof *conf);
+    if (!conf)
+        return NGX_ERROR;
+    *conf = *r->upstream->conf;
+    r->upstream->conf = conf;
+    return NGX_OK;
+}
+
 /* lookup.c */
 
 /* Wraps the callbacks of the request's upstream. Call it just before the lookup. */

@@ -54,9 +54,9 @@ static ngx_int_t label_for_child(ngx_http_request_t *r, larkspur_child *child) {
         return NGX_OK;
     reader_t *reader = reader_of(r);
     /* After a 304 the body is still an earlier reader's. */
-    bool has_fetched = !reader || !r->cached || is_composed(r);
+    bool has_fetched = !reader || !r->cached;
     if (!is_one_shared_copy(r, reader)) {
-        larkspur_request request = {.child = child, .has_fetched = has_fetched};
+        larkspur_request request = {.child = child, .has_fetched = has_fetched, .is_composed = !has_fetched && is_composed(r)};
         if (ngx_larkspur_name_request(r, &request) != NGX_OK)
             return NGX_ERROR;
         return ngx_larkspur_label(r, &request, (larkspur_text){0});

@@ -8,14 +8,18 @@ static ngx_int_t set(ngx_http_variable_value_t *value, larkspur_text to) {
     return NGX_OK;
 }
 
-static const larkspur_text EMPTY = {"", 0};
+static const larkspur_text EMPTY = {"", 0}, BYPASS = {"1", 1};
 
 static ngx_int_t guard_variable(ngx_http_request_t *r, ngx_http_variable_value_t *value, uintptr_t unused) {
-    if (!r->upstream || !r->cache || reader_of(r) || ngx_larkspur_guard(r) == NGX_OK)
+    if (!r->upstream || !r->cache || reader_of(r))
         return set(value, EMPTY);
-    /* nginx ignores a variable's error, so bypass the cache and store nothing. */
-    r->upstream->cacheable = 0;
-    return set(value, (larkspur_text){"1", 1});
+    if (ngx_larkspur_guard(r) != NGX_OK) {
+        /* nginx ignores a variable's error, so bypass the cache and store nothing. */
+        r->upstream->cacheable = 0;
+        return set(value, BYPASS);
+    }
+    const larkspur_child *child = ngx_larkspur_child(r);
+    return set(value, child && larkspur_child_refuses_copies(child) ? BYPASS : EMPTY);
 }
 
 static const char *fate_of_reply(ngx_http_request_t *r, const fetch_t *fetch) {

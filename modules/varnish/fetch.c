@@ -24,6 +24,8 @@ struct fetch {
     /* The old object is asked about only because the gate is unconfirmed, and an error has been kept from replacing it. */
     bool is_in_doubt, has_spared_copy;
     enum { NO_SHIELD_YET, AT_SHIELD, SHIELD_FAILED, SHIELD_PASSED_OVER } route;
+    /* The shield's reply was of no use, but the next try goes there too. */
+    bool asks_again;
     /* The backend for which the shield stands in. */
     VCL_BACKEND origin;
     /* As the shield sent it. */
@@ -148,10 +150,10 @@ VCL_VOID vmod_begin_fetch(VRT_CTX, struct vmod_priv *priv) {
     if (state->route == SHIELD_FAILED && bo->retries == 1)
         start_over(bo);
     if (state->route == AT_SHIELD || state->route == SHIELD_FAILED) {
-        state->route = SHIELD_PASSED_OVER;
+        state->route = state->asks_again ? NO_SHIELD_YET : SHIELD_PASSED_OVER;
         VRT_l_bereq_backend(ctx, state->origin);
     }
-    state->has_spared_copy = false;
+    state->has_spared_copy = state->asks_again = false;
     state->shown_ttl = 0;
     withhold(bo, H_ASKED);
     withhold(bo, H_FRONT);
@@ -313,9 +315,11 @@ static enum vfp_status stamp_last(VRT_CTX, struct vfp_ctx *filters, struct vfp_e
     struct fetch *state = entry->priv1;
     if (state->is_in_doubt && is_failure(http_GetStatus(filters->resp)))
         return spare_copy(ctx->bo, state);
-    /* vcl_backend_error follows, and passes the shield over. */
-    if (may_be_anothers(ctx->bo, state))
+    /* vcl_backend_error follows, and retries. */
+    if (may_be_anothers(ctx->bo, state)) {
+        state->asks_again = larkspur_fetch_ask_again(state->fetch);
         return VFP_Error(filters, "larkspur: the shield's copy may be another reader's page");
+    }
     restore_ttl(ctx, state);
     read_headers(filters->resp, state->fetch);
     write_stamp(ctx->bo, state->fetch, NULL);

@@ -210,7 +210,10 @@ VCL_VOID vmod_guard_lookup(VRT_CTX, struct vmod_priv *priv) {
     ctx->req->vcf = &reader->filter;
     /* So a lookup that skips this call cannot find a stamped object. */
     VRT_hashdata(ctx, TOSTRAND(HASH_SALT));
-    larkspur_text partition = reader->request.child ? larkspur_child_partition(reader->request.child) : text(NULL);
+    if (!reader->request.child)
+        return;
+    ctx->req->hash_ignore_busy |= larkspur_child_refuses_copies(reader->request.child);
+    larkspur_text partition = larkspur_child_partition(reader->request.child);
     if (partition.length)
         VSHA256_Update(ctx->specific, partition.data, partition.length);
 }
@@ -284,10 +287,10 @@ static void round_age_up(VRT_CTX, const struct objcore *object) {
 static void label_object(VRT_CTX, const larkspur_gate *gate, struct reader *reader, bool is_assembled) {
     struct req *req = ctx->req;
     struct objcore *object = req->objcore;
-    bool is_composed = is_assembled || !reader->is_first_lookup;
-    bool is_own = is_composed || (!req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object)));
+    reader->request.is_composed = is_assembled || !reader->is_first_lookup;
+    bool is_own = !req->is_hit && larkspur_is_fetchers_body(stamp_of(req->wrk, object));
     bool is_stored = !(object->flags & (OC_F_PRIVATE | OC_F_HFM | OC_F_HFP)) && object->ttl > 0;
-    bool may_keep = is_stored && !is_composed;
+    bool may_keep = is_stored && !reader->request.is_composed;
     bool is_unzipped = header(req->resp, H_Content_Encoding) && !header(req->http, H_Accept_Encoding);
     if (!header(req->resp, H_Content_Length) || is_unzipped) {
         bool has_ended = may_keep ? awaits_end(req->wrk, object) : !is_arriving(req->wrk, object);

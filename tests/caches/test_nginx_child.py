@@ -10,7 +10,6 @@ import time
 from http.client import IncompleteRead
 
 import sites
-from known_issue import known_issue
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Origin, OriginServer, Page, free_port, send
 from sites import Site
@@ -239,37 +238,6 @@ class Sharing(ChildTest):
                 child.get(f"/public/{name}")
                 shield.get(f"/public/{name}")
                 self.assertEqual(len(PAGES[f"/public/{name}"].requests), 1, "the shield is still used")
-
-    def composing_shields(self, lax: bool) -> dict[str, tuple[Site, str]]:
-        """Each with its markup for the fragment /menu. A lax one stores replies that have no lifetime."""
-        nginx = "proxy_cache_valid 1h;" if lax else "expires -1;"
-        vcl = "" if lax else 'sub vcl_deliver { set resp.http.Cache-Control = "no-store"; }'
-        vcl += "sub vcl_backend_response { set beresp.do_esi = true; }"
-        PAGES["/menu"].text = "menu"
-        return {
-            "ssi": (self.shield(f"ssi on; {nginx}"), '<!--# include virtual="/menu" -->'),
-            "esi": (self.enterContext(sites.varnish(self.place, vcl)), '<esi:include src="/menu"/>'),
-        }
-
-    def test_a_child_never_takes_a_template_for_the_page_that_its_shield_assembles(self) -> None:
-        for name, (shield, markup) in self.composing_shields(lax=False).items():
-            with self.subTest(name):
-                child, PAGES[f"/composed/{name}"].text = self.child(shield.port), f"<p>{markup}</p>"
-                self.assertEqual(
-                    [child.get(f"/composed/{name}").body for _ in range(3)], [b"<p>menu</p>"] * 3
-                )
-
-    @known_issue("a reader got another's page")
-    def test_a_template_that_only_its_shield_would_store_reaches_no_other_reader(self) -> None:
-        pages = []
-        for name, (shield, markup) in self.composing_shields(lax=True).items():
-            child, page = self.child(shield.port), PAGES[f"/personal/{name}"]
-            page.headers["Cache-Control"] = WITHHELD
-            for reader in "alice", "bob":
-                page.text = f"<p>{reader} {markup}</p>"
-                body = child.get(f"/personal/{name}").body
-            pages.append(body)
-        self.assertEqual(pages, [b"<p>bob menu</p>"] * 2, "a reader got another's page")
 
     def test_a_shield_keeps_apart_what_the_childs_key_does(self) -> None:
         shields = {"nginx": self.shield(), "varnish": self.enterContext(sites.varnish(self.place, ""))}

@@ -82,6 +82,12 @@ class VarnishTiers(unittest.TestCase):
         self.cluster.purge(tags=["pointer"])
         self.assertEqual(child.get("/pointer").body, b"2")
 
+    def test_a_child_keeps_the_pages_of_a_shield_that_restarts_before_any_lookup(self) -> None:
+        shield = self.varnish("sub vcl_recv { if (req.restarts == 0) { return (restart); } }")
+        child = self.child(shield.port)
+        self.assertEqual([child.get("/restarted").is_hit for _ in range(2)], [False, True])
+        self.assertEqual(len(PAGES["/restarted"].requests[0].get_all("X-Varnish", [])), 2, "it came through both")
+
     def test_a_url_that_is_added_after_try_shield_purges_the_shield_too(self) -> None:
         child = self.child(self.varnish().port, after='larkspur.add_url(bereq.http.Host, "/canonical");')
         child.warm("/alias")

@@ -47,11 +47,10 @@ typedef struct {
     larkspur_child *child;
     /* The operator has named the last URL as the page's own. Other publishers' hosts may then share its copy. */
     bool is_last_url_canonical;
-    /*
-     * For a label: the reply is that of this request's own fetch, and not a hit or another reader's fetch. Set it too
-     * for a reply that this cache has composed, since the origin would give the child only a part of that.
-     */
+    /* For a label: the reply has the headers of this request's own fetch, and not of a hit or another reader's fetch. */
     bool has_fetched;
+    /* For a label: the origin would give the child something else, such as a template or a redirect. */
+    bool is_composed;
 } larkspur_request;
 
 typedef enum {
@@ -177,8 +176,11 @@ larkspur_text larkspur_fetch_demand(const larkspur_gate *gate, larkspur_fetch *f
 /* Give it the Larkspur-Label of the shield's reply, even if there is none. If it is false, ask the origin instead. */
 bool larkspur_fetch_label(larkspur_fetch *fetch, larkspur_text label);
 
-/* Whether the shield may have fetched its reply for another reader. If this cache may not store it, ask the origin. */
+/* Whether the shield may have fetched its reply for another reader. If this cache may not store it, do not use it. */
 bool larkspur_fetch_is_shared(const larkspur_fetch *fetch);
+
+/* Call it for such a reply. If it is true, the demand is void: send the shield a new one. Otherwise ask the origin. */
+bool larkspur_fetch_ask_again(larkspur_fetch *fetch);
 
 /* Being a shield. */
 
@@ -193,6 +195,9 @@ int larkspur_child_standing(const larkspur_gate *gate, const larkspur_child *chi
 
 /* Add it to the cache key of each lookup for this child. It may be empty, and is valid as long as `child`. */
 larkspur_text larkspur_child_partition(const larkspur_child *child);
+
+/* If so, every copy reads as purged for this child. Do not let it wait for another reader's fetch. */
+bool larkspur_child_refuses_copies(const larkspur_child *child);
 
 /* Seconds for which to hold a child back next, so that children share revalidations while the gate is unconfirmed. */
 double larkspur_gather_s(const larkspur_gate *gate, larkspur_text host);

@@ -50,6 +50,7 @@ pub struct Request {
     pub(crate) child: *mut Child,
     is_last_url_canonical: bool,
     pub(crate) has_fetched: bool,
+    pub(crate) is_composed: bool,
 }
 
 impl Request {

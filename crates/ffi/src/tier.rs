@@ -1,6 +1,6 @@
 //! The calls for shields and their children.
 
-use larkspur_shm::Gate;
+use larkspur_shm::{Gate, Making};
 use larkspur_tier::{POLL_INTERVAL, Standing};
 
 use crate::handles::{Child, Fetch, Request, Text, slice};
@@ -43,6 +43,15 @@ pub extern "C" fn larkspur_fetch_is_shared(fetch: &Fetch) -> bool {
 }
 
 #[unsafe(no_mangle)]
+pub extern "C" fn larkspur_fetch_ask_again(fetch: &mut Fetch) -> bool {
+    let asks_again = fetch.fetch.ask_again();
+    if asks_again {
+        fetch.demand = None;
+    }
+    asks_again
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_child_admit(gate: &Gate, demand: Text) -> Box<Child> {
     let child = gate.admit(unsafe { demand.bytes() });
     Box::new(Child { partition: child.partition().to_text(), child, label: String::new() })
@@ -51,6 +60,11 @@ pub unsafe extern "C" fn larkspur_child_admit(gate: &Gate, demand: Text) -> Box<
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_child_partition(child: &Child) -> Text {
     Text::of(&child.partition)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_child_refuses_copies(child: &Child) -> bool {
+    child.child.refuses_copies()
 }
 
 #[unsafe(no_mangle)]
@@ -69,7 +83,8 @@ pub unsafe extern "C" fn larkspur_gather_s(gate: &Gate, host: Text) -> f64 {
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_child_label(gate: &Gate, request: &Request, stamp: Text) -> Text {
-    let label = unsafe { request.lend(|lent| gate.label(lent, stamp.bytes(), request.has_fetched)) };
+    let making = Making { is_own: request.has_fetched, is_composed: request.is_composed };
+    let label = unsafe { request.lend(|lent| gate.label(lent, stamp.bytes(), making)) };
     let Some(child) = (unsafe { request.child.as_mut() }) else { return Text::of("") };
     child.label = label.unwrap_or_default();
     Text::of(&child.label)

@@ -15,7 +15,7 @@ use crate::origin::{Failure, Reply};
 use crate::read::Read;
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, fields, freshness, tags};
-use crate::shields::PassedOver;
+use crate::shields::{PassedOver, Unusable};
 
 /// It holds no copy while it waits, since nothing would count one that was evicted meanwhile.
 #[derive(Clone, Copy)]
@@ -129,12 +129,18 @@ impl Asker<'_> {
         }
         let asking = async {
             let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
-            let demand =
-                proxy.member().demand(&proxy.holdings, fetch.began(), &[read.publisher.everything()], || {
-                    Spellings { partition: read.partition, ..Spellings::default() }
-                });
-            proxy.metrics.shield_requests.inc();
-            shield.get(read, &demand, headers.clone()).await
+            let (owners, mut refuses_copies) = ([read.publisher.everything()], false);
+            loop {
+                let spellings =
+                    || Spellings { partition: read.partition, refuses_copies, ..Spellings::default() };
+                let demand = proxy.member().demand(&proxy.holdings, fetch.began(), &owners, spellings);
+                proxy.metrics.shield_requests.inc();
+                match shield.get(read, &demand, headers.clone()).await {
+                    Ok(outcome) => return Ok(outcome),
+                    Err(Unusable::PassedOver(cause)) => return Err(cause),
+                    Err(Unusable::ComposedOfCopies) => refuses_copies = true,
+                }
+            }
         };
         Box::pin(asking).await.inspect_err(|&cause| _ = proxy.metrics.passed_over[cause as usize].inc()).ok()
     }

@@ -43,6 +43,13 @@ pub enum PassedOver {
     Refused,
 }
 
+/// Why a shield has given no reply that this reader may have.
+pub enum Unusable {
+    PassedOver(PassedOver),
+    /// See [`Demand::may_ask_again`].
+    ComposedOfCopies,
+}
+
 pub const PASSED_OVER_NAMES: [&str; 2] = ["down", "refused"];
 
 impl Shields {
@@ -75,12 +82,12 @@ impl Shield {
         read: &Read,
         demand: &Demand,
         mut headers: HeaderMap,
-    ) -> Result<Result<Reply, Failure>, PassedOver> {
+    ) -> Result<Result<Reply, Failure>, Unusable> {
         headers.insert(DEMAND_HEADER, demand.to_text().try_into().expect("a demand is ASCII"));
         let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
         let outcome = tokio::select! {
             outcome = self.send(read.publisher.everything(), target, headers) => outcome,
-            () = self.found_dead() => return Err(PassedOver::Down),
+            () = self.found_dead() => return Err(Unusable::PassedOver(PassedOver::Down)),
         };
         let mut reply = match outcome {
             Ok(reply) => reply,
@@ -91,7 +98,7 @@ impl Shield {
             }
             Err(Failure::Unreachable | Failure::BadReply) => {
                 self.doubt();
-                return Err(PassedOver::Down);
+                return Err(Unusable::PassedOver(PassedOver::Down));
             }
         };
         let Some(label) =
@@ -99,12 +106,16 @@ impl Shield {
         else {
             tracing::debug!(shield = %self.url, status = reply.status.as_u16(), "a shield has refused");
             reply.discard();
-            return Err(PassedOver::Refused);
+            return Err(Unusable::PassedOver(PassedOver::Refused));
         };
         // A shield with laxer rules has stored it, so it may have been made for another reader.
         if label.is_shared() && freshness::is_personal(reply.status, &reply.headers, &read.headers) {
             reply.discard();
-            return Err(PassedOver::Refused);
+            return Err(if demand.may_ask_again(&label) {
+                Unusable::ComposedOfCopies
+            } else {
+                Unusable::PassedOver(PassedOver::Refused)
+            });
         }
         reply.label = Some(label);
         reply.body = self.while_up(reply.body);

@@ -34,6 +34,11 @@ impl Child {
         self.demand().map_or(Partition::NONE, Demand::partition)
     }
 
+    /// If so, each lookup for it is to fetch, and to wait for no other reader's fetch.
+    pub fn refuses_copies(&self) -> bool {
+        self.demand().is_some_and(Demand::refuses_copies)
+    }
+
     /// A fetch from while the child waited may lack the very purge that it waited for.
     pub(crate) fn was_met_before(&self, began: Time) -> bool {
         self.met.get().is_some_and(|&met| met < began)

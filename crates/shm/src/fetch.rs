@@ -41,6 +41,8 @@ pub struct Fetch {
     pub(crate) partition: Partition,
     pub(crate) insists: bool,
     pub(crate) is_shared: bool,
+    pub(crate) may_ask_again: bool,
+    pub(crate) refuses_copies: bool,
 }
 
 /// The copy that a 304 refers to.
@@ -115,6 +117,8 @@ impl Fetch {
             partition: Partition::NONE,
             insists: false,
             is_shared: false,
+            may_ask_again: false,
+            refuses_copies: false,
         }
     }
 

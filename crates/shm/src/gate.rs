@@ -14,7 +14,7 @@ use larkspur_gate::{Verdict, rule};
 use larkspur_keys::PublisherKeys;
 use larkspur_types::{Fingerprint, Time};
 
-use crate::child::at_origin;
+use crate::child::{Child, at_origin};
 use crate::fetch::Fetch;
 use crate::file_id::FileId;
 use crate::listing;
@@ -131,6 +131,7 @@ impl Gate {
 
     /// Judges a copy for one reader. Call it on every read, before any stale fallback too.
     pub fn check(&self, request: &Request<'_>, stamp: &[u8]) -> Finding {
+        let stamp = if request.child.is_some_and(Child::refuses_copies) { &[] } else { stamp };
         let mut finding = self.judge(request, stamp);
         if request.child.is_some_and(|child| !child.was_met_before(finding.began)) {
             finding.began = Time::ZERO;

@@ -64,4 +64,5 @@ pub use purger::Purger;
 pub use region::Layout;
 pub use request::{HeaderLine, Request, Spelling};
 pub use slices::{Joint, Slices};
+pub use tier::Making;
 pub use writer::{Inheritance, Usage, Writer};

@@ -23,6 +23,15 @@ use crate::region::Region;
 use crate::request::Request;
 use crate::stamp::Stamp;
 
+/// How a shield came by its reply to a child.
+#[derive(Clone, Copy, Default)]
+pub struct Making {
+    /// The request made the fetch whose headers the reply has.
+    pub is_own: bool,
+    /// The origin would give the child something else.
+    pub is_composed: bool,
+}
+
 impl Gate {
     fn member(&self, region: &Region) -> Option<Member> {
         let [first, second, third] = region.header().tier_keys();
@@ -41,7 +50,12 @@ impl Gate {
                 let clean_from = keys.iter().map(|&key| region.ledger().clean_from(key)).max();
                 let clean_for = region.lineage().time(fetch.began) - clean_from.unwrap_or_default();
                 let clean_for = if is_confirmed && !fetch.insists { clean_for } else { Duration::ZERO };
-                Spellings { keys, clean_for, partition: fetch.partition }
+                Spellings {
+                    keys,
+                    clean_for,
+                    partition: fetch.partition,
+                    refuses_copies: fetch.refuses_copies,
+                }
             };
             Some(self.member(region)?.demand(region.holdings(), fetch.began, &owners, spellings))
         };
@@ -99,8 +113,9 @@ impl Gate {
     }
 
     /// For a child's reply that is the copy with this stamp and nothing else. Any other reply has no stamp, nor has one
-    /// that this cache would not store. `is_own` says that the request made the fetch. `None` unless the demand was met.
-    pub fn label(&self, request: &Request<'_>, stamp: &[u8], is_own: bool) -> Option<String> {
+    /// that this cache would not store. `None` unless the demand was met.
+    pub fn label(&self, request: &Request<'_>, stamp: &[u8], making: Making) -> Option<String> {
+        let Making { is_own, is_composed } = making;
         let demand = request.child.filter(|child| child.met.get().is_some())?.demand()?;
         let provenance = |region: &Region| {
             let (mut keys, stamp) = (listing::keys(stamp)?, Stamp::parse(stamp)?);
@@ -112,7 +127,7 @@ impl Gate {
         let region = self.region(boot_time());
         let region = region.as_deref()?;
         let owners = || request.keys(region).owners().map(|owner| owner.everything()).collect();
-        let assembled = || Label::Assembled(Assembly { owners: owners(), is_own });
+        let assembled = || Label::Assembled(Assembly { owners: owners(), is_own, is_composed });
         Some(demand.label_text(&provenance(region).map_or_else(assembled, Label::Known)))
     }
 
@@ -162,11 +177,18 @@ impl Fetch {
         self.is_shared
     }
 
+    /// For a shared reply that this cache may not store. If true, make a new demand for the shield. If not, ask the origin.
+    pub fn ask_again(&mut self) -> bool {
+        self.refuses_copies |= self.may_ask_again;
+        std::mem::take(&mut self.may_ask_again)
+    }
+
     /// Takes the label of a shield's reply. If it returns false, the reply must not be used.
     #[must_use]
     pub fn accept_label(&mut self, demand: &Demand, label: &[u8]) -> bool {
         let Some(label) = demand.read_label(label) else { return false };
         self.is_shared = label.is_shared();
+        self.may_ask_again = demand.may_ask_again(&label);
         match label {
             Label::Known(copy) => self.shields_copy = Some(copy),
             Label::Unknown | Label::Assembled(_) => self.is_for_one_reader = true,

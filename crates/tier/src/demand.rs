@@ -74,6 +74,8 @@ pub struct Spellings {
     /// None of them has been purged within this time. Zero unless the child is confirmed, since it cannot know.
     pub clean_for: Duration,
     pub partition: Partition,
+    /// The shield is to compose the reply of fetches for this reader alone. See [`Demand::may_ask_again`].
+    pub refuses_copies: bool,
 }
 
 /// Why a shield does not serve a request with a demand. The child then asks the origin.
@@ -119,6 +121,8 @@ pub struct Assembly {
     pub owners: Vec<Fingerprint>,
     /// As [`Provenance::is_own`], of the page whose headers the reply has.
     pub is_own: bool,
+    /// The origin would give the child something else, such as a template.
+    pub is_composed: bool,
 }
 
 impl Label {
@@ -135,6 +139,14 @@ impl Label {
 const ASSEMBLED: u64 = u64::MAX;
 /// Beside a label's trust.
 const IS_OWN: u64 = 1 << 8;
+/// Beside [`IS_OWN`], in the place of an assembly's age.
+const IS_COMPOSED: u64 = 1 << 9;
+/// Beside a demand's count of sources.
+const REFUSES_COPIES: u64 = 1 << 8;
+
+fn flag(bit: u64, is_set: bool) -> u64 {
+    if is_set { bit } else { 0 }
+}
 
 /// What a child needs to know of a shield's copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,8 +157,8 @@ pub struct Provenance {
     pub age: Duration,
     /// The child cannot judge that alone, since a shield may have changed `Date`.
     pub trust: Trust,
-    /// The origin made the reply for this very request. If not, a child whose own rules forbid storing it must ask
-    /// the origin, since it may be another reader's page.
+    /// The origin made the reply for this very request. If not, a child whose own rules forbid storing it must not
+    /// use it, since it may be another reader's page.
     pub is_own: bool,
 }
 
@@ -217,6 +229,7 @@ impl Member {
             keys: fingerprints(keys),
             clean_for: Duration::from_nanos(clean_for_ns),
             partition: Partition(sources >> Partition::SHIFT),
+            refuses_copies: sources & REFUSES_COPIES != 0,
         };
         Ok(Demand { signature, sender, wanted, spellings, arrived, owners: Vec::new() })
     }
@@ -248,7 +261,9 @@ impl Demand {
             [runs.len() as u64].into_iter().chain(runs.iter().flat_map(|run| run.to_words()))
         });
         let keys = self.keys().iter().map(|key| key.to_bits());
-        let sources = self.wanted.len() as u64 | self.partition().0 << Partition::SHIFT;
+        let sources = self.wanted.len() as u64
+            | flag(REFUSES_COPIES, self.refuses_copies())
+            | self.partition().0 << Partition::SHIFT;
         [self.sender, nanos(self.spellings.clean_for), sources]
             .into_iter()
             .chain(wanted)
@@ -267,6 +282,16 @@ impl Demand {
 
     pub fn partition(&self) -> Partition {
         self.spellings.partition
+    }
+
+    pub fn refuses_copies(&self) -> bool {
+        self.spellings.refuses_copies
+    }
+
+    /// For a shared reply that the child's own rules forbid storing. If only the shield can compose the page, the child
+    /// asks it once more, and refuses copies. Otherwise it asks the origin.
+    pub fn may_ask_again(&self, label: &Label) -> bool {
+        matches!(label, Label::Assembled(Assembly { is_composed: true, .. })) && !self.refuses_copies()
     }
 
     /// The most that the child's clock can have counted from `at_origin`, when the origin was asked for a copy's
@@ -301,10 +326,12 @@ impl Demand {
     pub fn label_text(&self, label: &Label) -> String {
         let (keys, age_ns, trust) = match label {
             Label::Known(Provenance { keys, age, trust, is_own }) => {
-                (keys, nanos(*age), *trust as u64 | if *is_own { IS_OWN } else { 0 })
+                (keys, nanos(*age), *trust as u64 | flag(IS_OWN, *is_own))
             }
             // It has no age, so that word is free.
-            Label::Assembled(Assembly { owners, is_own }) => (owners, u64::from(*is_own), ASSEMBLED),
+            Label::Assembled(Assembly { owners, is_own, is_composed }) => {
+                (owners, flag(IS_OWN, *is_own) | flag(IS_COMPOSED, *is_composed), ASSEMBLED)
+            }
             Label::Unknown => return words::to_text([self.signature]),
         };
         let keys = keys.iter().map(|key| key.to_bits());
@@ -320,7 +347,11 @@ impl Demand {
                 let (keys, age) = (fingerprints(keys), Duration::from_nanos(age_ns));
                 let has_owners = self.owners.iter().all(|owner| keys.contains(owner));
                 has_owners.then(|| match trust {
-                    ASSEMBLED => Label::Assembled(Assembly { owners: keys, is_own: age_ns != 0 }),
+                    ASSEMBLED => Label::Assembled(Assembly {
+                        owners: keys,
+                        is_own: age_ns & IS_OWN != 0,
+                        is_composed: age_ns & IS_COMPOSED != 0,
+                    }),
                     _ => Label::Known(Provenance {
                         keys,
                         age,

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use larkspur_tier::{
-    Demand, Holdings, Label, Member, Partition, Refusal, Run, Source, Spellings, Standing, TierKeys,
+    Assembly, Demand, Holdings, Label, Member, Partition, Refusal, Run, Source, Spellings, Standing, TierKeys,
 };
 use larkspur_types::{Fingerprint, Time};
 
@@ -117,6 +117,7 @@ fn only_another_cache_of_the_same_network_is_admitted() {
         keys: vec![Fingerprint::from_hash(2)],
         clean_for: Duration::MAX,
         partition: Partition::by_digest(3),
+        refuses_copies: true,
     };
     let text = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings).to_text();
     let refusal = |shield: Member, text: &[u8]| shield.admit(text, Time::ZERO).err();
@@ -138,6 +139,20 @@ fn a_label_answers_only_its_own_demand() {
     assert_eq!(earlier.read_label(label.as_bytes()), Some(Label::Unknown));
     assert_eq!(later.read_label(label.as_bytes()), None);
     assert_eq!(later.read_label(b""), None);
+}
+
+#[test]
+fn a_child_asks_again_only_for_a_composed_page_and_only_once() {
+    for (is_composed, refuses_copies) in [(false, false), (true, false), (true, true)] {
+        let spellings = || Spellings { refuses_copies, ..Spellings::default() };
+        let sent = member(1).demand(&holding(5, &[]), Time::ZERO, &[], spellings);
+        let received = member(2).admit(sent.to_text().as_bytes(), Time::ZERO).unwrap();
+        assert_eq!((received.refuses_copies(), received.partition()), (refuses_copies, Partition::NONE));
+        let label = Label::Assembled(Assembly { owners: Vec::new(), is_own: false, is_composed });
+        let label = sent.read_label(received.label_text(&label).as_bytes()).unwrap();
+        assert!(label.is_shared());
+        assert_eq!(sent.may_ask_again(&label), is_composed && !refuses_copies);
+    }
 }
 
 #[test]

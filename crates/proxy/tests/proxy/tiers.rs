@@ -8,7 +8,7 @@ use larkspur_gate::validators::Trust;
 use larkspur_proxy::Settings;
 use larkspur_runtime::boot_time;
 use larkspur_service::inquiry::{Holding, Page};
-use larkspur_tier::{Demand, Holdings, Label, Member, Partition, Provenance, Spellings, TierKeys};
+use larkspur_tier::{Assembly, Demand, Holdings, Label, Member, Partition, Provenance, Spellings, TierKeys};
 use larkspur_types::Fingerprint;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -221,6 +221,27 @@ async fn a_shields_copy_that_this_edge_would_not_share_goes_to_no_reader() {
         tokio::select! {
             asked = rig.asked() => asked.reply(200, headers, "own").await,
             got = &mut reader => panic!("{request} got {:?}", got.unwrap().body),
+        }
+        assert_eq!(reader.await.unwrap().body, "own");
+    }
+}
+
+#[tokio::test]
+async fn a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_once_more() {
+    for is_own_at_last in [true, false] {
+        let (rig, shield) = shielded().await;
+        let reader = rig.get("/");
+        for (refuses_copies, is_own) in [(false, false), (true, is_own_at_last)] {
+            let asked = asked_of(&shield).await;
+            let demand = demand_in(&asked);
+            assert_eq!(demand.refuses_copies(), refuses_copies);
+            let assembly = Assembly { owners: vec![keys().everything()], is_own, is_composed: true };
+            let label = demand.label_text(&Label::Assembled(assembly));
+            let headers = format!("Cache-Control: private\nLarkspur-Label: {label}");
+            asked.reply(200, &headers, if is_own { "own" } else { "another's" }).await;
+        }
+        if !is_own_at_last {
+            rig.asked().await.reply(200, "Cache-Control: private", "own").await;
         }
         assert_eq!(reader.await.unwrap().body, "own");
     }

@@ -1,6 +1,7 @@
 //! A child that sends its shield one URL for all the spellings that its readers use.
 
 use larkspur_shm::Child;
+use larkspur_shm::Making;
 use larkspur_tier::{Demand, Partition, Source, Standing, TierKeys};
 
 use super::readers::{WWW, asking, tick, url, url_purge};
@@ -70,7 +71,11 @@ impl Tiers {
         let (mut fetch, shield) = (self.child.cache.begin(), &self.shield.cache.0);
         let (demand, admitted) = self.ask(&fetch);
         assert_eq!(shield.standing(&admitted), Standing::Met);
-        let label = shield.label(&Request { child: Some(&admitted), ..HOME }, stamp.as_bytes(), is_own);
+        let label = shield.label(
+            &Request { child: Some(&admitted), ..HOME },
+            stamp.as_bytes(),
+            Making { is_own, ..Making::default() },
+        );
         assert!(fetch.accept_label(&demand, label.unwrap().as_bytes()));
         fetch
     }
@@ -93,7 +98,7 @@ impl Tiers {
             self.origin_requests += 1;
             Copy { version: self.at_origin, stamp: finish(shield.0.begin_fetch(&sent), "a") }
         });
-        let label = shield.0.label(&sent, copy.stamp.as_bytes(), false).unwrap();
+        let label = shield.0.label(&sent, copy.stamp.as_bytes(), Making::default()).unwrap();
         assert!(fetch.accept_label(&demand, label.as_bytes()));
         self.at_child.insert(Copy { version: copy.version, stamp: finish(fetch, "a") }).version
     }
@@ -151,8 +156,11 @@ fn a_shields_304_answers_no_soft_purge_of_a_spelling_that_it_was_not_asked_about
     let demand = child.cache.0.demand(&fetch);
     let admitted = shield.cache.0.admit(demand.to_text().as_bytes());
     assert_eq!(shield.cache.0.standing(&admitted), Standing::Met);
-    let label =
-        shield.cache.0.label(&Request { child: Some(&admitted), ..HOME }, at_shield.stamp.as_bytes(), false);
+    let label = shield.cache.0.label(
+        &Request { child: Some(&admitted), ..HOME },
+        at_shield.stamp.as_bytes(),
+        Making::default(),
+    );
     assert!(fetch.accept_label(&demand, label.unwrap().as_bytes()));
     let renewed = fetch.stamp(Some(Renewal { stamp: old.stamp.as_bytes(), by_etag: true }));
 
@@ -210,7 +218,7 @@ fn a_child_gets_no_label_and_no_copy_from_before_its_demand_was_met() {
     let (shield, sent) = (&tiers.shield.cache, Request { child: Some(&admitted), ..HOME });
     assert_ne!(shield.0.standing(&admitted), Standing::Met);
     let early = shield.fill("a");
-    assert_eq!(shield.0.label(&sent, early.as_bytes(), false), None);
+    assert_eq!(shield.0.label(&sent, early.as_bytes(), Making::default()), None);
     tiers.shield.agent.holdings().hold_through(Source::Stream(0), 2);
     assert_eq!(shield.0.standing(&admitted), Standing::Met);
     let is_newer = |stamp: String| shield.0.check(&sent, stamp.as_bytes()).is_newer_than(arrived);

@@ -1,0 +1,17 @@
+# Children shared a personal page that their shield had composed
+
+**Found by** a model tester of the fixes to shields.
+
+**Seen.** A shield's config stored a personal page that its children would not, and reached it by ESI, SSI, a restart or an internal redirect. Every kind of child gave Alice's page to Bob.
+
+**Cause.** A child that may not store a shared reply asks the origin. For a composed page that gave raw templates, so shields had been made to call every composed reply the reader's own.
+
+**Fix.** The label now says both things: whether the reply is the reader's own, and whether it is composed. For a shared, composed reply that it may not store, the child asks the shield once more, with a demand that refuses copies. The gate then calls every copy purged for that request and its fragments, and it waits for no other reader's fetch.
+
+Counting a restart as composing only when the URL has changed would have mended one case of four, and left two rules.
+
+**Cost.** Each read of such a page takes two requests to the shield, and a fetch of the page and of each fragment. So does a public template that the shield marks `no-store` for browsers, or that has no lifetime under an nginx child with no `proxy_cache_valid`, since the child cannot tell those from a personal one. The demand's partition has given up a bit for the flag.
+
+**Its limit.** A child judges the headers that it gets. Those of a fragment, or of a reply that led to a restart, never reach it, so under a public page these are shared by the shield's rules alone, as for the shield's own readers.
+
+**Tests.** `tests/caches/test_composing_tiers.py`, and for the built-in child `a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_once_more`.

@@ -1,0 +1,132 @@
+"""Shields that compose a page, so that the origin has nothing to give a child in its place."""
+
+import contextlib
+import itertools
+import re
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import sites
+from nginx_case import PLAIN, ConfigTest, lines_in_manual, start_cluster
+from rig import PAGES, PATIENCE_S, WITHHELD, Page, eventually, free_port
+from sites import Site
+
+setUpModule = start_cluster
+
+ESI = "sub vcl_backend_response { set beresp.do_esi = true; }"
+RESTART = """sub vcl_deliver {
+    if (resp.http.X-Accel-Redirect) { set req.url = resp.http.X-Accel-Redirect; return (restart); }
+}"""
+
+
+@dataclass
+class Way:
+    """One with no markup leads the request to another URL."""
+
+    cache: str
+    config: str
+    markup: str = ""
+
+
+WAYS = {
+    "ssi": Way("nginx", "ssi on;", '<!--# include virtual="/end" -->'),
+    "redirect": Way("nginx", ""),
+    "esi": Way("varnish", ESI, '<esi:include src="/end"/>'),
+    "restart": Way("varnish", RESTART),
+}
+STORES_ALL = {
+    "nginx": "proxy_ignore_headers Cache-Control; proxy_cache_valid 1h; proxy_cache_lock on;",
+    "varnish": "sub vcl_backend_response { set beresp.ttl = 1h; return (deliver); }",
+}
+FORBIDS_BROWSERS = {
+    "nginx": "expires -1;",
+    "varnish": 'sub vcl_deliver { set resp.http.Cache-Control = "no-store"; }',
+}
+
+
+@dataclass
+class Route:
+    name: str
+    child: Site
+    way: Way
+    page: Page
+
+    def write(self, text: str) -> None:
+        # Varnish looks for ESI only in a body that begins with a tag.
+        self.page.text = f"<p>{text}{self.way.markup or '.'}"
+
+    def read(self) -> str:
+        return self.child.get(f"/{self.name}").body.decode().removeprefix("<p>")
+
+
+class Composing(ConfigTest):
+    def shield(self, cache: str, config: str) -> contextlib.AbstractContextManager[Site]:
+        place = sites.beside(self.cluster)
+        if cache == "varnish":
+            return sites.varnish(place, config)
+        return sites.nginx(place, f"proxy_set_header Host $host; {config} {PLAIN}")
+
+    def child(self, cache: str, shield: Site) -> contextlib.AbstractContextManager[Site]:
+        place = sites.beside(self.cluster)
+        if cache == "varnish":
+            vcl = f"""backend shield {{ .host = "127.0.0.1:{shield.port}"; }}
+                sub vcl_backend_fetch {{ larkspur.try_shield(shield); }}"""
+            return sites.varnish(place, vcl)
+        # Asking again must not mean asking the next server.
+        servers = f"server 127.0.0.1:{shield.port}; server 127.0.0.1:{free_port()} backup; keepalive 2;"
+        lines = lines_in_manual("shields.md", "Larkspur-Demand")
+        lines = re.sub(r"_timeout \d+s", f"_timeout {PATIENCE_S}s", lines)
+        return sites.nginx(place, lines, f"upstream shields {{ {servers} }}")
+
+    def routes(self, test: str, settings: dict[str, str], headers: dict[str, str]) -> Iterator[Route]:
+        """Each page reads as its text and a full stop."""
+        PAGES["/end"].text = "."
+        for name, way in WAYS.items():
+            if way.cache not in settings:
+                continue
+            with self.shield(way.cache, way.config + settings[way.cache]) as shield:
+                for cache in "nginx", "varnish":
+                    path = f"{test}/{name}/{cache}"
+                    if not way.markup:
+                        PAGES[f"/{path}"].headers["X-Accel-Redirect"] = f"/{path}/file"
+                    page = PAGES[f"/{path}" if way.markup else f"/{path}/file"] = Page(headers=headers)
+                    with self.child(cache, shield) as child:
+                        yield Route(path, child, way, page)
+
+    def test_a_template_that_only_its_shield_would_store_reaches_no_other_reader(self) -> None:
+        got = {}
+        for route in self.routes("personal", STORES_ALL, {"Cache-Control": "private"}):
+            for reader in "alice", "bob", "carol":
+                route.write(reader)
+                got[route.name, reader] = route.read()
+        self.assertEqual(got, {(name, reader): f"{reader}." for name, reader in got})
+
+    def test_readers_of_such_a_page_do_not_wait_for_each_other(self) -> None:
+        for route in self.routes("together", STORES_ALL, {"Cache-Control": "private"}):
+            route.write("first")
+            route.read()
+            route.page.hold = threading.Event()
+            with self.subTest(route.name), ThreadPoolExecutor() as pool:
+                replies = []
+                for fetches, reader in enumerate(["alice", "bob"], 2):
+                    route.write(reader)
+                    replies.append(pool.submit(route.read))
+                    eventually("it is fetched", lambda page, due: len(page.requests) == due, route.page, fetches)
+                route.page.hold.set()
+                self.assertEqual([reply.result() for reply in replies], ["alice.", "bob."])
+
+    def test_a_child_never_takes_a_template_for_the_page_that_its_shield_assembles(self) -> None:
+        for route in self.routes("marked", FORBIDS_BROWSERS, {}):
+            route.write("page")
+            self.assertEqual([route.read() for _ in range(3)], ["page."] * 3, route.name)
+
+    def test_a_page_that_a_child_would_store_is_composed_of_the_shields_copies(self) -> None:
+        for route in itertools.chain(
+            self.routes("public", {"nginx": "", "varnish": ""}, {}),
+            self.routes("hidden", {"nginx": ""}, {"Cache-Control": WITHHELD, "X-Accel-Expires": "600"}),
+        ):
+            route.write("page")
+            self.assertEqual([route.read() for _ in range(3)], ["page."] * 3, route.name)
+            self.assertEqual(len(route.page.requests), 1, route.name)
