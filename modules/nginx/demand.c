@@ -47,10 +47,42 @@ static void give_cache_key(const ngx_http_cache_t *c, const fetch_t *fetch) {
     larkspur_fetch_cache_key(fetch->call, text(*key), sent, sizeof sent / sizeof *sent);
 }
 
+static bool is_of_reply(ngx_str_t variable) {
+    static const char start[] = "upstream_";
+    return variable.len >= sizeof start && !ngx_strncmp(variable.data, start, sizeof start - 1);
+}
+
+/* Whether the condition holds, and has asked nothing about the reply, which has yet to come. */
+static bool holds_already(ngx_http_request_t *r, ngx_http_complex_value_t *condition) {
+    ngx_http_variable_value_t *real = r->variables, *copy = copy_variables(r);
+    if (!copy)
+        return true;
+    r->variables = copy;
+    bool holds = ngx_http_test_predicates(r, &(ngx_array_t){.elts = condition, .nelts = 1}) != NGX_OK;
+    r->variables = real;
+    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
+    const ngx_http_variable_t *variables = core->variables.elts;
+    for (ngx_uint_t index = 0; holds && index < core->variables.nelts; index++)
+        holds = !is_of_reply(variables[index].name) || !ngx_memcmp(&copy[index], &real[index], sizeof *copy);
+    return holds;
+}
+
+/* Whether proxy_no_cache keeps any reply to this request out of the cache. */
+static bool is_withheld(ngx_http_request_t *r) {
+    const ngx_array_t *conditions = r->upstream->conf->no_cache;
+    for (ngx_uint_t place = 0; conditions && place < conditions->nelts; place++)
+        if (holds_already(r, (ngx_http_complex_value_t *)conditions->elts + place))
+            return true;
+    return false;
+}
+
 larkspur_text ngx_larkspur_demand(ngx_http_request_t *r, fetch_t *fetch) {
     fetch->asks_shield = true;
     if (!is_default_key(r->cache))
         give_cache_key(r->cache, fetch);
+    /* The shield may store the reply, and must give it to no other reader. */
+    if (is_withheld(r))
+        larkspur_fetch_keep_apart(fetch->call, (larkspur_text){(const char *)&fetch->began, sizeof fetch->began});
     if (ngx_larkspur_has_file_changed(r))
         larkspur_fetch_insist(fetch->call);
     return larkspur_fetch_demand(gate_of(r), fetch->call);

@@ -16,6 +16,32 @@ static void remove_foreign_lines(ngx_http_request_t *r) {
             line->hash = 0;
 }
 
+/* A line that nginx passes on keeps its name's bytes. One from add_header has others. */
+static bool is_origins(ngx_http_request_t *r, const ngx_table_elt_t *line) {
+    ngx_list_part_t rest = r->upstream->headers_in.headers.part;
+    for (const ngx_table_elt_t *sent; (sent = next_in_list(&rest));)
+        if (sent->key.data == line->key.data)
+            return true;
+    return false;
+}
+
+/* Where it has no cache, this nginx may be the origin of one that needs them. */
+static ngx_int_t hide_tags(ngx_http_request_t *r) {
+    if (!r->upstream || !r->upstream->conf || r->upstream->conf->cache <= 0)
+        return NGX_OK;
+    bool has_hidden = false, is_named = false;
+    ngx_list_part_t rest = r->headers_out.headers.part;
+    for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));) {
+        if (larkspur_is_tag_header(text(line->key)) && is_origins(r, line)) {
+            line->hash = 0;
+            has_hidden = true;
+        }
+        is_named |= has_name(line, "Cache-Status") && ngx_strnstr(line->value.data, "larkspur", line->value.len);
+    }
+    /* So that a Larkspur cache in front keeps no copy that its tags would miss. */
+    return !has_hidden || is_named || add_reply_line(r, "Cache-Status", text((ngx_str_t)ngx_string("larkspur"))) ? NGX_OK : NGX_ERROR;
+}
+
 static ngx_int_t name_edge(ngx_http_request_t *r) {
     char name[LARKSPUR_NAME_BYTES];
     size_t length = larkspur_name(gate_of(r), name, sizeof name);
@@ -77,7 +103,7 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
         return next_header_filter(r);
     remove_foreign_lines(r);
     larkspur_child *child = ngx_larkspur_child(r);
-    if (name_edge(r) != NGX_OK || (child && label_for_child(r, child) != NGX_OK))
+    if (name_edge(r) != NGX_OK || (child ? label_for_child(r, child) : hide_tags(r)) != NGX_OK)
         return NGX_ERROR;
     return next_header_filter(r);
 }

@@ -196,6 +196,13 @@ static void name_cache_key(const struct busyobj *bo, larkspur_fetch *fetch) {
         larkspur_fetch_cache_key(fetch, (larkspur_text){(const char *)bo->digest, sizeof plain}, NULL, 0);
 }
 
+/* vcl_backend_response may keep the reply out of this cache because of these, and by then the shield has stored it. */
+static void name_credentials(const struct http *bereq, larkspur_fetch *fetch) {
+    for (unsigned line = HTTP_HDR_FIRST; line < bereq->nhd; line++)
+        if (http_IsHdr(&bereq->hd[line], H_Cookie) || http_IsHdr(&bereq->hd[line], H_Authorization))
+            larkspur_fetch_keep_apart(fetch, field(bereq, line));
+}
+
 VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_FETCH, "try_shield");
     if (!state || !state->fetch || state->request.child || state->route != NO_SHIELD_YET)
@@ -206,6 +213,7 @@ VCL_VOID vmod_try_shield(VRT_CTX, struct vmod_priv *priv, VCL_BACKEND shield) {
     if (!shield || !VRT_Healthy(ctx, shield, NULL))
         return;
     name_cache_key(ctx->bo, state->fetch);
+    name_credentials(ctx->http_bereq, state->fetch);
     if (!write_demand(ctx, config_of(priv)->gate, state))
         return;
     state->route = AT_SHIELD;
@@ -236,15 +244,26 @@ static void restore_ttl(VRT_CTX, const struct fetch *state) {
     object->ttl += HIT_FOR_MISS_S;
 }
 
+/* No filter runs after a 304, so what VCL makes of one cannot be seen. Its headers may still be another reader's. */
+static bool is_anothers_304(const struct busyobj *bo, const struct fetch *state) {
+    return bo->was_304 && larkspur_fetch_is_shared(state->fetch) &&
+           (header(bo->beresp, H_Set_Cookie) || http_GetHdrField(bo->beresp, H_Cache_Control, "private", NULL) ||
+            http_GetHdrField(bo->beresp, H_Cache_Control, "no-store", NULL));
+}
+
 VCL_BOOL vmod_shield_failed(VRT_CTX) {
     struct fetch *state = fetch_of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR, "shield_failed");
     if (!state || state->route != AT_SHIELD || state->has_spared_copy)
         return false;
     state->vary = header(ctx->http_beresp, H_Vary);
-    if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL))))
+    if (!larkspur_fetch_label(state->fetch, text(header(ctx->http_beresp, H_LABEL)))) {
         state->route = SHIELD_FAILED;
-    else
+    } else if (is_anothers_304(ctx->bo, state)) {
+        state->route = SHIELD_FAILED;
+        state->asks_again = larkspur_fetch_ask_again(state->fetch);
+    } else {
         show_as_fresh(ctx, state);
+    }
     return state->route == SHIELD_FAILED;
 }
 

@@ -33,9 +33,9 @@ struct reader {
     /* If this Varnish is the reader's shield: its demand, and the status with which it is refused or 0. */
     const char *demand;
     int refusal;
-    /* No restart has followed a lookup, so no other object has had a part in the reply. */
+    /* No restart has followed a lookup or a reply, so nothing else has had a part in this one. */
     bool is_first_lookup;
-    /* Varnish runs vcl_hash even for a restart from vcl_recv, so only a lookup or a delivery shows this. */
+    /* Varnish runs vcl_hash even for a restart from vcl_recv, so only a lookup or a reply shows this. */
     bool has_met_object;
 };
 
@@ -249,7 +249,11 @@ static void label(VRT_CTX, const larkspur_gate *gate, struct reader *reader, lar
 
 VCL_VOID vmod_synth(VRT_CTX, struct vmod_priv *priv) {
     struct reader *reader = reader_of(ctx, VCL_MET_SYNTH, "synth");
-    if (reader && reader->request.child)
+    if (!reader)
+        return;
+    /* A pass whose fetch was abandoned shows only here. */
+    reader->has_met_object = true;
+    if (reader->request.child)
         label(ctx, config_of(priv)->gate, reader, text(NULL), true);
 }
 
@@ -318,18 +322,19 @@ static void limit_conditions(struct req *req, bool is_assembled) {
         http_Unset(req->http, H_If_Modified_Since);
 }
 
-/* It is the object's last header, and there is only one. http_Unset() compares every line, for over 1% of a hit. */
-static void hide_stamp(struct http *reply) {
-    size_t length = strlen(TEXT_OF(H_STAMP));
-    for (unsigned line = reply->nhd - 1; line >= HTTP_HDR_FIRST; line--) {
-        if (strncmp(reply->hd[line].b, TEXT_OF(H_STAMP), length))
+/* In one pass, since each http_Unset() compares every line, for over 1% of a hit. */
+static void hide_lines(struct http *reply, bool keeps_tags) {
+    unsigned kept = HTTP_HDR_FIRST;
+    for (unsigned line = HTTP_HDR_FIRST; line < reply->nhd; line++) {
+        larkspur_text name = {reply->hd[line].b, strcspn(reply->hd[line].b, ":")};
+        if (!strncmp(name.data, TEXT_OF(H_STAMP), name.length + 1) || (!keeps_tags && larkspur_is_tag_header(name))) {
+            VSLbt(reply->vsl, SLT_RespUnset, reply->hd[line]);
             continue;
-        VSLbt(reply->vsl, SLT_RespUnset, reply->hd[line]);
-        unsigned later = --reply->nhd - line;
-        memmove(reply->hd + line, reply->hd + line + 1, later * sizeof *reply->hd);
-        memmove(reply->hdf + line, reply->hdf + line + 1, later * sizeof *reply->hdf);
-        return;
+        }
+        reply->hd[kept] = reply->hd[line];
+        reply->hdf[kept++] = reply->hdf[line];
     }
+    reply->nhd = kept;
 }
 
 static void add_status(VRT_CTX, const struct reader *reader) {
@@ -356,7 +361,7 @@ VCL_VOID vmod_deliver(VRT_CTX, struct vmod_priv *priv) {
         return;
     }
     reader->has_met_object = true;
-    hide_stamp(ctx->http_resp);
+    hide_lines(ctx->http_resp, reader->request.child);
     bool is_assembled = !req->disable_esi && ObjHasAttr(req->wrk, req->objcore, OA_ESIDATA);
     limit_conditions(req, is_assembled);
     if (reader->request.child)

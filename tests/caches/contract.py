@@ -18,7 +18,6 @@ from pathlib import Path
 from typing import ClassVar
 from urllib.parse import urlsplit
 
-from known_issue import known_issue
 from rig import LARKSPUR, PAGES, Cluster, Page, Reply, eventually, free_port, is_listening, running, send
 
 LONG_AGO = "Mon, 01 Jan 2024 00:00:00 GMT"
@@ -67,10 +66,14 @@ class Contract(unittest.TestCase):
         PAGES[path].version += 1
         self.cluster.purge(publisher, urls=[f"{publisher}.example{path}"], **options)
 
-    @known_issue("the reader got the tags")
     def test_a_reader_gets_no_tag_header(self) -> None:
-        PAGES["/tagged"] = Page(headers={"Cache-Tag": "red"})
-        self.assertIsNone(self.get("/tagged").headers.get("Cache-Tag"), "the reader got the tags")
+        names = ["Cache-Tag", "surrogate-key", "X-Magento-Tags", "xkey"]
+        PAGES["/tagged"] = Page(headers=dict.fromkeys([*names, "Price-Tag"], "red"))
+        for step in "miss", "hit", "renewal":
+            if step == "renewal":
+                self.cluster.purge(tags=["red"], soft=True)
+            headers = self.get("/tagged").headers
+            self.assertEqual([name for name in headers if headers[name] == "red"], ["Price-Tag"], step)
 
     def test_each_kind_of_purge_removes_what_it_matches_and_no_more(self) -> None:
         page = PAGES["/kinds/a/page"] = Page(headers={"Cache-Tag": "red, Green"})

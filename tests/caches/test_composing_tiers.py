@@ -113,7 +113,9 @@ class Composing(ConfigTest):
                 for fetches, reader in enumerate(["alice", "bob"], 2):
                     route.write(reader)
                     replies.append(pool.submit(route.read))
-                    eventually("it is fetched", lambda page, due: len(page.requests) == due, route.page, fetches)
+                    eventually(
+                        "it is fetched", lambda page, due: len(page.requests) == due, route.page, fetches
+                    )
                 route.page.hold.set()
                 self.assertEqual([reply.result() for reply in replies], ["alice.", "bob."])
 

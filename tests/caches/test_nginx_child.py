@@ -74,12 +74,14 @@ class ChildTest(ConfigTest):
         common = f"proxy_http_version 1.1; {HOST} add_header Via shield always;"
         return self.enterContext(sites.nginx(self.place, f"{common} {server} {PLAIN}"))
 
-    def child(self, shield_port: int, server: str = "", edit: tuple[str, str] = ("", "")) -> Site:
+    def child(
+        self, shield_port: int, server: str = "", edit: tuple[str, str] = ("", ""), http: str = ""
+    ) -> Site:
         lines = lines_in_manual("shields.md", "Larkspur-Demand")
         self.assertIn(edit[0], lines)
         # nginx counts failures only where there is a second server.
         upstream = f"upstream shields {{ {f'server 127.0.0.1:{shield_port};' * 2} }}"
-        return self.enterContext(sites.nginx(self.place, server + lines.replace(*edit), upstream))
+        return self.enterContext(sites.nginx(self.place, server + lines.replace(*edit), upstream + http))
 
 
 class Routes(ChildTest):
@@ -238,6 +240,21 @@ class Sharing(ChildTest):
                 child.get(f"/public/{name}")
                 shield.get(f"/public/{name}")
                 self.assertEqual(len(PAGES[f"/public/{name}"].requests), 1, "the shield is still used")
+
+    def test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader(self) -> None:
+        shield = self.shield()
+        child = self.child(shield.port, "proxy_no_cache $upstream_http_secret $http_account;")
+        self.assert_each_gets_their_own(child, "/withheld")
+        PAGES["/withheld"].text = "a guest's"
+        self.assertEqual([site.get("/withheld").body for site in (child, shield)], [b"a guest's"] * 2)
+
+    def test_a_rule_about_the_reply_keeps_no_child_from_its_shields_copy(self) -> None:
+        shield = self.shield()
+        rule = "map $upstream_http_content_type $is_not_html { default 1; text/html 0; }"
+        child = self.child(shield.port, "proxy_no_cache $is_not_html;", http=rule)
+        for site in child, shield:
+            site.get("/typed")
+        self.assertEqual(len(PAGES["/typed"].requests), 1)
 
     def test_a_shield_keeps_apart_what_the_childs_key_does(self) -> None:
         shields = {"nginx": self.shield(), "varnish": self.enterContext(sites.varnish(self.place, ""))}

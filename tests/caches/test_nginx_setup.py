@@ -41,6 +41,24 @@ class Presence(unittest.TestCase):
             eventually("the agent knows", lambda wanted: is_guarded() == wanted, config == guarded)
 
 
+class Tags(ConfigTest):
+    def test_tags_go_on_only_where_the_config_adds_them_or_has_no_cache(self) -> None:
+        site = self.nginx("""
+            location /hidden { proxy_pass http://origin; add_header Other line; }
+            location /added { proxy_pass http://origin; add_header Cache-Tag $upstream_http_cache_tag; }
+            location /uncached { proxy_pass http://origin; proxy_cache off; add_header Other line; }""")
+        for path, tags, status in [
+            ("/hidden", None, "larkspur"),
+            ("/added", ["red"], "larkspur"),
+            ("/uncached", ["red"], ""),
+        ]:
+            PAGES[path].headers["Cache-Tag"] = "red"
+            for reply in site.get(path), site.get(path):
+                self.assertEqual(
+                    (reply.headers.get_all("Cache-Tag"), reply.cache_status), (tags, status), path
+                )
+
+
 class Purges(ConfigTest):
     """The lines from docs/nginx.md, among others that would lead a PURGE to the origin."""
 

@@ -86,7 +86,41 @@ class VarnishTiers(unittest.TestCase):
         shield = self.varnish("sub vcl_recv { if (req.restarts == 0) { return (restart); } }")
         child = self.child(shield.port)
         self.assertEqual([child.get("/restarted").is_hit for _ in range(2)], [False, True])
-        self.assertEqual(len(PAGES["/restarted"].requests[0].get_all("X-Varnish", [])), 2, "it came through both")
+        self.assertEqual(
+            len(PAGES["/restarted"].requests[0].get_all("X-Varnish", [])), 2, "it came through both"
+        )
+
+    def test_a_child_keeps_no_page_that_its_shield_restarts_to_after_an_abandoned_pass(self) -> None:
+        shield = self.varnish("""
+            sub vcl_recv { if (req.url == "/cart") { return (pass); } }
+            sub vcl_backend_response { if (beresp.status >= 500) { return (abandon); } }
+            sub vcl_synth { set req.url = "/sorry"; return (restart); }""")
+        child, PAGES["/cart"].status, PAGES["/sorry"].text = self.child(shield.port), 503, "sorry"
+        self.assertEqual(child.get("/cart").body, b"sorry")
+        PAGES["/cart"].status = 200
+        self.assertEqual(child.get("/cart").body, b"1")
+
+    def test_a_child_takes_no_cookie_from_a_304_that_its_shield_has_shared(self) -> None:
+        shield = self.varnish("sub vcl_backend_response { return (deliver); }")
+        child, page = self.child(shield.port), PAGES["/session"]
+        child.warm("/session")
+        self.cluster.purge(urls=["p0.example/session"], soft=True)
+        for reader, site in ("alice", shield), ("bob", child):
+            page.headers["Set-Cookie"] = reader
+            self.assertEqual(site.get("/session").headers["Set-Cookie"], reader)
+
+    def test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest(self) -> None:
+        caches_all = "sub vcl_recv { return (hash); }"
+        shield = self.varnish(caches_all)
+        for name in "Cookie", "Authorization":
+            rule = (
+                f"sub vcl_backend_response {{ if (bereq.http.{name}) {{ set beresp.uncacheable = true; }} }}"
+            )
+            child, page = self.child(shield.port, caches_all + rule), PAGES[path := f"/account/{name}"]
+            page.text = "alice's"
+            child.get(path, "p0.example", **{name: "alice"})
+            page.text = "a guest's"
+            self.assertEqual([site.get(path).body for site in (child, shield)], [b"a guest's"] * 2, name)
 
     def test_a_url_that_is_added_after_try_shield_purges_the_shield_too(self) -> None:
         child = self.child(self.varnish().port, after='larkspur.add_url(bereq.http.Host, "/canonical");')

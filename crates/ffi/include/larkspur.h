@@ -119,6 +119,9 @@ bool larkspur_reader_has_date(larkspur_text since, larkspur_text last_modified, 
 /* For `has_fetched`. False if a 304 to anything but a trusted ETag has renewed the copy: its body is an earlier reader's. */
 bool larkspur_is_fetchers_body(larkspur_text stamp);
 
+/* Whether a header lists tags. No reader but a child may get it. */
+bool larkspur_is_tag_header(larkspur_text name);
+
 /* A Cache-Status member (RFC 9211) for a hit, and for a request that went to the origin after this finding. */
 const char *larkspur_hit_status(larkspur_finding finding);
 const char *larkspur_forward_status(larkspur_finding finding);
@@ -166,6 +169,9 @@ void larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_tex
  * by: its URL, its host and its range, in that order. Call it before the demand is made.
  */
 void larkspur_fetch_cache_key(larkspur_fetch *fetch, larkspur_text key, const larkspur_text *sent, size_t count);
+
+/* Has the shield share its copy only among requests with the same text. Call it after the key, and before the demand. */
+void larkspur_fetch_keep_apart(larkspur_fetch *fetch, larkspur_text text);
 
 /* Has the shield fetch the page anew, as when a file's slices differ. Call it before the demand is made. */
 void larkspur_fetch_insist(larkspur_fetch *fetch);

@@ -9,8 +9,10 @@ use std::os::unix::ffi::OsStrExt;
 
 use larkspur_gate::validators::{Usable, Validators};
 use larkspur_gate::{Doubt, Verdict};
+use larkspur_keys::Tag;
 use larkspur_shm::{Gate, HeaderLine, Joint, Renewal, Slices, Spelling, parse_date};
 use larkspur_types::Time;
+use smallvec::SmallVec;
 
 use crate::handles::{Fetch, Request, Text};
 
@@ -119,6 +121,13 @@ pub unsafe extern "C" fn larkspur_reader_has_date(since: Text, last_modified: Te
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_fetchers_body(stamp: Text) -> bool {
     larkspur_shm::is_fetchers_body(unsafe { stamp.bytes() })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_tag_header(name: Text) -> bool {
+    let mut name = SmallVec::<[u8; 64]>::from_slice(unsafe { name.bytes() });
+    name.make_ascii_lowercase();
+    str::from_utf8(&name).is_ok_and(Tag::is_header)
 }
 
 #[unsafe(no_mangle)]

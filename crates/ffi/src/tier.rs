@@ -18,6 +18,11 @@ pub unsafe extern "C" fn larkspur_fetch_cache_key(
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_fetch_keep_apart(fetch: &mut Fetch, text: Text) {
+    fetch.fetch.keep_apart(unsafe { text.bytes() });
+}
+
+#[unsafe(no_mangle)]
 pub extern "C" fn larkspur_fetch_demand(gate: &Gate, fetch: &mut Fetch) -> Text {
     let make = || {
         let demand = gate.demand(&fetch.fetch);

@@ -153,18 +153,26 @@ impl Fetch {
     /// Has a shield keep apart all that this cache's `key` does. `sent` are those parts of the request that any shield
     /// goes by: its URL, its host and its range.
     pub fn set_cache_key<'a>(&mut self, key: &[u8], sent: impl IntoIterator<Item = &'a [u8]>) {
-        let Some(region) = &self.region else { return };
         let mut rest = key.to_vec();
         for part in sent {
             if let Some(start) = memmem::find(&rest, part) {
                 rest.drain(start..start + part.len());
             }
         }
+        self.partition = Partition::NONE;
+        if !rest.iter().all(|&byte| byte.is_ascii_punctuation() || byte == b' ') {
+            self.keep_apart(&rest);
+        }
+    }
+
+    /// Has a shield share its copy only among requests with the same `text`. Call it after [`Self::set_cache_key`].
+    pub fn keep_apart(&mut self, text: &[u8]) {
+        let Some(region) = &self.region else { return };
         // Every child of the network has the publisher's keys, so those with one config share a copy.
         let mut digest = self.asked.owners().next().unwrap_or_else(|| region.nobody()).digest();
-        digest.add(&rest);
-        let is_separators = rest.iter().all(|&byte| byte.is_ascii_punctuation() || byte == b' ');
-        self.partition = if is_separators { Partition::NONE } else { Partition::by_digest(digest.finish()) };
+        digest.add(self.partition.to_text().as_bytes());
+        digest.add(text);
+        self.partition = Partition::by_digest(digest.finish());
     }
 
     /// Has a shield answer from a fetch that begins after the demand, since its copy is known to be old.

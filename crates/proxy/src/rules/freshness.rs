@@ -91,15 +91,14 @@ pub fn storable(
 
 /// Whether a shield's reply from its copy may go only to the reader for whom it was made.
 pub fn is_personal(status: StatusCode, reply: &HeaderMap, request: &HeaderMap) -> bool {
-    match status {
-        // These say nothing of the copy, and send none of it.
-        StatusCode::NOT_MODIFIED | StatusCode::RANGE_NOT_SATISFIABLE => false,
-        _ => {
-            status != StatusCode::PARTIAL_CONTENT && !is_about_the_url(status)
-                || Variant::of(reply, request).is_none()
-                || Directives::of(reply).is_none_or(|said| is_personal_by(&said, reply, request))
-        }
-    }
+    // These have the copy's headers, but not its status.
+    let is_tailored = matches!(
+        status,
+        StatusCode::PARTIAL_CONTENT | StatusCode::NOT_MODIFIED | StatusCode::RANGE_NOT_SATISFIABLE
+    );
+    !is_tailored && !is_about_the_url(status)
+        || Variant::of(reply, request).is_none()
+        || Directives::of(reply).is_none_or(|said| is_personal_by(&said, reply, request))
 }
 
 fn is_personal_by(said: &Directives, reply: &HeaderMap, request: &HeaderMap) -> bool {

@@ -212,6 +212,8 @@ async fn a_shields_copy_that_this_edge_would_not_share_goes_to_no_reader() {
         ("", 200, "CDN-Cache-Control: no-store"),
         ("", 200, "Vary: X-Forwarded-For"),
         ("", 403, FRESH),
+        ("", 304, "Set-Cookie: session=a"),
+        ("", 416, "Set-Cookie: session=a"),
     ] {
         let (rig, shield) = shielded().await;
         let mut reader = rig.send("GET", "/", request);
