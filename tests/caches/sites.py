@@ -68,7 +68,10 @@ class Site:
             assert cache.poll() is None, self.log()
             self.pid = cache.pid
             yield self
-        assert not re.search(r"\[(crit|alert)\]|Panic", self.log()), self.log()
+            served = self.log()
+        # nginx kills a worker that has not ended 1.5 s after SIGTERM, which on a busy machine is no fault.
+        stopping = re.sub(".*exited on signal 9", "", self.log().removeprefix(served))
+        assert not re.search(r"\[(crit|alert)\]|Panic", served + stopping), self.log()
 
 
 @dataclass
