@@ -12,6 +12,6 @@ Sending these requests to the origin would have given raw templates under a shie
 
 **Cost.** Varnish children that cache requests with their cookies left on no longer share a shield's copy among visitors, so each child's miss reaches the origin. The shield also stores those copies, which few will read.
 
-**Its limit.** A VCL rule about another part of the request, such as `X-Preview`, is not seen. Nor is one nginx `map` of both request and reply. Only a partition by the whole request would cover those, and no two readers would then share a copy.
+**Still open.** A VCL rule about another part of the request, such as `X-Preview`, is not seen. Nor is one nginx `map` of both request and reply. Only a partition by the whole request would cover those, and no two readers would then share a copy. `test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest` is expected to fail.
 
 **Tests.** `test_a_page_that_a_child_withholds_for_its_readers_credentials_reaches_no_guest` and `test_a_page_that_a_child_withholds_because_of_its_request_reaches_no_other_reader`.

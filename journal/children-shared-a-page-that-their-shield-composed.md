@@ -12,6 +12,6 @@ Counting a restart as composing only when the URL has changed would have mended 
 
 **Cost.** Each read of such a page takes two requests to the shield, and a fetch of the page and of each fragment. So does a public template that the shield marks `no-store` for browsers, or that has no lifetime under an nginx child with no `proxy_cache_valid`, since the child cannot tell those from a personal one. The demand's partition has given up a bit for the flag.
 
-**Its limit.** A child judges the headers that it gets. Those of a fragment, or of a reply that led to a restart, never reach it, so under a public page these are shared by the shield's rules alone, as for the shield's own readers.
+**Still open.** A child judges the headers that it gets. Those of a fragment, or of a reply that led to a restart, never reach it, so the shield's rules alone share these, as for its own readers, unless the child has asked again. The shield cannot run the child's rules, and has sent the page's headers before it meets a fragment. The one sure remedy is to give children no stored fragment at all, which is what ESI is for. `test_a_fragment_that_only_its_shield_would_store_reaches_no_other_reader` is expected to fail.
 
 **Tests.** `tests/caches/test_composing_tiers.py`, and for the built-in child `a_page_that_a_shield_composed_of_such_a_copy_is_asked_of_the_shield_once_more`.

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import sites
+from known_issue import known_issue
 from nginx_case import PLAIN, ConfigTest, lines_in_manual, start_cluster
 from rig import PAGES, PATIENCE_S, WITHHELD, Page, eventually, free_port
 from sites import Site
@@ -102,6 +103,17 @@ class Composing(ConfigTest):
                 route.write(reader)
                 got[route.name, reader] = route.read()
         self.assertEqual(got, {(name, reader): f"{reader}." for name, reader in got})
+
+    @known_issue("a reader got another's fragment")
+    def test_a_fragment_that_only_its_shield_would_store_reaches_no_other_reader(self) -> None:
+        PAGES["/greeting"].text = '<!--# include virtual="/name" -->'
+        name = PAGES["/name"] = Page(headers={"Cache-Control": "private"})
+        shield = self.enterContext(self.shield("nginx", "ssi on;" + STORES_ALL["nginx"]))
+        child = self.enterContext(self.child("nginx", shield))
+        for reader in "alice", "bob":
+            name.text = reader
+            body = child.get("/greeting").body
+        self.assertEqual(body, b"bob", "a reader got another's fragment")
 
     def test_readers_of_such_a_page_do_not_wait_for_each_other(self) -> None:
         for route in self.routes("together", STORES_ALL, {"Cache-Control": "private"}):

@@ -8,6 +8,7 @@ from typing import ClassVar
 
 import sites
 from contract import LONG_AGO
+from known_issue import known_issue
 from rig import PAGES, Cluster, Page, free_port, read_together
 from sites import Site
 
@@ -121,6 +122,15 @@ class VarnishTiers(unittest.TestCase):
             child.get(path, "p0.example", **{name: "alice"})
             page.text = "a guest's"
             self.assertEqual([site.get(path).body for site in (child, shield)], [b"a guest's"] * 2, name)
+
+    @known_issue("a guest got the draft")
+    def test_a_page_that_a_child_withholds_for_another_request_header_reaches_no_guest(self) -> None:
+        rule = "sub vcl_backend_response { if (bereq.http.Preview) { set beresp.uncacheable = true; } }"
+        child, page = self.child(self.varnish().port, rule), PAGES["/draft"]
+        page.text = "the draft"
+        child.get("/draft", Preview="1")
+        page.text = "the page"
+        self.assertEqual(child.get("/draft").body, b"the page", "a guest got the draft")
 
     def test_a_url_that_is_added_after_try_shield_purges_the_shield_too(self) -> None:
         child = self.child(self.varnish().port, after='larkspur.add_url(bereq.http.Host, "/canonical");')
