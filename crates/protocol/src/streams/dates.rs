@@ -9,8 +9,11 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
+use crate::disk::ClockReading;
+use crate::frame::FrameRef;
 use crate::position::Position;
 use crate::timing::DATING_MARGIN;
+use crate::wire::StreamVouch;
 
 /// Past this many, frames are dated later than they need be.
 const MAX_MENTIONS: usize = 1024;
@@ -26,29 +29,85 @@ pub struct Dates {
 
 impl Dates {
     /// `age` is how long ago clocks say that the frame was sealed.
-    pub(super) fn new(now: Time, age: Duration, heard_by: Time) -> Self {
+    fn new(now: Time, age: Duration, heard_by: Time) -> Self {
         Self { drop_by: heard_by.min(now - age.saturating_sub(DATING_MARGIN)), heard_by }
     }
 }
 
-/// When an intake first named each of some positions that this node lacked. Their frames existed by then.
+/// What grants have told an edge of the frames that it lacks.
 #[derive(Clone, Default)]
-pub(crate) struct Mentions(VecDeque<(Position, Time)>);
+pub(crate) struct Mentions {
+    named: VecDeque<Mention>,
+    last_reading: Option<Reading>,
+}
+
+/// An intake first named this position at `heard`, so its frame and all before it existed by then.
+#[derive(Clone, Copy)]
+struct Mention {
+    position: Position,
+    heard: Time,
+    reading_before: Option<Reading>,
+}
+
+/// The stream's own intake read `clock` no sooner than `at`, on the edge's clock.
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Time,
+    clock: ClockReading,
+}
+
+impl Reading {
+    /// `None` if the grantor has not heard the stream's own intake lately.
+    fn of(asked: Time, vouch: &StreamVouch) -> Option<Self> {
+        let micros = vouch.clock.micros.saturating_sub(1000 * u64::from(vouch.guessed_ms?));
+        Some(Self { at: asked - vouch.guessed(), clock: ClockReading { micros, ..vouch.clock } })
+    }
+
+    /// A grantor whose clock has stopped gives an old reading for a new one. So `at` moves on only with the readings,
+    /// and at most twice as fast.
+    fn then(self, next: Self) -> Self {
+        if next.clock.epoch != self.clock.epoch {
+            return if next.clock.epoch > self.clock.epoch { next } else { self };
+        }
+        let Some(gain_us) = next.clock.micros.checked_sub(self.clock.micros) else { return self };
+        Self { at: next.at - (next.at - self.at).saturating_sub(2 * Duration::from_micros(gain_us)), ..next }
+    }
+
+    /// If neither clock erred between this reading and the stamp, the frame is no older than this.
+    fn age(self, now: Time, frame: FrameRef<'_>) -> Option<Duration> {
+        let sealed_after = Duration::from_micros(frame.stamp_us.checked_sub(self.clock.micros)?);
+        (frame.position.epoch() == self.clock.epoch).then(|| (now - self.at).saturating_sub(sealed_after))
+    }
+}
 
 impl Mentions {
-    pub fn add(&mut self, now: Time, position: Position) {
-        if self.0.back().is_none_or(|&(newest, _)| newest < position) {
-            self.0.truncate(MAX_MENTIONS - 1);
-            self.0.push_back((position, now));
+    pub fn hear(&mut self, asked: Time, now: Time, vouch: &StreamVouch) {
+        if self.named.back().is_none_or(|newest| newest.position < vouch.position) {
+            self.named.truncate(MAX_MENTIONS - 1);
+            let reading_before = self.last_reading;
+            self.named.push_back(Mention { position: vouch.position, heard: now, reading_before });
+        }
+        if let Some(reading) = Reading::of(asked, vouch) {
+            self.last_reading = Some(self.last_reading.map_or(reading, |last| last.then(reading)));
         }
     }
 
     pub fn forget_through(&mut self, position: Position) {
-        self.0.drain(..self.0.partition_point(|&(named, _)| named <= position));
+        self.named.drain(..self.named.partition_point(|it| it.position <= position));
     }
 
-    pub fn first_of(&self, position: Position) -> Option<Time> {
-        self.0.get(self.0.partition_point(|&(named, _)| named < position)).map(|&(_, heard)| heard)
+    /// Dates a frame that is `age` old by the latest reading, and had come by `came`.
+    ///
+    /// A clock may have erred since the frame was sealed. So the reading from before it dates it too, and the later
+    /// date counts. If clocks erred only one way between the two readings, that is never early.
+    pub fn date(&self, now: Time, frame: FrameRef<'_>, age: Duration, came: Time) -> Dates {
+        let Some(first) = self.first_of(frame.position) else { return Dates::new(now, age, came) };
+        let other_age = first.reading_before.and_then(|reading| reading.age(now, frame));
+        Dates::new(now, other_age.map_or(age, |other| other.min(age)), first.heard.min(came))
+    }
+
+    fn first_of(&self, position: Position) -> Option<&Mention> {
+        self.named.get(self.named.partition_point(|it| it.position < position))
     }
 }
 
@@ -78,10 +137,14 @@ mod tests {
     #[test]
     fn a_frame_is_never_dated_by_a_mention_of_an_earlier_position_however_many_there_are() {
         let (mut mentions, last) = (Mentions::default(), 3 * MAX_MENTIONS as u64);
-        (1..=last).for_each(|second| mentions.add(at(second), Position(10 * second)));
-        assert_eq!(mentions.0.len(), MAX_MENTIONS);
-        assert_eq!([10, 11].map(|it| mentions.first_of(Position(it))), [Some(at(1)), Some(at(2))]);
-        assert_eq!(mentions.first_of(Position(10 * last - 50)), Some(at(last)));
-        assert_eq!(mentions.first_of(Position(10 * last + 1)), None);
+        for second in 1..=last {
+            let (position, clock) = (Position(10 * second), ClockReading::default());
+            mentions.hear(at(0), at(second), &StreamVouch { position, link: None, clock, guessed_ms: None });
+        }
+        assert_eq!(mentions.named.len(), MAX_MENTIONS);
+        let heard = |position| mentions.first_of(Position(position)).map(|it| it.heard);
+        assert_eq!([10, 11].map(heard), [Some(at(1)), Some(at(2))]);
+        assert_eq!(heard(10 * last - 50), Some(at(last)));
+        assert_eq!(heard(10 * last + 1), None);
     }
 }

@@ -26,7 +26,7 @@ impl Dater {
         let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us)?;
         let is_within = self.after < frame.position && frame.position <= self.through;
         (is_within && frame.skipped == 0 && age >= FRAME_FRESH_FOR)
-            .then(|| Dates::new(now, age, self.mentions.first_of(frame.position).unwrap_or(now)))
+            .then(|| self.mentions.date(now, frame, age, now))
     }
 }
 

@@ -14,7 +14,7 @@ use crate::disk::Stored;
 use crate::frame::{CHUNK_FRAMES, Frame, FrameRef, LINK_BYTES, Payload, PayloadPool};
 use crate::position::Position;
 use crate::span::{Span, SpanSet};
-use crate::timing::FRAME_FRESH_FOR;
+use crate::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR};
 use crate::trailer::Tip;
 use crate::wire::StreamVouch;
 
@@ -31,6 +31,7 @@ pub(crate) struct Stream {
     pub history: History,
     pub clock: StreamClock,
     mentions: Mentions,
+    last_vouched: Time,
     /// The proven end as of an earlier confirmation, and of one before that.
     noted_end: Option<Tip>,
     shared_end: Option<Tip>,
@@ -78,6 +79,7 @@ impl Stream {
             history,
             clock: StreamClock::restored(now, stored.marks.clocks[usize::from(index)], stored.marks_age),
             mentions: Mentions::default(),
+            last_vouched: now,
             noted_end: None,
             shared_end: None,
         }
@@ -115,9 +117,11 @@ impl Stream {
     }
 
     /// Whether the frame has purges of unknown age, which the next vouch can date. Applied now, they would drop every
-    /// body up to now. An intake that has vouched for the frame has already told all that it knows of the clock.
+    /// body up to now. Or they only seem late, to a clock that has gained since the last vouch, and would drop too few.
+    /// An intake that has vouched for the frame has already told all that it knows of the clock.
     pub fn awaits_clock(&self, now: Time, frame: FrameRef<'_>) -> bool {
-        self.clock.age(now, frame.position.epoch(), frame.stamp_us).is_none()
+        let is_doubtful = |age| age > DATING_MARGIN && now - self.last_vouched > CLOCK_TRUSTED_FOR;
+        self.clock.age(now, frame.position.epoch(), frame.stamp_us).is_none_or(is_doubtful)
             && frame.purges().len() > 0
             && frame.position > self.proof.vouched()
     }
@@ -147,9 +151,8 @@ impl Stream {
             return None;
         }
         let tip = frame.tip();
-        let heard = [self.mentions.first_of(frame.position), self.proof.first_came(tip)];
-        let dates =
-            Dates::new(now, age.unwrap_or_default(), heard.into_iter().flatten().fold(now, Time::min));
+        let came = self.proof.first_came(tip).unwrap_or(now);
+        let dates = self.mentions.date(now, frame, age.unwrap_or_default(), came);
         let reception = match check {
             Check::Links => self.proof.receive(now, frame, tip, is_fresh, via == Via::Chunk),
             Check::Tag(key) if !frame.is_authentic(key) => {
@@ -236,7 +239,8 @@ impl Stream {
         if vouch.guessed_ms.is_some() || vouch.clock.epoch > self.clock.estimate(now).epoch {
             self.clock.follow(asked, now, vouch.clock, vouch.guessed());
         }
-        self.mentions.add(now, vouch.position);
+        self.mentions.hear(asked, now, vouch);
+        self.last_vouched = now;
         if let Some(link) = vouch.link {
             self.proof.hear_vouch(now, Tip { position: vouch.position, link });
             self.drop_forgotten();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::units::{ms, secs};
+use super::units::{fits, ms, secs};
 
 /// A frame that arrives later than this is not pushed on. Only nodes that are catching up still need it.
 pub(crate) const FRAME_FRESH_FOR: Duration = secs(2);
@@ -13,7 +13,12 @@ pub(crate) const LONG_HISTORY: Duration = secs(60);
 pub(crate) const SHORT_HISTORY: Duration = secs(3);
 /// Allows for the error in an estimate of a stream's clock. A frame that is less late than this is dated on arrival.
 pub(crate) const DATING_MARGIN: Duration = ms(250);
+/// For this long after a grant, an edge believes its own clock when that shows a frame to be late.
+pub(crate) const CLOCK_TRUSTED_FOR: Duration = secs(2);
 /// Clocks that gain this much on an edge's between two confirmations have not merely run fast.
 pub(crate) const CLOCK_LEAP: Duration = secs(1);
 /// How long an edge that has met a false frame distrusts its peers.
 pub(crate) const WARY_FOR: Duration = secs(10);
+
+// What a clock that is a tenth fast gains meanwhile is within the margin.
+fits!(CLOCK_TRUSTED_FOR => DATING_MARGIN.saturating_mul(10));

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use larkspur_types::{STALENESS_BOUND, lease_term};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
 use crate::network::{Fate, Net, NodeId, Told, address, kind, ms, secs};
 
@@ -424,17 +424,83 @@ fn readings_that_were_delayed_just_before_a_split_do_not_misdate_the_gap() {
     assert_dated_despite_the_split(&mut net, south, 0, secs(20));
 }
 
-/// The edge cannot tell this from a frame that was a second on its way, which must spare the later bodies.
+/// For how long before `issued`, a time on the edge's clock, the purge has bodies checked that it should drop.
+fn softened(net: &Net, edge: NodeId, purge: u64, issued: Time) -> Duration {
+    let dates = net[edge].host.told.iter().filter_map(|(_, told)| match told {
+        Told::Apply { frame, dates } if frame.purges().any(|it| it.to_bytes() == purge.to_le_bytes()) => {
+            Some(dates.drop_by)
+        }
+        _ => None,
+    });
+    issued - dates.max().expect("the purge was applied")
+}
+
+/// Until a grant comes, the edge cannot tell this from a frame that was a second on its way.
 #[test]
-#[should_panic(expected = "a hard purge only has older bodies checked")]
-fn known_issue_a_fast_clock_that_no_grant_corrects_softens_a_prompt_purge() {
+fn a_fast_clock_that_no_grant_corrects_does_not_soften_a_prompt_purge() {
+    for (rate, seconds) in [(1.08, 17), (1.1, 4), (3.0, 3)] {
+        let (mut net, _, south) = network();
+        net.drop_if(move |packet| packet.to == south && packet.kind() == kind::LEASE_GRANTS);
+        net[south].set_clock_rate(rate);
+        net.run(secs(seconds));
+        let (issued, purge) = (net[south].now(), net.acknowledged_purge(0));
+        net.run(secs(1));
+        net[south].set_clock_rate(1.0);
+        net.heal();
+        net.run_until(secs(1), |net| !net.lacks(south, purge));
+        assert_eq!(softened(&net, south, purge, issued), Duration::ZERO, "at rate {rate}");
+    }
+}
+
+#[test]
+fn an_edge_with_a_true_clock_takes_prompt_purges_without_any_grant() {
     let (mut net, _, south) = network();
     net.drop_if(move |packet| packet.to == south && packet.kind() == kind::LEASE_GRANTS);
-    net[south].set_clock_rate(1.08);
     net.run(secs(17));
     let purge = net.acknowledged_purge(0);
-    net.run_until(secs(1), |net| !net.lacks(south, purge));
-    assert!(lateness(&net, south) < ms(100), "a hard purge only has older bodies checked");
+    net.run_until(ms(100), |net| !net.lacks(south, purge));
+}
+
+/// Cuts an edge off for 12 s, with a purge in the middle. One clock has the first rate before it, and the second after.
+fn softened_in_a_split(is_intakes: bool, rates: [f64; 2], is_busy: bool) -> Duration {
+    let (mut net, _, south) = network();
+    let culprit = if is_intakes { 0 } else { south };
+    net.excused.push(south);
+    net.isolate(&[south]);
+    net[culprit].set_clock_rate(rates[0]);
+    net.run(secs(5));
+    net[culprit].set_clock_rate(1.0);
+    net.run(secs(1));
+    let (issued, purge) = (net[south].now(), net.acknowledged_purge(0));
+    net.run(secs(1));
+    net[culprit].set_clock_rate(rates[1]);
+    // The frames of a busy stream are read in chunks.
+    net.run_with_purges(secs(5), 0, if is_busy { ms(3) } else { secs(5) });
+    net[culprit].set_clock_rate(1.0);
+    net.heal();
+    net.run_until(secs(5), |net| !net.lacks(south, purge));
+    softened(&net, south, purge, issued)
+}
+
+#[test]
+fn a_clock_that_errs_one_way_in_a_split_softens_no_purge() {
+    for rate in SLEWED.into_iter().chain(WILD) {
+        for (is_intakes, rates) in
+            [true, false].into_iter().flat_map(|it| [(it, [rate, 1.0]), (it, [1.0, rate])])
+        {
+            let by = softened_in_a_split(is_intakes, rates, false);
+            assert_eq!(by, Duration::ZERO, "{rates:?}, on the intake: {is_intakes}");
+        }
+    }
+    assert_eq!(softened_in_a_split(false, [1.0, 0.3], true), Duration::ZERO);
+}
+
+/// The edge hears just what it would if its clock were true and the purge earlier, and must then spare those bodies.
+#[test]
+#[should_panic(expected = "a hard purge only has older bodies checked")]
+fn known_issue_a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge() {
+    let by = softened_in_a_split(false, [1.1, 0.9], false);
+    assert!(by.is_zero(), "a hard purge only has older bodies checked");
 }
 
 /// Only a clock could show that the copy is the later, and no clock may decide that one is served unchecked.
