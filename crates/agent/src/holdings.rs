@@ -63,3 +63,28 @@ impl Holder for Holdings {
         self.hold_through(Source::Table, version);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use larkspur_gate::Gate;
+    use larkspur_tier::{Member, Spellings, TierKeys};
+    use larkspur_types::{Fingerprint, Purge};
+
+    use super::*;
+
+    /// The shield may have been cut off too, and have given its old copy.
+    #[test]
+    #[should_panic(expected = "a body from after the purge is dropped")]
+    fn known_issue_a_child_drops_a_body_that_it_fetched_in_a_split_after_its_purge() {
+        let [issued, fetched, healed] = [10, 20, 30].map(|it| Time::ZERO + Duration::from_secs(it));
+        let (gate, holdings, key) = (Gate::new(), Holdings::default(), Fingerprint::from_hash(2));
+        holdings.settle();
+        let fetch = gate.begin_fetch(fetched, [key]);
+        Member { keys: TierKeys::new([7]), id: 1 }.demand(&holdings, fetched, &[], Spellings::default);
+        let copy = fetch.finish([], None);
+        gate.apply_late([Purge::new(key, false)], holdings.date(issued), healed);
+        assert!(!copy.is_dead(), "a body from after the purge is dropped");
+    }
+}

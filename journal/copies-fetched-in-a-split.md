@@ -1,0 +1,24 @@
+# A copy from after its purge is checked at the heal, and a child drops it
+
+**Found by** a model review of the promises. Both are open. Neither gives a wrong page.
+
+## The check: no fix is possible
+
+A cut-off edge fetches a page, and at the heal learns of a purge. In one run the purge came 1 s before the fetch. In another it came 1 s after, and the edge's clock gained 2 s before it and lost them after.
+No message crossed the split, so the edge has the same memory and hears the same stamps and readings in both. The second run forbids serving the copy unchecked, so the first cannot have that either.
+
+Only the origin saw both events. One conditional request asks it, and the body stays. An origin with no `ETag` that can be trusted has no other way to answer than with the page.
+
+**Test.** `known_issue_a_copy_that_was_fetched_in_a_split_after_its_purge_is_checked_at_the_heal`.
+
+## The drop at a child: not mended
+
+A child's fetch may come after the purge and still bring an older body, from a shield that was cut off too. So the child dates such a purge by its last fetch through a shield. These were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Only check those copies | With true clocks, a wrong 304 would then save a body that a hard purge must remove |
+| Date the child's body by the age in the shield's label | A child dates a prompt purge by its arrival, which can be after the shield's refetch. It would take that good copy for a purged one, each time that it asks |
+| Keep that date beside the fetch's own, for late purges alone | It could work. It changes each stored stamp and the shared gate of Varnish and nginx, to save a request that the shield usually answers from its own copy |
+
+**Test.** `known_issue_a_child_drops_a_body_that_it_fetched_in_a_split_after_its_purge`, in `crates/agent`.
