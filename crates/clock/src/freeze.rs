@@ -11,7 +11,7 @@ use larkspur_types::HARMLESS_FREEZE;
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::time::ClockId;
 
-use crate::{Clock, read_nanos};
+use crate::{Clock, read_nanos, rtc};
 
 /// Most machines have none, and a process may not be allowed to read it.
 static VMCLOCK: LazyLock<Option<VmClock>> = LazyLock::new(|| VmClock::open(Path::new("/dev/vmclock0")).ok());
@@ -34,11 +34,18 @@ impl VmClock {
     }
 }
 
-/// Looks for two signs: the hypervisor's marker has changed, or the wall clock has been stepped forward, which is how
-/// a guest agent or a time daemon makes up for a freeze.
+/// Changes with the hypervisor's marker, and with each leap of the real-time clock.
+#[inline]
+fn disruptions(vmclock: Option<&VmClock>, leaps: &AtomicU64) -> u64 {
+    vmclock.map_or(0, VmClock::marker).wrapping_add(leaps.load(Acquire))
+}
+
+/// Looks for three signs: the hypervisor's marker has changed, the real-time clock has leapt, or the wall clock has been
+/// stepped forward, which is how a guest agent or a time daemon makes up for a freeze.
 pub struct FreezeWatch {
     clock: Clock,
     vmclock: Option<&'static VmClock>,
+    leaps: &'static AtomicU64,
     marker: AtomicU64,
     wall_offset_ns: AtomicI64,
     /// The coarse wall clock at the last look. While it stands, nobody has stepped the wall clock.
@@ -47,15 +54,16 @@ pub struct FreezeWatch {
 
 impl FreezeWatch {
     pub fn new(clock: Clock) -> Self {
-        Self::with(clock, VMCLOCK.as_ref())
+        Self::with(clock, VMCLOCK.as_ref(), &rtc::LEAPS)
     }
 
-    fn with(clock: Clock, vmclock: Option<&'static VmClock>) -> Self {
+    fn with(clock: Clock, vmclock: Option<&'static VmClock>, leaps: &'static AtomicU64) -> Self {
         Self {
-            marker: vmclock.map_or(0, VmClock::marker).into(),
+            marker: disruptions(vmclock, leaps).into(),
             wall_offset_ns: clock.wall_offset_ns().into(),
             looked_at: 0.into(),
             vmclock,
+            leaps,
             clock,
         }
     }
@@ -63,7 +71,7 @@ impl FreezeWatch {
     /// Calls `withdraw` if there has been a sign since the last check. No thread gets past a sign until one has.
     #[inline]
     pub fn check(&self, withdraw: impl FnOnce()) {
-        let (tick, marker) = (read_nanos(ClockId::RealtimeCoarse), self.vmclock.map_or(0, VmClock::marker));
+        let (tick, marker) = (read_nanos(ClockId::RealtimeCoarse), disruptions(self.vmclock, self.leaps));
         let is_disrupted = marker != self.marker.load(Acquire);
         if tick == self.looked_at.load(Acquire) && !is_disrupted {
             return;
@@ -119,7 +127,7 @@ mod tests {
     #[test]
     fn only_a_forward_step_of_the_wall_clock_counts_and_only_once() {
         let offset_ns = Arc::new(AtomicI64::new(0));
-        let watch = FreezeWatch::with(Clock::new(Stepped(Arc::clone(&offset_ns))), None);
+        let watch = FreezeWatch::with(Clock::new(Stepped(Arc::clone(&offset_ns))), None, &rtc::LEAPS);
         for (step_ms, counts) in
             [(0, false), (250, false), (251, true), (-5000, false), (5000, true), (0, false)]
         {
@@ -131,11 +139,20 @@ mod tests {
     }
 
     #[test]
+    fn the_very_next_check_sees_a_leap_of_the_real_time_clock() {
+        static LEAPS: AtomicU64 = AtomicU64::new(0);
+        let watch = FreezeWatch::with(Clock::new(Stepped(Arc::default())), None, &LEAPS);
+        assert!(!withdraws(&watch));
+        LEAPS.fetch_add(1, Relaxed);
+        assert_eq!([withdraws(&watch), withdraws(&watch)], [true, false]);
+    }
+
+    #[test]
     fn the_very_next_check_sees_the_hypervisors_marker_change() {
         let page = tempfile::NamedTempFile::new().unwrap();
         page.as_file().set_len(VmClock::PAGE_BYTES as u64).unwrap();
         let vmclock = Box::leak(Box::new(VmClock::open(page.path()).unwrap()));
-        let watch = FreezeWatch::with(Clock::new(Stepped(Arc::default())), Some(vmclock));
+        let watch = FreezeWatch::with(Clock::new(Stepped(Arc::default())), Some(vmclock), &rtc::LEAPS);
         // The sequence count before the marker moves with each routine update.
         for (offset, counts) in [(12, false), (16, true), (23, true), (24, false)] {
             page.as_file().write_at(&[1], offset).unwrap();

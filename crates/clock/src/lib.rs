@@ -1,6 +1,7 @@
 //! The clock that every guarantee rests on. No time daemon can steer it.
 
 mod freeze;
+mod rtc;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -11,6 +12,7 @@ use larkspur_types::Time;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use freeze::FreezeWatch;
+pub use rtc::watch_rtc;
 
 /// A measure of suspended time is taken again if the thread was held up for longer than this in it.
 const LONGEST_MEASURE_NS: u64 = 1_000_000;

@@ -18,7 +18,7 @@ use crate::rest::{LONGEST_SLEEP, Rest};
 use crate::seal::{Keyring, Unsealed};
 use crate::seams::Seams;
 use crate::socket::{Lane, Socket};
-use larkspur_clock::boot_time;
+use larkspur_clock::{boot_time, watch_rtc};
 
 /// Ends the daemon however the thread ends, even by a panic.
 struct Closer<M: Machine>(Protocol<M>, CancellationToken);
@@ -69,6 +69,7 @@ pub fn spawn<M: Machine>(
         socket.note_arrival_times(Lane::Prompt)?;
         socket.note_arrival_times(Lane::Patient)?;
     }
+    watch_rtc();
     let thread = std::thread::Builder::new().name("protocol".into());
     let work = move || {
         let closer = Closer(protocol, shutdown);
