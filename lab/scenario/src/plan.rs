@@ -198,6 +198,10 @@ impl Plan {
     pub fn agents_percent(&self) -> u8 {
         self.scenario.agents_percent
     }
+
+    pub fn may_be_restored(&self) -> bool {
+        self.scenario.may_be_restored
+    }
 }
 
 /// Ends with the load those faults that would otherwise keep the run going to no purpose.

@@ -86,13 +86,21 @@ pub enum Outcome {
         id: SavedId,
         /// When its first byte reached the intake, before any queue.
         arrived_us: Micros,
-        /// How many intakes had all of it synced at the reply, if the harness can see their disks.
-        synced_copies: Option<u8>,
+        /// If the harness can see the intakes' disks.
+        synced_copies: Option<Copies>,
     },
     Refused,
     /// No connection was made, so the intake never saw it.
     Unreachable,
     TimedOut,
+}
+
+/// How many of the voters had synced all of a request by the reply. They are the voters that the answering intake's
+/// own disk named meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Copies {
+    pub synced: u8,
+    pub voters: u8,
 }
 
 /// A [`PurgeId`] that can be written down.

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_types::Time;
+use larkspur_types::{HARMLESS_FREEZE, Time};
 use larkspur_world::clock_rate;
 
 /// A healthy clock's error.
@@ -62,9 +62,13 @@ impl Clock {
         self.wall_step_ns = (ms * 1e6) as i64;
     }
 
-    /// Changes only with a step.
-    pub fn wall_offset_ns(&self) -> i64 {
-        self.wall_step_ns
+    /// As a daemon's `FreezeWatch` does: whether the wall clock has been stepped forward since the look that set
+    /// `offset_ns`. The simulated hypervisor gives no other sign.
+    #[inline]
+    pub fn shows_freeze(&self, offset_ns: &mut Option<i64>) -> bool {
+        let step_ns =
+            offset_ns.replace(self.wall_step_ns).map_or(0, |before_ns| self.wall_step_ns - before_ns);
+        step_ns > HARMLESS_FREEZE.as_nanos() as i64
     }
 
     /// Since 1970. A time daemon keeps it true, apart from steps.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 
 use larkspur_path::Paths;
-use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, SpanSet};
+use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, SpanSet, Voters};
 use larkspur_scenario::{Meter, Read, Record, Reply, Verdict};
 use larkspur_types::Time;
 use larkspur_world::{NodeFault, mix};
@@ -63,6 +63,8 @@ pub enum Notice {
     /// What a log held when it was opened.
     Opened(Vec<SpanSet>),
     Synced(Vec<Frame>),
+    /// Those that its log names, or else its config.
+    Voters(Voters),
 }
 
 impl<'run> Environment<'run> {

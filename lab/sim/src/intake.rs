@@ -50,9 +50,20 @@ struct Daemon {
     unsynced: Option<Batch>,
     table: Publishers,
     tokens_until: Time,
+    /// The last sign of a freeze, which voids the confirmations from before it.
+    void_through: Time,
+    wall_offset_ns: Option<i64>,
     /// Changes to the table, in order. The first is under way if `is_proposing`.
     edits: VecDeque<TableEdit>,
     is_proposing: bool,
+}
+
+impl Daemon {
+    fn watch_for_freeze(&mut self, now: Time, host: &Host) {
+        if host.clock.shows_freeze(&mut self.wall_offset_ns) {
+            (self.void_through, self.tokens_until) = (now, self.tokens_until.min(now));
+        }
+    }
 }
 
 impl IntakeProcess {
@@ -68,9 +79,12 @@ impl IntakeProcess {
         let (store, stored_table) = TableStore::open(disk.table.clone())?;
         host.notify(Notice::Opened(stored.held.clone()));
         let wall_time = host.clock.wall(host.env.now_ns);
-        let own = IntakeConfig { wall_time, has_fresh_keys: true, ..IntakeConfig::new(index) };
+        let has_fresh_keys = !host.env.shared.plan.may_be_restored();
+        let own = IntakeConfig { wall_time, has_fresh_keys, ..IntakeConfig::new(index) };
+        let core = Intake::new(config, own, stored, stored_table, now);
+        host.notify(Notice::Voters(core.roster().voters()));
         Ok(Self {
-            core: Intake::new(config, own, stored, stored_table, now),
+            core,
             daemon: Daemon {
                 admission: Admission::new(),
                 log,
@@ -79,6 +93,8 @@ impl IntakeProcess {
                 unsynced: None,
                 table: Publishers::default(),
                 tokens_until: Time::ZERO,
+                void_through: Time::ZERO,
+                wall_offset_ns: None,
                 edits: VecDeque::new(),
                 is_proposing: false,
             },
@@ -90,6 +106,7 @@ impl IntakeProcess {
 
     pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
         let Self { core, daemon, .. } = self;
+        daemon.watch_for_freeze(now, host);
         if disk.is_full {
             daemon.log.set_spare(core.spare_frames(now));
         }
@@ -111,6 +128,9 @@ impl IntakeProcess {
             }
             Input::Synced => match daemon.appended.take().map(|batch| (batch, daemon.log.sync())) {
                 Some((batch, Ok(discarded))) => {
+                    if let Some(roster) = batch.marks.and_then(|marks| marks.roster) {
+                        host.notify(Notice::Voters(roster.voters()));
+                    }
                     host.notify(Notice::Synced(batch.frames));
                     core.handle_synced(now, &discarded);
                 }
@@ -179,6 +199,7 @@ impl IntakeProcess {
 
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
         let Self { core, daemon, unauthorised, .. } = self;
+        daemon.watch_for_freeze(now, host);
         let host = &mut DiskHost { host, now, disk, daemon };
         let takes_tokens = now < host.daemon.tokens_until;
         while let Some((_, Submission { ticket, purges, sender, claims_host })) =
@@ -315,6 +336,8 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
     }
 
     fn confirm_table(&mut self, as_of: Time) {
-        self.daemon.tokens_until = self.daemon.tokens_until.max(as_of + lease_term(STALENESS_BOUND));
+        if as_of > self.daemon.void_through {
+            self.daemon.tokens_until = self.daemon.tokens_until.max(as_of + lease_term(STALENESS_BOUND));
+        }
     }
 }

@@ -70,9 +70,10 @@ impl<'plan> Operators<'plan> {
         }
     }
 
-    /// Whether the first table is in force everywhere.
+    /// Whether the first table is in force everywhere. If that takes a first wait for leases, the load is to meet it.
     pub fn are_ready(&self) -> bool {
-        self.operators.last().is_none_or(|last| last.version.is_some_and(|version| version <= self.done))
+        let is_ready = |version| version <= self.done || self.plan.may_be_restored();
+        self.operators.last().is_none_or(|last| last.version.is_some_and(is_ready))
     }
 
     /// Sends all that is due in the coming round.

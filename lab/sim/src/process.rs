@@ -9,7 +9,7 @@ use larkspur_protocol::{
 };
 use larkspur_publishers::Publishers;
 use larkspur_scenario::Micros;
-use larkspur_types::{HARMLESS_FREEZE, Time};
+use larkspur_types::Time;
 
 use crate::Bug;
 use crate::cache::Cache;
@@ -161,12 +161,10 @@ impl Process {
 }
 
 impl EdgeProcess {
-    /// As a daemon's `FreezeWatch` does, before a read or a message. The simulated hypervisor has no `vmclock`.
+    /// Before a read or a message.
     #[inline]
     fn watch_for_freeze(&mut self, now: Time, host: &mut Host) {
-        let offset_ns = host.clock.wall_offset_ns();
-        let step_ns = self.wall_offset_ns.replace(offset_ns).map_or(0, |before_ns| offset_ns - before_ns);
-        if step_ns > HARMLESS_FREEZE.as_nanos() as i64 {
+        if host.clock.shows_freeze(&mut self.wall_offset_ns) {
             self.core.handle_lost_time(now, &mut CacheHost { host, server: &mut self.server });
         }
     }

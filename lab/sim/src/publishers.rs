@@ -5,9 +5,9 @@ use std::iter::Peekable;
 
 use anyhow::Result;
 use larkspur_keys::{Tag, Url};
-use larkspur_protocol::{Position, PurgeId, Span, SpanSet};
+use larkspur_protocol::{Position, PurgeId, Span, SpanSet, Voters};
 use larkspur_scenario::{
-    ATTEMPT_TIMEOUT_US, Attempt, Ledger, MAX_ATTEMPTS, Micros, Outcome, Owner, Request, Requests,
+    ATTEMPT_TIMEOUT_US, Attempt, Copies, Ledger, MAX_ATTEMPTS, Micros, Outcome, Owner, Request, Requests,
 };
 use larkspur_types::Purge;
 
@@ -27,6 +27,8 @@ pub struct Publishers<'run> {
     first_ticket: u64,
     /// For each intake and stream: what it has ever had synced.
     synced: Vec<Vec<SpanSet>>,
+    /// For each intake: the voters that its disk has named, and from when.
+    voters: Vec<Vec<(Micros, Voters)>>,
     pub attempts: Vec<Attempt>,
     pub ledger: Ledger,
     pub receipts: Receipts,
@@ -57,6 +59,7 @@ impl<'run> Publishers<'run> {
             open_attempts: VecDeque::new(),
             first_ticket: 0,
             synced: vec![vec![SpanSet::default(); intakes]; intakes],
+            voters: vec![Vec::new(); intakes],
             attempts: Vec::new(),
             ledger: Ledger::new(shared.plan),
             receipts: Receipts::default(),
@@ -163,17 +166,20 @@ impl<'run> Publishers<'run> {
                     .iter()
                     .for_each(|frame| self.synced[intake][usize::from(frame.stream)].insert(frame.span()));
             }
+            Notice::Voters(voters) => {
+                if self.voters[intake].last().is_none_or(|&(_, last)| last != voters) {
+                    self.voters[intake].push((at_us, voters));
+                }
+            }
             Notice::Edited { edit, version } => {
                 self.operators.hear(timebase, round_end_ns, intake, edit, version)
             }
             Notice::Unreachable { ticket } => self.reply(ticket, at_us, |_| Outcome::Unreachable),
             Notice::Settled { ticket, id: None } => self.reply(ticket, at_us, |_| Outcome::Refused),
             Notice::Settled { ticket, id: Some(id) } => {
-                let synced_copies = Some(self.synced_copies(id));
-                let shared = self.shared;
-                if let Some(Some(open)) = self.slot(ticket) {
-                    shared.acknowledged.write().add(id, timebase.true_ns(open.arrived_us), at_ns);
-                }
+                let Some(&mut Some(OpenAttempt { arrived_us, .. })) = self.slot(ticket) else { return };
+                self.shared.acknowledged.write().add(id, timebase.true_ns(arrived_us), at_ns);
+                let synced_copies = self.synced_copies(id, intake, arrived_us);
                 self.reply(ticket, at_us, |arrived_us| Outcome::Saved {
                     id: id.into(),
                     arrived_us,
@@ -183,10 +189,16 @@ impl<'run> Publishers<'run> {
         }
     }
 
-    fn synced_copies(&self, id: PurgeId) -> u8 {
+    /// If the voters changed while the request was at the intake, a majority of any of them will do.
+    fn synced_copies(&self, id: PurgeId, intake: usize, arrived_us: Micros) -> Option<Copies> {
         let span =
             Span { after: Position(id.position.0.saturating_sub(id.frames.into())), through: id.position };
-        self.synced.iter().filter(|streams| streams[usize::from(id.stream)].contains(span)).count() as u8
+        let has_synced = |&index: &u8| self.synced[usize::from(index)][usize::from(id.stream)].contains(span);
+        let holders = || (0..self.synced.len() as u8).filter(has_synced);
+        let all = &self.voters[intake];
+        let since = all.partition_point(|&(from_us, _)| from_us < arrived_us).saturating_sub(1);
+        let (_, voters) = all[since..].iter().max_by_key(|(_, voters)| voters.are_most(holders()))?;
+        Some(Copies { synced: voters.among(holders()) as u8, voters: voters.count() as u8 })
     }
 
     fn slot(&mut self, ticket: u64) -> Option<&mut Option<OpenAttempt>> {

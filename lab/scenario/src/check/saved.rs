@@ -4,7 +4,7 @@
 use super::bounded_staleness::BOUND_US;
 use super::{Evidence, Verdict};
 use crate::latency::frames_of;
-use crate::{Attempt, Micros, Outcome, SECOND, seconds};
+use crate::{Attempt, Copies, Micros, Outcome, SECOND, seconds};
 
 /// A crash this soon after an acknowledgement puts it to the test.
 const SOON_US: Micros = 2 * SECOND;
@@ -25,16 +25,12 @@ fn describe(evidence: &Evidence, attempt: &Attempt) -> String {
 fn on_enough_disks(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
     for attempt in &evidence.record.attempts {
-        if let Outcome::Saved { synced_copies: Some(copies), arrived_us, .. } = attempt.outcome {
-            // A disk that was spoilt after its vote has used up one of the losses that the promise allows.
-            let spoilt = || {
-                let schedule = &evidence.plan.schedule;
-                schedule.bad_disks(arrived_us).max(schedule.bad_disks(attempt.ended_us))
-            };
-            let (copies, majority) =
-                (usize::from(copies), evidence.plan.schedule.least_majority(attempt.ended_us.max(0)));
-            verdict.examine(1, copies >= majority || copies + spoilt() >= majority, || {
-                format!("{} that {copies} disks had synced, not {majority}", describe(evidence, attempt))
+        if let Outcome::Saved { synced_copies: Some(Copies { synced, voters }), .. } = attempt.outcome {
+            // An intake that wrongly drops voters must not lower its own bar.
+            let least = evidence.plan.schedule.least_majority(attempt.ended_us.max(0));
+            let majority = least.max(usize::from(voters) / 2 + 1);
+            verdict.examine(1, usize::from(synced) >= majority, || {
+                format!("{} that {synced} voters had synced, not {majority}", describe(evidence, attempt))
             });
         }
     }

@@ -1,15 +1,15 @@
 use crate::Served::{Fetched, Hit, Revalidated, Unconfirmed};
 use crate::story::{BYSTANDER, PAGE, Story, us};
-use crate::{Args, Attempt, Meter, NodeCost, Outcome, Plan, Receipt};
+use crate::{Args, Attempt, Copies, Meter, NodeCost, Outcome, Plan, Receipt};
 
 const INTAKE: &str = "washington-intake";
 const NEAR: &str = "washington-0";
 const FAR: &str = "frankfurt-0";
 const SPLIT: &str = "fault='partition', sides=[['eu'], ['rest']], at_ms=10000, for_ms=40000";
 
-fn set_copies(attempt: &mut Attempt, copies: u8) {
+fn set_copies(attempt: &mut Attempt, synced: u8, voters: u8) {
     let Outcome::Saved { synced_copies, .. } = &mut attempt.outcome else { unreachable!() };
-    *synced_copies = Some(copies);
+    *synced_copies = Some(Copies { synced, voters });
 }
 
 #[test]
@@ -22,20 +22,30 @@ fn an_empty_record_passes_nothing() {
 #[test]
 fn saved_needs_a_majority_of_synced_disks() {
     let mut story = Story::new(&[]);
-    set_copies(story.purge(INTAKE, 1.0), 2);
+    set_copies(story.purge(INTAKE, 1.0), 2, 3);
     assert_eq!(story.verdict("saved"), (1, 0));
-    set_copies(story.purge(INTAKE, 2.0), 1);
+    set_copies(story.purge(INTAKE, 2.0), 1, 3);
     assert_eq!(story.verdict("saved"), (2, 1));
     assert!(!story.report().is_safe());
 }
 
 #[test]
-fn saved_allows_for_a_disk_wiped_after_its_vote() {
+fn saved_counts_a_disk_that_was_wiped_only_if_it_had_synced() {
     let mut story = Story::new(&["fault='wipe', where='chicago-intake', at_ms=5010, for_ms=1000"]);
-    set_copies(story.purge(INTAKE, 5.0), 1);
+    set_copies(story.purge(INTAKE, 5.0), 1, 3);
+    assert_eq!(story.verdict("saved"), (1, 1));
+}
+
+#[test]
+fn saved_needs_a_majority_of_the_voters_of_the_time() {
+    let removal = |city| format!("fault='remove', where='{city}', role='intake', at_ms=1000, for_ms=10000");
+    let mut story = Story::new(&[&removal("chicago"), &removal("frankfurt")]);
+    set_copies(story.purge(INTAKE, 9.0), 1, 1);
     assert_eq!(story.verdict("saved"), (1, 0));
-    set_copies(story.purge(INTAKE, 60.0), 1);
+    set_copies(story.purge(INTAKE, 60.0), 1, 3);
     assert_eq!(story.verdict("saved"), (2, 1));
+    set_copies(story.purge(INTAKE, 0.5), 1, 1);
+    assert_eq!(story.verdict("saved").1, 2, "nobody had been removed by then");
 }
 
 #[test]

@@ -82,6 +82,9 @@ pub struct Scenario {
     /// In the simulator, this share of the edges keep their caches through `kill` and `leave`, as agents do.
     #[serde(default)]
     pub(crate) agents_percent: u8,
+    /// In the simulator, intakes on empty disks do not know that their network is new, as deployed ones do not.
+    #[serde(default)]
+    pub(crate) may_be_restored: bool,
     /// The table starts with at least this many publishers.
     #[serde(default)]
     publishers: u32,

@@ -316,7 +316,7 @@ impl Schedule {
     }
 
     /// How many intakes have a disk that was spoilt, and may not have been made good yet.
-    pub(crate) fn bad_disks(&self, at_us: Micros) -> usize {
+    fn bad_disks(&self, at_us: Micros) -> usize {
         let is_bad =
             |intake| self.bad_disks.iter().any(|(bad, span)| *bad == intake && span.contains(&at_us));
         (0..self.isolation.len()).filter(|&intake| is_bad(intake)).count()

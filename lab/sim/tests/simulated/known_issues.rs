@@ -40,3 +40,12 @@ fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
     let run = trial.fault("loss", 1.0..18.0, "where = 'all', percent = 90, burst_ms = 200").run();
     assert_eq!(run.report.checks["accepts"].violations, 0, "some purges are not acknowledged in time");
 }
+
+/// Its intakes outwait the leases that a former network with the same keys may have granted.
+#[test]
+#[should_panic(expected = "some receipts outlast their bound")]
+fn known_issue_a_new_networks_first_receipts_outlast_a_short_bound() {
+    let run = Trial::lasting(6).may_be_restored().bounds_s(&[2, 2, 2]).run();
+    run.is_safe();
+    assert_eq!(run.report.checks["receipt-time"].violations, 0, "some receipts outlast their bound");
+}

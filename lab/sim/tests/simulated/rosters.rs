@@ -1,6 +1,7 @@
 //! Intakes are removed and added under load.
 
 use larkspur_protocol::IntakeState;
+use larkspur_scenario::Outcome;
 
 use crate::trial::Trial;
 
@@ -19,6 +20,11 @@ fn an_intake_joins_and_another_leaves_and_returns_at_no_cost_to_anyone() {
     run.is_safe().passes(&["accepts", "not-hiding", "receipt-time"]).hits(0.0..50.0, &["all"]);
     run.acknowledges(8.0..50.0, &["tokyo"]).acknowledges(26.0..50.0, &["london"]);
     assert_eq!(run.plan.schedule.founders(), 4);
+    let last = run.outcome.record.attempts.iter().rev().find_map(|attempt| match attempt.outcome {
+        Outcome::Saved { synced_copies, .. } => synced_copies,
+        _ => None,
+    });
+    assert_eq!(last.map(|copies| copies.voters), Some(5), "`saved` asks for a majority of all five again");
     assert_eq!(run.outcome.intake_states, [Some(IntakeState::Accepting); 5]);
 }
 

@@ -166,3 +166,13 @@ fn a_burst_fits_through_a_thin_link_at_its_intake() {
 fn a_transit_city_whose_link_carries_twice_the_purges_keeps_the_promise() {
     small("thin-city", 160, 5.0, 40_000.0).passes(&["fast"]);
 }
+
+#[test]
+fn a_deployed_networks_first_receipts_keep_the_common_bound_though_an_edge_is_cut_off() {
+    Trial::lasting(14)
+        .may_be_restored()
+        .cut_off(0.0..14.0, &["oc"])
+        .run()
+        .is_safe()
+        .passes(&["receipt-time"]);
+}

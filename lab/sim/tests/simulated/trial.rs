@@ -49,6 +49,12 @@ impl Trial {
         self
     }
 
+    /// The intakes start as deployed ones do, which cannot tell a new network from a restored one.
+    pub fn may_be_restored(mut self) -> Self {
+        self.settings += "\nmay_be_restored = true";
+        self
+    }
+
     /// Of `p0`, `p1` and so on.
     pub fn bounds_s(mut self, seconds: &[u32]) -> Self {
         self.settings += &format!("\nstaleness_bounds_s = {seconds:?}");
