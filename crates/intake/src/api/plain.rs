@@ -11,7 +11,7 @@ use larkspur_publishers::{Publisher, Publishers};
 use larkspur_service::sender_key;
 use percent_encoding::percent_decode;
 
-use super::common::{BEARER_HEADER, Reply, basic_token, bearer_token};
+use super::common::{BEARER_HEADER, Reply, basic_token, bearer_token, split_once};
 use super::{fastly, selection};
 use crate::body::Body;
 use crate::caller::Caller;
@@ -126,9 +126,12 @@ fn refuse_api_path(publisher: &Publisher, publishers: &Publishers, path: &[u8]) 
     let names_a_site = url
         .and_then(|url| Url::parse(url).ok())
         .is_some_and(|url| publishers.is_owner(publisher, url.host()));
-    let service = format!("/service/{}/purge", publisher.id);
+    // With any ID, since a client that has moved here may still have its old one.
+    let action = path.strip_prefix(b"/service/").map(|rest| split_once(rest, b'/').1);
+    let verb = action.and_then(|action| action.split(|byte| b"/?".contains(byte)).next());
     if names_a_site
-        || [&service, "/client/v4/zones/", "/v1/purges"].iter().any(|api| path.starts_with(api.as_bytes()))
+        || matches!(verb, Some(b"purge" | b"purge_all"))
+        || ["/client/v4/zones/", "/v1/purges"].iter().any(|api| path.starts_with(api.as_bytes()))
     {
         return Err(Failure::BadRequest(format!(
             "nothing was purged: {} looks like a request for an API, which takes POST; if it is really a page's path, \

@@ -81,10 +81,7 @@ pub fn read(
         }
     }
     // Tags carry no host, so nothing later would show that they were meant for another publisher's site.
-    let named = values(head, Selector::HostPattern).filter_map(|text| pattern::hosts(text).ok()?);
-    for host in named.flatten().filter_map(|name| Host::parse(name).ok()) {
-        refuse_anothers(publisher, publishers, &host)?;
-    }
+    let hosts = hosts(head, publisher, publishers, host)?;
     let has = |wanted| values(head, wanted).next().is_some();
     if has(Selector::Everything) {
         return Ok(order.with_everything(true));
@@ -113,7 +110,6 @@ pub fn read(
     patterns.extend((names_target && is_regex).then_some(if is_root { b"/" } else { target }));
     let paths = patterns.into_iter().map(|text| pattern::paths(text).map_err(unclear(text)));
     let (paths, mut order) = (paths.collect::<Result<Vec<_>, _>>()?.concat(), order);
-    let hosts = hosts(head, publisher, host)?;
     if let Some(wildcard) = hosts.iter().find(|host| host.starts_with('*')) {
         if paths.contains(&(Kind::Prefix, b"/".to_vec())) {
             return Ok(order.with_everything(true));
@@ -168,19 +164,25 @@ fn with_tags(head: &Head, mut order: Order<'static>) -> Result<Order<'static>, F
     Ok(order)
 }
 
-fn hosts(head: &Head, publisher: &Publisher, host: Option<&Host>) -> Result<Vec<String>, Failure> {
-    let mut hosts = Vec::new();
+fn hosts(
+    head: &Head,
+    publisher: &Publisher,
+    publishers: &Publishers,
+    host: Option<&Host>,
+) -> Result<Vec<String>, Failure> {
+    let (mut hosts, mut is_any) = (Vec::new(), false);
     for text in values(head, Selector::HostPattern) {
-        let Some(named) = pattern::hosts(text).map_err(unclear(text))? else {
-            return Ok(publisher.hosts.clone());
-        };
-        hosts.extend(named);
+        let named = pattern::hosts(text).map_err(unclear(text))?;
+        is_any |= named.is_none();
+        hosts.extend(named.into_iter().flatten());
     }
-    // A slash would move the rest of the name into the path.
-    if let Some(name) = hosts.iter().find(|name| Host::parse(name).is_err()) {
-        return Err(unclear(name.as_bytes())(Unclear::NotHosts));
+    for name in &hosts {
+        // A slash would move the rest of the name into the path.
+        let named = Host::parse(name).map_err(|_| unclear(name.as_bytes())(Unclear::NotHosts))?;
+        refuse_anothers(publisher, publishers, &named)?;
     }
     Ok(match host {
+        _ if is_any => publisher.hosts.clone(),
         _ if !hosts.is_empty() => hosts,
         Some(host) => vec![host.to_string()],
         None => publisher.hosts.clone(),

@@ -36,14 +36,17 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, Unclear> {
     // WordPress plugins add `.*` to a path without escaping the path.
     let is_path = |path: &&[u8]| path.starts_with(b"/") && sign(path).is_none();
     let (literal, mut paths, ending) = if let Some(path) = under(pattern).filter(is_path) {
-        (path, vec![(Kind::Prefix, path.to_vec())], r".*")
+        (path, vec![(Kind::Prefix, path.to_vec())], &br".*"[..])
     } else if let Some(page) = any_query(pattern).filter(is_path) {
-        (page, vec![(Kind::Url, page.to_vec()), (Kind::Queries, page.to_vec())], r"(\?.*)?$")
+        // Nobody makes a name's last letter optional, but `/blog/?.*` and `/blog(/a)?.*` are common patterns.
+        let is_repetition = matches!(page, [.., b'/' | b')' | b']' | b'.']);
+        let ending = if is_repetition && pattern.ends_with(b".*") { &b"?.*"[..] } else { br"(\?.*)?$" };
+        (page, vec![(Kind::Url, page.to_vec()), (Kind::Queries, page.to_vec())], ending)
     } else {
         return spelled_paths(pattern);
     };
     // Others mean every sign in it.
-    let pattern = [literal, ending.as_bytes()].concat();
+    let pattern = [literal, ending].concat();
     if parse(&pattern).is_some() {
         paths.extend(spelled_paths(&pattern)?);
     }
@@ -247,7 +250,8 @@ mod tests {
         "/", "/", "/", "a", "b", "1", "(a)", "(a|b)", "(/a)?", "[ab]", "[1-2]", "[ ,]", "|/", "$", "^",
         r"\b", "a+", "a?", "../", "./", ".$", r"\.", r"\?", r"\d", "(/|$)", "(?:b/)", "a{1,2}",
     ];
-    const ENDINGS: [&str; 8] = ["", "$", "/", "/.*", "/.+", "/(.*)", r"(\?.*)?$", "(/.*)?$"];
+    const ENDINGS: [&str; 10] =
+        ["", "$", "/", "/.*", "/.+", "/(.*)", r"(\?.*)?$", "(/.*)?$", "/?.*", "(/b)?.*"];
 
     fn is_reached(path: &str, (kind, key): &(Kind, Vec<u8>)) -> bool {
         let (key, page) = (str::from_utf8(key).unwrap(), path.split('?').next().unwrap());

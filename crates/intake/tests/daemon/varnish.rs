@@ -21,6 +21,7 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
         ("BAN /\nX-Url: /a(/.*", &["prefix:p0.example/a("]),
         ("PURGE /a?.*\nX-Purge-Method: regex", &["url:p0.example/a", "queries:p0.example/a"]),
         ("BAN /\nX-Url: ^/a(\\?.*)?$", &["url:p0.example/a", "queries:p0.example/a"]),
+        ("BAN /\nX-Url: /?.*", &["prefix:p0.example", "url:p0.example/", "queries:p0.example/"]),
         ("PURGE /a?b\nX-Purge-Method: default", &["url:p0.example/a?b"]),
         (
             "PURGE /.*\nX-VC-Purge-Method: regex\nX-VC-Purge-Host: p0.example\nX-VC-Purge-Key: k",
@@ -99,6 +100,8 @@ fn any_other_pattern_or_header_is_refused() {
         ("PURGE /\nX-Purge-Regex: .*\\.css$", "whole segments"),
         ("PURGE /\nX-Purge-Regex: ", "whole segments"),
         ("BAN /news", "whole segments"),
+        ("BAN /\nX-Url: /blog/?.*", "whole segments"),
+        ("PURGE /blog/?.*\nX-Purge-Method: regex", "whole segments"),
         ("BAN /\nX-Url: /api/v[12]/.*", "whole segments"),
         ("BAN /\nX-Url: ^/../news/", "whole segments"),
         ("BAN /\nX-Url: ^/news\\b", "whole segments"),
@@ -165,6 +168,10 @@ fn a_request_for_another_publishers_site_purges_nothing() {
             .expect(403, "not one of p0's");
         let named = addressed(&intake, &format!("BAN /\nX-Host: p1.example\n{picks}"));
         intake.wire().send(named).reply().expect(403, "not one of p0's");
+        for hosts in [r"^p1\.example", r"(?i)p1\.example", r".*p1\.example", "http://p1.example/"] {
+            let unclear = addressed(&intake, &format!("BAN /\nX-Host: {hosts}\n{picks}"));
+            intake.wire().send(unclear).reply().expect(400, "whole hosts");
+        }
     }
     intake.assert_nothing_was_purged();
 }
@@ -175,6 +182,7 @@ fn an_apis_path_is_a_page_only_on_a_site() {
     for path in [
         "/service/p0/purge/a",
         "/service/p0/purge_all",
+        "/service/SU1Z0isxPaozGVKXdv0eY/purge/a",
         "/purge/p0.example/a",
         "/https://p0.example/a",
         "/v1/purges",
@@ -185,6 +193,7 @@ fn an_apis_path_is_a_page_only_on_a_site() {
     }
     intake.assert_nothing_was_purged();
     intake.assert_purges(&addressed(&intake, "PURGE /v1/purges"), &["url:p0.example/v1/purges"]);
+    intake.call("PURGE /service/a/purge-tips", &["Host: localhost", &intake.bearer(0)], "").expect(200, "ok");
 }
 
 #[test]
