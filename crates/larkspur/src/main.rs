@@ -30,7 +30,16 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        // It quotes the argument, which may be a token.
+        Err(error) if error.use_stderr() => {
+            output::remark(error.to_string().trim_end());
+            return ExitCode::from(2);
+        }
+        Err(help) => help.exit(),
+    };
+    let outcome = match command {
         Command::Daemon(command) => command.run(),
         Command::Purge(args) => larkspur_client::purge::run(args),
         Command::Operate(command) => command.run(),

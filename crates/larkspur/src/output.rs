@@ -6,6 +6,8 @@ use std::io::{ErrorKind, Write, stderr, stdout};
 use std::process::ExitCode;
 use std::sync::Once;
 
+static OUTPUT_LOST: Once = Once::new();
+
 macro_rules! print {
     ($($text:tt)*) => { $crate::output::print(format_args!($($text)*)) };
 }
@@ -20,12 +22,18 @@ macro_rules! eprintln {
 }
 
 pub fn print(text: Arguments<'_>) {
-    static WARNED: Once = Once::new();
+    // A reader that has left, such as `head`, has all that it wants.
     if let Err(error) = stdout().write_fmt(text)
         && error.kind() != ErrorKind::BrokenPipe
     {
-        WARNED.call_once(|| eprintln!("warning: cannot write the output: {error}"));
+        OUTPUT_LOST.call_once(|| eprintln!("warning: cannot write the output: {error}"));
     }
+}
+
+/// For a command whose output is its whole work.
+pub fn ensure_written() -> anyhow::Result<()> {
+    anyhow::ensure!(!OUTPUT_LOST.is_completed(), "the output is incomplete");
+    Ok(())
 }
 
 pub fn remark(line: &str) {

@@ -61,6 +61,11 @@ fn a_token_in_the_wrong_field_is_not_quoted() {
     site.await_status(0, |status| status["ready"] == true);
     site.edit("publishers.jsonl", r#""id":"news""#, &format!(r#""id":"news","purges_per_s":"{token}""#));
     site.await_status(0, |status| status["reload_errors"][0].is_string());
+    let misplaced = site.refused(&format!("token revoke {token} {token}"));
+    assert!(
+        misplaced.contains("unexpected argument") && !misplaced.contains(&token[token.len() - 16..]),
+        "{misplaced}"
+    );
     eventually("the error is logged", || fs::read_to_string(&log).unwrap().contains("invalid type"));
     let refusal = site.refused("check --config intake-london.toml");
     for text in [site.status(0).to_string(), fs::read_to_string(&log).unwrap(), refusal] {
@@ -81,5 +86,11 @@ fn a_command_whose_output_is_closed_or_full_still_says_what_it_did() {
         let unseen = site.command("token add news").stdout(output()).output().unwrap();
         assert_eq!(unseen.status.code(), Some(2));
         assert!(String::from_utf8(unseen.stderr).unwrap().contains("larkspur token revoke"));
+    }
+    let _daemons = site.start_all();
+    for (options, machine) in [("--json ", 0), ("", 3)] {
+        let mut command = site.command(&format!("status {options}{}", site.admin(machine)));
+        assert_eq!(command.stdout(full()).status().unwrap().code(), Some(2), "a lost status is no success");
+        assert_ne!(command.stdout(closed()).status().unwrap().code(), Some(2));
     }
 }

@@ -1,6 +1,5 @@
 //! Whom `history` and `explain` ask: the API with a publisher's token, or else an admin port as an operator.
 
-use std::io::{ErrorKind, Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -68,10 +67,7 @@ impl Asker {
     /// `lines` must be printable.
     pub fn print(&self, answer: &impl Serialize, lines: Vec<String>) -> Result<()> {
         let lines = if self.json { vec![serde_json::to_string_pretty(answer)?] } else { lines };
-        match lines.iter().try_for_each(|line| writeln!(stdout(), "{line}")) {
-            // The reader, such as `head`, has all that it wants.
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-            written => Ok(written?),
-        }
+        lines.iter().for_each(|line| println!("{line}"));
+        crate::output::ensure_written()
     }
 }

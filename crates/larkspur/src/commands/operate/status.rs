@@ -83,6 +83,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
         }
     }
+    crate::output::ensure_written()?;
     Ok(if status.ready && refilling(&status).is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
