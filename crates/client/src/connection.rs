@@ -14,7 +14,7 @@ const TOKEN_VARIABLE: &str = "LARKSPUR_TOKEN";
 #[derive(clap::Args)]
 pub struct Connection {
     /// An intake's base URL. Give several, nearest first, to fail over
-    #[arg(long = "intake", value_name = "URL", env = "LARKSPUR_INTAKES", value_delimiter = ',', value_parser = intake_url)]
+    #[arg(long = "intake", value_name = "URL", env = "LARKSPUR_INTAKES", hide_env_values = true, value_delimiter = ',', value_parser = intake_url)]
     pub intakes: Vec<Url>,
     /// A file that holds the publisher's token
     #[arg(long, value_name = "FILE", env = "LARKSPUR_TOKEN_FILE")]

@@ -58,7 +58,7 @@ fn add_line(line: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
 
 /// `/a,200` may be a page, or `/a` beside its status, so both go. The intake splits tags itself.
 fn add_readings(text: &str, kind: Kind, keys: &mut Vec<Key>) -> Result<()> {
-    let separators = text.match_indices([' ', ',', ';', '|']).filter(|_| kind != Kind::Tag);
+    let separators = text.match_indices([' ', '\u{a0}', ',', ';', '|']).filter(|_| kind != Kind::Tag);
     let cuts: Vec<_> = separators.map(|(at, _)| at).collect();
     let most_cuts = if kind == Kind::Url { MAX_SEPARATORS } else { 0 };
     ensure!(cuts.len() <= most_cuts, "it looks like several columns; {ESCAPES}");
@@ -146,6 +146,7 @@ mod tests {
             "#,url\n# 1,a.example/x\n#N/A,a.example/y\n",
             "url,note\na.example/x,\"Wrong price, see\nhttps://b.example/1\"\na.example/y,\n",
             "url,image\na.example/x,\n#a.example/z,a.example/z.jpg\na.example/y,\n",
+            "title,url\na,a.example/x\nNot out yet,\nb,a.example/y\n",
             "#1,a.example/x\n#2,a.example/y\n",
             "url,type\na.example/x,text/html\n#a.example/z,text/html\na.example/y,text/html\n",
             "# why, and when\n1, a.example/x ,text/html\n2,a.example/y,text/html\n",
@@ -170,6 +171,8 @@ mod tests {
             ("url,n\na.example/x,1\n/y,2\n", Kind::Url, "line 3"),
             ("Report\nurl,n\n/y,2\n", Kind::Url, "line 3"),
             ("/x\na.example/y\n", Kind::Url, "line 1"),
+            ("url,note\na.example/x,\n,a.example/y\n", Kind::Url, "line 3: its key's cell is empty"),
+            ("n;url\n1;a.example/x\n/y;\n", Kind::Url, "line 3: its key's cell is empty"),
             ("n,url\n1,a.example/x\n#2,/y\n", Kind::Url, "line 3"),
             ("url\ttitle\na.example/x\t\"cut short\na.example/y\tb\n", Kind::Url, "line 2: a quote"),
             ("title\turl\n\"cut\ta.example/x\nshort\"\ta.example/y\n", Kind::Url, "line 2: a quote"),

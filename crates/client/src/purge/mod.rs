@@ -1,5 +1,6 @@
 //! `larkspur purge`: sends purges to the first intake that takes them.
 
+mod glue;
 mod key;
 mod list;
 mod sheet;
@@ -69,6 +70,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for path in &args.file {
         list::read(path, args.kind, &mut keys)?;
     }
+    glue::add_parts(&mut keys);
     let cause = if args.file.is_empty() {
         "give URLs, --tag, --prefix, --host, --all or a list"
     } else {

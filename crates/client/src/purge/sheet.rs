@@ -53,7 +53,19 @@ pub fn key_column(text: &str, kind: Kind) -> Result<Vec<Cell>> {
             false => row[column].to_owned(),
         },
     };
-    Ok(rows[usize::from(has_heading)..].iter().filter(|row| !row[column].is_empty()).map(cell).collect())
+    let (full, empty): (Vec<_>, Vec<_>) =
+        rows[usize::from(has_heading)..].iter().partition(|row| !row[column].is_empty());
+    for row in empty {
+        if let Some(stray) =
+            row.iter().find(|cell| is_address(cell, kind) || kind != Kind::Tag && cell.starts_with('/'))
+        {
+            bail!(
+                "line {}: its key's cell is empty, and {stray:?} is in another column: move it, or take the row out",
+                line(row)
+            );
+        }
+    }
+    Ok(full.into_iter().map(cell).collect())
 }
 
 /// The length of the lines above the headings, if none of them has a key. Any word may be a tag, so tags have no title.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use larkspur_keys::KeyError;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// An edge takes no reply with more bytes of headers.
 pub const MAX_TAG_BYTES: usize = 400 << 10;
@@ -47,10 +48,15 @@ pub enum Unclear {
     UrlPattern(char),
     #[error(
         "it looks like several keys in one; send each by itself, or if the {0:?} is really part of it, \
-         write %{code:02X}",
-        code = u32::from(*.0)
+         write {escape}",
+        escape = utf8_percent_encode(&.0.to_string(), NON_ALPHANUMERIC)
     )]
     Several(char),
+    #[error(
+        "it looks like two URLs with nothing between them; send each by itself, or if the second is really \
+         part of the path, write its colon as %3A"
+    )]
+    Glued,
     #[error(
         "it looks like a pattern; list the tags or purge everything, or if the {0} is really part of it, \
          write %{code:02X}",

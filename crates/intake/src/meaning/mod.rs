@@ -18,7 +18,9 @@ pub fn is_plain(kind: Kind, text: &[u8]) -> bool {
         |also: fn(u8) -> bool| text.iter().fold(true, |all, &byte| all & (is_ordinary(byte) | also(byte)));
     match kind {
         Kind::Tag => text.len() <= MAX_TAG_BYTES && all(|_| false),
-        Kind::Url | Kind::Prefix => all(|byte| matches!(byte, b'?' | b'&' | b'%' | b'~')),
+        Kind::Url | Kind::Prefix => {
+            all(|byte| matches!(byte, b'?' | b'&' | b'%' | b'~')) && !urls::is_glued(text)
+        }
         Kind::Queries | Kind::Host | Kind::Everything => true,
     }
 }

@@ -25,7 +25,9 @@ pub fn readings(text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
     // `|` and `;` join tags in some clients, and are part of a tag in others.
     let readings = words.flat_map(|word| {
         let parts = word.split(|byte| b"|;".contains(byte)).map(visible);
-        parts.chain([word]).filter(|tag| !tag.is_empty())
+        // A no-break space may be inside an origin's tag, or between two that were copied from a page.
+        let words = str::from_utf8(word).into_iter().flat_map(str::split_whitespace).map(str::as_bytes);
+        parts.chain(words).chain([word]).filter(|tag| !tag.is_empty())
     });
     let mut seen = HashSet::new();
     let distinct = readings.filter(|tag| seen.insert(*tag)).take(MAX_REQUEST_PURGES + 1);

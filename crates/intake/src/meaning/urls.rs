@@ -24,7 +24,10 @@ pub fn readings(kind: Kind, text: &[u8]) -> Result<Vec<Key<'static>>, Unclear> {
     }
     let meant = readings.last().expect("there is a first reading");
     if let Some(separator) = separator_of_keys(meant) {
-        return Err(Unclear::Several(separator.into()));
+        return Err(Unclear::Several(separator));
+    }
+    if is_glued(meant) {
+        return Err(Unclear::Glued);
     }
     let page = pattern::any_query(meant).unwrap_or(meant);
     if let Some(sign) = pattern::sign(pattern::under(page).unwrap_or(page)) {
@@ -63,17 +66,33 @@ fn keys(kind: Kind, reading: &[u8]) -> Vec<Key<'static>> {
 }
 
 /// A blank, comma, semicolon or bar with the start of another URL after it.
-fn separator_of_keys(url: &[u8]) -> Option<u8> {
-    let query = memchr::memchr(b'?', url).unwrap_or(url.len());
-    let is_separator = |byte: &u8| b" \t,;|".contains(byte);
-    let mut at = 0;
-    url.split(is_separator).find_map(|part| {
-        let separator = url[..at].last().copied();
-        // Queries often list paths, as `?files=/a.js,/b.js` does.
-        let starts_path = part.len() > 1 && part[0] == b'/' && (at <= query || separator != Some(b','));
-        at += part.len() + 1;
-        let quotes = part.iter().take_while(|byte| b"\"'<".contains(byte)).count();
-        separator.filter(|_| starts_path || starts_url(&part[quotes..]))
+fn separator_of_keys(url: &[u8]) -> Option<char> {
+    let url = String::from_utf8_lossy(url);
+    let query = url.find('?').unwrap_or(url.len());
+    let has_no_width = |letter: char| matches!(letter, '\u{200b}' | '\u{feff}');
+    let is_separator =
+        |letter: char| letter.is_whitespace() || ",;|".contains(letter) || has_no_width(letter);
+    let separators = url.char_indices().filter(|&(_, letter)| is_separator(letter));
+    separators.zip(url.split(is_separator).skip(1)).find_map(|((at, separator), part)| {
+        // Queries often list paths, as `?files=/a.js,/b.js` does, and a pasted title can end in an unseen mark.
+        let starts_path = part.len() > 1
+            && part.starts_with('/')
+            && (at < query || separator != ',')
+            && !has_no_width(separator);
+        (starts_path || starts_url(part.trim_start_matches(['"', '\'', '<']).as_bytes())).then_some(separator)
+    })
+}
+
+/// Whether a scheme begins inside a word of the path. Real URLs hold others after a sign, or in the query.
+pub fn is_glued(url: &[u8]) -> bool {
+    let path = &url[..memchr::memchr(b'?', url).unwrap_or(url.len())];
+    memchr::memchr_iter(b':', path).filter(|&colon| path[colon..].starts_with(b"://")).any(|colon| match path
+        [..colon]
+        .strip_suffix(b"https")
+        .or(path[..colon].strip_suffix(b"http"))
+    {
+        Some([.., b'%', _, _] | []) | None => false,
+        Some([.., last]) => last.is_ascii_alphanumeric(),
     })
 }
 

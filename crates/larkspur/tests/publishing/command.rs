@@ -67,6 +67,8 @@ fn a_list_with_comments_columns_or_wildcards_purges_what_it_means() {
         ("url", "https://p0.example/b,c", page("/b,c")),
         ("url", "https://p0.example/d # why", page("/d")),
         ("url", "https://p0.example/e 200 OK", page("/e")),
+        ("url", "https://p0.example/g/https://p0.example/h/", page("/h/")),
+        ("url", "https://p0.example/i\u{a0}200", page("/i")),
         ("url", "https://p0.example/w/*", page("/w/1")),
         ("tag", "w x", page("/f").with("x-reply-surrogate-key", "x")),
     ] {

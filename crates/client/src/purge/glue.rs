@@ -1,0 +1,74 @@
+//! Joining two lists, of which the first has no final line break, runs two keys together.
+
+use std::collections::HashSet;
+
+use larkspur_keys::{Host, Url};
+
+use super::key::{Key, Kind};
+
+/// `a.example/x/https://a.example/y` may be one page or two, so all three go. An address on a host that no key
+/// has is left inside, since image servers name other sites in their paths, and those would get the list refused.
+pub fn add_parts(keys: &mut Vec<Key>) {
+    let addresses = || keys.iter().filter(|key| matches!(key.kind, Kind::Url | Kind::Prefix));
+    let hosts: HashSet<_> = addresses().filter_map(|key| host(&key.text)).collect();
+    let mut parts = Vec::new();
+    for Key { kind, text, .. } in addresses() {
+        let mut starts = inner_starts(text);
+        starts.retain(|&at| host(&text[at..]).is_some_and(|host| hosts.contains(&host)));
+        if !starts.is_empty() {
+            let bounds = [&[0], &starts[..], &[text.len()]].concat();
+            // A part that is no key by itself was not a line of a list.
+            parts.extend(bounds.windows(2).flat_map(|part| Key::checked(*kind, &text[part[0]..part[1]])));
+        }
+    }
+    keys.extend(parts);
+}
+
+/// Where a scheme comes, or in a key with none, its host again. After `=` that is a parameter's value.
+fn inner_starts(text: &str) -> Vec<usize> {
+    let first = &text[..text.find('/').map_or(text.len(), |slash| slash + 1)];
+    let is_scheme = |at: &usize| ["http://", "https://"].iter().any(|scheme| text[*at..].starts_with(scheme));
+    let mut starts: Vec<_> = text.match_indices("http").map(|(at, _)| at).filter(is_scheme).collect();
+    if starts.is_empty() {
+        starts.extend(text.match_indices(first).map(|(at, _)| at));
+    }
+    starts.retain(|&at| at >= first.len() && !text[..at].ends_with('='));
+    starts
+}
+
+fn host(text: &str) -> Option<Host> {
+    Url::parse(text).ok().map(|url| url.host().clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn added(texts: &[&str]) -> Vec<String> {
+        let mut keys: Vec<_> = texts.iter().map(|text| Key::checked(Kind::Url, text).unwrap()).collect();
+        add_parts(&mut keys);
+        keys.drain(texts.len()..).map(|key| key.text).collect()
+    }
+
+    #[test]
+    fn keys_that_have_run_together_are_also_read_apart() {
+        for parts in [
+            ["https://a.example/x/", "https://a.example/y/"],
+            ["https://a.example/?p=1", "http://b.example/?p=2"],
+            ["https://a.example/caf%C3%A9", "https://a.example/y"],
+            ["a.example/x", "a.example/y"],
+        ] {
+            assert_eq!(added(&[&parts.concat(), "b.example/z"]), parts);
+        }
+    }
+
+    #[test]
+    fn a_parameter_or_another_sites_address_stays_inside() {
+        let texts = [
+            "a.example/in?next=https://a.example/x",
+            "https://a.example/w_9/https://b.example/x.jpg",
+            "a.example",
+        ];
+        assert_eq!(added(&texts), [""; 0]);
+    }
+}
