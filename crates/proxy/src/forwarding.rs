@@ -39,6 +39,8 @@ const FORWARDING_PREFIXES: &str = "accel- amzn-oidc-identity appengine- appgw- a
 /// With one of these, the reply to another method would be stored as the page.
 const METHOD_OVERRIDES: [&str; 3] = ["http-method", "http-method-override", "method-override"];
 
+const OWN_CAPABILITY: &str = "larkspur=\"Surrogate/1.0\"";
+
 /// The other end of the connection: a reader, or a proxy in front of the edge.
 #[derive(Clone, Copy)]
 pub struct Peer<'a> {
@@ -70,6 +72,12 @@ impl<'a> Peer<'a> {
 
     pub fn without_demand(self) -> Self {
         Self { child: None, ..self }
+    }
+
+    /// What a child can do with a page, such as ESI. An origin makes another page for it, and sends no `Vary`.
+    pub fn capabilities(self, request: &HeaderMap) -> Option<HeaderValue> {
+        let is_told = self.child.is_some() && request.contains_key(&SURROGATE_CAPABILITY);
+        is_told.then(|| one_line(request, &SURROGATE_CAPABILITY)).filter(|line| line != OWN_CAPABILITY)
     }
 
     /// A child says of the reader just what it would have told the origin.
@@ -119,7 +127,9 @@ pub fn headers(request: &Parts, authority: HeaderValue, peer: Peer<'_>) -> Heade
     headers.insert(&X_FORWARDED_FOR, peer.hops(&request.headers));
     headers
         .insert(&X_FORWARDED_PROTO, HeaderValue::from_static(if peer.is_https { "https" } else { "http" }));
-    headers.insert(&SURROGATE_CAPABILITY, HeaderValue::from_static("larkspur=\"Surrogate/1.0\""));
+    headers.extend(peer.capabilities(&request.headers).map(|line| (SURROGATE_CAPABILITY.clone(), line)));
+    headers.append(&SURROGATE_CAPABILITY, HeaderValue::from_static(OWN_CAPABILITY));
+    headers.insert(&SURROGATE_CAPABILITY, one_line(&headers, &SURROGATE_CAPABILITY));
     let via = if request.version == Version::HTTP_2 { "2 larkspur" } else { "1.1 larkspur" };
     headers.append(VIA, HeaderValue::from_static(via));
     headers.append(&CDN_LOOP, HeaderValue::from_static("larkspur"));

@@ -1,6 +1,7 @@
 //! A reader's request: where it is aimed, and how an origin is to see it.
 
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 
 use http::header::HOST;
 use http::request::Parts;
@@ -22,6 +23,7 @@ pub struct Aim<'a> {
     authority: &'a [u8],
     target: &'a str,
     authorised: bool,
+    headers: &'a HeaderMap,
 }
 
 impl<'a> Aim<'a> {
@@ -38,7 +40,13 @@ impl<'a> Aim<'a> {
         if target.len() > MAX_URL_BYTES {
             return Err(Refusal(StatusCode::URI_TOO_LONG, "the URL is longer than the limit of 16 KiB"));
         }
-        Ok(Self { host, authority, target, authorised: credentials::is_authorised(&request.headers) })
+        Ok(Self {
+            host,
+            authority,
+            target,
+            authorised: credentials::is_authorised(&request.headers),
+            headers: &request.headers,
+        })
     }
 
     /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
@@ -46,7 +54,12 @@ impl<'a> Aim<'a> {
     pub fn key(&self, site: Site<'_>, peer: Peer<'_>) -> SmallVec<[u8; 256]> {
         let mut key = store_key(self.authority, peer.is_https, self.authorised, site, self.target);
         if let Some(child) = peer.child {
-            key.extend_from_slice(child.partition().beyond_class().to_text().as_bytes());
+            static DIGEST: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+            let own = child.partition().beyond_class().to_text();
+            let with = |capabilities| Partition::by_digest(DIGEST.hash_one((&own, capabilities))).to_text();
+            key.extend_from_slice(
+                peer.capabilities(self.headers).map(with).as_ref().unwrap_or(&own).as_bytes(),
+            );
         }
         key
     }

@@ -102,6 +102,17 @@ async fn the_origin_hears_of_the_reader_from_a_child_and_from_nobody_else() {
 }
 
 #[tokio::test]
+async fn the_origin_hears_that_a_child_does_esi_and_nobody_else_gets_that_page() {
+    let (rig, esi) = (Rig::new().await, "Surrogate-Capability: abc=ESI/1.0");
+    let child = format!("{}\n{esi}", childs_demand());
+    let head = rig.read(&child, "/", 200, FRESH).await.1.unwrap();
+    assert!(head.contains("surrogate-capability: abc=ESI/1.0, larkspur="), "{head}");
+    assert!(rig.read(&child, "/", 200, FRESH).await.1.is_none(), "it is not kept");
+    let head = rig.read(esi, "/", 200, FRESH).await.1.expect("a reader got the template");
+    assert!(!head.contains("ESI"), "{head}");
+}
+
+#[tokio::test]
 async fn a_replayed_demand_cannot_claim_the_address_that_a_purge_came_from() {
     let intake = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let purge_intakes = vec![format!("http://{}", intake.local_addr().unwrap()).parse().unwrap()];
