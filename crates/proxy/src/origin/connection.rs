@@ -42,10 +42,17 @@ pub struct Connections {
     /// For each request in progress, by publisher.
     pub memory: Pool<Fingerprint>,
     wide_buffers: Pool<Fingerprint>,
+    /// How long an origin may leave an upload unread.
+    timeout: Duration,
 }
 
 impl Connections {
-    pub fn new(shares: Shares, extra_ca: Option<&Path>, resolver: Resolver) -> anyhow::Result<Self> {
+    pub fn new(
+        shares: Shares,
+        timeout: Duration,
+        extra_ca: Option<&Path>,
+        resolver: Resolver,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             names: Names::new(resolver),
             idle: Idle::new(
@@ -54,6 +61,7 @@ impl Connections {
             authorities: Authorities::load(extra_ca)?,
             memory: Pool::new(shares.fetches),
             wide_buffers: Pool::new(shares.wide_buffers),
+            timeout,
         })
     }
 
@@ -110,8 +118,12 @@ impl Connections {
         connector.set_connection_attempt_delay(Some(NEXT_ADDRESS_DELAY));
         connector.set_keepalive(Some(KEEPALIVE));
         // A connection that was silently forgotten acknowledges nothing. Nor does an origin that is slow to
-        // read an upload, so that has no such limit.
-        connector.set_tcp_user_timeout(route.is_repeatable.then_some(CONNECT_TIMEOUT));
+        // read an upload, so that has longer. hyper itself would wait in the write for good.
+        connector.set_tcp_user_timeout(Some(if route.is_repeatable {
+            CONNECT_TIMEOUT
+        } else {
+            self.timeout
+        }));
         let uri = Uri::try_from(format!("http://origin:{port}")).map_err(io::Error::other)?;
         let socket = connector.oneshot(uri).await.map_err(io::Error::other)?.into_inner();
         let address = socket.peer_addr()?.ip();

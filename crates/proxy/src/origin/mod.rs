@@ -65,7 +65,7 @@ impl Reply {
 
 pub struct Origins {
     connections: Connections,
-    /// One for each request, until its reply's body has ended.
+    /// One for each request, until its upload and its reply's body have ended.
     slots: Pool<Fingerprint>,
     timeout: Duration,
     clock: Clock,
@@ -73,10 +73,16 @@ pub struct Origins {
 
 impl Origins {
     pub fn new(settings: &Settings, shares: Shares, clock: Clock) -> Result<Self> {
+        let timeout = Duration::from_millis(settings.origin_timeout_ms);
         Ok(Self {
-            connections: Connections::new(shares, settings.origin_ca.as_deref(), names::system_resolver())?,
+            connections: Connections::new(
+                shares,
+                timeout,
+                settings.origin_ca.as_deref(),
+                names::system_resolver(),
+            )?,
             slots: Pool::new(settings.max_fetches.min(shares.fetch_files)),
-            timeout: Duration::from_millis(settings.origin_timeout_ms),
+            timeout,
             clock,
         })
     }
@@ -110,8 +116,8 @@ impl Origins {
         let head_bytes = fields::bytes(&headers) + target.as_ref().map_or(0, |target| target.as_str().len());
         let bytes = route.connection_bytes() + 3 * head_bytes;
         let leases = self.slots.lease(publisher, 1).zip(self.connections.memory.lease(publisher, bytes));
-        let leases = leases.ok_or(Failure::Overloaded)?;
-        let (body, upload) = watch_upload(body);
+        let leases = Arc::new(leases.ok_or(Failure::Overloaded)?);
+        let (body, upload) = watch_upload(body, Arc::clone(&leases));
         let mut request = Request::new(body);
         let target = target.map_or_else(Uri::default, Uri::from);
         (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, target, headers);
@@ -151,21 +157,27 @@ impl Origins {
     }
 }
 
+type Leases = Arc<(Lease<Fingerprint>, Lease<Fingerprint>)>;
 type Activity = Arc<tokio::sync::Notify>;
 
-/// A long upload is not the origin's delay, so each chunk of it starts the timeout again.
-fn watch_upload(body: Body) -> (Body, Activity) {
+/// A long upload is not the origin's delay, so each chunk of it starts the timeout again. It keeps the leases, since
+/// its connection can outlive both the request and the reply.
+fn watch_upload(body: Body, leases: Leases) -> (Body, Activity) {
     let activity = Activity::default();
     let Body::Stream(chunks) = body else { return (body, activity) };
     let signal = Arc::clone(&activity);
-    (Body::stream(chunks.inspect(move |_| signal.notify_one())), activity)
+    let chunks = chunks.inspect(move |_| {
+        let _kept = &leases;
+        signal.notify_one();
+    });
+    (Body::stream(chunks), activity)
 }
 
 async fn silence(activity: Activity, limit: Duration) {
     while timeout(limit, activity.notified()).await.is_ok() {}
 }
 
-fn with_timeout(chunks: Chunks, limit: Duration, leases: (Lease<Fingerprint>, Lease<Fingerprint>)) -> Chunks {
+fn with_timeout(chunks: Chunks, limit: Duration, leases: Leases) -> Chunks {
     let next = move |(mut chunks, leases): (Chunks, _)| async move {
         Ok(timeout(limit, chunks.try_next()).await??.map(|chunk| (chunk, (chunks, leases))))
     };

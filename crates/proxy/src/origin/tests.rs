@@ -1,5 +1,6 @@
 //! Real connections on loopback, to names that the test resolves.
 
+use std::hash::{Hash, Hasher};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -7,17 +8,20 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use http::Request;
+use http::{HeaderMap, Method, Request};
 use larkspur_keys::Fingerprinter;
+use larkspur_runtime::Clock;
+use larkspur_types::Fingerprint;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
-use super::Failure;
 use super::connection::Connections;
 use super::names::Resolver;
 use super::route::Route;
+use super::{Failure, Origins};
+use crate::Settings;
 use crate::body::Body;
 use crate::shares::Shares;
 
@@ -62,7 +66,7 @@ async fn silence(listener: &TcpListener) -> TcpStream {
 }
 
 fn connections(resolver: Resolver) -> Connections {
-    Connections::new(Shares::of(64), None, resolver).unwrap()
+    Connections::new(Shares::of(64), Duration::from_secs(30), None, resolver).unwrap()
 }
 
 async fn get(connections: &Connections, host: &str, port: u16) -> Result<u16, Failure> {
@@ -137,4 +141,69 @@ async fn a_name_that_hangs_takes_one_lookup_and_delays_no_other() {
     };
     assert!(tokio::join!(dead, live).0.iter().all(Result::is_err));
     assert_eq!(lookups.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn an_upload_that_its_origin_never_reads_holds_its_place_until_its_connection_ends() {
+    let settings = Settings { max_fetches: 2, origin_timeout_ms: 3000, ..Settings::default() };
+    let origins = Origins::new(&settings, Shares::of(64), Clock::default()).unwrap();
+    let (port, hung, sound) = listeners();
+    serve(sound, 200);
+    let publisher = Fingerprint::from_hash(1);
+    let send = async |address: [u8; 4], body| {
+        let uri = format!("http://{}/", SocketAddr::from((address, port))).parse().unwrap();
+        origins.send_to(publisher, &uri, Method::POST, HeaderMap::new(), body).await.map(drop)
+    };
+    let reader = Arc::new(());
+    let (held, chunk) = (Arc::clone(&reader), bytes::Bytes::from(vec![0; 64 << 10]));
+    let endless = futures_util::stream::repeat_with(move || (&held, Ok(chunk.clone())).1);
+    // The reader hangs up once the origin has stopped taking any.
+    let _unread = tokio::select! {
+        _ = send(FIRST, Body::stream(endless)) => unreachable!("the origin never answers"),
+        (socket, ()) = async { (hung.accept().await, sleep(Duration::from_millis(500)).await) } => socket,
+    };
+    for _ in 0..300 {
+        if send(SECOND, Body::EMPTY).await.is_ok() {
+            return assert_eq!(Arc::strong_count(&reader), 1, "the upload has outlived its place");
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    panic!("the upload never ends");
+}
+
+/// How `http` places a name, until it sees that names collide.
+struct Fnv(u64);
+
+impl Hasher for Fnv {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 =
+            bytes.iter().fold(self.0, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}
+
+#[tokio::test]
+async fn thousands_of_header_names_that_collide_are_read_without_a_panic() {
+    let collides = |name: &String| {
+        let mut hasher = Fnv(0xcbf2_9ce4_8422_2325);
+        name.parse::<http::HeaderName>().unwrap().hash(&mut hasher);
+        hasher.finish() % (1 << 15) < 64
+    };
+    let names = |prefix| (0..).map(move |number| format!("{prefix}{number}"));
+    let names = names("a").take(7000).chain(names("b").filter(collides).take(1000));
+    let reply = format!("HTTP/1.1 204 X\r\n{}\r\n", String::from_iter(names.map(|name| name + ": 1\r\n")));
+    let (port, listener, _) = listeners();
+    tokio::spawn(async move {
+        let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+        while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+        lines.get_mut().write_all(reply.as_bytes()).await.unwrap();
+    });
+    let origins = Origins::new(&Settings::default(), Shares::of(64), Clock::default()).unwrap();
+    let uri = format!("http://127.0.0.1:{port}/").parse().unwrap();
+    let reply =
+        origins.send_to(Fingerprint::from_hash(1), &uri, Method::GET, HeaderMap::new(), Body::EMPTY).await;
+    assert!(reply.is_ok_and(|reply| reply.headers.len() >= 8000));
 }
