@@ -7,7 +7,7 @@ use http::{HeaderMap, HeaderName, StatusCode};
 use larkspur_gate::validators::Trust;
 
 use super::directives::Directives;
-use super::vary::Variant;
+use super::vary::{self, Variant};
 use super::{conditional, credentials, fields};
 
 const MAX_HEURISTIC_S: u64 = 24 * 3600;
@@ -98,6 +98,7 @@ pub fn is_personal(status: StatusCode, reply: &HeaderMap, request: &HeaderMap) -
     );
     !is_tailored && !is_about_the_url(status)
         || Variant::of(reply, request).is_none()
+        || vary::may_imply_another(reply, request)
         || Directives::of(reply).is_none_or(|said| is_personal_by(&said, reply, request))
 }
 

@@ -222,6 +222,8 @@ async fn a_shields_copy_that_this_edge_would_not_share_goes_to_no_reader() {
         ("Cookie: b", 200, DATED),
         ("", 200, "CDN-Cache-Control: no-store"),
         ("", 200, "Vary: X-Forwarded-For"),
+        ("Accept-Encoding: identity", 200, "Content-Encoding: gzip"),
+        ("Origin: https://b.example", 200, "Access-Control-Allow-Origin: https://a.example"),
         ("", 403, FRESH),
         ("", 304, "Set-Cookie: session=a"),
         ("", 416, "Set-Cookie: session=a"),
