@@ -304,6 +304,10 @@ class AgentRestarts(Site):
         # It serves on when its agent is silent, and when a new one knows nothing of it.
         self.stop("agent", signal.SIGKILL)
         self.assertFalse(self.receipt(12)["done"])
+        self.stop("intake", signal.SIGKILL)
+        self.start_intake()
+        self.purge(["any"])
+        self.assertIn(b"receipts_held: in agent,", send(7401, "GET", "/readyz", {}).body)
         (self.folder / "checkpoint.listeners").unlink()
         self.boot_without_cache()
         await_servers(pending=1, unguarded=1)

@@ -28,6 +28,7 @@ use crate::health::disks;
 use crate::health::record::Health;
 use crate::history::messages::ROWS_TO_REFILL;
 use crate::history::{self, History};
+use crate::holds::HoldsFile;
 use crate::id::IdKey;
 use crate::machine::{Command, Disk, IntakeMachine, Services, Table};
 use crate::metrics::Metrics;
@@ -48,6 +49,7 @@ const THREAD_DESCRIPTORS: usize = 8;
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
 const CENSUS_FILE: &str = "census.json";
+const HOLDS_FILE: &str = "holds";
 const SUCCESSION_FILE: &str = "succession.json";
 const BASELINE_FILE: &str = "last-file";
 
@@ -161,8 +163,10 @@ impl Daemon {
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
         let disk = Disk::start(log, store, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
-        let intake =
+        let mut intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
+        let holds = settings.data.join(HISTORY_FOLDER).join(HOLDS_FILE);
+        let holds = HoldsFile::open(holds, node.clock.now(), &mut intake);
         let claim =
             owner::claim_once_recovered(protocol.clone(), settings.data.clone(), node.fingerprint_key);
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));
@@ -196,6 +200,7 @@ impl Daemon {
                     bulk: node.bulk.clone(),
                     census,
                     health,
+                    holds,
                     succession,
                 },
                 waiters,

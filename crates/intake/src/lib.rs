@@ -16,6 +16,7 @@ mod failure;
 mod head;
 mod health;
 pub mod history;
+mod holds;
 mod http;
 mod id;
 mod machine;

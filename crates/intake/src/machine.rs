@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use crate::admission::Allowance;
 use crate::census::counts::Census;
 use crate::health::record::Health;
+use crate::holds::HoldsFile;
 use crate::outcomes::Ticket;
 use crate::publishers::Confirmation;
 use crate::succession::SuccessionFile;
@@ -87,6 +88,7 @@ pub struct Services {
     pub bulk: Bulk,
     pub census: Arc<Census>,
     pub health: Arc<Health>,
+    pub holds: HoldsFile,
     /// As in [`crate::Settings`].
     pub one_disk_trial: bool,
     pub succession: SuccessionFile,
@@ -105,6 +107,7 @@ pub struct IntakeMachine {
     allowance: Arc<Allowance>,
     census: Arc<Census>,
     health: Arc<Health>,
+    holds: HoldsFile,
     succession: SuccessionFile,
     one_disk_trial: bool,
     announced_done: Positions,
@@ -129,7 +132,7 @@ impl IntakeMachine {
         mut intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, bulk, census, health, succession, one_disk_trial }: Services,
+        Services { recorder, bulk, census, health, holds, succession, one_disk_trial }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -150,6 +153,7 @@ impl IntakeMachine {
             allowance,
             census,
             health,
+            holds,
             succession,
             one_disk_trial,
             announced_done: Positions::default(),
@@ -315,6 +319,7 @@ impl Machine for IntakeMachine {
         let deadline = intake.poll(now, &mut host);
         self.recorder.note_claim(self.claim());
         self.bulk.brief(|| self.intake.take_brief());
+        self.holds.follow(now, &self.intake);
         self.free_waiters(now);
         self.allowance.follow(&self.intake);
         if now >= self.next_state_check {

@@ -2,6 +2,8 @@
 //! never makes a purge `done`.
 
 mod hearing;
+mod holds;
+mod lag;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,6 +13,8 @@ use larkspur_types::{STALENESS_BOUND, Time};
 use rustc_hash::FxHashMap;
 
 use self::hearing::Hearing;
+use self::holds::Holds;
+use self::lag::Lag;
 use crate::frame::PurgeId;
 use crate::lease::Receipts;
 use crate::position::Progress;
@@ -25,6 +29,7 @@ struct Server {
     /// Since when it has been live without a break.
     arrived: Time,
     heard: Time,
+    lag: Option<Lag>,
     progress: Progress,
     about: About,
 }
@@ -61,6 +66,7 @@ pub(crate) struct Fleet {
     cities: BTreeMap<String, City>,
     homes: FxHashMap<EdgeId, String>,
     hearing: Hearing,
+    holds: Holds,
     /// When this process first had a majority, through which it hears of every server.
     in_touch_since: Option<Time>,
     /// The most servers that this process has known of at once, in each city of the census.
@@ -70,31 +76,51 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
-    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, mut about, .. }: Sighting) {
+    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, progress, about, .. }: Sighting) {
+        let held = self.server(edge);
+        let same = held.filter(|server| server.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
             // Its next process may have been heard already.
-            if self.server(edge).is_some_and(|server| server.nonce.incarnation == nonce.incarnation) {
+            let is_last = same.is_some();
+            if same.is_some_and(Server::is_unguarded) {
+                self.holds.end(edge, nonce);
+            }
+            if is_last {
                 self.remove(edge);
             }
             return;
         }
         // Asks come by several ways, and overtake each other.
-        let held = self.server(edge);
-        if held.is_some_and(|it| it.nonce.incarnation == nonce.incarnation && it.nonce.sent >= nonce.sent) {
+        if held.is_some_and(|server| nonce.is_up_to(server.nonce))
+            || about.unguarded_as.is_some() && self.holds.has_ended(edge, nonce)
+        {
             return;
         }
-        let heard = self.hearing.date(now);
-        if self.homes.get(&edge) != Some(&about.city.name) {
-            self.remove(edge);
-            self.homes.insert(edge, about.city.name.clone());
-            self.cities.entry(about.city.name.clone()).or_default();
-        }
-        let city = self.cities.get_mut(&about.city.name).expect("a server's home has a row");
+        let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
+        let came = self.hearing.date(now);
+        let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
+        let held = self.server(edge).filter(|it| it.is_live(heard) && it.about.city.name == about.city.name);
+        let arrived = held.map_or(heard, |it| it.arrived);
+        self.insert(now, edge, Server { nonce, arrived, heard, lag, progress, about });
+    }
+
+    fn insert(&mut self, now: Time, edge: EdgeId, mut server: Server) {
         // It stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
-        about.unguarded_as.take_if(|name| EdgeId::named(name) != edge);
-        let arrived = city.servers.get(&edge).filter(|it| it.is_live(heard)).map_or(heard, |it| it.arrived);
-        let server = Server { nonce, arrived, heard, progress, about };
-        city.heard = heard;
+        server.about.unguarded_as.take_if(|name| EdgeId::named(name) != edge);
+        match self.server(edge).filter(|last| last.is_unguarded()).map(|last| last.nonce) {
+            Some(last) if last.incarnation != server.nonce.incarnation => self.holds.end(edge, last),
+            Some(_) if !server.is_unguarded() => self.holds.end(edge, server.nonce),
+            _ => {}
+        }
+        let home = &server.about.city.name;
+        if self.homes.get(&edge) != Some(home) {
+            self.remove(edge);
+            self.homes.insert(edge, home.clone());
+            self.cities.entry(home.clone()).or_default();
+        }
+        let city = self.cities.get_mut(home).expect("a server's home has a row");
+        self.holds.set(edge, server.is_unguarded());
+        city.heard = city.heard.max(server.heard);
         city.is_sound &= server.obeys() && server.is_live(now);
         city.servers.insert(edge, server);
     }
@@ -113,6 +139,16 @@ impl Fleet {
         })
     }
 
+    /// Whether it has been in touch for long enough to know of holds that began while it was stalled or cut off.
+    pub fn is_abreast(&self, now: Time) -> bool {
+        self.hearing.has_lasted(now, ABOUT_INTERVAL)
+    }
+
+    /// Whether an unguarded cache keeps every receipt from being done.
+    pub fn is_holding(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
     /// Whether a message that is read now may have waited out a stall of this intake.
     pub fn reads_backlog(&mut self, now: Time) -> bool {
         self.hearing.date(now) < now
@@ -120,7 +156,7 @@ impl Fleet {
 
     /// Whether a server that is silent here is silent to the network.
     pub fn hears_all(&self, now: Time) -> bool {
-        self.hearing.is_sound(now)
+        self.hearing.has_lasted(now, SERVER_SILENT_AFTER)
     }
 
     pub fn expect(&mut self, census: impl IntoIterator<Item = (String, u32)>) {
@@ -156,6 +192,7 @@ impl Fleet {
 
     pub fn remove(&mut self, edge: EdgeId) {
         let Some(name) = self.homes.remove(&edge) else { return };
+        self.holds.set(edge, false);
         if let Some(city) = self.cities.get_mut(&name) {
             city.servers.remove(&edge);
             if city.servers.is_empty() {
@@ -186,7 +223,7 @@ impl Fleet {
         self.cities.values().filter(|city| now - city.heard < SERVER_SILENT_AFTER).count()
     }
 
-    /// `done` may rest on the publisher's own bound.
+    /// `done` says whether leases allow it, and may rest on the publisher's own bound.
     pub fn receipt(&self, now: Time, id: PurgeId, done: bool, receipts: &Receipts) -> Receipt {
         let (is_done_for_all, version) = (id.is_within(&receipts.done().positions), receipts.version_for(id));
         // Servers' words travel more slowly than `done`, which proves that every confirmed one has applied it.
@@ -219,7 +256,7 @@ impl Fleet {
                 receipt.lagging.insert(place, name.clone());
             }
         }
-        receipt.done &= receipt.pending == 0;
+        receipt.done &= !self.is_holding();
         receipt
     }
 

@@ -1,8 +1,10 @@
 //! Whether what an intake hears of servers, or fails to hear, says anything about them.
 
+use std::time::Duration;
+
 use larkspur_types::Time;
 
-use crate::timing::{BACKLOG_READ_WITHIN, SERVER_SILENT_AFTER, STALLED_AFTER};
+use crate::timing::{BACKLOG_READ_WITHIN, STALLED_AFTER};
 
 #[derive(Default)]
 pub(super) struct Hearing {
@@ -33,9 +35,8 @@ impl Hearing {
         }
     }
 
-    /// Whether it has been running and in touch for so long that it must have heard every server that is.
-    pub fn is_sound(&self, now: Time) -> bool {
-        self.awake.is_some_and(|awake| now - awake < STALLED_AFTER)
-            && now - self.impaired >= SERVER_SILENT_AFTER
+    /// Whether it has been running and in touch for so long.
+    pub fn has_lasted(&self, now: Time, time: Duration) -> bool {
+        self.awake.is_some_and(|awake| now - awake < STALLED_AFTER) && now - self.impaired >= time
     }
 }

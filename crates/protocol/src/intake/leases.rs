@@ -10,7 +10,7 @@ use crate::courier;
 use crate::datagram::Network;
 use crate::lease::Asker;
 use crate::multicast::send_to_intake;
-use crate::timing::INTAKE_LAGS_AFTER;
+use crate::timing::{HOLDS_INTERVAL, INTAKE_LAGS_AFTER};
 use crate::wire::{
     AskBatch, Body, Confirmation, Grant, GrantBatch, LeaseAsk, Pulse, Sighting, Sightings, SignedAsk,
     SignedGrant, Wants, in_datagrams,
@@ -131,11 +131,24 @@ impl Intake {
 
     /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
     pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
-        for sightings in Sightings::pack(self.unshared.drain(..)) {
-            let body = Body::Sightings(sightings);
-            for intake in self.overlay.other_intakes() {
-                send_to_intake(now, &self.overlay, intake, &body, &[], &mut self.node.cx.outbox, network);
+        for sightings in Sightings::pack(std::mem::take(&mut self.unshared)) {
+            self.tell_intakes(now, &Body::Sightings(sightings), network);
+        }
+    }
+
+    pub(super) fn share_holds(&mut self, now: Time, network: &mut impl Network) {
+        if self.next_holds <= now {
+            self.next_holds = now + HOLDS_INTERVAL;
+            let holds = self.fleet.take_holds_to_tell();
+            for holds in in_datagrams(holds, &()).into_iter().filter(|holds| !holds.is_empty()) {
+                self.tell_intakes(now, &Body::Holds(holds), network);
             }
+        }
+    }
+
+    fn tell_intakes(&mut self, now: Time, body: &Body, network: &mut impl Network) {
+        for intake in self.overlay.other_intakes() {
+            send_to_intake(now, &self.overlay, intake, body, &[], &mut self.node.cx.outbox, network);
         }
     }
 }

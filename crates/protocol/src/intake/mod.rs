@@ -49,6 +49,9 @@ pub struct Intake {
     fleet: Fleet,
     /// Those that the other intakes have yet to be sent.
     unshared: Vec<Sighting>,
+    next_holds: Time,
+    /// What was done when this intake last knew of every hold.
+    done_abreast: Positions,
     capacity: Capacity,
     has_fresh_keys: bool,
     next_tick: Time,
@@ -88,6 +91,8 @@ impl Intake {
             early_claims: EarlyClaims::default(),
             fleet: Fleet::default(),
             unshared: Vec::new(),
+            next_holds: now,
+            done_abreast: Positions::default(),
             has_fresh_keys: own.has_fresh_keys,
             next_tick: now,
             next_count: now,
@@ -132,6 +137,7 @@ impl Intake {
             Body::IntakeLeave { incarnation } => self.receipts.handle_leave(incarnation),
             Body::LeaseAsks(batch) => self.handle_lease_asks(now, from, batch, host),
             Body::Sightings(sightings) => self.handle_sightings(now, sightings),
+            Body::Holds(holds) => self.hear_holds(now, holds),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Peers(peers) => peers.into_iter().for_each(|peer| overlay.learn(now, peer)),
             Body::Links(links) => overlay.handle_links(&links),
@@ -317,7 +323,7 @@ impl Intake {
             if let Some(last) =
                 self.succession.take().filter(|it| it.leads_to(now, self.replication.quorum()))
             {
-                self.receipts.take_over_askers(now, &last.askers);
+                self.receipts.take_over_askers(now, &last.askers, last.wait);
             }
             self.node.cx.events.emit(now, Event::EpochOpened { epoch });
             if recovery == Recovery::Founded {
@@ -405,6 +411,7 @@ impl Intake {
         self.overlay.send_links(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_sightings(now, host);
+        self.share_holds(now, host);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.capacity.review(now, &load, self.fleet.cities_in_touch(now));
@@ -441,8 +448,9 @@ impl Intake {
         for index in (0..GOODBYES).flat_map(|_| self.overlay.other_intakes()) {
             send_to_intake(now, &self.overlay, index, &leave, &[], &mut cx.outbox, network);
         }
-        let askers = self.receipts.all_askers().filter(|_| self.replication.is_recovered())?;
-        Some(Succession::new(self.replication.quorum(), askers))
+        let bequest =
+            self.receipts.bequest(now, &self.node.clocks).filter(|_| self.replication.is_recovered())?;
+        Some(Succession::new(self.replication.quorum(), bequest))
     }
 
     /// How many purges a second to submit at most, if all intakes together may take `limit`.

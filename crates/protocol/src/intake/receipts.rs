@@ -9,9 +9,10 @@ use crate::lease::{Succession, Terms};
 use crate::position::{Positions, Progress};
 use crate::status::Receipt;
 use crate::timing::next_beat;
+use crate::wire::Hold;
 
 impl Intake {
-    /// Every acknowledged purge up to these positions has a receipt that says done. It only rises.
+    /// No lease lets a server serve a copy from before an acknowledged purge up to these positions. It only rises.
     pub fn done(&self) -> &Positions {
         &self.receipts.done().positions
     }
@@ -39,12 +40,43 @@ impl Intake {
         self.fleet.expect(census);
     }
 
-    pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {
-        let done = terms.map_or_else(|| self.done().clone(), |terms| self.done_under(terms));
+    /// Takes what [`Self::holds`] gave, here or at another intake.
+    pub fn hear_holds(&mut self, now: Time, holds: Vec<Hold>) {
+        for hold in holds.into_iter().filter(|hold| !self.node.cx.revoked.contains(&hold.edge)) {
+            self.fleet.hear_hold(now, hold);
+        }
+    }
+
+    /// Which caches are unguarded, and which no longer are. Store it whenever [`Self::hold_changes`] rises.
+    pub fn holds(&self) -> Vec<Hold> {
+        self.fleet.all_holds()
+    }
+
+    pub fn hold_changes(&self) -> u64 {
+        self.fleet.hold_changes()
+    }
+
+    /// How far receipts say `done` now, under a publisher's own terms or the common ones.
+    pub fn done_for_readers(&self, now: Time, terms: Option<Terms>) -> Positions {
+        if self.fleet.is_holding() { Positions::default() } else { self.done_but_for_holds(now, terms) }
+    }
+
+    fn done_but_for_holds(&self, now: Time, terms: Option<Terms>) -> Positions {
+        match terms {
+            _ if !self.knows_holds(now) => self.done_abreast.clone(),
+            Some(terms) => self.done_under(terms),
+            None => self.done().clone(),
+        }
+    }
+
+    fn knows_holds(&self, now: Time) -> bool {
         // A new network has no earlier process, whose knowledge of unguarded caches could be lost.
         let is_first = self.has_fresh_keys && self.replication.quorum().epoch() == 1;
-        let knows_servers = is_first || self.fleet.has_met_servers(now);
-        self.fleet.receipt(now, id, knows_servers && id.is_within(&done), &self.receipts)
+        (is_first || self.fleet.has_met_servers(now)) && self.fleet.is_abreast(now)
+    }
+
+    pub fn receipt(&self, now: Time, id: PurgeId, terms: Option<Terms>) -> Receipt {
+        self.fleet.receipt(now, id, id.is_within(&self.done_but_for_holds(now, terms)), &self.receipts)
     }
 
     /// Progress passes through three counts on its way to a receipt, so it does not wait for ticks.
@@ -55,6 +87,7 @@ impl Intake {
                 .review(now, &self.node.streams, |asker, progress| self.granter.record(asker, progress));
             let progress = self.granter.progress(self.node.progress());
             self.receipts.count(progress, self.replication.quorum());
+            self.done_abreast = self.done_but_for_holds(now, None);
         }
     }
 

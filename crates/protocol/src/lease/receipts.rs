@@ -25,6 +25,8 @@ use crate::wire::Report;
 
 /// No moment expires while no peer's clock is heard. Forgetting one only leaves its purges to a later one.
 const MAX_MOMENTS: usize = 1 << 13;
+/// How finely a wait is measured when its rest is left to the next process.
+const WAIT_STEP: Duration = Duration::from_millis(50);
 
 /// What one publisher was promised, as read from the table that is in force at the intake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,8 @@ pub(crate) struct Receipts {
     incarnation: u64,
     /// When this process took over from an earlier one, on whose answers leases may still rest.
     took_over: Option<Time>,
+    /// How long those leases may last from then on.
+    first_wait: Duration,
     knows_all_leases: bool,
     /// Whether this index's log is older than any table. Its edges may hold the longer leases of that time.
     predates_table: bool,
@@ -84,6 +88,7 @@ impl Receipts {
             reported: FxHashMap::default(),
             incarnation,
             took_over: Some(Time::NEVER),
+            first_wait: lease_wait(STALENESS_BOUND),
             knows_all_leases: false,
             predates_table,
             starts_alone: false,
@@ -115,24 +120,31 @@ impl Receipts {
     /// Even in a network's first epoch, edges may hold leases from the network before. Only the lab can rule that out.
     pub fn recovered(&mut self, now: Time, is_first_ever: bool) {
         self.took_over = (!is_first_ever).then_some(now);
+        self.first_wait = lease_wait(STALENESS_BOUND);
         self.knows_all_leases = false;
         // A process that gets its index back has been counting without the leases that another gave meanwhile.
         self.settled = Progress::zero(self.settled.positions.len());
     }
 
     /// Call it after [`Self::recovered`]. It waits for those whom its predecessor answered, in place of everyone.
-    pub fn take_over_askers(&mut self, now: Time, askers: &[u64]) {
+    pub fn take_over_askers(&mut self, now: Time, askers: &[u64], wait: Duration) {
         for &asker in askers {
             self.askers.enrol(asker, now, Time::ZERO);
             self.reported.entry(asker).or_insert_with(|| Progress::zero(self.settled.positions.len()));
         }
-        self.took_over = None;
+        (self.took_over, self.first_wait) = ((!wait.is_zero()).then_some(now), wait);
     }
 
-    /// The processes whose leases may rest on answers from this index, once it knows them all.
-    pub fn all_askers(&self) -> Option<Vec<u64>> {
+    /// The processes whose leases may rest on answers from this index, and for how long others' still may.
+    pub fn bequest(&self, now: Time, clocks: &PeerClocks) -> Option<(Vec<u64>, Duration)> {
         let staying = self.reported.iter().filter(|(_, reported)| reported.table != u64::MAX);
-        self.knows_all_leases.then(|| staying.map(|(&incarnation, _)| incarnation).collect())
+        let askers = staying.map(|(&incarnation, _)| incarnation).collect();
+        let Some(since) = self.took_over.filter(|_| !self.knows_all_leases) else {
+            return Some((askers, Duration::ZERO));
+        };
+        let steps = (1..).map(|steps| WAIT_STEP * steps).take_while(|&passed| passed < self.first_wait);
+        let passed = steps.take_while(|&passed| since < clocks.horizon(now, passed)).last();
+        (!self.predates_table).then(|| (askers, self.first_wait - passed.unwrap_or_default()))
     }
 
     /// `answered` says whether this intake will answer the report's ask.
@@ -182,7 +194,8 @@ impl Receipts {
         let horizon = clocks.horizon(now, lease_wait(STALENESS_BOUND));
         self.askers.expire(horizon);
         self.reported.retain(|incarnation, _| self.askers.holds(incarnation));
-        let known_since = if self.predates_table { clocks.horizon(now, STALENESS_BOUND) } else { horizon };
+        let known_since =
+            clocks.horizon(now, if self.predates_table { STALENESS_BOUND } else { self.first_wait });
         let has_run_out =
             |at| at < known_since || self.starts_alone && now - at > lease_wait(STALENESS_BOUND);
         self.knows_all_leases = self.took_over.is_none_or(has_run_out);

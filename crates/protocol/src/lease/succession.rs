@@ -1,6 +1,8 @@
 //! What an intake that stops cleanly leaves for its next process, which then need not wait out the leases that rest on
 //! its answers.
 
+use std::time::Duration;
+
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +16,14 @@ pub struct Succession {
     epoch: u32,
     /// The intakes' processes whose leases may rest on its answers. No edge's rested on its own grants.
     pub(crate) askers: Vec<u64>,
+    /// What remains of its own wait for the leases that it does not know of.
+    #[serde(default)]
+    pub(crate) wait: Duration,
 }
 
 impl Succession {
-    pub(crate) fn new(quorum: &Quorum, askers: Vec<u64>) -> Self {
-        Self { era: quorum.era_marks().era, index: quorum.index(), epoch: quorum.epoch(), askers }
+    pub(crate) fn new(quorum: &Quorum, (askers, wait): (Vec<u64>, Duration)) -> Self {
+        Self { era: quorum.era_marks().era, index: quorum.index(), epoch: quorum.epoch(), askers, wait }
     }
 
     /// Whether no other process can have answered in this index between that one and the one that has just recovered.

@@ -46,6 +46,8 @@ fits!(INTAKE_LAGS_AFTER, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL => LEASE_HU
 
 /// How often every intake hears of each server.
 pub(crate) const ABOUT_INTERVAL: Duration = ms(400);
+/// How often intakes tell each other of unguarded caches, while there are any.
+pub(crate) const HOLDS_INTERVAL: Duration = ms(60);
 pub(crate) const SERVER_SILENT_AFTER: Duration = secs(3);
 /// An intake that has not run for this long cannot tell how old the messages in its socket are.
 pub(crate) const STALLED_AFTER: Duration = secs(1);
@@ -54,4 +56,5 @@ pub(crate) const CITY_FORGOTTEN_AFTER: Duration = secs(3600);
 pub(crate) const SERVER_FORGOTTEN_AFTER: Duration = secs(600);
 
 // At 10% loss, so many in a row are lost about once in a million.
+fits!(HOLDS_INTERVAL.saturating_mul(6) => ABOUT_INTERVAL);
 fits!(ABOUT_INTERVAL.saturating_mul(7) => SERVER_SILENT_AFTER);

@@ -208,7 +208,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
     SignedAsk::new(ask, &edge_key())
 }
 
-fn lease_messages() -> [(&'static str, Body); 5] {
+fn lease_messages() -> [(&'static str, Body); 6] {
     let probe = Probe { nonce: ECHO, intake: 1, is_detour: true, number: 300 };
     let trail = || [address(2)].into_iter().collect();
     let asks = PackedAsks::fill(&[Wants::Nothing, Wants::Goal].map(lease_ask));
@@ -233,7 +233,10 @@ fn lease_messages() -> [(&'static str, Body); 5] {
     let grant = Grant { answers: NONCE, date: Some(Time::from_nanos(999)) };
     let grant = SignedGrant::new(grant, &confirmation, &edge_key());
     let grants = Some((confirmation.clone(), vec![grant.clone()]));
+    let cache = super::UnguardedCache { name: "oslo-1".into(), city: city(), address: address(3) };
+    let holds = [None, Some(cache)].map(|cache| super::Hold { edge: EdgeId(5), nonce: NONCE, cache });
     [
+        ("holds", Body::Holds(holds.into())),
         ("sightings", Body::Sightings(Sightings::pack(Sighting::of(&lease_ask(Wants::Lease).ask)).remove(0))),
         (
             "lease_ask",

@@ -9,6 +9,7 @@ use super::chunks::{ChunkName, ChunkOffer, ChunkOrder, ChunkSources, Reading};
 use super::city::Join;
 use super::envelope::{Envelope, Undecodable, append};
 use super::exchange::{Answer, Ask, Nonce};
+use super::holds::Hold;
 use super::lease::{Consignment, GrantBatch, Handout};
 use super::network::{Blank, FormerTable, Introduction};
 use super::parity::Parity;
@@ -96,6 +97,7 @@ pub(crate) enum Body {
     Introduction(Introduction),
     Blank(Blank),
     FormerTable(FormerTable),
+    Holds(Vec<Hold>),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -219,7 +221,7 @@ impl Body {
     pub fn is_between_intakes(&self) -> bool {
         match self {
             Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
-            Self::Blank(_) => true,
+            Self::Blank(_) | Self::Holds(_) => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,

@@ -132,8 +132,7 @@ fn a_restarted_intake_counts_the_servers_of_the_census_that_it_has_not_heard() {
 }
 
 #[test]
-#[should_panic(expected = "a dead edge counts as applied")]
-fn known_issue_a_woken_feeder_makes_dead_edges_count_as_applied() {
+fn a_woken_feeder_does_not_make_dead_edges_count_as_applied() {
     let mut net = Net::new(3);
     let city = net.add_city::<6>("north");
     net.run(secs(2));
@@ -149,4 +148,17 @@ fn known_issue_a_woken_feeder_makes_dead_edges_count_as_applied() {
         net.run(ms(10));
         assert!(receipt(&mut net, 0, id).applied as usize <= feeders.len(), "a dead edge counts as applied");
     }
+}
+
+#[test]
+fn an_edge_whose_clock_has_lost_time_counts_as_live_again() {
+    let mut net = Net::new(3);
+    let [_, edge] = net.add_city("north");
+    net[edge].is_paused = true;
+    net[edge].set_clock_rate(0.0);
+    net.run(secs(20));
+    net[edge].set_clock_rate(1.0);
+    net[edge].is_paused = false;
+    net.run_until(secs(3), |net| net.intake_status(0).cities[0].live == 2);
+    net.run_while(secs(5), |net| net.intake_status(0).cities[0].live == 2);
 }

@@ -310,13 +310,70 @@ fn an_unguarded_cache_is_not_forgotten_for_being_silent() {
 }
 
 #[test]
-#[should_panic(expected = "a restarted intake has forgotten the unguarded cache")]
-fn known_issue_an_intake_forgets_a_silent_unguarded_cache_when_it_restarts() {
+fn an_intake_that_restarts_learns_of_a_silent_unguarded_cache() {
     let forgets = forgets_unguarded_cache(|net| {
-        net.restart(0);
-        net.run(secs(15));
+        for intake in [0, 1, 2, 0] {
+            net.restart(intake);
+            net.run(secs(15));
+        }
+        assert!(net.intake_status(0).cities[0].unguarded.contains("bare"));
     });
     assert!(!forgets, "a restarted intake has forgotten the unguarded cache");
+}
+
+#[test]
+fn intakes_that_all_restart_at_once_recall_a_silent_unguarded_cache() {
+    assert!(!forgets_unguarded_cache(|net| {
+        let stored = net[1].intake().unwrap().holds();
+        (0..3).for_each(|intake| net.restart(intake));
+        net.with_intake(1, |intake, now, _| intake.hear_holds(now, stored));
+        net.run(secs(15));
+    }));
+}
+
+#[test]
+fn an_intake_that_missed_the_end_of_a_hold_does_not_bring_it_back() {
+    for restarts in [false, true] {
+        let mut net = Net::new(3);
+        let edge = add_unguarded_cache(&mut net);
+        let stored = net[0].intake().unwrap().holds();
+        net.crash(0);
+        if restarts {
+            net.restart(edge);
+        }
+        net[edge].edge_mut().unwrap().set_symptoms([]);
+        net.run(secs(5));
+        net.leave(edge);
+        net.run(secs(15));
+        net.restart(0);
+        net.with_intake(0, |intake, now, _| intake.hear_holds(now, stored));
+        net.run(secs(15));
+        let purge = net.acknowledged_purge(1);
+        let purge = net.outcome(purge).unwrap().unwrap();
+        net.run(secs(1));
+        for intake in 0..3 {
+            assert!(net.with_intake(intake, |intake, now, _| intake.receipt(now, purge, None).done));
+        }
+    }
+}
+
+#[test]
+fn an_intake_that_was_cut_off_says_no_done_before_it_has_heard_of_a_hold() {
+    let mut net = Net::new(3);
+    net.run(secs(5));
+    net.isolate(&[0]);
+    let edge = add_unguarded_cache(&mut net);
+    net.crash(edge);
+    let purge = net.acknowledged_purge(1);
+    let purge = net.outcome(purge).unwrap().unwrap();
+    net.run(secs(15));
+    net.heal();
+    let is_held = |net: &Net| !net[0].intake().unwrap().receipt(net[0].now(), purge, None).done;
+    net.drop_if(|packet| packet.to == 0 && packet.kind() == kind::HOLDS);
+    net.run_until(secs(5), |net| purge.is_within(net[0].intake().unwrap().done()));
+    assert!(is_held(&net));
+    net.heal();
+    net.run_while(secs(5), is_held);
 }
 
 /// Restarts intake 0 cleanly, and keeps every word of an unguarded cache from it for `unheard`.

@@ -37,8 +37,7 @@ fn a_rolling_restart_delays_no_receipt() {
 }
 
 #[test]
-#[should_panic(expected = "the graceful stop has delayed a receipt")]
-fn known_issue_a_graceful_stop_soon_after_a_crash_delays_no_receipt() {
+fn a_graceful_stop_soon_after_a_crash_delays_no_receipt() {
     for stops in [false, true] {
         let mut net = network();
         for intake in [1, 2] {
@@ -58,6 +57,19 @@ fn known_issue_a_graceful_stop_soon_after_a_crash_delays_no_receipt() {
     }
 }
 
+/// Intake 6 and its edge rest on answers from processes that crash, and whose successors never hear of them.
+#[test]
+fn a_graceful_stop_does_not_cut_short_the_wait_after_a_crash() {
+    let (mut net, edge) = with_edge_cut_off_beside_its_intake();
+    for intake in 1..5 {
+        net.restart(intake);
+        net.run_until(secs(5), |net| net.state(intake) == IntakeState::Accepting);
+        net.run(ms(100));
+    }
+    (1..5).for_each(|intake| restart_cleanly(&mut net, intake));
+    assert_waits_out(&mut net, edge);
+}
+
 #[test]
 fn a_succession_is_void_once_another_process_has_had_the_index() {
     let mut net = network();
@@ -72,15 +84,25 @@ fn a_succession_is_void_once_another_process_has_had_the_index() {
     assert!(!has_prompt_receipts(&mut net));
 }
 
-#[test]
-fn successors_wait_for_an_edge_that_was_cut_off_with_its_intake() {
+fn with_edge_cut_off_beside_its_intake() -> (Net, NodeId) {
     let mut net = Net::new(7);
     let edge = net.add_edge("north");
     net.drop_if(|packet| packet.kind() == kind::FORWARD);
     (0..6).for_each(|intake| net.cut(edge, intake));
     net.run(secs(10));
     net.isolate(&[6, edge]);
+    (net, edge)
+}
+
+#[test]
+fn successors_wait_for_an_edge_that_was_cut_off_with_its_intake() {
+    let (mut net, edge) = with_edge_cut_off_beside_its_intake();
     (1..5).for_each(|intake| restart_cleanly(&mut net, intake));
+    assert_waits_out(&mut net, edge);
+}
+
+#[track_caller]
+fn assert_waits_out(net: &mut Net, edge: NodeId) {
     let purge = net.acknowledged_purge(0);
     net.run(ms(600));
     assert!(net.is_serving(edge) && net.lacks(edge, purge), "the script has missed its aim");
