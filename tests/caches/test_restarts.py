@@ -23,7 +23,6 @@ from pathlib import Path
 from typing import Any
 
 import sites
-from known_issue import known_issue
 from rig import (
     LARKSPUR,
     MODULES,
@@ -234,6 +233,29 @@ class Site(unittest.TestCase):
     def hits(self, paths: list[str], host: str = HOSTS[0]) -> int:
         return sum(reply.is_hit for reply in self.read(paths, host))
 
+    def await_caches(self, count: int) -> None:
+        files = [self.folder / f"checkpoint.{name}" for name in ("listeners", "caches")]
+        eventually(
+            f"the agent has recorded {count} caches",
+            lambda: all(file.exists() and len(file.read_text().splitlines()) == count for file in files),
+        )
+
+    def start_other_cache(self) -> None:
+        self.other = sites.write_nginx(sites.Place(self.folder, self.folder / "run" / "gate", free_port()), "")
+        self.start_on_machine("other", *sites.nginx_command(self.other))
+        self.await_caches(2)
+
+    def drop_module_and_move(self) -> None:
+        config = self.folder / {"nginx": "nginx.conf", "varnish": "site.vcl"}[self.cache]
+        text = config.read_text().replace(f":{self.port};", f":{self.port + 1};")
+        config.write_text("\n".join(line for line in text.splitlines() if "larkspur" not in line))
+        self.port += 1
+
+    def assert_waits_for_cache(self) -> None:
+        eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
+        self.assertFalse(self.receipt(10)["done"])
+        self.assertIn("had the module", self.details()["cache_fault"])
+
     def publisher(self, *arguments: str) -> None:
         command = [str(LARKSPUR), "publisher", "--file", f"{self.folder}/publishers.jsonl", "--no-wait"]
         subprocess.check_output([*command, *arguments], stderr=subprocess.STDOUT)
@@ -317,13 +339,23 @@ class AgentRestarts(Site):
         self.start_cache()
         await_servers(applied=1)
 
-    @known_issue("the cache on its new port is taken for dead")
     def test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for(self) -> None:
-        eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)
+        self.await_caches(1)
         self.stop("cache", signal.SIGKILL)
-        with socket.create_server(("127.0.0.1", self.port + 1)):
-            eventually("the agent has looked", lambda: not self.receipt()["servers"]["applied"])
-            self.assertFalse(self.receipt(10)["done"], "the cache on its new port is taken for dead")
+        self.drop_module_and_move()
+        self.start_cache()
+        self.assert_waits_for_cache()
+        self.stop("cache", signal.SIGKILL)
+        eventually("the wait ends with the cache", lambda: self.receipt()["done"])
+
+    def test_a_gate_that_is_deleted_is_made_again(self) -> None:
+        kept, changed = self.pages("kept"), self.pages("changed")
+        (self.folder / "run" / "gate").unlink()
+        self.change(changed)
+        eventually("the gate is back", (self.folder / "run" / "gate").exists)
+        self.await_agent()
+        eventually("the cache attends", lambda: self.receipt()["servers"]["applied"])
+        self.assertEqual((self.stale(changed), self.hits(kept)), ([], len(kept)))
 
     def test_a_dead_cache_is_not_taken_for_a_neighbour_with_its_port(self) -> None:
         eventually("the agent has seen where", (self.folder / "checkpoint.listeners").exists)
@@ -347,16 +379,35 @@ class Nginx(AgentRestarts):
     cache = "nginx"
 
     def test_a_cache_that_loses_the_module_is_waited_for_beside_another_and_after_sigterm(self) -> None:
-        place = sites.Place(self.folder, self.folder / "run" / "gate", free_port())
-        other = sites.write_nginx(place, "")
-        self.start_on_machine("other", *sites.nginx_command(other))
-        listeners = self.folder / "checkpoint.listeners"
-        eventually("both attend", lambda: listeners.exists() and len(listeners.read_text().splitlines()) == 2)
+        self.start_other_cache()
         self.stop("cache", signal.SIGKILL)
         with socket.create_server(("127.0.0.1", self.port)):
             eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
             self.stop("agent", signal.SIGTERM)
             self.assertFalse(self.receipt(10)["done"])
+
+    def test_a_cache_that_loses_the_module_is_waited_for_after_all_on_its_agent_restart(self) -> None:
+        self.start_other_cache()
+        self.stop("cache", signal.SIGKILL)
+        self.stop("other", signal.SIGKILL)
+        self.stop("agent", signal.SIGKILL)
+        self.start_agent()
+        self.start_on_machine("other", *sites.nginx_command(self.other))
+        eventually("the other attends", lambda: self.receipt()["servers"]["applied"])
+        self.drop_module_and_move()
+        self.start_cache()
+        self.assert_waits_for_cache()
+
+    def test_a_cache_that_freezes_beside_another_makes_the_server_unready(self) -> None:
+        def readiness() -> Reply:
+            return send(self.admin, "GET", "/readyz", {})
+
+        self.start_other_cache()
+        eventually("the server is ready", lambda: readiness().status == 200)
+        os.killpg(self.processes["cache"].pid, signal.SIGSTOP)
+        eventually("the freeze is seen", lambda: b"cache_down" in readiness().body)
+        os.killpg(self.processes["cache"].pid, signal.SIGCONT)
+        eventually("the server is ready again", lambda: readiness().status == 200)
 
     def test_a_reboot_or_a_power_cut_keeps_every_unpurged_copy(self) -> None:
         kept = self.pages("kept", 1000)

@@ -3,10 +3,10 @@
 //!
 //! A cache that attends names its listening sockets, and the agent remembers where they are. Once nobody attends, the
 //! cache counts as dead only if nothing listens there. In any doubt it counts as unguarded. So does a socket that nobody
-//! has named, at such a place, while another cache attends.
+//! has named, at such a place, while another cache attends, and a cache on the [`Roll`] that runs without attending.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -17,6 +17,7 @@ use larkspur_shm::Attendance;
 use crate::cache_state::CacheState;
 use crate::listeners::{self, Listener};
 use crate::place::Place;
+use crate::roll::Roll;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -32,13 +33,17 @@ pub struct CacheWatch {
     sockets: Vec<u64>,
     /// When the places were last looked at while a cache attended, and what that showed.
     last_look: Option<(Instant, CacheState)>,
+    roll: Roll,
+    last_attendance: Attendance,
 }
 
 impl CacheWatch {
-    /// Keeps [`Shared::cache`] current from now on.
-    pub fn start(gate: &Arc<Shared>, file: PathBuf) -> io::Result<()> {
+    /// Keeps [`Shared::cache`] current from now on. Its files lie beside `lasting`.
+    pub fn start(gate: &Arc<Shared>, lasting: &Path) -> io::Result<()> {
+        let file = lasting.with_added_extension("listeners");
+        let roll = Roll::open(lasting.with_added_extension("caches"), gate.writer.lock().inode());
         let places = files::read_text(&file).unwrap_or_default().lines().filter_map(Place::parse).collect();
-        let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None };
+        let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None, roll, last_attendance: Attendance::Absent };
         watch.update();
         let run = move || {
             loop {
@@ -50,19 +55,27 @@ impl CacheWatch {
     }
 
     fn update(&mut self) {
-        let attendance = self.attendance();
+        let (attendance, is_outdated) = (self.attendance(), self.gate.writer.lock().has_outdated_cache());
+        if std::mem::replace(&mut self.last_attendance, attendance.clone()) != attendance {
+            self.roll.notice_change();
+        }
         let state = match &attendance {
             Attendance::Guarded => self.learn().and_then(|()| self.look_beside_cache()).map(|state| {
                 let is_frozen = state == CacheState::Guarded && self.gate.writer.lock().is_cache_frozen();
                 if is_frozen { CacheState::Down } else { state }
             }),
             Attendance::Unguarded(reason) => Ok(CacheState::Unguarded(reason.clone())),
+            Attendance::Absent if is_outdated => Ok(CacheState::Outdated),
             Attendance::Absent => self.look_for_impostor(),
         };
+        let state = state.and_then(|state| match state {
+            CacheState::Unguarded(_) | CacheState::Outdated => Ok(state),
+            _ => Ok(self.roll.call(attendance == Attendance::Guarded)?.map_or(state, CacheState::Unguarded)),
+        });
         // Otherwise the cache came or went while its sockets were being read.
         if self.attendance() == attendance {
             *self.gate.cache.lock() = state.unwrap_or_else(|error| {
-                CacheState::Unguarded(format!("the agent cannot read /proc/net: {error}"))
+                CacheState::Unguarded(format!("the agent cannot read /proc: {error}"))
             });
         }
     }
@@ -83,6 +96,7 @@ impl CacheWatch {
             return Ok(());
         }
         (self.sockets, self.last_look) = (sockets, None);
+        self.roll.notice_change();
         if places != self.places {
             let text: String = places.iter().map(|place| place.to_string() + "\n").collect();
             self.places = places;
@@ -103,7 +117,7 @@ impl CacheWatch {
         Ok(find_impostor(self.places.iter(), &listeners::all()?).unwrap_or(CacheState::Down))
     }
 
-    /// Several caches may share the agent, and one of them come back without the module.
+    /// Several caches may share the agent, and one of them freeze, or come back without the module.
     fn look_beside_cache(&mut self) -> io::Result<CacheState> {
         if self.places.len() < 2 {
             return Ok(CacheState::Guarded);
@@ -114,7 +128,10 @@ impl CacheWatch {
         let (named, others): (Vec<_>, Vec<_>) =
             listeners::all()?.into_iter().partition(|listener| self.sockets.contains(&listener.inode));
         let left = self.places.iter().filter(|place| !named.iter().any(|listener| listener.place == **place));
-        let state = find_impostor(left, &others).unwrap_or(CacheState::Guarded);
+        let silent = self.gate.writer.lock().silent_sockets();
+        let is_frozen = named.iter().any(|listener| silent.contains(&listener.inode));
+        let state = find_impostor(left, &others).or(is_frozen.then_some(CacheState::Down));
+        let state = state.unwrap_or(CacheState::Guarded);
         Ok(self.last_look.insert((Instant::now(), state)).1.clone())
     }
 }

@@ -21,6 +21,7 @@ use crate::shared::{Shared, digest};
 
 /// A cache that is being stopped along with its agent listens for a moment after it has left the gate.
 const CACHE_STOPS_WITHIN: Duration = Duration::from_secs(5);
+const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[agent]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,21 +67,29 @@ impl RoleSettings for Settings {
     }
 }
 
-/// Runs an agent until SIGINT or SIGTERM.
-pub fn run(config: &Config<Settings>, seams: Seams) -> Result<()> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Ending {
+    Stopped,
+    /// No cache that starts could find the gate. A new process makes it again, from the checkpoint.
+    GateDeleted,
+}
+
+/// Runs an agent until SIGINT or SIGTERM, or until its gate's file is deleted.
+pub fn run(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     // The cache reads the machine's clock, so the agent can have no other.
     let seams = Seams { clock: Clock::default(), ..seams };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(config, seams))
 }
 
-async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
+async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
     let mut agent = Agent::open(config, seams)?;
     let fingerprinter = agent.guard().fingerprinter;
     let writer = open_gate(config, &fingerprinter)?;
     writer.set_name(&agent.guard().name);
     let gate = Arc::new(Shared::new(writer, fingerprinter));
     let lasting = config.role.checkpoint().unwrap_or(&config.role.gate);
-    CacheWatch::start(&gate, lasting.with_added_extension("listeners"))?;
+    CacheWatch::start(&gate, lasting)?;
     let keyed = Arc::clone(&gate);
     follow_keys(agent.node_keys(), move |keys| {
         let writer = keyed.writer.lock();
@@ -91,16 +100,23 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
     agent.explain_with(move |page| crate::outline::look(&seen.writer.lock(), &guard, page));
     let figures = Figures::new(Arc::clone(&gate));
     agent.registry().register_collector(Box::new(figures.clone()));
-    let keeper =
+    let mut keeper =
         config.role.checkpoint().map(|path| Keeper::start(&gate, path, figures.saving())).transpose()?;
     let running = agent.join(gate.clone(), gate.clone(), figures.admin())?;
-    agent.shutdown().run_until_cancelled(gate.overflow.cancelled()).await;
+    let ends = gate.overflow.run_until_cancelled(deletion(&config.role.gate));
+    let is_deleted = agent.shutdown().run_until_cancelled(ends).await.flatten().is_some();
     if !gate.overflow.is_cancelled() {
         running.hand_over().await;
     }
     // The cache runs on, so it must stop serving unchecked before receipts stop waiting for it.
     gate.writer.lock().retire();
-    if let Some(reason) = lasting_fault(&gate).await {
+    let fault = lasting_fault(&gate).await;
+    if let Some(keeper) = keeper.take_if(|_| is_deleted) {
+        tokio::task::spawn_blocking(|| keeper.finish()).await?;
+    }
+    // A signal may have come meanwhile. Leaving fires the same token, and so comes after all that takes time.
+    let ending = if is_deleted && !agent.shutdown().is_cancelled() { Ending::GateDeleted } else { Ending::Stopped };
+    if let Some(reason) = fault {
         tracing::warn!(
             reason,
             "the cache serves on without the gate, so receipts will go on waiting for this server"
@@ -113,7 +129,15 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<()> {
         !gate.overflow.is_cancelled(),
         "the hosts do not fit: raise `index_mib` to 1 for every 2,000 hosts"
     );
-    Ok(())
+    Ok(ending)
+}
+
+/// Without its folder no new gate could be made, so the agent serves the caches that have the old one until that is back.
+async fn deletion(gate: &Path) {
+    while gate.try_exists().unwrap_or(true) || !larkspur_service::files::folder_of(gate).exists() {
+        tokio::time::sleep(DELETION_CHECK_INTERVAL).await;
+    }
+    tracing::warn!(gate = %gate.display(), "the gate's file has been deleted, so the agent starts again");
 }
 
 async fn lasting_fault(gate: &Shared) -> Option<String> {

@@ -127,7 +127,7 @@ impl Sink for Shared {
         match *self.cache.lock() {
             CacheState::Guarded => None,
             CacheState::Unguarded(_) | CacheState::NeverSeen => Some(Symptom::CacheUnguarded),
-            CacheState::Down => Some(Symptom::CacheDown),
+            CacheState::Down | CacheState::Outdated => Some(Symptom::CacheDown),
         }
     }
 

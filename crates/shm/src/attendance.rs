@@ -4,7 +4,8 @@
 //! and keeps it however long the process goes without CPU, so the answer needs no timeout and does not flicker.
 
 use std::fs::{self, File, TryLockError};
-use std::os::fd::BorrowedFd;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use crate::note::Note;
 const FAULT_LASTS: Duration = Duration::from_secs(1);
 /// Sixty heartbeats, and longer than readers care to wait.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
+const MAX_SOCKETS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Attendance {
@@ -76,29 +78,63 @@ impl Heartbeat {
 #[repr(C)]
 pub struct Sockets {
     count: AtomicU64,
-    inodes: [AtomicU64; 16],
+    inodes: [AtomicU64; MAX_SOCKETS],
 }
 
 impl Sockets {
-    /// Returns whether this process has any.
-    pub fn add_own(&self) -> bool {
+    /// Returns those of this process.
+    pub fn add_own(&self) -> Vec<u64> {
         let numbers = fs::read_dir("/proc/self/fd").into_iter().flatten();
         let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-        let mut has_any = false;
-        for inode in numbers.filter_map(inode_if_listening) {
+        let own = Vec::from_iter(numbers.filter_map(inode_if_listening));
+        for &inode in &own {
             // Every worker names the same ones, and would push out those of another cache.
             if !self.inodes().contains(&inode) {
                 let place = self.count.fetch_add(1, Relaxed) as usize % self.inodes.len();
                 self.inodes[place].store(inode, Relaxed);
             }
-            has_any = true;
         }
-        has_any
+        own
     }
 
     pub fn inodes(&self) -> Vec<u64> {
         self.inodes.iter().map(|inode| inode.load(Relaxed)).filter(|&inode| inode != 0).collect()
     }
+}
+
+/// When each of [`Sockets`] last had a process that ran, so that one cache cannot hide that another is frozen. Each
+/// has its inode again, since an older module may give the place to another socket.
+#[repr(C)]
+pub struct SocketBeats([SocketBeat; MAX_SOCKETS]);
+
+#[repr(C)]
+struct SocketBeat(AtomicU64, Heartbeat);
+
+impl SocketBeats {
+    pub fn beat(&self, sockets: &Sockets, own: &[u64]) {
+        for (named, SocketBeat(inode, heartbeat)) in sockets.inodes.iter().map(|it| it.load(Relaxed)).zip(&self.0) {
+            if own.contains(&named) {
+                heartbeat.beat();
+                inode.store(named, Release);
+            }
+        }
+    }
+
+    pub fn forget(&self, own: &[u64]) {
+        self.0.iter().filter(|it| own.contains(&it.0.load(Relaxed))).for_each(|it| it.1.forget());
+    }
+
+    pub fn stopped(&self) -> Vec<u64> {
+        let beats = self.0.iter().map(|SocketBeat(inode, heartbeat)| (inode.load(Acquire), heartbeat));
+        beats.filter(|(_, heartbeat)| heartbeat.has_stopped()).map(|(inode, _)| inode).collect()
+    }
+}
+
+/// Whether another process has the file open or mapped. Only then does the kernel refuse a lease, which ends with `file`.
+pub fn is_in_use(file: File) -> bool {
+    // SAFETY: the descriptor is open, and the call takes no pointer.
+    let outcome = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK) };
+    outcome == -1 && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
 }
 
 fn inode_if_listening(number: i32) -> Option<u64> {
@@ -117,7 +153,7 @@ mod tests {
         let sockets = Sockets { count: 1.into(), inodes: Default::default() };
         sockets.inodes[0].store(u64::MAX, Relaxed);
         let _listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        assert!((0..32).all(|_| sockets.add_own()));
+        assert!((0..32).all(|_| !sockets.add_own().is_empty()));
         assert!(sockets.inodes().contains(&u64::MAX));
     }
 }

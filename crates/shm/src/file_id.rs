@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct FileId {
     device: u64,
-    inode: u64,
+    pub inode: u64,
 }
 
 impl FileId {

@@ -16,7 +16,7 @@ use larkspur_tier::Holdings;
 use larkspur_types::{Fingerprint, Time};
 use rustc_hash::FxBuildHasher;
 
-use crate::attendance::{Fault, Heartbeat, Sockets};
+use crate::attendance::{Fault, Heartbeat, SocketBeats, Sockets};
 use crate::file_id::FileId;
 use crate::hosts::{HostEntry, Hosts};
 use crate::index::{Counts, Index, Slot, WAYS};
@@ -75,6 +75,7 @@ pub struct Header {
     pub edge_id: AtomicU64,
     pub cache_sockets: Sockets,
     pub heartbeat: Heartbeat,
+    pub socket_beats: SocketBeats,
 }
 
 impl Header {

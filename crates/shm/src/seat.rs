@@ -2,14 +2,16 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::file_id::FileId;
 use crate::region::Region;
 
 struct Taken {
     file: File,
-    has_named_sockets: bool,
+    region: Arc<Region>,
+    /// The inodes that it has named.
+    sockets: Vec<u64>,
 }
 
 /// A cache's handle on the file, while it holds the lock.
@@ -22,22 +24,24 @@ impl Seat {
     }
 
     /// Locks `path`, if that is still the region's file.
-    pub fn take(&self, path: &Path, region: &Region) {
+    pub fn take(&self, path: &Path, region: &Arc<Region>) {
         let is_it = |file: &File| file.metadata().is_ok_and(|file| FileId::of(&file) == region.file);
         region.header().heartbeat.beat();
         let mut taken = self.taken();
         if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
             let file = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());
-            *taken = file.map(|file| Taken { file, has_named_sockets: false });
+            *taken = file.map(|file| Taken { file, region: Arc::clone(region), sockets: Vec::new() });
         }
+        let (Some(Taken { sockets, .. }), header) = (taken.as_mut(), region.header()) else { return };
         // Varnish loads its VCL before it listens.
-        if let Some(taken) = taken.as_mut().filter(|taken| !taken.has_named_sockets) {
-            taken.has_named_sockets = region.header().cache_sockets.add_own();
+        if sockets.is_empty() {
+            *sockets = header.cache_sockets.add_own();
         }
+        header.socket_beats.beat(&header.cache_sockets, sockets);
     }
 
     /// Returns whether it was taken.
     pub fn leave(&self) -> bool {
-        self.taken().take().is_some()
+        self.taken().take().inspect(|it| it.region.header().socket_beats.forget(&it.sockets)).is_some()
     }
 }

@@ -15,10 +15,13 @@ use larkspur_tier::{Holdings, Source, TierKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::attendance::Attendance;
+use crate::attendance::{Attendance, is_in_use};
 use crate::checkpoint::{Checkpoints, Commit, DRAFT, Saved};
 use crate::purger::Purger;
 use crate::region::{Layout, Region};
+
+/// Added to the gate's name, for a link to release 0.2.0's file.
+const OUTDATED: &str = "outdated";
 
 /// Every time that it is given must come from [`boot_time`].
 pub struct Writer {
@@ -30,6 +33,8 @@ pub struct Writer {
     /// The gate's, on which caches hold their locks.
     file: File,
     _lock: File,
+    /// Until no cache has that file.
+    outdated: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,9 +86,9 @@ impl Writer {
         };
         region.holdings().expect_through(Source::Table, region.header().bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
-        let purger = Purger::new(Arc::clone(&region));
+        let (purger, outdated) = (Purger::new(Arc::clone(&region)), Some(path.with_added_extension(OUTDATED)));
         Ok((
-            Self { region, purger, waiting, is_retired: false, file: File::open(path)?, _lock: lock },
+            Self { region, purger, waiting, is_retired: false, file: File::open(path)?, _lock: lock, outdated },
             inheritance,
         ))
     }
@@ -243,6 +248,24 @@ impl Writer {
         self.region.header().heartbeat.has_stopped()
     }
 
+    /// Whether a cache still has release 0.2.0's gate. It cannot attend or open this one, and is never confirmed again.
+    pub fn has_outdated_cache(&mut self) -> bool {
+        if let Some(path) = self.outdated.take_if(|path| !File::open(path).is_ok_and(is_in_use)) {
+            _ = fs::remove_file(path);
+        }
+        self.outdated.is_some()
+    }
+
+    /// The inodes of sockets for which no process has run for seconds. Their caches are frozen, or gone.
+    pub fn silent_sockets(&self) -> Vec<u64> {
+        self.region.header().socket_beats.stopped()
+    }
+
+    /// Of the file on which caches hold their locks.
+    pub fn inode(&self) -> u64 {
+        self.region.file.inode
+    }
+
     /// The inodes of listening sockets whose caches attend, or did.
     pub fn cache_sockets(&self) -> Vec<u64> {
         self.region.header().cache_sockets.inodes()
@@ -271,6 +294,9 @@ fn inherit(
         Ok(old) => {
             // Its caches may go on giving out its slots, which is just what a checkpoint allows for.
             old.withdraw_confirmation();
+            // Without the link, such a cache only counts as unguarded.
+            _ = fs::remove_file(path.with_added_extension(OUTDATED));
+            _ = fs::hard_link(path, path.with_added_extension(OUTDATED));
             let (commit, transfer) = (Commit::of(&old), path.with_added_extension("transfer"));
             Checkpoints::new(Arc::new(old), transfer.clone()).save(commit)?;
             let saved = Saved::open(&transfer);

@@ -1,5 +1,9 @@
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
+
+use anyhow::Context;
+use larkspur_agent::Ending;
 
 use crate::{config, output};
 
@@ -33,10 +37,19 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let log = larkspur_service::Log::start()?;
         // Printed directly, it would wait for ever behind a line that nobody reads.
-        Ok(self.serve().unwrap_or_else(|error| output::failure(&error, |line| log.print(line))))
+        match self.serve() {
+            Err(error) => Ok(output::failure(&error, |line| log.print(line))),
+            Ok(Ending::Stopped) => Ok(ExitCode::SUCCESS),
+            Ok(Ending::GateDeleted) => {
+                drop(log);
+                let mut words = std::env::args_os();
+                let program = words.next().unwrap_or_default();
+                Err(std::process::Command::new(program).args(words).exec()).context("cannot start again")
+            }
+        }
     }
 
-    fn serve(self) -> anyhow::Result<ExitCode> {
+    fn serve(self) -> anyhow::Result<Ending> {
         match self {
             Self::Intake { config, trust_disks } => {
                 let config = config::load(&config)?;
@@ -44,13 +57,13 @@ impl Command {
             }
             Self::Agent { config } => {
                 let config = config::load(&config)?;
-                larkspur_agent::run(&config, config::seams(&config)?)?;
+                return larkspur_agent::run(&config, config::seams(&config)?);
             }
             Self::Edge { config } => {
                 let config = config::load(&config)?;
                 larkspur_proxy::run(&config, config::seams(&config)?)?;
             }
         }
-        Ok(ExitCode::SUCCESS)
+        Ok(Ending::Stopped)
     }
 }

@@ -1,0 +1,23 @@
+# `done` was false beside a cache that moved as it lost the module
+
+**Found by** a model tester of Varnish and nginx.
+
+**Seen.** A cache came back without the module, on another port, and was taken for dead. So was one on its old port, if it shared its agent with another and either of those had restarted.
+
+**Cause.** The agent knew a cache only by its ports, and replaced that list with the ports of whoever attended.
+
+**Fix.** It also records each instance that attends. The kernel names the processes that hold the gate's lock, and their command lines name the instance: `-n` for Varnish, `-p` and `-c` for nginx.
+An instance on that roll whose workers run, and hold no lock, is unguarded. No module changes for it.
+
+| Way | Why not |
+|---|---|
+| Suspect every listener that appears while the cache is down | Any daemon that starts then, as all do after a reboot, would hold every receipt in the network |
+| Never forget a port | A port that is given to another program would do the same, and it finds no cache that has moved |
+| Go by the program's name | nginx often ends TLS in front of the cache |
+
+**What is left.** Another instance or program, on other ports, that has never had the module. Nothing tells it from a server that is not Larkspur's, so no agent can wait for it.
+The old test of this bug stood a bare socket in for the moved cache, which is just that case. It now moves the real cache.
+
+**Cost.** One more file. While a cache is absent, the agent reads `/proc` once a second. An nginx that is kept on as something other than a cache holds receipts until that file is deleted, as the agent's message says.
+
+**Test.** `test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for` and `test_a_cache_that_loses_the_module_is_waited_for_after_all_on_its_agent_restart` in `tests/caches/test_restarts.py`.
