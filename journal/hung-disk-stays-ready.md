@@ -9,6 +9,6 @@
 **Fix.** A thread watches the open commit. After 3 s the disk is treated as a full one, until the commit returns. Such an intake used to go on taking purges for a while, on the
 strength of the others' disks, and now sends publishers to them at once.
 
-A majority of disks that are only slow, at 1 to 3 s a sync, can still make requests time out while `/readyz` says 200.
+Disks that are [only slow](slow-disks-stay-ready.md) were mended later.
 
 **Test.** `an_intake_whose_disk_hangs_is_not_ready_until_it_answers`.

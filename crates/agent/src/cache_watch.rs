@@ -43,7 +43,15 @@ impl CacheWatch {
         let file = lasting.with_added_extension("listeners");
         let roll = Roll::open(lasting.with_added_extension("caches"), gate.writer.lock().inode());
         let places = files::read_text(&file).unwrap_or_default().lines().filter_map(Place::parse).collect();
-        let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None, roll, last_attendance: Attendance::Absent };
+        let mut watch = Self {
+            gate: Arc::clone(gate),
+            file,
+            places,
+            sockets: Vec::new(),
+            last_look: None,
+            roll,
+            last_attendance: Attendance::Absent,
+        };
         watch.update();
         let run = move || {
             loop {

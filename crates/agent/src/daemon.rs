@@ -115,7 +115,8 @@ async fn serve(config: &Config<Settings>, seams: Seams) -> Result<Ending> {
         tokio::task::spawn_blocking(|| keeper.finish()).await?;
     }
     // A signal may have come meanwhile. Leaving fires the same token, and so comes after all that takes time.
-    let ending = if is_deleted && !agent.shutdown().is_cancelled() { Ending::GateDeleted } else { Ending::Stopped };
+    let ending =
+        if is_deleted && !agent.shutdown().is_cancelled() { Ending::GateDeleted } else { Ending::Stopped };
     if let Some(reason) = fault {
         tracing::warn!(
             reason,

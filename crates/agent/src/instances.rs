@@ -32,7 +32,9 @@ pub fn attending(inode: u64) -> io::Result<BTreeSet<u32>> {
 
 /// `None` unless it takes readers. One that is finishing its last, or has ended, has another command line.
 pub fn of(pid: u32) -> Option<String> {
-    let read = |pid: u32, file| Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).ok()?).into_owned());
+    let read = |pid: u32, file| {
+        Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).ok()?).into_owned())
+    };
     let command = |pid| Some(read(pid, "cmdline")?.replace(['\0', '\n'], " ").trim().to_owned());
     match read(pid, "comm")?.trim() {
         "cache-main" => Some(name("varnishd", &command(pid).filter(|line| !line.is_empty())?, &["-n"])),

@@ -44,7 +44,8 @@ impl Roll {
     pub fn call(&mut self, is_attended: bool) -> io::Result<Option<String>> {
         if self.next_look <= Instant::now() {
             self.look(is_attended)?;
-            self.next_look = Instant::now() + if self.suspects.is_empty() { INTERVAL } else { SECOND_LOOK_AFTER };
+            self.next_look =
+                Instant::now() + if self.suspects.is_empty() { INTERVAL } else { SECOND_LOOK_AFTER };
         }
         Ok(self.truant.as_ref().map(|instance| {
             let file = self.file.display();
@@ -78,7 +79,10 @@ impl Roll {
             self.known.extend(present.iter().cloned());
             let text: String = self.known.iter().map(|instance| format!("{instance}\n")).collect();
             if let Err(error) = files::replace(&self.file, text.as_bytes(), files::PRIVATE) {
-                tracing::warn!(error = format!("{error:#}"), "the next agent will not know which caches it has");
+                tracing::warn!(
+                    error = format!("{error:#}"),
+                    "the next agent will not know which caches it has"
+                );
             }
         }
     }

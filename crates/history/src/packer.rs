@@ -8,6 +8,7 @@ use std::time::Duration;
 use larkspur_types::{Time, TokenBucket};
 use rustc_hash::FxHashMap;
 
+use crate::marks::{Exceptions, Mark};
 use crate::record::Spot;
 use crate::row::{Lane, MAX_SPAN_MS, Range, Row, Source, owner};
 
@@ -39,6 +40,7 @@ pub(crate) struct Packer {
     tail: Block,
     done: Block,
     done_through: u64,
+    done_except: Exceptions,
     done_sealed_ms: u64,
     filed_ms: u64,
     unfiled_bytes: usize,
@@ -108,6 +110,7 @@ impl Packer {
             tail,
             done,
             done_through,
+            done_except: Exceptions::default(),
             done_sealed_ms,
             filed_ms: now_ms,
             unfiled_bytes,
@@ -143,12 +146,13 @@ impl Packer {
         }
     }
 
-    /// Notes that this intake's stream is done as far as `position`.
-    pub fn add_done(&mut self, now_ms: u64, position: u64) {
-        if position > self.done_through {
-            self.done_through = position;
-            let item = postcard::to_stdvec(&(position, now_ms)).expect("a Vec takes any write");
-            self.done.add(now_ms, position, &item);
+    pub fn add_done(&mut self, mark: Mark) {
+        if mark.position > self.done_through {
+            if mark.except != self.done_except {
+                self.out.seal(Lane::Quiet, owner::DONE, &mut self.done);
+            }
+            self.done.add(mark.at_ms, mark.position, &mark.encode(self.done.bytes.is_empty()));
+            (self.done_through, self.done_except) = (mark.position, mark.except);
         }
     }
 

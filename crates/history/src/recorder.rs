@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use crate::holdings::Holdings;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::ledger::Claim;
+use crate::marks::{Exceptions, Mark};
 use crate::recent::Recent;
 use crate::record::{Request, Spot, wall_ms};
 use crate::row::{Cursor, Lane, Range, Rows, Source, Wanted};
@@ -63,10 +64,14 @@ impl Recorder {
         }
     }
 
-    /// Takes how far each stream is done, whenever that rises.
-    pub fn note_done(&self, positions: &[Position]) {
+    /// Takes how far each stream is done, whenever that rises. The purges of `except` get no time from it.
+    pub fn note_done(&self, positions: &[Position], except: &Exceptions) {
         let own = positions.get(usize::from(self.shared.options.stream));
-        self.shared.done.lock().extend(own.map(|position| (wall_ms(), position.0)));
+        self.shared.done.lock().extend(own.map(|own| Mark {
+            at_ms: wall_ms(),
+            position: own.0,
+            except: Arc::clone(except),
+        }));
     }
 
     /// Takes the intake's epoch, before it saves a purge in it.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) mod owner {
     /// The newest records of all publishers, until they have been filed by publisher.
     pub const TAIL: &str = "/tail";
-    /// Pairs of a position and the time by which it was done.
+    /// See [`crate::marks`].
     pub const DONE: &str = "/done";
     /// Begins a source.
     pub const START: &str = "/start";

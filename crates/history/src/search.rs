@@ -8,6 +8,7 @@ use rusqlite::params;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::ledger::Ledger;
+use crate::marks;
 use crate::record::{Record, Spot};
 use crate::relation::{Match, Matcher, Relation, Subject};
 use crate::row::{Cursor, Gap, Items, MAX_SPAN_MS, Range, Source, owner};
@@ -214,8 +215,8 @@ impl Store {
         ))?;
         let mut rows = statement.query(params![owner::DONE, id.stream, id.position.0, since_ms])?;
         let Some(row) = rows.next()? else { return Ok(found) };
-        let mut marks = Items::<(u64, u64)>::of(checked_data(row)?)?.flatten();
-        let mark = marks.find(|&(through, _)| through >= id.position.0);
-        Ok(Found { done_ms: mark.map(|(_, done_ms)| done_ms.max(at_ms)), ..found })
+        let done_ms =
+            marks::done_ms(Items::of(checked_data(row)?)?, &found.record.request.publisher, id.position.0);
+        Ok(Found { done_ms: done_ms.map(|done_ms| done_ms.max(at_ms)), ..found })
     }
 }

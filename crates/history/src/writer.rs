@@ -16,6 +16,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::eviction::Eviction;
 use crate::ledger::{Claim, Ledger};
+use crate::marks::Mark;
 use crate::packer::Packer;
 use crate::record::wall_ms;
 use crate::records::Records;
@@ -57,8 +58,7 @@ pub(crate) struct Shared {
     /// It is kept and passed on even if the file cannot be written.
     pub ledger: Mutex<Ledger>,
     pub claim: Mutex<Claim>,
-    /// Times, each with how far the intake's own stream was done by then.
-    pub done: Mutex<Vec<(u64, u64)>>,
+    pub done: Mutex<Vec<Mark>>,
     /// Idle connections to this run's file. Opening one costs more than most reads do.
     pub readers: Mutex<Vec<Store>>,
     /// How far the file has come in each source.
@@ -177,7 +177,7 @@ impl Writer {
             records.clear(4 * BATCH_BYTES);
             spare = records;
             let done = std::mem::take(&mut *self.shared.done.lock());
-            done.into_iter().for_each(|(at_ms, position)| self.packer.add_done(at_ms, position));
+            done.into_iter().for_each(|mark| self.packer.add_done(mark));
             let now_ms = wall_ms();
             let rows = match is_ending {
                 true => self.packer.end(now_ms),

@@ -171,8 +171,9 @@ impl Daemon {
             owner::claim_once_recovered(protocol.clone(), settings.data.clone(), node.fingerprint_key);
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
+        let (roster, live_roster) = tokio::sync::watch::channel(intake.roster().clone());
         let details = Box::new(
-            move || json!({"log": reader.stats(), "disk_failure": failure.get(), ROWS_TO_REFILL: history.keeping.rows_to_refill()}),
+            move || json!({"log": reader.stats(), "disk_failure": failure.get(), ROWS_TO_REFILL: history.keeping.rows_to_refill(&live_roster.borrow())}),
         );
         let results = protocol.clone();
         let installed = move |snapshot| results.send(Command::TableInstalled { snapshot });
@@ -201,6 +202,7 @@ impl Daemon {
                     census,
                     health,
                     holds,
+                    roster,
                     succession,
                 },
                 waiters,

@@ -12,6 +12,7 @@ mod caller;
 mod census;
 mod daemon;
 mod disk;
+mod done;
 mod failure;
 mod head;
 mod health;

@@ -7,19 +7,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_history::{Claim, Recorder};
 use larkspur_protocol::{
-    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Position, Positions,
-    PurgeId, Read, Receipt, Refusal, RosterChange, RosterRefusal, Standing, TableBatch, TableContent,
-    TableHost, TableRefusal, TableUpdate, Terms,
+    Batch, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, Positions, PurgeId, Read,
+    Receipt, Refusal, Roster, RosterChange, RosterRefusal, Standing, TableBatch, TableContent, TableHost,
+    TableRefusal, TableUpdate,
 };
 use larkspur_runtime::{Machine, Outbox, Report};
 use larkspur_service::{Bulk, Installer, LivePublishers, table_content};
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::admission::Allowance;
 use crate::census::counts::Census;
+use crate::done::Done;
 use crate::health::record::Health;
 use crate::holds::HoldsFile;
 use crate::outcomes::Ticket;
@@ -31,6 +32,8 @@ use crate::waiters::Waiters;
 const START_GRACE: Duration = Duration::from_secs(3);
 const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+/// Once a load balancer has turned away, no purge comes to show that the disks are well again.
+const TIMEOUT_SHOWN_FOR: Duration = Duration::from_secs(5);
 /// As often as the protocol ticks.
 const OWN_BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -89,6 +92,7 @@ pub struct Services {
     pub census: Arc<Census>,
     pub health: Arc<Health>,
     pub holds: HoldsFile,
+    pub roster: watch::Sender<Roster>,
     /// As in [`crate::Settings`].
     pub one_disk_trial: bool,
     pub succession: SuccessionFile,
@@ -103,23 +107,35 @@ pub struct IntakeMachine {
     unsettled: FxHashMap<u64, Ticket>,
     proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
+    last_save: LastSave,
     waiters: Arc<Waiters>,
     allowance: Arc<Allowance>,
     census: Arc<Census>,
     health: Arc<Health>,
     holds: HoldsFile,
+    roster: watch::Sender<Roster>,
     succession: SuccessionFile,
     one_disk_trial: bool,
     announced_done: Positions,
-    /// The same, when no unguarded cache last held the receipts back.
-    done_everywhere: Positions,
+    done: Done,
+    /// What the history has been told.
+    marked_done: Positions,
     next_own_bounds_check: Time,
     logged_state: Option<(IntakeState, Time)>,
     started: Time,
     next_state_check: Time,
 }
 
+/// Slow disks give no error and keep their majority. Only the purges that they fail show them.
+#[derive(Clone, Copy, PartialEq)]
+enum LastSave {
+    Fine,
+    JustRefused,
+    TimedOut(Time),
+}
+
 struct Host<'a> {
+    last_save: &'a mut LastSave,
     outbox: &'a mut Outbox,
     disk: &'a Disk,
     table: &'a Table,
@@ -132,7 +148,7 @@ impl IntakeMachine {
         mut intake: Intake,
         disk: Disk,
         table: Table,
-        Services { recorder, bulk, census, health, holds, succession, one_disk_trial }: Services,
+        Services { recorder, bulk, census, health, holds, roster, succession, one_disk_trial }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
         now: Time,
@@ -141,6 +157,7 @@ impl IntakeMachine {
             intake.succeed(succession);
         }
         Self {
+            done: Done::new(table.publishers.clone(), Arc::clone(&census)),
             intake,
             disk,
             table,
@@ -149,15 +166,17 @@ impl IntakeMachine {
             unsettled: FxHashMap::default(),
             proposals: FxHashMap::default(),
             last_ticket: 0,
+            last_save: LastSave::Fine,
             waiters,
             allowance,
             census,
             health,
             holds,
+            roster,
             succession,
             one_disk_trial,
             announced_done: Positions::default(),
-            done_everywhere: Positions::default(),
+            marked_done: Positions::default(),
             next_own_bounds_check: now,
             logged_state: None,
             started: now,
@@ -166,8 +185,8 @@ impl IntakeMachine {
     }
 
     fn with_host<'a>(&'a mut self, outbox: &'a mut Outbox) -> (&'a mut Intake, Host<'a>) {
-        let Self { intake, disk, table, unsettled, proposals, .. } = self;
-        (intake, Host { outbox, disk, table, unsettled, proposals })
+        let Self { intake, disk, table, unsettled, proposals, last_save, .. } = self;
+        (intake, Host { last_save, outbox, disk, table, unsettled, proposals })
     }
 
     pub fn core(&self) -> &Intake {
@@ -178,9 +197,9 @@ impl IntakeMachine {
         Claim { epoch: self.intake.epoch(), floor: self.intake.era().floor_epoch() }
     }
 
-    /// How far receipts have said `done` under the common bound.
-    pub fn done_everywhere(&self) -> &Positions {
-        &self.done_everywhere
+    /// How far the publisher's receipts say `done`.
+    pub fn done_for(&self, now: Time, publisher: &str) -> Positions {
+        self.done.positions(&self.intake, now, publisher)
     }
 
     fn lacks_second_disk(&self) -> bool {
@@ -200,36 +219,12 @@ impl IntakeMachine {
     }
 
     pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId) -> Receipt {
-        let mut receipt = self.intake.receipt(now, id, self.terms(publisher));
-        let misrouting = self.misrouting(publisher);
-        if !misrouting.is_empty() {
-            // A server with no lease asks the origin, which is no help if that is the former one.
-            (receipt.done, receipt.pending, receipt.barred) = (false, receipt.pending + receipt.barred, 0);
-            receipt.lagging.retain(|city| !misrouting.contains(city));
-            receipt.lagging.extend(misrouting);
-        }
-        receipt
+        self.done.receipt(&self.intake, now, publisher, id)
     }
 
-    /// The cities in which an edge may still ask a former origin for the publisher's pages.
+    /// As in [`Done::misrouting`].
     pub fn misrouting(&self, publisher: &str) -> Vec<String> {
-        match self.table.publishers.current().rerouted_at(publisher) {
-            0 => Vec::new(),
-            version => self.census.lacking(version),
-        }
-    }
-
-    /// `None` for a publisher with no bound of its own.
-    fn terms(&self, publisher: &str) -> Option<Terms> {
-        let table = self.table.publishers.current();
-        let entry = table.entry(publisher).filter(|entry| entry.publisher.staleness_bound_s.is_some())?;
-        Some(Terms { version: table.version(), since: entry.since, bound: entry.publisher.staleness_bound() })
-    }
-
-    /// An unguarded cache keeps every receipt from saying done, however old its purge.
-    fn are_receipts_held(&self, now: Time) -> bool {
-        let oldest = PurgeId { stream: 0, position: Position(0), frames: 1, index: 0 };
-        !self.intake.receipt(now, oldest, None).done
+        self.done.misrouting(publisher)
     }
 
     fn free_waiters(&mut self, now: Time) {
@@ -240,11 +235,12 @@ impl IntakeMachine {
         }
         if has_risen || now >= self.next_own_bounds_check {
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
-            if self.done_everywhere != self.announced_done && !self.are_receipts_held(now) {
-                self.done_everywhere.clone_from(&self.announced_done);
-                self.recorder.note_done(&self.done_everywhere);
+            let done = self.intake.done_for_readers(now, None);
+            if !self.marked_done.covers(&done) {
+                self.recorder.note_done(&done, self.done.misrouted());
+                self.marked_done = done;
             }
-            self.waiters.raise_own(|publisher| match self.terms(publisher) {
+            self.waiters.raise_own(|publisher| match self.done.terms(publisher) {
                 Some(terms) => self.intake.done_under(terms),
                 None => self.announced_done.clone(),
             });
@@ -317,6 +313,16 @@ impl Machine for IntakeMachine {
         }
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
+        self.last_save = match self.last_save {
+            // That has a name of its own, and must not linger after a split.
+            _ if self.intake.state() != IntakeState::Accepting => LastSave::Fine,
+            LastSave::JustRefused => LastSave::TimedOut(now),
+            last => last,
+        };
+        self.roster.send_if_modified(|shown| {
+            let is_news = shown != self.intake.roster();
+            is_news.then(|| shown.clone_from(self.intake.roster())).is_some()
+        });
         self.recorder.note_claim(self.claim());
         self.bulk.brief(|| self.intake.take_brief());
         self.holds.follow(now, &self.intake);
@@ -344,6 +350,11 @@ impl Machine for IntakeMachine {
         let mut status = self.intake.status(now);
         status.cities = self.census.show(status.cities);
         self.health.add_to(&mut status);
+        status.is_timing_out = match self.last_save {
+            LastSave::Fine => false,
+            LastSave::JustRefused => true,
+            LastSave::TimedOut(at) => now - at < TIMEOUT_SHOWN_FOR,
+        };
         Report::Intake(status)
     }
 
@@ -377,6 +388,11 @@ impl IntakeHost for Host<'_> {
     }
 
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
+        match outcome {
+            Ok(_) => *self.last_save = LastSave::Fine,
+            Err(Refusal::NoMajority) => *self.last_save = LastSave::JustRefused,
+            Err(_) => {}
+        }
         if let Some(ticket) = self.unsettled.remove(&ticket) {
             ticket.settle(outcome);
         }

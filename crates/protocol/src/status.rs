@@ -141,6 +141,9 @@ pub struct IntakeStatus {
     /// It lacks a majority, or has only just started or woken. So servers that it does not hear may be well.
     #[serde(default)]
     pub may_miss_servers: bool,
+    /// The daemon sets it: the last purge that it took, moments ago, was not saved in time.
+    #[serde(default)]
+    pub is_timing_out: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -39,7 +39,9 @@ impl Report {
                 Some(_) => None,
             },
             Self::Intake(intake) => match intake.state {
-                IntakeState::Accepting => None,
+                IntakeState::Accepting => {
+                    intake.is_timing_out.then_some("too few intakes' disks save a purge in time")
+                }
                 IntakeState::AwaitingPeers => Some("recovering: too few intakes have answered"),
                 IntakeState::Copying => Some("recovering: copying from the other intakes"),
                 IntakeState::NoMajority => Some("out of touch with a majority of intakes"),

@@ -112,7 +112,9 @@ struct SocketBeat(AtomicU64, Heartbeat);
 
 impl SocketBeats {
     pub fn beat(&self, sockets: &Sockets, own: &[u64]) {
-        for (named, SocketBeat(inode, heartbeat)) in sockets.inodes.iter().map(|it| it.load(Relaxed)).zip(&self.0) {
+        for (named, SocketBeat(inode, heartbeat)) in
+            sockets.inodes.iter().map(|it| it.load(Relaxed)).zip(&self.0)
+        {
             if own.contains(&named) {
                 heartbeat.beat();
                 inode.store(named, Release);

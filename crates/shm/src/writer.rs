@@ -86,9 +86,18 @@ impl Writer {
         };
         region.holdings().expect_through(Source::Table, region.header().bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
-        let (purger, outdated) = (Purger::new(Arc::clone(&region)), Some(path.with_added_extension(OUTDATED)));
+        let (purger, outdated) =
+            (Purger::new(Arc::clone(&region)), Some(path.with_added_extension(OUTDATED)));
         Ok((
-            Self { region, purger, waiting, is_retired: false, file: File::open(path)?, _lock: lock, outdated },
+            Self {
+                region,
+                purger,
+                waiting,
+                is_retired: false,
+                file: File::open(path)?,
+                _lock: lock,
+                outdated,
+            },
             inheritance,
         ))
     }

@@ -100,7 +100,7 @@ async fn a_purge_whose_time_of_being_done_was_evicted_does_not_get_a_later_one()
     let folder = tempfile::tempdir().unwrap();
     let recorder = start(Options { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
     recorder.record([(id(1), &noise("quiet", 32))]);
-    recorder.note_done(&[Position(1)]);
+    recorder.note_done(&[Position(1)], &[].into());
     let done_ms = async || recorder.find("quiet".into(), id(1)).await.unwrap().unwrap().done_ms;
     let truth = done_ms().await.unwrap();
     tokio::time::sleep(Duration::from_millis(5)).await;
@@ -108,7 +108,7 @@ async fn a_purge_whose_time_of_being_done_was_evicted_does_not_get_a_later_one()
     for _ in 0..1_000 {
         for _ in 0..5_000 {
             position += fastrand::u64(1..1 << 20);
-            recorder.note_done(&[Position(position)]);
+            recorder.note_done(&[Position(position)], &[].into());
         }
         match done_ms().await {
             Some(done_ms) => assert_eq!(done_ms, truth),

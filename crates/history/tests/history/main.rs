@@ -237,10 +237,25 @@ async fn a_purge_is_dated_done_by_its_own_stream() {
     let folder = tempfile::tempdir().unwrap();
     let recorder = start(options(folder.path(), 0));
     recorder.record([1, 2].map(id).into_iter().zip([&noise("p0", 32); 2]));
-    recorder.note_done(&[Position(1), Position(9)]);
+    recorder.note_done(&[Position(1), Position(9)], &[].into());
     for (position, is_done) in [(1, true), (2, false)] {
         let found = recorder.find("p0".into(), id(position)).await.unwrap().unwrap();
         assert_eq!(found.done_ms.is_some(), is_done);
+    }
+}
+
+#[tokio::test]
+async fn a_purge_is_not_dated_done_while_its_publishers_receipts_are_held() {
+    let folder = tempfile::tempdir().unwrap();
+    let recorder = start(options(folder.path(), 0));
+    let purges = [("p0", false), ("p0", true), ("p1", true), ("p0", true), ("p0", false)];
+    for (position, (publisher, is_p0_held)) in (1..).zip(purges) {
+        recorder.record([(id(position), &noise(publisher, 32))]);
+        recorder.note_done(&[Position(position)], &is_p0_held.then(|| "p0".into()).into_iter().collect());
+    }
+    for (position, (publisher, is_p0_held)) in (1..).zip(purges) {
+        let found = recorder.find(publisher.into(), id(position)).await.unwrap().unwrap();
+        assert_eq!(found.done_ms.is_none(), is_p0_held && publisher == "p0", "at {position}");
     }
 }
 
@@ -358,7 +373,7 @@ async fn a_former_networks_rows_say_nothing_of_a_new_purge() {
     let folder = tempfile::tempdir().unwrap();
     let former = start(options(folder.path(), 0));
     former.record([(id(1), &noise("p0", 32))]);
-    former.note_done(&[Position(9)]);
+    former.note_done(&[Position(9)], &[].into());
     former.end().await.unwrap();
     // No network is born sooner.
     tokio::time::sleep(Duration::from_millis(600)).await;

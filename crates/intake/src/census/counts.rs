@@ -108,6 +108,12 @@ impl Census {
         self.counts.lock().0.iter().filter(lacks).map(|(name, _)| name.clone()).collect()
     }
 
+    /// The newest version that no city is [`Self::lacking`].
+    pub fn version_everywhere(&self) -> u64 {
+        let counts = self.counts.lock();
+        counts.0.values().filter(|it| it.servers > 0).map(|it| it.table_version).min().unwrap_or(u64::MAX)
+    }
+
     /// The cities as reported, with the servers and cities that should be there too.
     pub fn show(&self, reported: Vec<CityStatus>) -> Vec<CityStatus> {
         let (uptime_ms, mut counts) = (self.opened.elapsed().as_millis() as u64, self.counts());

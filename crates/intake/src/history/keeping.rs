@@ -46,6 +46,8 @@ struct Other {
     worked: Instant,
     /// What it held when it was first heard with this run of the history and this roster, until that has been copied.
     backlog: ([u64; 2], Holdings),
+    /// The streams that this intake kept when it last heard it.
+    kept: Vec<u8>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -67,7 +69,24 @@ pub fn keepers(roster: &Roster, stream: u8) -> Vec<u8> {
     candidates(roster, stream).take(2).collect()
 }
 
+fn kept_by(roster: &Roster, intake: u8) -> Vec<u8> {
+    let streams = roster.with_indexes().map(|(stream, _)| stream);
+    streams.filter(|&stream| keepers(roster, stream).contains(&intake)).collect()
+}
+
 impl View {
+    /// Whether another intake has yet to say what it holds, since this one began or was last given a stream to keep.
+    fn is_asking(&self, own: u8, has_just_started: bool) -> bool {
+        let kept = kept_by(&self.roster, own);
+        let has_said = |index| {
+            self.others.get(&index).is_some_and(|other| kept.iter().all(|stream| other.kept.contains(stream)))
+        };
+        let is_awaited =
+            |index| has_just_started || self.up.contains(&index) && !self.earlier.contains(&index);
+        let mut others = self.roster.with_indexes().map(|(index, _)| index).filter(|&index| index != own);
+        others.any(|index| self.roster.has(index) && !has_said(index) && is_awaited(index))
+    }
+
     fn holdings(&self, intake: u8) -> Option<&Holdings> {
         let other = self.others.get(&intake).filter(|_| self.roster.has(intake))?;
         (other.heard.elapsed() < OUT_OF_REACH_AFTER).then_some(&other.holdings)
@@ -164,22 +183,21 @@ impl Keeping {
     }
 
     /// How many rows this intake has yet to copy of those that others held when it began, or when the roster last changed. `None` until they have said.
-    pub fn rows_to_refill(&self) -> Option<u64> {
+    pub fn rows_to_refill(&self, roster: &Roster) -> Option<u64> {
         let mut view = self.view.lock();
-        let is_unknown =
-            |index| index != self.peers.own && view.roster.has(index) && !view.others.contains_key(&index);
-        let is_awaited = |index| {
-            self.started.elapsed() < OUT_OF_REACH_AFTER
-                || view.up.contains(&index) && !view.earlier.contains(&index)
-        };
-        let is_asking = view.roster.with_indexes().any(|(index, _)| is_unknown(index) && is_awaited(index));
-        (!is_asking && !view.roster.is_unknown()).then(|| self.refill(&mut view, &self.recorder.holdings()))
+        // The view is up to a second old, and a command may just have changed the roster.
+        if view.roster.is_unknown()
+            || kept_by(roster, self.peers.own) != kept_by(&view.roster, self.peers.own)
+        {
+            return None;
+        }
+        let is_asking = view.is_asking(self.peers.own, self.started.elapsed() < OUT_OF_REACH_AFTER);
+        (!is_asking).then(|| self.refill(&mut view, &self.recorder.holdings()))
     }
 
     /// Forgets each backlog that has been copied, and counts the rows of the rest.
     fn refill(&self, View { roster, others, .. }: &mut View, held: &Holdings) -> u64 {
-        let kept = roster.with_indexes().map(|(stream, _)| stream);
-        let kept = kept.filter(|&stream| keepers(roster, stream).contains(&self.peers.own));
+        let kept = kept_by(roster, self.peers.own).into_iter();
         let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
         for (_, other) in others.iter_mut().filter(|(index, _)| roster.has(**index)) {
             let mut is_copied = true;
@@ -213,6 +231,7 @@ impl Keeping {
             let worked = known.as_ref().map_or(self.started, |known| known.worked);
             let backlog = known.map(|known| known.backlog).filter(|backlog| backlog.0 == duty);
             let other = Other {
+                kept: kept_by(&view.roster, self.peers.own),
                 heard: now,
                 worked: if holdings.is_writable { now } else { worked },
                 backlog: backlog.unwrap_or_else(|| (duty, holdings.clone())),
@@ -240,5 +259,31 @@ impl Keeping {
                 sleep(INTERVAL).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_intake_that_is_given_a_stream_to_keep_waits_for_those_that_it_hears_to_answer_again() {
+        let roster =
+            Roster::founding((0..4).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
+        let mut view = View { roster, up: [1, 2, 3].into(), ..View::default() };
+        let survey = |view: &mut View, index| {
+            let (now, kept, (holdings, backlog)) =
+                (Instant::now(), kept_by(&view.roster, 0), Default::default());
+            view.others.insert(index, Other { holdings, heard: now, worked: now, backlog, kept });
+        };
+        (1..4).for_each(|index| survey(&mut view, index));
+        assert!(!view.is_asking(0, false));
+
+        // Stream 2 passes from the leaver to this intake, whose link to that stream's own has been cut.
+        view.roster.members[3].standing = Standing::Removed;
+        survey(&mut view, 1);
+        assert!(view.is_asking(0, false));
+        survey(&mut view, 2);
+        assert!(!view.is_asking(0, false));
     }
 }

@@ -1,5 +1,7 @@
 //! Turns a search into a query, and its outcome into a page.
 
+use std::collections::{HashMap, HashSet};
+
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use larkspur_history::{BRIEF_KEY_BYTES, Doubt, Found, Outcome, Query, Subject, wall_ms};
 use larkspur_keys::{Tag, Url};
@@ -88,16 +90,23 @@ impl History {
     }
 
     pub(super) async fn page(&self, outcome: Outcome) -> Result<Listing, Failure> {
-        let look = self
-            .peers
-            .protocol
-            .call(|machine, _| (machine.done_everywhere().clone(), machine.core().roster().clone()));
+        let undated = outcome.found.iter().filter(|found| found.done_ms.is_none());
+        let publishers = HashSet::<_>::from_iter(undated.map(|found| found.record.request.publisher.clone()));
+        let look = self.peers.protocol.call(|machine, now| {
+            let with_done = |publisher: String| (publisher.clone(), machine.done_for(now, &publisher));
+            (
+                HashMap::<_, _>::from_iter(publishers.into_iter().map(with_done)),
+                machine.core().roster().clone(),
+            )
+        });
         let (done, roster) = look.await.ok_or(Failure::BUSY)?;
         let entry = |Found { record, matches, done_ms }| {
             let (id, network, request) = (record.spot.id(), record.spot.network, record.request);
             // Once anything is done, no lease is left of a former network.
             let is_former = network != self.recorder.network();
-            let is_done = if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(&done) };
+            let is_done = done.get(&request.publisher).is_some_and(|done| {
+                if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(done) }
+            });
             Entry {
                 id: self.ids.issue(network, &request.publisher, id),
                 at: timestamp(record.spot.at_ms),

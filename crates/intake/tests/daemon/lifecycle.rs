@@ -124,6 +124,17 @@ fn an_intake_whose_disk_hangs_is_not_ready_until_it_answers() {
 }
 
 #[test]
+fn an_intake_whose_purges_time_out_is_not_ready_before_its_disk_counts_as_hung() {
+    let intake = Fixture::start();
+    intake.disk.set_syncs_hang(true);
+    assert_eq!(intake.purge(0, json!({"all": true})).status, 503);
+    let status = intake.admin("/readyz").status;
+    intake.disk.set_syncs_hang(false);
+    assert_eq!(status, 503, "it is ready though purges fail");
+    eventually("the intake is ready", || intake.admin("/readyz").status == 200);
+}
+
+#[test]
 fn a_shutdown_answers_the_requests_in_progress() {
     let mut intake = Fixture::with_limits(Limits { longest_delay_ms: 60_000, ..Limits::default() });
     intake.purge(2, json!({"tags": tags(6_000)})).expect(200, "id");

@@ -29,7 +29,7 @@ use crate::position::Positions;
 use crate::replication::{Recovery, Replication};
 use crate::roster::{Roster, Standing};
 use crate::seats::Seat;
-use crate::status::{IntakeStatus, NodeStatus, Role};
+use crate::status::{IntakeState, IntakeStatus, NodeStatus, Role};
 use crate::table::{StoredTable, TableContent, TableRefusal};
 use crate::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, PATIENT_ROUND_TRIP, TICK, nearest_beat};
 use crate::wire::{Ask, Body, Message, OverlayRole, Profile, Report, Sighting};
@@ -458,6 +458,10 @@ impl Intake {
         self.capacity.allowance(limit)
     }
 
+    pub fn state(&self) -> IntakeState {
+        self.replication.state()
+    }
+
     pub fn status(&self, now: Time) -> IntakeStatus {
         IntakeStatus {
             node: NodeStatus {
@@ -471,6 +475,7 @@ impl Intake {
             intakes: self.replication.peers(now, self.node.cx.config(), &self.overlay),
             cities: self.fleet.cities(now, &self.receipts),
             may_miss_servers: !self.fleet.hears_all(now),
+            is_timing_out: false,
         }
     }
 
