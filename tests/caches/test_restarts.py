@@ -354,7 +354,7 @@ class AgentRestarts(Site):
         self.change(changed)
         eventually("the gate is back", (self.folder / "run" / "gate").exists)
         self.await_agent()
-        eventually("the cache attends", lambda: self.receipt()["servers"]["applied"])
+        eventually("the cache attends", lambda: self.details()["cache_fault"] is None)
         self.assertEqual((self.stale(changed), self.hits(kept)), ([], len(kept)))
 
     def test_a_dead_cache_is_not_taken_for_a_neighbour_with_its_port(self) -> None:

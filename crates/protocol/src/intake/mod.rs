@@ -448,9 +448,8 @@ impl Intake {
         for index in (0..GOODBYES).flat_map(|_| self.overlay.other_intakes()) {
             send_to_intake(now, &self.overlay, index, &leave, &[], &mut cx.outbox, network);
         }
-        let bequest =
-            self.receipts.bequest(now, &self.node.clocks).filter(|_| self.replication.is_recovered())?;
-        Some(Succession::new(self.replication.quorum(), bequest))
+        let bequest = self.receipts.bequest(now, &self.node.clocks);
+        self.replication.is_recovered().then(|| Succession::new(self.replication.quorum(), bequest))
     }
 
     /// How many purges a second to submit at most, if all intakes together may take `limit`.

@@ -120,7 +120,7 @@ impl Receipts {
     /// Even in a network's first epoch, edges may hold leases from the network before. Only the lab can rule that out.
     pub fn recovered(&mut self, now: Time, is_first_ever: bool) {
         self.took_over = (!is_first_ever).then_some(now);
-        self.first_wait = lease_wait(STALENESS_BOUND);
+        self.first_wait = if self.predates_table { STALENESS_BOUND } else { lease_wait(STALENESS_BOUND) };
         self.knows_all_leases = false;
         // A process that gets its index back has been counting without the leases that another gave meanwhile.
         self.settled = Progress::zero(self.settled.positions.len());
@@ -136,15 +136,15 @@ impl Receipts {
     }
 
     /// The processes whose leases may rest on answers from this index, and for how long others' still may.
-    pub fn bequest(&self, now: Time, clocks: &PeerClocks) -> Option<(Vec<u64>, Duration)> {
+    pub fn bequest(&self, now: Time, clocks: &PeerClocks) -> (Vec<u64>, Duration) {
         let staying = self.reported.iter().filter(|(_, reported)| reported.table != u64::MAX);
         let askers = staying.map(|(&incarnation, _)| incarnation).collect();
         let Some(since) = self.took_over.filter(|_| !self.knows_all_leases) else {
-            return Some((askers, Duration::ZERO));
+            return (askers, Duration::ZERO);
         };
         let steps = (1..).map(|steps| WAIT_STEP * steps).take_while(|&passed| passed < self.first_wait);
         let passed = steps.take_while(|&passed| since < clocks.horizon(now, passed)).last();
-        (!self.predates_table).then(|| (askers, self.first_wait - passed.unwrap_or_default()))
+        (askers, self.first_wait - passed.unwrap_or_default())
     }
 
     /// `answered` says whether this intake will answer the report's ask.
@@ -194,8 +194,7 @@ impl Receipts {
         let horizon = clocks.horizon(now, lease_wait(STALENESS_BOUND));
         self.askers.expire(horizon);
         self.reported.retain(|incarnation, _| self.askers.holds(incarnation));
-        let known_since =
-            clocks.horizon(now, if self.predates_table { STALENESS_BOUND } else { self.first_wait });
+        let known_since = clocks.horizon(now, self.first_wait);
         let has_run_out =
             |at| at < known_since || self.starts_alone && now - at > lease_wait(STALENESS_BOUND);
         self.knows_all_leases = self.took_over.is_none_or(has_run_out);
